@@ -5,6 +5,7 @@
 #include "base/buffer.h"
 #include "base/checksum.h"
 #include "topology/datasets.h"
+#include "topology/map_entries.h"
 
 namespace paldera {
 namespace {
@@ -67,6 +68,7 @@ Status apply_server_configuration(pb::ClusterMap& map, const pb::ClusterMap& con
     server->set_server_id(to_integer(server_id));
     server->set_state(pb::SERVER_STATE_RECONCILING);
   }
+  server->set_format_version(kProgramFormatVersion);
   server->set_name(configured->name());
   server->set_address(configured->address());
   server->set_s3_endpoint(configured->s3_endpoint());

@@ -70,7 +70,7 @@ class BenchmarkShard {
     assignment.set_chunk_size_bytes(256 * kMiB);
   }
   static std::string serialize_command(pb::MetadataCommand& command) {
-    command.set_format_version(kMetadataFormatVersion);
+    command.set_format_version(kProgramFormatVersion);
     return command.SerializeAsString();
   }
 

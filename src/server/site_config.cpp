@@ -8,6 +8,7 @@
 #include "metadata/state/limits.h"
 #include "rpc/rpc_client.h"
 #include "server/host_files.h"
+#include "topology/map_entries.h"
 
 namespace paldera {
 namespace {
@@ -245,6 +246,7 @@ pb::ClusterMap make_configured_map(const SiteConfig& config, const std::string& 
   map.set_role(config.role);
   for (const ServerConfig& server : config.servers) {
     pb::ServerInfo& info = *map.add_servers();
+    info.set_format_version(kProgramFormatVersion);
     info.set_server_id(to_integer(server.id));
     info.set_name(server.name);
     info.set_address(server.address);

@@ -48,7 +48,9 @@ void ClusterView::update_map(pb::ClusterMap map) {
 
 void ClusterView::index_servers() {
   server_indexes_.clear();
+  format_version_ = kProgramFormatVersion;
   for (int index = 0; index < map_.servers_size(); ++index) {
+    format_version_ = std::min(format_version_, std::max(1U, map_.servers(index).format_version()));
     server_indexes_[ServerId{map_.servers(index).server_id()}] = index;
   }
 }

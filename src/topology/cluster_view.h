@@ -20,6 +20,8 @@ class ClusterView {
   const pb::ClusterMap& get_map() const { return map_; }
   const pb::SiteSettings& get_settings() const { return map_.settings(); }
   Duration get_failure_timeout() const { return Duration(get_settings().failure_timeout_ns()); }
+  // The newest format that every server of the site supports. It lags behind this program's during an upgrade.
+  std::uint32_t get_format_version() const { return format_version_; }
   const pb::ServerInfo* find_server(ServerId server_id) const;
   bool is_server_down(ServerId server_id) const;
   // False in maintenance, during an evacuation and for a server that is not in the map.
@@ -40,6 +42,7 @@ class ClusterView {
 
   pb::ClusterMap map_;
   std::map<ServerId, int> server_indexes_;
+  std::uint32_t format_version_ = 0;
   std::map<ServerId, pb::ServerLoad> loads_;
   Condition map_changed_;
 };

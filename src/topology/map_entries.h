@@ -10,6 +10,9 @@
 // What the fields of the cluster map mean.
 namespace paldera {
 
+// The newest format of stored data and of shard commands that this program reads and writes.
+inline constexpr std::uint32_t kProgramFormatVersion = 2;
+
 // True if events wait for a peer's acknowledgement (I5, I10).
 inline bool has_replica_site(pb::SiteRole role) {
   return role == pb::SITE_ROLE_PRIMARY || role == pb::SITE_ROLE_FENCED;

@@ -1,5 +1,7 @@
 #include "support/server_fixture.h"
 
+#include "topology/map_entries.h"
+
 namespace paldera {
 
 pb::ClusterMap make_test_cluster_map(std::uint32_t server_count, std::uint32_t data_chunk_count,
@@ -18,6 +20,7 @@ pb::ClusterMap make_test_cluster_map(std::uint32_t server_count, std::uint32_t d
   settings.set_retention_ns(Duration(std::chrono::days(7)).count());
   for (std::uint32_t server_id = 1; server_id <= server_count; ++server_id) {
     pb::ServerInfo& server = *map.add_servers();
+    server.set_format_version(kProgramFormatVersion);
     server.set_server_id(server_id);
     server.set_name(fmt::format("{}-{}", site_name, server_id));
     server.set_address(server.name() + ":7000");

@@ -56,7 +56,7 @@ class StateMachineTest : public testing::Test {
     // Ends the loops of a test whose operations make no progress.
     CHECK(++operation_count_ < 1'000'000);
     pb::MetadataCommand command = command_header_;
-    command.set_format_version(kMetadataFormatVersion);
+    command.set_format_version(kProgramFormatVersion);
     *command.add_operations() = operation;
     store_.write_count = 0;
     return parse_record<pb::CommandOutcome>(machine_.apply_command(ShardId{0}, command.SerializeAsString(), store_))

@@ -75,7 +75,7 @@ void ShardSession::report_read(const Principal& principal, std::string_view data
 
 pb::MetadataCommand ShardSession::make_command(std::uint64_t key_id) const {
   pb::MetadataCommand command;
-  command.set_format_version(kMetadataFormatVersion);
+  command.set_format_version(context_.view.get_format_version());
   command.set_time_unix_ns(to_unix_nanoseconds(get_clock().get_wall_time()));
   command.set_clock_ns(get_shard_clock_ns());
   command.set_map_version(context_.view.get_map().version());

@@ -12,8 +12,6 @@
 // The key space of a shard: one table byte, then integers in an order-preserving encoding and at most one byte string.
 namespace paldera::metadata {
 
-inline constexpr std::uint32_t kMetadataFormatVersion = 1;
-
 enum class Table : char {
   kShard = 'C',             // -> ShardRecord
   kBeamline = 'B',          // name -> BeamlineUsage

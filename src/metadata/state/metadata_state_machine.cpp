@@ -141,10 +141,10 @@ std::string MetadataStateMachine::apply_command(ShardId shard_id, std::string_vi
   google::protobuf::Arena arena;
   auto& command = *google::protobuf::Arena::CreateMessage<pb::MetadataCommand>(&arena);
   const bool is_supported = command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
-                            command.format_version() == kMetadataFormatVersion;
+                            command.format_version() >= 1 && command.format_version() <= kProgramFormatVersion;
   if (!is_supported) {
-    log_error("shard {} has a command of format version {}, but this program supports only version {}", shard_id,
-              command.format_version(), kMetadataFormatVersion);
+    log_error("shard {} has a command of format version {}, but this program supports versions 1 to {}", shard_id,
+              command.format_version(), kProgramFormatVersion);
   }
   CHECK(is_supported);  // Skipping a committed command would make this replica diverge.
 

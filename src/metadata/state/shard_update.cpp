@@ -53,7 +53,7 @@ ShardUpdate::ShardUpdate(ShardId shard_id, const pb::SiteSettings& settings, con
       command_(command),
       transaction_(transaction),
       shard_(read_record<pb::ShardRecord>(transaction, make_key(Table::kShard)).value_or(pb::ShardRecord{})) {
-  shard_.set_format_version(kMetadataFormatVersion);
+  shard_.set_format_version(std::max(shard_.format_version(), command.format_version()));
   shard_.set_clock_ns(std::max(shard_.clock_ns(), command.clock_ns()));
   // A leader with an outdated map cannot undo a promotion or a fence that its predecessor knew.
   if (command.map_version() >= shard_.map_version()) {

@@ -48,6 +48,9 @@ class ShardUpdate {
   ShardId get_shard_id() const { return shard_id_; }
   // Only the fields that are fixed for the life of the site may be used.
   const pb::SiteSettings& get_settings() const { return settings_; }
+  // The newest format of any command so far. Until it is 2, a replica may run a program of format 1, so a command must
+  // have exactly the changes and outcomes that it has there.
+  std::uint32_t get_format_version() const { return shard_.format_version(); }
   pb::SiteRole get_role() const { return shard_.role(); }
   std::int64_t get_time_unix_ns() const { return command_.time_unix_ns(); }
   std::uint64_t get_clock_ns() const { return shard_.clock_ns(); }
