@@ -1,6 +1,5 @@
 #include "chunkstore/chunk_store.h"
 
-#include "base/seeded_bug.h"
 #include "chunkstore/drainer.h"
 #include "chunkstore/flash_copy.h"
 #include "chunkstore/read_ahead_cache.h"
@@ -188,12 +187,7 @@ class LocalChunkStore final : public ChunkStore {
     if (get_space_class(chunk_id, chunk->is_repair) == SpaceClass::kIngest)
       last_ingest_time_ = context_.runtime.clock.get_time();
     table_.refresh_chunk(*chunk);
-    Task<Status> append = complete_append(copy, std::move(write), get_write_priority(*chunk));
-    if (is_bug_enabled(SeededBug::kEarlyAcknowledgement)) {
-      tasks_.spawn_task([task = std::move(append)]() mutable -> Task<void> { std::ignore = co_await task; });
-    } else {
-      CO_RETURN_IF_ERROR(co_await append);
-    }
+    CO_RETURN_IF_ERROR(co_await complete_append(copy, std::move(write), get_write_priority(*chunk)));
     co_return pb::AppendChunk::Response{};
   }
 
@@ -305,7 +299,6 @@ class LocalChunkStore final : public ChunkStore {
     }
     if (copy && (co_await copy->wait_for_appends()).is_ok()) {
       response.set_length(copy->get_metadata().length);
-      if (is_bug_enabled(SeededBug::kFenceIsOnlyDurable)) std::ignore = co_await run_seal(chunk_id, response.length());
     } else {
       const bool is_missing = !copy && (device_id == DeviceId{} || devices_.find_volume(device_id));
       response.set_state(is_missing ? Response::STATE_MISSING : Response::STATE_DEVICE_DEAD);

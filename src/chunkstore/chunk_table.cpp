@@ -3,7 +3,6 @@
 #include <tuple>
 
 #include "base/log.h"
-#include "base/seeded_bug.h"
 
 namespace paldera {
 namespace {
@@ -84,9 +83,7 @@ void ChunkTable::add_copy(const CopyPointer& copy) {
   if (!slot || get_copy_rank(copy) > get_copy_rank(slot)) {
     std::swap(slot, worse_copy);
     chunk.is_continuous = false;
-    chunk.is_open =
-        is_log_segment(chunk_id.segment_id) && !is_sealed(copy) &&
-        (is_bug_enabled(SeededBug::kRestartedChunkStaysOpen) || is_bug_enabled(SeededBug::kFenceIsOnlyDurable));
+    chunk.is_open = false;
   }
   refresh_chunk(chunk);
   delete_copy(worse_copy);

@@ -1,7 +1,6 @@
 #include <set>
 
 #include "support/chunk_store_harness.h"
-#include "support/scoped_seeded_bug.h"
 
 namespace paldera {
 namespace {
@@ -214,21 +213,6 @@ TEST(RecoveryTest, LoadsManyChunksAcrossJournalSnapshotsWithoutReadingTheirData)
   EXPECT_LT(harness.world.get_clock().get_time() - start_time, 1s);
   for (std::uint64_t serial = 0; serial < kChunkCount; ++serial) {
     ASSERT_TRUE(harness.has_contents(make_data_chunk_id(serial), std::to_string(serial)));
-  }
-}
-
-TEST(CrashScenarioTest, DetectsSeededBugs) {
-  for (const SeededBug bug : {SeededBug::kSkippedSync, SeededBug::kEarlyAcknowledgement}) {
-    const ScopedSeededBug seeded_bug(bug);
-    CrashScenario scenario(1);
-    ASSERT_TRUE(is_ok(scenario.start_server()));
-    std::string lost_operation;
-    for (int round = 0; round < 20 && lost_operation.empty(); ++round) {
-      scenario.run_until_power_loss();
-      ASSERT_TRUE(is_ok(scenario.start_server()));
-      lost_operation = scenario.find_lost_operation();
-    }
-    EXPECT_NE(lost_operation, "") << "bug " << static_cast<int>(bug);
   }
 }
 

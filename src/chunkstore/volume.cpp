@@ -4,7 +4,6 @@
 
 #include "base/first_error.h"
 #include "base/log.h"
-#include "base/seeded_bug.h"
 #include "chunkstore/buffer_cursor.h"
 #include "chunkstore/device_format.h"
 
@@ -257,7 +256,6 @@ Task<Status> Volume::write_journal_and_sync() {
     const Semaphore::Permit permit = co_await journal_mutex_.acquire_permit();
     CO_RETURN_IF_ERROR(co_await journal_.append_records(std::move(records)));
   }
-  if (is_bug_enabled(SeededBug::kSkippedSync)) co_return Status{};
   co_return co_await device_->sync_writes();
 }
 

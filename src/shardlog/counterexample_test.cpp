@@ -1,10 +1,9 @@
-// Each scenario passes with the protocol as built, and ends in a violation when one of its rules is disabled.
+// Each scenario passes with the protocol as built, and fails with the patch of its name in tests/mutations.
 #include <gmock/gmock.h>
 
 #include "shardlog/shard_record.h"
 #include "shardlog/site_fixture_test.h"
 #include "support/matchers.h"
-#include "support/scoped_seeded_bug.h"
 
 namespace paldera::shardlog {
 namespace {
@@ -198,14 +197,12 @@ void roll_back_etcd(SiteFixture& site) {
 
 struct Counterexample {
   const char* name;
-  SeededBug bug;
   void (*run_scenario)(SiteFixture&);
 
   friend void PrintTo(const Counterexample& value, std::ostream* stream) { *stream << value.name; }
 };
 
-std::string find_violation(const Counterexample& counterexample, std::optional<SeededBug> bug) {
-  const ScopedSeededBug seeded_bug(bug);
+std::string find_violation(const Counterexample& counterexample) {
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     SiteFixture site({.seed = seed});
     counterexample.run_scenario(site);
@@ -219,16 +216,10 @@ std::string find_violation(const Counterexample& counterexample, std::optional<S
 
 class CounterexampleTest : public testing::TestWithParam<Counterexample> {};
 
-TEST_P(CounterexampleTest, PassesWithTheRule) { EXPECT_EQ(find_violation(GetParam(), std::nullopt), ""); }
-
-TEST_P(CounterexampleTest, FailsWithoutTheRule) {
-  const std::string violation = find_violation(GetParam(), GetParam().bug);
-  RecordProperty("violation", violation);
-  EXPECT_NE(violation, "");
-}
+TEST_P(CounterexampleTest, PassesWithTheRule) { EXPECT_EQ(find_violation(GetParam()), ""); }
 
 #define COUNTEREXAMPLE(name, scenario) \
-  Counterexample { #name, SeededBug::k##name, scenario }
+  Counterexample { #name, scenario }
 
 INSTANTIATE_TEST_SUITE_P(Shortcuts, CounterexampleTest,
                          testing::Values(COUNTEREXAMPLE(RestartedChunkStaysOpen, restart_the_only_fenced_chunk<false>),

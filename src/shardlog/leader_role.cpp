@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "base/seeded_bug.h"
 #include "rpc/conversions.h"
 #include "shardlog/open_segment_fence.h"
 #include "shardlog/shard_record.h"
@@ -92,13 +91,6 @@ void LeaderRole::update_peers() {
 }
 
 Task<Status> LeaderRole::update_record(pb::ShardLogRecord record) {
-  while (is_bug_enabled(SeededBug::kChainIsWrittenWithoutCas)) {
-    const Deadline deadline = host_.clock.get_deadline(host_.get_failure_timeout());
-    const auto current = co_await read_record(host_.server, state_.get_shard_id(), deadline);
-    if (!current.is_ok()) continue;
-    record.set_revision(current->revision());
-    break;
-  }
   Result<pb::ShardLogRecord> stored =
       co_await swap_record(host_, state_.get_shard_id(), std::move(record), kNoDeadline);
   if (!stored.is_ok()) {
@@ -119,12 +111,7 @@ Task<Result<LogChunks>> LeaderRole::create_segment_chunks(Deadline deadline) {
 
 // Steps 4 and 5. `tail` begins at the applied position.
 Task<Status> LeaderRole::publish_segment(LogChunks chunks, Buffer tail, std::uint64_t closed_flash_bytes) {
-  LogPosition position = state_.get_store().get_applied_position();
-  if (!writer_ && is_bug_enabled(SeededBug::kTailIsAppliedBeforePublication)) {
-    CO_RETURN_IF_ERROR(co_await state_.get_store().apply_entries(tail));
-  }
-  if (!writer_ && is_bug_enabled(SeededBug::kSegmentIsClosedInPlace)) position += std::exchange(tail, {}).size();
-
+  const LogPosition position = state_.get_store().get_applied_position();
   pb::ShardLogRecord record = record_;
   if (!record.chain().empty()) {
     record.mutable_chain()->rbegin()->set_flash_bytes(closed_flash_bytes);
@@ -133,10 +120,6 @@ Task<Status> LeaderRole::publish_segment(LogChunks chunks, Buffer tail, std::uin
   pb::LogSegment& segment = *record.add_chain();
   segment.set_begin_position(position);
   *segment.mutable_chunks() = chunks;
-  if (is_bug_enabled(SeededBug::kChainIsPublishedBeforeCopy)) {
-    CO_RETURN_IF_ERROR(co_await update_record(std::move(record)));
-    co_return co_await copy_to_chunks(host_, std::move(chunks), 0, std::move(tail), stall_timeout_ / 2);
-  }
   CO_RETURN_IF_ERROR(co_await copy_to_chunks(host_, std::move(chunks), 0, std::move(tail), stall_timeout_ / 2));
   co_return co_await update_record(std::move(record));
 }
@@ -361,7 +344,7 @@ void LeaderRole::process_reply(ServerId server_id, const pb::ShardHeartbeat::Sha
       if (segment_index + 1 < record_.chain_size()) {
         const bool is_intact = status.is_intact() && status.length() >= get_closed_length(record_, segment_index);
         if (!is_intact) damaged_chunks_.insert(from_proto(chunk.chunk_id()));
-      } else if (!status.is_open() && !is_bug_enabled(SeededBug::kAppendCreatesChunk)) {
+      } else if (!status.is_open()) {
         writer_->fail_segment(make_error(ErrorCode::kSealed, "the log chunk on server {} is not open", server_id));
       }
     }

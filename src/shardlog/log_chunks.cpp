@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/first_error.h"
-#include "base/seeded_bug.h"
 #include "rpc/conversions.h"
 #include "topology/placement.h"
 
@@ -58,7 +57,6 @@ Task<Result<pb::LogChunk>> create_chunk(HostContext& host, ServerId server_id, C
   pb::LogChunk chunk;
   *chunk.mutable_chunk_id() = request.chunk_id();
   chunk.set_server_id(to_integer(server_id));
-  if (is_bug_enabled(SeededBug::kAppendCreatesChunk)) co_return chunk;
   const auto response = co_await host.server.rpc_client.call_method<pb::CreateChunk>(server_id, request, deadline);
   if (!response.is_ok()) {
     co_return add_context(response.get_error(), fmt::format("creating log chunk {} on server {}", chunk_id, server_id));
@@ -129,15 +127,6 @@ Task<Result<LogChunks>> create_log_chunks(HostContext& host, ChunkCreation creat
 Task<Status> append_to_chunk(HostContext& host, const pb::LogChunk& chunk, std::uint64_t offset, Buffer bytes,
                              Checksum checksum, Deadline deadline) {
   const ServerId server_id{chunk.server_id()};
-  TaskGroup lazy_creation;
-  if (is_bug_enabled(SeededBug::kAppendCreatesChunk) && offset == 0) {
-    lazy_creation.spawn_task([&]() -> Task<void> {
-      pb::CreateChunk::Request creation;
-      *creation.mutable_chunk_id() = chunk.chunk_id();
-      (void)co_await host.server.rpc_client.call_method<pb::CreateChunk>(server_id, creation, deadline);
-    });
-    co_await yield_execution();
-  }
   pb::AppendChunk::Request request;
   *request.mutable_chunk_id() = chunk.chunk_id();
   request.set_offset(offset);

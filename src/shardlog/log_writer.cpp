@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/seeded_bug.h"
-
 namespace paldera::shardlog {
 
 namespace {
@@ -129,11 +127,6 @@ Task<void> LogWriter::append_entry(std::size_t chunk_index, LogPosition position
   progress.durable_position = std::max(progress.durable_position, position + bytes.size());
   progress.progress_time = host_.clock.get_time();
 
-  if (is_bug_enabled(SeededBug::kMajorityCommits)) {
-    const auto durable_count = std::ranges::count_if(
-        chunks_, [&](const ChunkProgress& other) { return other.durable_position >= progress.durable_position; });
-    if (2 * durable_count > std::ssize(chunks_)) commit_entries(progress.durable_position);
-  }
   commit_entries(std::ranges::min_element(chunks_, {}, &ChunkProgress::durable_position)->durable_position);
 }
 
@@ -167,8 +160,6 @@ Task<Status> LogWriter::confirm_leadership(Deadline deadline) {
 
 // A check that fails never completes. The next log segment repeats it.
 Task<void> LogWriter::run_read_checks() {
-  const std::size_t required_count =
-      is_bug_enabled(SeededBug::kMajorityPassesReadCheck) ? chunks_.size() / 2 + 1 : chunks_.size();
   while (true) {
     while (passed_check_ >= requested_check_) co_await check_requested_.wait();
     ++started_check_;
@@ -176,7 +167,7 @@ Task<void> LogWriter::run_read_checks() {
     Condition passed;
     TaskGroup calls;
     for (const ChunkProgress& progress : chunks_) calls.spawn_task(check_chunk(progress.chunk, passed_count, passed));
-    while (passed_count < required_count) co_await passed.wait();
+    while (passed_count < chunks_.size()) co_await passed.wait();
     passed_check_ = started_check_;
     check_passed_.notify_all();
   }

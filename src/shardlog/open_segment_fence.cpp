@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/seeded_bug.h"
 #include "rpc/conversions.h"
 
 namespace paldera::shardlog {
@@ -16,7 +15,6 @@ bool holds_chunk(const std::optional<FenceReply>& reply) {
 }
 
 bool is_continuous(const std::optional<FenceReply>& reply) {
-  if (is_bug_enabled(SeededBug::kRestartedChunkIsTrusted)) return holds_chunk(reply);
   return reply && reply->state() == FenceReply::STATE_CONTINUOUS;
 }
 
@@ -47,25 +45,12 @@ OpenSegmentFence::OpenSegmentFence(HostContext& host, ShardId shard_id, pb::LogS
 }
 
 Task<Result<FenceReply>> OpenSegmentFence::request_fence(const pb::LogChunk& chunk) {
-  const ServerId server_id{chunk.server_id()};
-  RpcClient& client = host_.server.rpc_client;
-  std::uint64_t unfenced_length = 0;
-  if (is_bug_enabled(SeededBug::kTailIsReadBeforeFence)) {
-    pb::ShardHeartbeat::Request query;
-    query.add_shards()->set_shard_id(to_integer(shard_id_));
-    *query.mutable_shards(0)->add_chunk_ids() = chunk.chunk_id();
-    CO_ASSIGN_OR_RETURN(const auto state, co_await client.call_method<pb::ShardHeartbeat>(server_id, query, deadline_));
-    unfenced_length = state.shards(0).chunks(0).length();
-    co_await host_.clock.sleep_for(host_.get_failure_timeout());
-  }
   pb::FenceChunk::Request request;
   *request.mutable_chunk_id() = chunk.chunk_id();
   request.set_device_id(chunk.device_id());
   const Deadline deadline = std::min(deadline_, host_.clock.get_deadline(2 * host_.get_failure_timeout()));
-  CO_ASSIGN_OR_RETURN(FenceReply reply, co_await client.call_method<pb::FenceChunk>(server_id, request, deadline));
-  if (is_bug_enabled(SeededBug::kTailIsReadBeforeFence)) reply.set_length(unfenced_length);
-  if (is_bug_enabled(SeededBug::kAppendCreatesChunk) && !holds_chunk(reply)) reply.Clear();
-  co_return reply;
+  co_return co_await host_.server.rpc_client.call_method<pb::FenceChunk>(ServerId{chunk.server_id()}, request,
+                                                                         deadline);
 }
 
 Task<void> OpenSegmentFence::fence_chunk(int index) {
@@ -108,7 +93,7 @@ std::uint64_t OpenSegmentFence::select_tail_length() const {
   for (const auto& reply : replies_) {
     if (holds_chunk(reply)) lengths.push_back(reply->length());
   }
-  return is_bug_enabled(SeededBug::kShortestTail) ? std::ranges::min(lengths) : std::ranges::max(lengths);
+  return std::ranges::max(lengths);
 }
 
 Task<Result<Buffer>> OpenSegmentFence::read_range(std::uint64_t offset, std::uint64_t end_offset) {

@@ -4,7 +4,6 @@
 
 #include "base/log.h"
 #include "base/scope_exit.h"
-#include "base/seeded_bug.h"
 #include "shardlog/shard_record.h"
 #include "shardlog/snapshot_transfer.h"
 
@@ -74,8 +73,7 @@ void Replica::check_health() {
 }
 
 void Replica::process_heartbeat(ServerId sender_id, bool proves_contact, const pb::ShardHeartbeat::Shard& heartbeat) {
-  const bool keeps_old_chain = is_bug_enabled(SeededBug::kFollowerUsesOldChain) && !state_.get_record().chain().empty();
-  if (heartbeat.has_record() && !keeps_old_chain) state_.observe_record(heartbeat.record());
+  if (heartbeat.has_record()) state_.observe_record(heartbeat.record());
   if (sender_id == host_.server.server_id) return;
   state_.observe_commit_position(heartbeat.commit_position(), heartbeat.revision());
   if (sender_id != state_.get_leader_id() || !proves_contact) return;
@@ -253,13 +251,7 @@ Task<Result<pb::ShardLogRecord>> Replica::raise_epoch() {
   is_raising_epoch_ = true;
   const ScopeExit reset([&] { is_raising_epoch_ = false; });
   const Deadline deadline = host_.clock.get_deadline(kEpochTimeout * host_.get_failure_timeout());
-  if (is_bug_enabled(SeededBug::kRevisionIsNotChecked)) CO_RETURN_IF_ERROR(co_await state_.refresh_record());
   pb::ShardLogRecord record = state_.get_record();
-  if (is_bug_enabled(SeededBug::kTakeoverUsesCachedChain)) {
-    CO_ASSIGN_OR_RETURN(const auto current, co_await read_record(host_.server, state_.get_shard_id(), deadline));
-    record.set_revision(current.revision());
-    record.set_epoch(current.epoch());
-  }
   record.set_epoch(record.epoch() + 1);
   record.set_leader_id(to_integer(host_.server.server_id));
   // At the start of a site the latency of etcd is unknown, and no client is waiting for a fast retry.

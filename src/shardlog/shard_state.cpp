@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "base/seeded_bug.h"
 #include "shardlog/log_chunks.h"
 #include "shardlog/shard_record.h"
 
@@ -68,7 +67,7 @@ void ShardState::observe_record(const pb::ShardLogRecord& record) {
 
 void ShardState::observe_commit_position(LogPosition position, std::int64_t revision) {
   if (position <= commit_position_) return;
-  if (revision > record_.revision() && !is_bug_enabled(SeededBug::kFollowerUsesOldChain)) return;
+  if (revision > record_.revision()) return;
   commit_position_ = position;
   changed_.request_work();
 }
@@ -81,11 +80,6 @@ Task<Status> ShardState::refresh_record() {
   if (!is_older(current, seen)) {
     coordinator_error_.reset();
     observe_record(current);
-    co_return Status{};
-  }
-  if (is_bug_enabled(SeededBug::kRevisionIsNotChecked)) {
-    record_ = current;
-    commit_position_ = 0;
     co_return Status{};
   }
   const Error error = make_error(

@@ -4,11 +4,11 @@
 
 #include <CLI/CLI.hpp>
 #include <cstdio>
+#include <map>
 #include <thread>
 
 #include "base/log.h"
 #include "simulation/simulator/scenario.h"
-#include "support/scoped_seeded_bug.h"
 
 namespace paldera {
 namespace {
@@ -19,32 +19,11 @@ struct SimulatorOptions {
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1;
   unsigned job_count = std::thread::hardware_concurrency();
-  std::optional<SeededBug> bug;
   bool is_verbose = false;
   bool stops_at_failure = false;
 };
 
-const std::map<std::string, SeededBug> kBugsByName{
-    {"skipped-sync", SeededBug::kSkippedSync},
-    {"early-acknowledgement", SeededBug::kEarlyAcknowledgement},
-    {"restarted-chunk-stays-open", SeededBug::kRestartedChunkStaysOpen},
-    {"fence-is-only-durable", SeededBug::kFenceIsOnlyDurable},
-    {"restarted-chunk-is-trusted", SeededBug::kRestartedChunkIsTrusted},
-    {"shortest-tail", SeededBug::kShortestTail},
-    {"tail-is-read-before-fence", SeededBug::kTailIsReadBeforeFence},
-    {"append-creates-chunk", SeededBug::kAppendCreatesChunk},
-    {"takeover-uses-cached-chain", SeededBug::kTakeoverUsesCachedChain},
-    {"tail-is-applied-before-publication", SeededBug::kTailIsAppliedBeforePublication},
-    {"chain-is-published-before-copy", SeededBug::kChainIsPublishedBeforeCopy},
-    {"segment-is-closed-in-place", SeededBug::kSegmentIsClosedInPlace},
-    {"chain-is-written-without-cas", SeededBug::kChainIsWrittenWithoutCas},
-    {"majority-commits", SeededBug::kMajorityCommits},
-    {"majority-passes-read-check", SeededBug::kMajorityPassesReadCheck},
-    {"follower-uses-old-chain", SeededBug::kFollowerUsesOldChain},
-    {"revision-is-not-checked", SeededBug::kRevisionIsNotChecked}};
-
-bool run_seed(std::uint64_t seed, const SimulatorOptions& options) {
-  const ScopedSeededBug scoped_bug(options.bug);
+bool run_seed(std::uint64_t seed) {
   const ScenarioReport report = run_scenario(seed);
   std::size_t fault_count = 0;
   for (const auto& [name, count] : report.fault_counts) fault_count += count;
@@ -55,12 +34,12 @@ bool run_seed(std::uint64_t seed, const SimulatorOptions& options) {
   return report.violations.empty();
 }
 
-pid_t start_seed_process(std::uint64_t seed, const SimulatorOptions& options) {
+pid_t start_seed_process(std::uint64_t seed) {
   const pid_t pid = fork();
   CHECK(pid >= 0);
   if (pid != 0) return pid;
   alarm(kSeedTimeoutSeconds);
-  std::exit(run_seed(seed, options) ? 0 : 1);
+  std::exit(run_seed(seed) ? 0 : 1);
 }
 
 int run_seeds(const SimulatorOptions& options) {
@@ -71,7 +50,7 @@ int run_seeds(const SimulatorOptions& options) {
     const bool has_more = started_count < options.seed_count && !(options.stops_at_failure && failed_count > 0);
     if (has_more && running_seeds.size() < options.job_count) {
       const std::uint64_t seed = options.first_seed + started_count++;
-      running_seeds[start_seed_process(seed, options)] = seed;
+      running_seeds[start_seed_process(seed)] = seed;
       continue;
     }
     int wait_status = 0;
@@ -92,17 +71,14 @@ int run_seeds(const SimulatorOptions& options) {
 int main(int argument_count, char** arguments) {
   using namespace paldera;
   SimulatorOptions options;
-  std::string bug_name;
   CLI::App app("Runs the services of both sites under random faults, in virtual time.");
   app.add_option("--seed", options.first_seed, "First seed");
   app.add_option("--count", options.seed_count, "Number of consecutive seeds");
   app.add_option("--jobs", options.job_count, "Seeds that run at once")->check(CLI::PositiveNumber);
-  app.add_option("--bug", bug_name, "Enables a seeded bug")->check(CLI::IsMember(kBugsByName));
   app.add_flag("--verbose", options.is_verbose, "Prints the faults and the servers' logs");
   app.add_flag("--stop-at-failure", options.stops_at_failure, "Starts no seed after one has failed");
   CLI11_PARSE(app, argument_count, arguments);
-  if (!bug_name.empty()) options.bug = kBugsByName.at(bug_name);
   set_log_level(options.is_verbose ? LogLevel::kDebug : LogLevel::kOff);
-  if (options.seed_count == 1) return run_seed(options.first_seed, options) ? 0 : 1;
+  if (options.seed_count == 1) return run_seed(options.first_seed) ? 0 : 1;
   return run_seeds(options);
 }
