@@ -8,19 +8,19 @@ limit_count = $(shell echo $$(( $(1) < $(2) ? ($(1) > 0 ? $(1) : 1) : ($(2) > 0 
 # A compiler needs up to 1.5 GiB. A test cluster needs about 6 cores and 8 GiB.
 JOBS ?= $(call limit_count,$(CORE_COUNT),$(MEMORY_MIB) / 1536)
 CLUSTER_JOBS ?= $(call limit_count,$(CORE_COUNT) / 6,$(MEMORY_MIB) / 8192)
-# The sanitizer build doubles the compile time, so `make test` includes it from 8 cores on.
+# The sanitizer build doubles the compile time, so `make test` includes it and the mutations from 8 cores on.
 SANITIZE ?= $(shell [ $(CORE_COUNT) -ge 8 ] && echo 1)
 
 CXX_FILES = $(shell find examples src tests -name '*.cpp' -o -name '*.h')
 PYTHON_DIRECTORIES := python tools tests
 
 .NOTPARALLEL:
-.PHONY: build test demo bench package package-test lint format fuzz sanitize unit-test cluster-test dependencies clean
+.PHONY: build test demo bench package package-test lint format fuzz sanitize unit-test mutation-test cluster-test dependencies clean
 
 build: dependencies build/release/build.ninja
 	ninja -C build/release -j$(JOBS) paldera
 
-test: unit-test lint $(if $(SANITIZE),sanitize) cluster-test
+test: unit-test lint $(if $(SANITIZE),sanitize mutation-test) cluster-test
 
 demo: build
 	$(PYTHON) tools/demo.py
@@ -41,6 +41,10 @@ unit-test: dependencies build/release/build.ninja
 sanitize: dependencies build/asan/build.ninja
 	ninja -C build/asan -j$(JOBS)
 	ctest --preset asan -j$(JOBS)
+
+mutation-test: dependencies build/release/build.ninja
+	ninja -C build/release -j$(JOBS)
+	$(PYTHON) tools/run_mutations.py --jobs $(call limit_count,$(JOBS) / 2,$(JOBS))
 
 FUZZ_SECONDS ?= 60
 fuzz: dependencies build/fuzz/build.ninja
