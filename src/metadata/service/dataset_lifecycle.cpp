@@ -80,6 +80,7 @@ Task<Result<pb::Entry>> DatasetLifecycle::make_entry(ShardSession& session, cons
   pb::Mutation mutation;
   mutation.mutable_make_directory()->set_path(path);
   mutation.mutable_make_directory()->set_creates_parents(true);
+  mutation.mutable_make_directory()->set_is_implicit(true);
   const Result<pb::MutationResult> result = co_await mutate_parent(session, path, std::move(mutation), deadline);
   if (result.has_error(ErrorCode::kAlreadyExists)) {
     co_return make_error(ErrorCode::kNotDirectory, "'{}' is not a directory", path);
@@ -109,6 +110,7 @@ Task<Status> DatasetLifecycle::complete_removal(ShardSession& session, std::stri
   removal.set_path(path);
   removal.set_entry_sequence(record->dataset().parent_sequence());
   removal.set_child_sequence(record->pending_removal_sequence());
+  removal.set_requires_implicit(record->removal_requires_implicit());
   CO_RETURN_IF_ERROR(co_await mutate_parent(session, path, std::move(mutation), deadline));
 
   pb::Operation operation;

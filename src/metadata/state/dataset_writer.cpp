@@ -143,14 +143,14 @@ std::uint64_t DatasetWriter::create_missing_directories(std::string_view path, c
   PathLocation parent{.directory_id = location.directory_id};
   for (std::size_t count = location.missing_directory_count; count > 0; --count) {
     const std::string_view directory = get_path_prefix(path, get_path_depth(path) - count);
-    create_entry(make_event(pb::EVENT_TYPE_MAKE_DIRECTORY, directory), parent, std::nullopt);
+    create_entry(make_event(pb::EVENT_TYPE_MAKE_DIRECTORY, directory), parent, std::nullopt, true);
     parent.directory_id = get_last_sequence();
   }
   return parent.directory_id;
 }
 
 pb::EntryRecord DatasetWriter::create_entry(pb::Event event, const PathLocation& location,
-                                            std::optional<pb::FileContent> content) {
+                                            std::optional<pb::FileContent> content, bool is_implicit) {
   const std::string path = event.path();
   const std::uint64_t directory_id = create_missing_directories(path, location);
   pb::EntryRecord record;
@@ -164,6 +164,11 @@ pb::EntryRecord DatasetWriter::create_entry(pb::Event event, const PathLocation&
   entry.set_is_incomplete(event.type() == pb::EVENT_TYPE_RECOVERED);
   entry.set_is_lost(entry.type() == pb::ENTRY_TYPE_FILE && !content);
   entry.set_is_replicated_from_peer(event.sequence() != 0);
+  if (update_.get_format_version() >= 2) {
+    if (event.sequence() == 0) event.set_has_versioned_tag(entry.type() == pb::ENTRY_TYPE_FILE);
+    entry.set_has_versioned_tag(event.has_versioned_tag());
+    entry.set_is_implicit(is_implicit);
+  }
 
   pb::Inode inode;
   inode.set_directory_id(directory_id);
@@ -186,6 +191,7 @@ pb::EntryRecord DatasetWriter::rename_entry(pb::Event event, const PathLocation&
   append_entry_event(event, record.entry());
   unbind_name(source.directory_id, event.old_path(), record);
   record_vacated_name(event.old_path(), record.entry(), is_directory);
+  record.mutable_entry()->clear_is_implicit();
   bind_name(destination.directory_id, event.path(), record);
   if (std::optional<pb::EventRecord> creation = read_event(record.entry().sequence())) {
     set_inode_location(*creation, destination.directory_id, event.path());
@@ -200,6 +206,7 @@ pb::EntryRecord DatasetWriter::set_attributes(pb::Event event, const PathLocatio
   append_entry_event(event, record.entry());
   unbind_name(location.directory_id, event.path(), record);
   merge_attributes(*record.mutable_entry()->mutable_attributes(), event.attributes());
+  record.mutable_entry()->clear_is_implicit();
   bind_name(location.directory_id, event.path(), record);
   return record;
 }
@@ -295,6 +302,7 @@ void DatasetWriter::record_lost_file(pb::Event event, LocatedFile file) {
 
 void DatasetWriter::mark_file_lost(LocatedFile file) {
   file.record.mutable_entry()->set_is_lost(true);
+  file.record.mutable_entry()->clear_md5();
   if (file.record.entry().sequence() > record_.dataset().remote_safe_sequence()) {
     file.record.set_lacks_remote_copy(true);
     record_.mutable_dataset()->set_has_unreplicated_loss(true);
@@ -310,6 +318,17 @@ pb::EntryRecord DatasetWriter::relocate_file(LocatedFile file, pb::FileContent c
   file.record.mutable_entry()->set_is_lost(false);
   store_file_entry(file);
   return std::move(file.record);
+}
+
+void DatasetWriter::record_md5(LocatedFile file, std::string md5) {
+  file.record.mutable_entry()->set_md5(std::move(md5));
+  store_file_entry(file);
+}
+
+void DatasetWriter::mark_directory_explicit(std::string_view path, const PathLocation& location) {
+  pb::EntryRecord record = *location.record;
+  record.mutable_entry()->clear_is_implicit();
+  update_.put_record(make_entry_key(location.directory_id, path, record), record);
 }
 
 void DatasetWriter::change_state(pb::Event event) {

@@ -24,7 +24,8 @@ class DatasetWriter : public DatasetReader {
       : DatasetReader(update.get_store(), record, &update.get_directory_cache()), update_(update), record_(record) {}
 
   // Makes a file, directory or symbolic link, after its missing ancestors. A file without content is lost.
-  pb::EntryRecord create_entry(pb::Event event, const PathLocation& location, std::optional<pb::FileContent> content);
+  pb::EntryRecord create_entry(pb::Event event, const PathLocation& location, std::optional<pb::FileContent> content,
+                               bool is_implicit = false);
   pb::EntryRecord rename_entry(pb::Event event, const PathLocation& source, const PathLocation& destination);
   pb::EntryRecord set_attributes(pb::Event event, const PathLocation& location);
   void remove_directory(pb::Event event, const PathLocation& location);
@@ -38,6 +39,9 @@ class DatasetWriter : public DatasetReader {
   // These two are not events: extents are local to a site.
   void mark_file_lost(LocatedFile file);
   pb::EntryRecord relocate_file(LocatedFile file, pb::FileContent content);
+  // Nor are these two, which change only the fields of an entry that are local to a site.
+  void record_md5(LocatedFile file, std::string md5);
+  void mark_directory_explicit(std::string_view path, const PathLocation& location);
   // Forgets vacated names and frees purged files up to the acknowledged sequence number, one step's worth.
   void release_acknowledged_events();
   // The sequence number that the peer must acknowledge before `path` may be bound to `entry`; 0 if none (I10).

@@ -32,6 +32,8 @@ Status dispatch_mutation(const MutationContext& context, const Mutation& mutatio
       return restore_file(context, mutation.restore_file().path());
     case Mutation::kPurgeFiles:
       return purge_files(context, mutation.purge_files().path());
+    case Mutation::kRecordMd5:
+      return record_md5(context, mutation.record_md5());
     case Mutation::kRecordLostFile:
       return record_lost_file(context, mutation.record_lost_file().file_id());
     case Mutation::kApplyEvent:
@@ -49,7 +51,7 @@ Status dispatch_mutation(const MutationContext& context, const Mutation& mutatio
 
 bool has_stored_outcome(const Mutation& mutation) {
   if (mutation.has_acknowledge_events()) return mutation.acknowledge_events().allows_rewind();
-  return !mutation.has_apply_event() && !mutation.has_remove_dataset_entry();
+  return !mutation.has_apply_event() && !mutation.has_remove_dataset_entry() && !mutation.has_record_md5();
 }
 
 const std::string& get_target_path(const Mutation& mutation) {

@@ -12,6 +12,9 @@ Status make_directory(const MutationContext& context, DatasetWriter& writer, con
                       const Mutation::MakeDirectory& request) {
   ASSIGN_OR_RETURN(const PathLocation location, writer.resolve_path(request.path()));
   if (location.record && request.creates_parents() && location.record->entry().type() == pb::ENTRY_TYPE_DIRECTORY) {
+    if (location.record->entry().is_implicit() && !request.is_implicit()) {
+      writer.mark_directory_explicit(request.path(), location);
+    }
     context.set_entry(writer, *location.record, request.path());
     return {};
   }
@@ -21,7 +24,8 @@ Status make_directory(const MutationContext& context, DatasetWriter& writer, con
   }
   pb::Event event = make_event(pb::EVENT_TYPE_MAKE_DIRECTORY, request.path());
   if (request.has_attributes()) *event.mutable_attributes() = request.attributes();
-  context.set_entry(writer, writer.create_entry(std::move(event), location, std::nullopt), request.path());
+  context.set_entry(writer, writer.create_entry(std::move(event), location, std::nullopt, request.is_implicit()),
+                    request.path());
   return {};
 }
 
@@ -91,21 +95,28 @@ Error make_not_empty_error(std::string_view path) {
   return make_error(ErrorCode::kNotEmpty, "directory '{}' is not empty", path);
 }
 
-Status remove_dataset(DatasetWriter& writer, const pb::DatasetRecord& dataset) {
+Status remove_dataset(DatasetWriter& writer, pb::DatasetRecord& dataset, bool requires_implicit) {
+  if (requires_implicit && dataset.dataset().state() != pb::DATASET_STATE_OPEN) {
+    return make_error(ErrorCode::kConflict, "dataset '{}' was finished or aborted explicitly", writer.get_path());
+  }
   if (!writer.is_directory_empty(kRootDirectoryId)) return make_not_empty_error(writer.get_path());
   if (dataset.acknowledged_draft_count() > 0) {
     return make_error(ErrorCode::kNotEmpty, "dataset '{}' has {} saved files that are still open", writer.get_path(),
                       dataset.acknowledged_draft_count());
   }
+  dataset.set_removal_requires_implicit(requires_implicit);
   writer.change_state(make_event(pb::EVENT_TYPE_REMOVE_DIRECTORY, writer.get_path()));
   return {};
 }
 
-Status remove_directory(DatasetWriter& writer, const std::string& path) {
+Status remove_directory(DatasetWriter& writer, const std::string& path, bool requires_implicit) {
   ASSIGN_OR_RETURN(const PathLocation location, writer.find_entry(path));
   const pb::Entry& entry = location.record->entry();
   if (entry.type() != pb::ENTRY_TYPE_DIRECTORY) {
     return make_error(ErrorCode::kNotDirectory, "'{}' is not a directory", path);
+  }
+  if (requires_implicit && !entry.is_implicit()) {
+    return make_error(ErrorCode::kConflict, "directory '{}' was made explicitly", path);
   }
   if (!writer.is_directory_empty(entry.sequence())) return make_not_empty_error(path);
   writer.remove_directory(make_event(pb::EVENT_TYPE_REMOVE_DIRECTORY, path), location);
@@ -144,9 +155,12 @@ Status change_live_dataset(const MutationContext& context, const Mutation& mutat
       return rename_entry(context, writer, mutation.rename());
     case Mutation::kSetAttributes:
       return set_attributes(context, writer, mutation.set_attributes());
-    case Mutation::kRemoveDirectory:
-      if (mutation.remove_directory().path() == writer.get_path()) return remove_dataset(writer, *dataset);
-      return remove_directory(writer, mutation.remove_directory().path());
+    case Mutation::kRemoveDirectory: {
+      const Mutation::RemoveDirectory& removal = mutation.remove_directory();
+      const bool requires_implicit = removal.requires_implicit() && context.get_update().get_format_version() >= 2;
+      if (removal.path() == writer.get_path()) return remove_dataset(writer, *dataset, requires_implicit);
+      return remove_directory(writer, removal.path(), requires_implicit);
+    }
     case Mutation::kDeleteFile:
       return delete_file(writer, mutation.delete_file().path());
     case Mutation::kFinishDataset:
@@ -164,6 +178,13 @@ Status remove_dataset_entry(const MutationContext& context, const Mutation::Remo
   pb::Event event = make_event(pb::EVENT_TYPE_REMOVE_DIRECTORY, request.path());
   event.set_child_sequence(request.child_sequence());
   writer.remove_directory(std::move(event), *location);
+  // The directory was made explicit while its dataset was being removed. The dataset needs a newer entry to return.
+  if (const pb::Entry& entry = location->record->entry();
+      request.requires_implicit() && !entry.is_implicit() && context.get_update().get_format_version() >= 2) {
+    pb::Event creation = make_event(pb::EVENT_TYPE_MAKE_DIRECTORY, request.path());
+    if (entry.has_attributes()) *creation.mutable_attributes() = entry.attributes();
+    writer.create_entry(std::move(creation), {.directory_id = location->directory_id}, std::nullopt);
+  }
   return {};
 }
 
@@ -195,6 +216,17 @@ Status purge_files(const MutationContext& context, const std::string& path) {
   }
   context.get_result().set_affected_count(context.get_operation().prior_affected_count() + file_ids.size());
   return file_ids.size() == kMaxStepItemCount ? context.request_next_step(last_path) : Status{};
+}
+
+Status record_md5(const MutationContext& context, const Mutation::RecordMd5& request) {
+  if (context.get_update().get_format_version() < 2) {
+    return Error{ErrorCode::kInvalidArgument, "stored-data format 1 has no MD5 digests"};
+  }
+  ASSIGN_OR_RETURN(pb::DatasetRecord* const dataset, context.find_dataset());
+  DatasetWriter writer(context.get_update(), *dataset);
+  ASSIGN_OR_RETURN(LocatedFile file, writer.find_file(request.file_id()));
+  if (!file.record.entry().is_lost()) writer.record_md5(std::move(file), request.md5());
+  return {};
 }
 
 Status record_lost_file(const MutationContext& context, std::uint64_t file_id) {

@@ -12,6 +12,7 @@ Status change_live_dataset(const MutationContext& context, const pb::Mutation& m
 Status remove_dataset_entry(const MutationContext& context, const pb::Mutation::RemoveDatasetEntry& request);
 Status restore_file(const MutationContext& context, const std::string& path);
 Status purge_files(const MutationContext& context, const std::string& path);
+Status record_md5(const MutationContext& context, const pb::Mutation::RecordMd5& request);
 Status record_lost_file(const MutationContext& context, std::uint64_t file_id);
 
 }  // namespace paldera::metadata

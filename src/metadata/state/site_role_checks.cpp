@@ -40,6 +40,7 @@ Status check_site_role(const MutationContext& context, const Mutation& mutation)
       if (role == pb::SITE_ROLE_PRIMARY) return {};
       return Error{ErrorCode::kReadOnlySite, "this site is not a primary and accepts no acknowledgements"};
     case Mutation::kDiscardDraft:
+    case Mutation::kRecordMd5:
       return {};
     case Mutation::kRelocateExtents:
       return check_site_accepts_data(role, dataset, true);
