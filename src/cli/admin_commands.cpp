@@ -5,6 +5,7 @@
 #include "proto/repair.pb.h"
 #include "replication/dataset_positions.h"
 #include "topology/datasets.h"
+#include "topology/purge_suspension.h"
 
 namespace paldera {
 namespace {
@@ -24,6 +25,11 @@ Task<Status> purge_in_dataset(Client& client, std::string dataset_path, std::str
 }
 
 Task<Status> purge_files(Session& session, const AdminOptions& options) {
+  if (are_purges_suspended(session.get_client().get_view().get_map())) {
+    co_return Error{ErrorCode::kConflict,
+                    "purges are suspended because this site was promoted: check 'ls -r --deleted /', then run "
+                    "'admin resume-purges'"};
+  }
   CO_RETURN_IF_ERROR(co_await session.confirm_action(
       fmt::format("Purge the deleted files at or below {}, so that they cannot be restored?", options.path),
       options.is_confirmed));

@@ -22,8 +22,10 @@ int get_exit_status(ErrorCode code) {
   }
 }
 
-void print_error(const Error& error) {
-  std::fputs(fmt::format("paldera: {}\n", escape_control_characters(error.message)).c_str(), stderr);
+void print_notice(std::string_view message) {
+  std::fputs(fmt::format("paldera: {}\n", escape_control_characters(message)).c_str(), stderr);
 }
+
+void print_error(const Error& error) { print_notice(error.message); }
 
 }  // namespace paldera

@@ -14,5 +14,6 @@ inline constexpr int kExitFull = 5;
 int get_exit_status(ErrorCode code);
 // Writes one line to standard error, with control characters escaped.
 void print_error(const Error& error);
+void print_notice(std::string_view message);
 
 }  // namespace paldera

@@ -16,7 +16,6 @@ constexpr std::uint32_t kEventsPerPage = 1000;
 
 struct ReplicationOptions {
   std::string path;
-  bool is_confirmed = false;
   bool removes_priority = false;
 };
 
@@ -25,34 +24,6 @@ Task<Result<typename Method::Response>> call_board(Session& session, typename Me
   request.set_shard_id(to_integer(kBoardShardId));
   return session.get_client().get_router().call_leader<Method>(request,
                                                                session.get_clock().get_deadline(kRequestTimeout));
-}
-
-Task<Status> declare_primary_lost(Session& session, const ReplicationOptions& options) {
-  Client& client = session.get_client();
-  const pb::ClusterMap& map = client.get_view().get_map();
-  if (map.role() != pb::SITE_ROLE_REPLICA && map.role() != pb::SITE_ROLE_PROMOTED) {
-    co_return make_error(ErrorCode::kConflict, "site {} is not a replica: run this command at the surviving site",
-                         map.settings().site_name());
-  }
-  CO_RETURN_IF_ERROR(co_await session.confirm_action(
-      fmt::format("Declare site {} lost? It is permanently fenced, and its unreplicated files never reach this site.",
-                  map.peer().site_name()),
-      options.is_confirmed));
-  CO_ASSIGN_OR_RETURN(const auto response, co_await client.call_site<pb::DeclarePrimaryLost>({}));
-  pb::ListDatasets::Request request;
-  request.set_min_map_version(response.map_version());
-  co_return co_await visit_site_datasets(client, request, [&](const pb::Dataset& dataset) -> Task<Status> {
-    if (!dataset.is_replicated_from_peer() || dataset.state() == pb::DATASET_STATE_REMOVED) co_return Status{};
-    const bool is_finished = dataset.state() != pb::DATASET_STATE_OPEN;
-    co_await session.print_result(
-        JsonObject()
-            .add_string("path", dataset.path())
-            .add_number("last_sequence", dataset.last_sequence())
-            .add_boolean("finished", is_finished),
-        fmt::format("{:>10}  {:<10}  {}", dataset.last_sequence(), is_finished ? "finished" : "unfinished",
-                    escape_control_characters(dataset.path())));
-    co_return Status{};
-  });
 }
 
 // Files are saved under their present names. One that was deleted since, and not purged, keeps the name of its close.
@@ -114,10 +85,6 @@ Task<Status> print_replication_status(Session& session) {
 
 void add_replication_commands(Command admin) {
   auto& options = admin.create_options<ReplicationOptions>();
-
-  Command declare = admin.add_command("declare-primary-lost", "At the replica: fence the primary and accept writes");
-  declare.add_flag("-y,--yes", "Do not ask for confirmation", options.is_confirmed);
-  declare.set_client_action([&options](Session& session) { return declare_primary_lost(session, options); });
 
   Command export_files =
       admin.add_command("export-unreplicated", "At a primary: download the files that are not remote-safe");

@@ -6,6 +6,7 @@
 #include "cli/site_operator.h"
 #include "status/forecast.h"
 #include "status/planned_changes.h"
+#include "topology/purge_suspension.h"
 
 namespace paldera {
 namespace {
@@ -247,7 +248,9 @@ Task<Status> run_status(Session& session, bool includes_devices) {
   append_health(text, status);
   for (const std::string& line : describe_planned_changes(status)) append_report_line(text, "Change", line);
   append_usage(text, status);
-  co_await session.print_result(describe_status(status), text);
+  const bool is_suspended = are_purges_suspended(session.get_client().get_view().get_map());
+  if (is_suspended) append_report_line(text, "ALERT", "purges are suspended until 'admin resume-purges'");
+  co_await session.print_result(describe_status(status).add_boolean("purges_suspended", is_suspended), text);
   co_return Status{};
 }
 

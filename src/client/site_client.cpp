@@ -141,6 +141,11 @@ Task<Result<NameState>> SiteClient::look_up_name(std::string path) {
   CO_ASSIGN_OR_RETURN(pb::LookUp::Response response, co_await look_up_path(path, std::move(request)));
   if (response.has_entry()) co_return NameState{.entry = std::move(*response.mutable_entry())};
   Error error = co_await resolve_miss(path, {ErrorCode::kNotFound, ""});
+  // After a promotion the name of a new dataset is free, although the lost primary may have used it.
+  if (error.code == ErrorCode::kPrimaryUnreachable && get_directory_dataset(get_settings(), path) == path) {
+    if (get_role() == pb::SITE_ROLE_REPLICA) co_await site_->refresh_map();
+    if (get_role() != pb::SITE_ROLE_REPLICA) error.code = ErrorCode::kNotFound;
+  }
   if (error.code != ErrorCode::kNotFound) co_return error;
   co_return NameState{.creation_status = from_proto(response.creation_status())};
 }

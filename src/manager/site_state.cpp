@@ -182,6 +182,7 @@ void SiteState::add_map(std::uint64_t known_version, pb::SendHeartbeat::Response
   partial_map.set_version(map.version());
   partial_map.set_role(map.role());
   partial_map.set_has_lost_primary(map.has_lost_primary());
+  partial_map.set_has_resumed_purges(map.has_resumed_purges());
   partial_map.set_configuration_digest(map.configuration_digest());
   partial_map.set_is_rebalancing_paused(map.is_rebalancing_paused());
   *partial_map.mutable_removed_servers() = map.removed_servers();

@@ -2,6 +2,7 @@
 
 #include "base/scope_exit.h"
 #include "metadata/service/draft_leases.h"
+#include "metadata/service/list_deleted_files.h"
 #include "metadata/service/mutate_method.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/service/relocation_methods.h"
@@ -49,6 +50,7 @@ class MetadataServiceImpl final : public MetadataService {
     register_method<pb::ListDrafts>(Access::kAnyKey, serve_list_drafts);
     register_method<pb::GetLayout>(Access::kAnyKey, serve_get_layout);
     register_method<pb::ListDirectory>(Access::kAnyKey, serve_list_directory);
+    register_method<pb::ListDeletedFiles>(Access::kAnyKey, serve_list_deleted_files);
     register_method<pb::ReadEvents>(Access::kAnyKey, serve_read_events);
     register_method<pb::ListDatasets>(Access::kAdmin, serve_list_datasets);
     register_method<pb::OpenSegment>(Access::kAnyKey, std::bind_front(&SegmentAllocator::open_segment, &allocator_));

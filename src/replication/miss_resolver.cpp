@@ -1,8 +1,8 @@
 #include "replication/miss_resolver.h"
 
 #include "base/path.h"
+#include "client/dataset_copy.h"
 #include "proto/replication.pb.h"
-#include "replication/dataset_positions.h"
 #include "topology/datasets.h"
 
 namespace paldera {
@@ -52,15 +52,16 @@ Task<Error> MissResolver::explain_after_loss(std::string path) {
   const Result<Client*> client = co_await clients_.get_local_client();
   if (!client.is_ok()) co_return client.get_error();
   std::string dataset_path(get_entry_dataset(context_.view.get_settings(), path));
-  Result<pb::Dataset> dataset = co_await read_dataset(**client, dataset_path);
-  while (dataset.is_ok() && dataset->path().empty() && dataset_path != "/") {
+  Result<pb::Dataset> dataset = co_await read_local_dataset(**client, dataset_path);
+  while ((dataset.has_error(ErrorCode::kNotFound) || dataset.has_error(ErrorCode::kNotDirectory)) &&
+         dataset_path != "/") {
     dataset_path = std::string(get_parent_path(dataset_path));
-    dataset = co_await read_dataset(**client, dataset_path);
+    dataset = co_await read_local_dataset(**client, dataset_path);
   }
   if (!dataset.is_ok()) co_return dataset.get_error();
   const bool is_finished =
       dataset->state() == pb::DATASET_STATE_FINISHED || dataset->state() == pb::DATASET_STATE_ABORTED;
-  if (is_finished || (!dataset->path().empty() && !dataset->is_replicated_from_peer())) {
+  if (is_finished || !dataset->is_replicated_from_peer()) {
     co_return make_error(ErrorCode::kNotFound, "{} does not exist", path);
   }
   co_return make_error(ErrorCode::kPrimaryUnreachable,

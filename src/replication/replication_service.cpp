@@ -1,6 +1,7 @@
 #include "replication/replication_service.h"
 
 #include "base/log.h"
+#include "replication/copy_check.h"
 #include "replication/dataset_positions.h"
 #include "replication/peer_restore.h"
 #include "replication/shard_replicator.h"
@@ -33,6 +34,7 @@ ReplicationService::ReplicationService(ServerContext context, ShardRouter& route
       board_(context, metadata_service.get_shard_host()),
       miss_resolver_(context, clients_) {
   register_site_loss_methods(context, manager_service);
+  register_copy_check_method(context, clients_);
   metadata_service.set_read_observer(std::bind_front(&LinkShares::record_read, &link_shares_));
   metadata_service.get_shard_host().add_leader_task([this](const std::shared_ptr<ShardLeader>& leader) {
     return run_in_role(pb::SITE_ROLE_REPLICA,

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "proto/replication.pb.h"
+#include "proto/site_loss.pb.h"
 #include "rpc/audited_method.h"
 
 namespace paldera {
@@ -19,13 +20,25 @@ Task<Status> change_role(ServerContext context, ManagerService& manager_service,
           return make_error(ErrorCode::kConflict, "site {} has the role {}, expected {}", map.settings().site_name(),
                             pb::SiteRole_Name(map.role()), pb::SiteRole_Name(old_role));
         }
+        if (map.role() == pb::SITE_ROLE_REPLICA) {
+          map.set_has_lost_primary(true);
+          map.set_has_resumed_purges(false);
+        }
         map.set_role(new_role);
-        if (new_role == pb::SITE_ROLE_PROMOTED) map.set_has_lost_primary(true);
         return {};
       },
       deadline));
   log_warning("the primary site was declared lost; this site now has the role {}", pb::SiteRole_Name(new_role));
   co_return Status{};
+}
+
+Status resume_purges(pb::ClusterMap& map) {
+  if (!map.has_lost_primary()) {
+    return make_error(ErrorCode::kConflict, "site {} was not promoted, so its purges are not suspended",
+                      map.settings().site_name());
+  }
+  map.set_has_resumed_purges(true);
+  return {};
 }
 
 Task<Status> send_fence(SiteClients& clients) {
@@ -44,6 +57,11 @@ void register_site_loss_methods(ServerContext context, ManagerService& manager_s
         pb::DeclarePrimaryLost::Response response;
         response.set_map_version(context.view.get_map().version());
         co_return response;
+      });
+  register_audited_method<pb::ResumePurges>(
+      context.rpc_server, [&manager_service](CallContext& call, auto) -> Task<Result<pb::ResumePurges::Response>> {
+        CO_RETURN_IF_ERROR(co_await manager_service.change_map(resume_purges, call.deadline));
+        co_return pb::ResumePurges::Response{};
       });
   context.rpc_server.register_method<pb::FencePrimary>(
       Access::kServer,

@@ -5,7 +5,7 @@
 
 namespace paldera {
 
-// Serves DeclarePrimaryLost and FencePrimary, the two changes of a site's role.
+// Serves DeclarePrimaryLost and FencePrimary, the two changes of a site's role, and ResumePurges.
 void register_site_loss_methods(ServerContext context, ManagerService& manager_service);
 
 // For the manager of a promoted site. Keeps trying to fence the former primary, which may return at any time, also from

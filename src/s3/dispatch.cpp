@@ -49,6 +49,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", kAnyLevel, kFeedParameter, stream_feed, &KeySession::streams, 0},
     {"GET", kAnyLevel, kRemoteSafeParameter, wait_until_remote_safe, &KeySession::streams, 0},
     {"GET", kService, kSettingsParameter, query_settings},
+    {"GET", kAnyLevel, kCopyCheckParameter, query_copy_check},
     {"GET", kAnyLevel, kEntryParameter, query_entry},
     {"GET", kAnyLevel, kDirectoryParameter, query_directory, &KeySession::listings, kPageBytes},
     {"GET", kAnyLevel, kEventsParameter, query_events, &KeySession::listings, kPageBytes},

@@ -62,6 +62,13 @@ class GatewayClientImpl final : public GatewayClient {
                                                    connection_.get_operation_deadline());
   }
 
+  Task<Result<pb::CheckDatasetCopy::Response>> check_dataset_copy(pb::CheckDatasetCopy::Request request) override {
+    http::Fields parameters{{kCopyCheckParameter, ""}, {"wait-ns", std::to_string(request.wait_ns())}};
+    if (request.skips_primary()) parameters.add_field("skips-primary", "");
+    return query_message<pb::CheckDatasetCopy::Response>(request.dataset_path(), parameters,
+                                                         connection_.get_operation_deadline());
+  }
+
   Task<Result<pb::DatasetState>> follow_dataset(std::string dataset_path, std::uint64_t from_sequence,
                                                 EventVisitor visitor) override {
     Status visit_status;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/store_reader.h"
+#include "proto/site_loss.pb.h"
 #include "s3/gateway_connection.h"
 
 namespace paldera::s3 {
@@ -13,6 +14,7 @@ class GatewayClient : public StoreReader {
 
   // One PutObject. The entry has the sequence number, size, checksum and remote-safe state.
   virtual Task<Result<pb::Entry>> put_file(std::string path, Buffer data) = 0;
+  virtual Task<Result<pb::CheckDatasetCopy::Response>> check_dataset_copy(pb::CheckDatasetCopy::Request request) = 0;
 };
 
 }  // namespace paldera::s3

@@ -44,6 +44,7 @@ Task<Status> query_settings(Call& call);
 Task<Status> query_entry(Call& call);
 Task<Status> query_directory(Call& call);
 Task<Status> query_events(Call& call);
+Task<Status> query_copy_check(Call& call);
 
 // Selects the operation and runs it within the key's limits.
 Task<Status> dispatch_call(Call& call);

@@ -6,11 +6,12 @@ namespace paldera::s3 {
 inline constexpr char kFeedParameter[] = "paldera-feed";
 inline constexpr char kRemoteSafeParameter[] = "paldera-remote-safe";
 inline constexpr char kFileIdParameter[] = "paldera-file-id";
-// The responses to these four are serialized Protocol Buffers messages.
+// The responses to these five are serialized Protocol Buffers messages.
 inline constexpr char kSettingsParameter[] = "paldera-settings";
 inline constexpr char kEntryParameter[] = "paldera-entry";
 inline constexpr char kDirectoryParameter[] = "paldera-directory";
 inline constexpr char kEventsParameter[] = "paldera-events";
+inline constexpr char kCopyCheckParameter[] = "paldera-copy-check";
 inline constexpr char kMessageContentType[] = "application/x-protobuf";
 
 // In a request: respond with the same field, which holds the file's Entry message in base64.

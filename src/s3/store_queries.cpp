@@ -1,3 +1,4 @@
+#include "client/dataset_copy.h"
 #include "s3/operations.h"
 #include "s3/protocol_extensions.h"
 
@@ -25,6 +26,15 @@ Task<Status> query_settings(Call& call) {
 }
 
 Task<Status> query_entry(Call& call) { return send_message(call, call.get_client().look_up_entry(call.get_path())); }
+
+Task<Status> query_copy_check(Call& call) {
+  pb::CheckDatasetCopy::Request request;
+  request.set_dataset_path(call.get_path());
+  CO_ASSIGN_OR_RETURN(const std::uint64_t wait_ns, call.parse_number("wait-ns", 0));
+  request.set_wait_ns(wait_ns);
+  request.set_skips_primary(call.get_parameters().has_field("skips-primary"));
+  co_return co_await send_message(call, check_dataset_copy(call.get_client(), std::move(request)));
+}
 
 Task<Status> query_directory(Call& call) {
   const http::Fields& parameters = call.get_parameters();

@@ -4,6 +4,7 @@
 #include "metadata/service/draft_leases.h"
 #include "metadata/state/dataset_trimming.h"
 #include "metadata/state/limits.h"
+#include "topology/purge_suspension.h"
 
 namespace paldera::metadata {
 namespace {
@@ -137,6 +138,9 @@ class ShardMaintenance {
     const std::uint64_t now_ns = session_.get_shard_clock_ns();
     const std::uint64_t retention_ns = session_.get_settings().retention_ns();
     if (is_read_only_site(session_.get_role()) || retention_ns >= now_ns) co_return Status{};
+    // A server that has just started may have a map from before the promotion.
+    const pb::ClusterMap& map = session_.get_context().view.get_map();
+    if (map.version() < session_.read_shard().map_version() || are_purges_suspended(map)) co_return Status{};
     const std::uint64_t end_ns = now_ns - retention_ns;
     CO_RETURN_IF_ERROR(co_await visit_table(Table::kRetention, &ShardMaintenance::purge_files, retention_cursor_,
                                             make_key(Table::kRetention, end_ns)));

@@ -61,6 +61,9 @@ Status check_site_role(const MutationContext& context, const Mutation& mutation)
         if (location.is_ok() && !location->record->entry().is_replicated_from_peer()) dataset = nullptr;
       }
       break;
+    case Mutation::kRestoreFile:  // The file may be the source of a move whose target was lost with the primary.
+      if (context.get_operation().is_admin() && update.get_format_version() >= 2) dataset = nullptr;
+      break;
     case Mutation::kFinishDataset:
     case Mutation::kPurgeFiles:
     case Mutation::kRecordLostFile:

@@ -1,0 +1,34 @@
+#include "cli/descriptions.h"
+
+#include "base/checksum.h"
+#include "base/ids.h"
+#include "base/log.h"
+#include "base/text_format.h"
+#include "base/units.h"
+
+namespace paldera {
+
+std::string get_dataset_state_name(pb::DatasetState state) {
+  return format_enum_name(pb::DatasetState_Name(state), "DATASET_STATE_");
+}
+
+std::string get_entry_type_name(const pb::Entry& entry) {
+  return format_enum_name(pb::EntryType_Name(entry.type()), "ENTRY_TYPE_");
+}
+
+JsonObject describe_deleted_file(const pb::DeletedFile& file) {
+  return JsonObject()
+      .add_string("path", file.entry().path())
+      .add_number("size", file.entry().size())
+      .add_string("checksum", format_checksum(file.entry().checksum()))
+      .add_number("sequence", file.entry().sequence())
+      .add_number("deletion_sequence", file.deletion_sequence())
+      .add_number("deletion_unix_ns", file.deletion_unix_ns());
+}
+
+std::string format_deleted_file(const pb::DeletedFile& file) {
+  return fmt::format("{:>10}  deleted {}  {}", format_size(file.entry().size()),
+                     format_unix_time(file.deletion_unix_ns()), escape_control_characters(file.entry().path()));
+}
+
+}  // namespace paldera

@@ -1,0 +1,48 @@
+#include "client/dataset_copy.h"
+
+#include "rpc/conversions.h"
+
+namespace paldera {
+
+Task<Result<pb::Dataset>> read_local_dataset(Client& client, std::string dataset_path) {
+  pb::ReadEvents::Request request;
+  request.set_dataset_path(dataset_path);
+  CO_ASSIGN_OR_RETURN(const pb::ReadEvents::Response response, co_await client.read_local_events(request));
+  pb::Dataset dataset = response.dataset();
+  if (dataset.last_sequence() > 0 && dataset.state() != pb::DATASET_STATE_REMOVED) co_return dataset;
+  if (dataset_path == "/") {
+    dataset.set_is_replicated_from_peer(client.get_view().get_map().has_lost_primary());
+    co_return dataset;
+  }
+  const Result<pb::Entry> entry = co_await client.look_up_local_entry(dataset_path);
+  if (entry.has_error(ErrorCode::kNotFound)) co_return dataset;
+  CO_RETURN_IF_ERROR(entry);
+  if (entry->type() == pb::ENTRY_TYPE_DIRECTORY && entry->sequence() > dataset.parent_sequence()) {
+    dataset.set_state(pb::DATASET_STATE_OPEN);
+    dataset.set_is_replicated_from_peer(entry->is_replicated_from_peer());
+  }
+  co_return dataset;
+}
+
+Status check_no_events_lost(const pb::Dataset& dataset) {
+  if (!dataset.is_replicated_from_peer() || dataset.state() != pb::DATASET_STATE_OPEN) return {};
+  return make_error(ErrorCode::kPrimaryUnreachable, "dataset {} may be incomplete: primary lost after sequence {}",
+                    dataset.path(), dataset.last_sequence());
+}
+
+Task<Result<pb::CheckDatasetCopy::Response>> check_dataset_copy(Client& client, pb::CheckDatasetCopy::Request request) {
+  if (client.get_view().get_map().role() == pb::SITE_ROLE_REPLICA) {
+    co_return co_await client.call_site<pb::CheckDatasetCopy>(request);
+  }
+  const Result<pb::Dataset> dataset = co_await read_local_dataset(client, request.dataset_path());
+  // A key may list the directories that lead to its grant, but not read their datasets.
+  if (dataset.has_error(ErrorCode::kPermissionDenied))
+    co_return co_await client.call_site<pb::CheckDatasetCopy>(request);
+  CO_RETURN_IF_ERROR(dataset);
+  pb::CheckDatasetCopy::Response response;
+  response.set_state(dataset->state());
+  *response.mutable_incompleteness() = to_proto(check_no_events_lost(*dataset));
+  co_return response;
+}
+
+}  // namespace paldera

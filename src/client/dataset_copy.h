@@ -1,0 +1,19 @@
+#pragma once
+
+#include "client/client.h"
+#include "proto/site_loss.pb.h"
+
+// Whether a site has the whole of a dataset.
+namespace paldera {
+
+// The dataset at the client's own site. If the site has only the entry in its parent, it is open, and replicated if
+// that entry is. kNotFound if the site has neither an entry nor a record.
+Task<Result<pb::Dataset>> read_local_dataset(Client& client, std::string dataset_path);
+
+// For a dataset of a site that is not a replica: kPrimaryUnreachable if a lost primary may have had later events.
+Status check_no_events_lost(const pb::Dataset& dataset);
+
+// Calls CheckDatasetCopy at a replica. Any other site has the answer in its own records.
+Task<Result<pb::CheckDatasetCopy::Response>> check_dataset_copy(Client& client, pb::CheckDatasetCopy::Request request);
+
+}  // namespace paldera

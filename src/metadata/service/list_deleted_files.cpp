@@ -1,0 +1,94 @@
+#include "metadata/service/list_deleted_files.h"
+
+#include "base/path.h"
+#include "metadata/service/read_methods.h"
+#include "metadata/state/dataset_reader.h"
+#include "topology/datasets.h"
+
+namespace paldera::metadata {
+namespace {
+
+constexpr std::size_t kMaxScanKeyCount = 256;
+
+// Builds one page.
+class DeletedFileScan {
+ public:
+  DeletedFileScan(const ShardSession& session, const pb::ListDeletedFiles::Request& request)
+      : session_(session), request_(request), subtree_prefix_(request.path() == "/" ? "/" : request.path() + "/") {}
+
+  // Scans only keys within the path, so that no cursor contains a name that the caller may not see.
+  pb::ListDeletedFiles::Response read_page() {
+    const std::string& path = request_.path();
+    const std::string& first_dataset = request_.cursor().dataset_path();
+    const std::string_view entry_dataset = get_entry_dataset(session_.get_settings(), path);
+    if (path != "/") {
+      if (first_dataset <= entry_dataset && !scan_dataset(entry_dataset)) return response_;
+      if (first_dataset <= path && !scan_dataset(path)) return response_;
+    }
+    scan_prefix(
+        session_.get_state(), make_key(Table::kDataset, subtree_prefix_), make_key(Table::kDataset, first_dataset),
+        [&](std::string_view suffix, std::string_view) { return scan_dataset(subtree_prefix_ + std::string(suffix)); });
+    return response_;
+  }
+
+ private:
+  // These return false if the page is full.
+  bool count_key(std::string_view dataset_path, std::string_view key_suffix) {
+    if (++key_count_ <= kMaxScanKeyCount && size_bytes_ <= kMaxPageBytes) return true;
+    response_.mutable_cursor()->set_dataset_path(std::string(dataset_path));
+    response_.mutable_cursor()->set_key_suffix(std::string(key_suffix));
+    return false;
+  }
+
+  bool scan_dataset(std::string_view dataset_path) {
+    const bool is_resumed = dataset_path == request_.cursor().dataset_path();
+    if (!is_resumed && !count_key(dataset_path, {})) return false;
+    const std::optional<pb::DatasetRecord> record = session_.read_dataset(dataset_path);
+    if (!record) return true;
+    const DatasetReader reader(session_.get_state(), *record);
+    const std::string begin =
+        make_key(Table::kDeletedFile, record->dataset_id(), is_resumed ? request_.cursor().key_suffix() : "");
+    for (const std::string& path_prefix : {get_key_successor(request_.path()), subtree_prefix_}) {
+      scan_prefix(session_.get_state(), make_key(Table::kDeletedFile, record->dataset_id(), path_prefix), begin,
+                  [&](std::string_view suffix, std::string_view value) {
+                    if (!count_key(dataset_path, path_prefix + std::string(suffix))) return false;
+                    add_file(reader, parse_record<pb::FileReference>(value).file_id());
+                    return true;
+                  });
+      if (response_.has_cursor()) return false;
+    }
+    return true;
+  }
+
+  void add_file(const DatasetReader& reader, std::uint64_t file_id) {
+    const Result<LocatedFile> file = reader.find_file(file_id);
+    if (!file.is_ok()) return;
+    pb::DeletedFile& deleted_file = *response_.add_files();
+    *deleted_file.mutable_entry() = file->record.entry();
+    deleted_file.mutable_entry()->set_path(file->path);
+    deleted_file.set_deletion_sequence(file->creation.inode().deletion().sequence());
+    deleted_file.set_deletion_unix_ns(file->creation.inode().deletion().time_unix_ns());
+    size_bytes_ += deleted_file.ByteSizeLong();
+  }
+
+  const ShardSession& session_;
+  const pb::ListDeletedFiles::Request& request_;
+  std::string subtree_prefix_;
+  pb::ListDeletedFiles::Response response_;
+  std::size_t key_count_ = 0;
+  std::size_t size_bytes_ = 0;
+};
+
+}  // namespace
+
+Task<Result<pb::ListDeletedFiles::Response>> serve_list_deleted_files(ShardSession& session, const CallContext& call,
+                                                                      pb::ListDeletedFiles::Request request) {
+  CO_RETURN_IF_ERROR(validate_path(request.path()));
+  if (!call.principal->has_permission(pb::PERMISSION_DELETE, request.path())) {
+    CO_RETURN_IF_ERROR(call.principal->check_permission(pb::PERMISSION_READ, request.path()));
+  }
+  CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
+  co_return DeletedFileScan(session, request).read_page();
+}
+
+}  // namespace paldera::metadata

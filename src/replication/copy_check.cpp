@@ -1,0 +1,89 @@
+#include "replication/copy_check.h"
+
+#include "base/path.h"
+#include "client/dataset_copy.h"
+#include "client/deleted_files.h"
+#include "rpc/conversions.h"
+#include "topology/datasets.h"
+
+namespace paldera {
+namespace {
+
+constexpr int kTimeoutInFailureTimeouts = 6;
+constexpr Duration kMaxWait = 10s;
+constexpr Duration kPollInterval = 20ms;
+
+using Request = pb::CheckDatasetCopy::Request;
+using Response = pb::CheckDatasetCopy::Response;
+
+Task<Result<pb::Dataset>> read_primary_dataset(SiteClients& clients, std::string dataset_path) {
+  CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients.get_peer_client());
+  co_return co_await read_local_dataset(*peer_client, std::move(dataset_path));
+}
+
+// A dataset that has ended can still gain child datasets and restored files.
+Task<Status> check_without_primary(Client& client, pb::Dataset dataset) {
+  const std::string& path = dataset.path();
+  const Error error = make_error(ErrorCode::kPrimaryUnreachable,
+                                 "dataset {} may be incomplete: the primary site is unreachable, and this site has "
+                                 "its events up to sequence {}",
+                                 path, dataset.last_sequence());
+  const bool has_ended = dataset.state() == pb::DATASET_STATE_FINISHED || dataset.state() == pb::DATASET_STATE_ABORTED;
+  if (!has_ended || get_path_depth(path) < get_dataset_depth(client.get_settings(), path)) co_return error;
+  co_return co_await visit_deleted_files(client, path, [&](pb::DeletedFile) -> Task<Status> { co_return error; });
+}
+
+Task<Result<Response>> check_copy(ServerContext context, SiteClients& clients, Request request, Deadline deadline) {
+  Clock& clock = context.runtime.clock;
+  const std::string& path = request.dataset_path();
+  CO_ASSIGN_OR_RETURN(Client* const client, co_await clients.get_local_client());
+  const bool is_replica = context.view.get_map().role() == pb::SITE_ROLE_REPLICA;
+  Result<pb::Dataset> primary_dataset = Error{ErrorCode::kPrimaryUnreachable, "the primary was not asked"};
+  if (is_replica && !request.skips_primary()) {
+    const Duration timeout = kTimeoutInFailureTimeouts * context.view.get_failure_timeout();
+    primary_dataset =
+        co_await run_with_deadline(clock, clock.get_deadline(timeout), read_primary_dataset(clients, path));
+  }
+  const Duration wait(std::min<std::uint64_t>(request.wait_ns(), kMaxWait.count()));
+  const Deadline wait_deadline = clock.get_deadline(std::min(wait, (deadline - clock.get_time()) / 2));
+  const std::uint64_t expected_sequence = primary_dataset.is_ok() ? primary_dataset->last_sequence() : 0;
+  CO_ASSIGN_OR_RETURN(pb::Dataset dataset, co_await read_local_dataset(*client, path));
+  while (dataset.last_sequence() < expected_sequence && clock.get_time() < wait_deadline) {
+    co_await clock.sleep_for(kPollInterval);
+    CO_ASSIGN_OR_RETURN(dataset, co_await read_local_dataset(*client, path));
+  }
+
+  Response response;
+  response.set_state(dataset.state());
+  Status incompleteness;
+  if (!is_replica) {
+    incompleteness = check_no_events_lost(dataset);
+  } else if (!primary_dataset.is_ok()) {
+    response.set_is_primary_unreachable(!primary_dataset.has_error(ErrorCode::kNotFound));
+    incompleteness = co_await check_without_primary(*client, dataset);
+  } else if (dataset.last_sequence() < expected_sequence) {
+    incompleteness =
+        make_error(ErrorCode::kNotReplicated, "dataset {} is incomplete: this site has {} of its {} events", path,
+                   dataset.last_sequence(), expected_sequence);
+  } else {
+    incompleteness = check_no_events_lost(*primary_dataset);  // The primary may itself have been promoted.
+  }
+  *response.mutable_incompleteness() = to_proto(incompleteness);
+  co_return response;
+}
+
+}  // namespace
+
+void register_copy_check_method(ServerContext context, SiteClients& clients) {
+  context.rpc_server.register_method<pb::CheckDatasetCopy>(
+      Access::kAnyKey, [context, &clients](CallContext& call, Request request) -> Task<Result<Response>> {
+        const std::string& path = request.dataset_path();
+        CO_RETURN_IF_ERROR(validate_path(path));
+        if (!call.principal->has_grant_within(path)) {
+          CO_RETURN_IF_ERROR(call.principal->check_permission(pb::PERMISSION_READ, path));
+        }
+        co_return co_await check_copy(context, clients, std::move(request), call.deadline);
+      });
+}
+
+}  // namespace paldera

@@ -1,0 +1,50 @@
+#include "replication/surviving_datasets.h"
+
+#include "base/path.h"
+#include "replication/dataset_positions.h"
+#include "topology/datasets.h"
+
+namespace paldera {
+namespace {
+
+using DatasetMap = std::map<std::string, pb::Dataset>;
+
+// Adds the children of `parent_path` whose entries are newer than their records, if they have any.
+Task<Status> add_empty_children(Client& client, std::string parent_path, DatasetMap& datasets) {
+  ListRequest request{.path = std::move(parent_path)};
+  for (bool has_more = true; has_more;) {
+    CO_ASSIGN_OR_RETURN(const pb::ListDirectory::Response page, co_await client.list_directory(request));
+    has_more = page.has_more();
+    for (const pb::Entry& entry : page.entries()) {
+      request.start_after = get_sort_key(entry);
+      if (entry.type() != pb::ENTRY_TYPE_DIRECTORY || !entry.is_replicated_from_peer()) continue;
+      pb::Dataset& dataset = datasets[entry.path()];
+      if (entry.sequence() <= dataset.parent_sequence()) continue;
+      dataset.set_path(entry.path());
+      dataset.set_state(pb::DATASET_STATE_OPEN);
+    }
+  }
+  co_return Status{};
+}
+
+}  // namespace
+
+Task<Result<DatasetMap>> list_surviving_datasets(Client& client, std::uint64_t promotion_map_version) {
+  DatasetMap datasets;
+  std::vector<std::string> parent_paths;
+  pb::ListDatasets::Request request;
+  request.set_min_map_version(promotion_map_version);
+  CO_RETURN_IF_ERROR(co_await visit_site_datasets(client, request, [&](const pb::Dataset& dataset) -> Task<Status> {
+    if (!dataset.is_replicated_from_peer()) co_return Status{};
+    datasets[dataset.path()] = dataset;
+    if (dataset.state() != pb::DATASET_STATE_REMOVED &&
+        get_path_depth(dataset.path()) < get_dataset_depth(client.get_settings(), dataset.path())) {
+      parent_paths.push_back(dataset.path());
+    }
+    co_return Status{};
+  }));
+  for (const std::string& path : parent_paths) CO_RETURN_IF_ERROR(co_await add_empty_children(client, path, datasets));
+  co_return datasets;
+}
+
+}  // namespace paldera
