@@ -53,6 +53,7 @@ fuzz: dependencies build/fuzz/build.ninja
 	cd build/fuzz && bin/s3_fuzzer -max_total_time=$(FUZZ_SECONDS) -max_len=2048 corpus $(CURDIR)/tests/fuzz/seeds
 
 cluster-test: build
+	ninja -C build/release faulty_file
 	$(PYTHON) -m pytest --numprocesses=$(CLUSTER_JOBS) $(PYTEST_ARGUMENTS)
 
 lint: dependencies build/release/build.ninja

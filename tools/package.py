@@ -45,7 +45,8 @@ def install_shared_files(share_directory: Path, version: str) -> None:
         install_file(document, document_directory / document.relative_to(REPOSITORY))
     hosts = install_file(PACKAGING_DIRECTORY / "hosts.example", document_directory / "examples/hosts")
     with tempfile.TemporaryDirectory() as directory:
-        run_tool(PALDERA, "cluster", "generate", hosts, directory, "--code", "2+3")
+        sizes = ("--flash-size", "1TiB", "--disk-size", "16TB")
+        run_tool(PALDERA, "cluster", "generate", hosts, directory, "--code", "2+3", *sizes)
         install_file(Path(directory) / "primary/site.toml", document_directory / "examples/site.toml")
     for name in ("prometheus-alerts.yml", "grafana-dashboard.json"):
         install_file(PACKAGING_DIRECTORY / name, share_directory / "paldera" / name)

@@ -161,7 +161,10 @@ class LocalChunkStore final : public ChunkStore {
 
   Task<Status> complete_append(CopyPointer copy, PreparedWrite write, IoPriority priority) {
     Status status = co_await copy->complete_append(std::move(write), priority);
-    table_.refresh_chunk(copy->get_metadata().chunk_id);
+    if (Chunk* chunk = table_.find_chunk(copy->get_metadata().chunk_id)) {
+      if (status.has_error(ErrorCode::kFull) && chunk->get_primary_copy() == copy) chunk->is_open = false;
+      table_.refresh_chunk(*chunk);
+    }
     co_return status;
   }
 
@@ -262,14 +265,19 @@ class LocalChunkStore final : public ChunkStore {
     std::vector<CopyPointer> copies{chunk->flash_copy, chunk->disk_copy};
     std::erase(copies, nullptr);
     bool is_intact = false;
+    std::optional<Error> space_error;
     for (const CopyPointer& copy : copies) {
       if (!(co_await copy->finish_appends(priority)).is_ok()) continue;
       copy->mark_sealed(length);
       if (copy == copies.back()) table_.refresh_chunk(chunk_id);
-      is_intact |= (co_await copy->get_volume().commit_writes()).is_ok() && !copy->get_metadata().is_damaged;
+      const Status status = co_await copy->get_volume().commit_writes();
+      if (copy->get_metadata().is_damaged) continue;
+      is_intact |= status.is_ok();
+      if (status.has_error(ErrorCode::kFull)) space_error = status.get_error();
     }
     table_.refresh_chunk(chunk_id);
     if (is_intact) co_return Status{};
+    if (space_error) co_return *space_error;
     co_return make_error(ErrorCode::kDataLoss, "chunk {} is damaged or shorter than length={}", chunk_id, length);
   }
 

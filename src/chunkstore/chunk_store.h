@@ -25,6 +25,8 @@ struct ChunkStoreOptions {
   std::vector<std::string> capacity_paths;
   DiskModel disk_model;
   Duration scrub_period = std::chrono::days(14);
+  // For reconfigure_devices(): the operator allows the next blank block device at this path to be formatted.
+  std::string replaced_path;
 };
 
 struct LocalChunk {
@@ -56,11 +58,10 @@ struct DeviceStatistics {
 // data chunks, evicts drained ones from flash, scrubs, and watches its devices. It never decides to delete a chunk.
 class ChunkStore {
  public:
-  // Formats blank devices and recovers the others. A device that is absent or corrupt is failed, and is attached later
-  // if it returns or is replaced by a blank one. Opening fails, with nothing formatted, if a device is in use, belongs
-  // to another cluster, site or tier, or has a later format. A device of another server is failed, unless this server
-  // has none of its own. It also fails if one device holds unknown data and another is blank, although no device of
-  // this server has been formatted yet.
+  // Recovers the server's devices, at whichever of its paths they are, and formats blank files. Blank block devices are
+  // formatted only if the server is new or all its devices are blank. Any other device is failed and untouched.
+  // Opening fails, with nothing formatted, if a device has a later format. If the server has no device of its own, it
+  // also fails if a device is in use or has another owner, or, for a new server, if one holds unknown data.
   static Task<Result<std::unique_ptr<ChunkStore>>> open(ServerContext context, DeviceProvider& device_provider,
                                                         ChunkStoreOptions options);
   virtual ~ChunkStore() = default;

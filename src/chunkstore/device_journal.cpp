@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "chunkstore/device_format.h"
+#include "chunkstore/salvaged_blocks.h"
 
 namespace paldera {
 namespace {
@@ -15,7 +16,7 @@ struct BlockHeader {
 
 static_assert(sizeof(JournalRecord) == 48);
 constexpr std::size_t kRecordsPerBlock = (kBlockSize - sizeof(BlockHeader)) / sizeof(JournalRecord);
-// Loading ends at the first window past the snapshot that has no intact block.
+// Loading ends at the first window past the snapshot that has no intact block and no unreadable one.
 constexpr std::uint64_t kWindowBlockCount = 32;
 constexpr std::uint64_t kMinChangeBlockCount = 256;
 
@@ -71,9 +72,20 @@ std::uint64_t DeviceJournal::get_block_offset(std::uint64_t block_index) const {
   return get_journal_region_offset(superblock_, header_.epoch % 2) + block_index * kBlockSize;
 }
 
+Task<Result<Buffer>> DeviceJournal::read_blocks(std::uint64_t offset, std::size_t size) {
+  CO_ASSIGN_OR_RETURN(const SalvagedBlocks blocks, co_await salvage_blocks(device_, offset, size));
+  unreadable_offsets_.insert(blocks.unreadable_offsets.begin(), blocks.unreadable_offsets.end());
+  co_return blocks.bytes;
+}
+
+std::size_t DeviceJournal::count_unreadable_blocks(std::uint64_t offset, std::uint64_t block_count) const {
+  return std::distance(unreadable_offsets_.lower_bound(offset),
+                       unreadable_offsets_.lower_bound(offset + block_count * kBlockSize));
+}
+
 Task<Result<std::vector<DeviceJournal::Header>>> DeviceJournal::read_headers() {
-  CO_ASSIGN_OR_RETURN(const Buffer blocks, co_await device_.read_blocks(get_journal_header_offset(0),
-                                                                        2 * kJournalHeaderCopyCount * kBlockSize));
+  CO_ASSIGN_OR_RETURN(const Buffer blocks,
+                      co_await read_blocks(get_journal_header_offset(0), 2 * kJournalHeaderCopyCount * kBlockSize));
   std::vector<Header> headers;
   for (std::size_t position = 0; position < blocks.size(); position += kBlockSize) {
     if (has_valid_leading_checksum({blocks.data() + position, sizeof(Header)}, superblock_.device_id())) {
@@ -85,8 +97,7 @@ Task<Result<std::vector<DeviceJournal::Header>>> DeviceJournal::read_headers() {
 
 Task<Result<std::uint64_t>> DeviceJournal::read_window(std::uint64_t first_index, std::vector<JournalRecord>& records) {
   const std::uint64_t count = std::min(kWindowBlockCount, superblock_.journal_block_count() - first_index);
-  CO_ASSIGN_OR_RETURN(const Buffer blocks,
-                      co_await device_.read_blocks(get_block_offset(first_index), count * kBlockSize));
+  CO_ASSIGN_OR_RETURN(const Buffer blocks, co_await read_blocks(get_block_offset(first_index), count * kBlockSize));
   std::uint64_t intact_count = 0;
   for (std::uint64_t index = 0; index < count; ++index) {
     const std::uint8_t* block = blocks.data() + index * kBlockSize;
@@ -105,11 +116,18 @@ Task<Result<std::uint64_t>> DeviceJournal::read_window(std::uint64_t first_index
 
 Task<Result<std::vector<JournalRecord>>> DeviceJournal::load_records() {
   CO_ASSIGN_OR_RETURN(const std::vector<Header> headers, co_await read_headers());
+  for (const std::uint32_t region_index : {0, 1}) {
+    if (count_unreadable_blocks(get_journal_header_offset(region_index), kJournalHeaderCopyCount) ==
+        kJournalHeaderCopyCount) {
+      co_return make_error(ErrorCode::kIoError, "both headers of journal region {} are unreadable", region_index);
+    }
+  }
   std::vector<JournalRecord> records;
   if (headers.empty()) co_return records;
   header_ = std::ranges::max(headers, {}, &Header::epoch);
   for (std::uint64_t index = 0; index < superblock_.journal_block_count(); index += kWindowBlockCount) {
     CO_ASSIGN_OR_RETURN(const std::uint64_t intact_count, co_await read_window(index, records));
+    if (count_unreadable_blocks(get_block_offset(index), kWindowBlockCount) > 0) continue;
     if (intact_count == 0 && index >= header_.snapshot_block_count) break;
   }
   // After a crash of the process the loaded region may not be durable yet, and the other is about to be overwritten.
@@ -118,18 +136,43 @@ Task<Result<std::vector<JournalRecord>>> DeviceJournal::load_records() {
 }
 
 Task<Status> DeviceJournal::write_snapshot(std::vector<JournalRecord> records) {
-  header_ = {0, header_.epoch + 1, random_.generate_uint64(), divide_rounding_up(records.size(), kRecordsPerBlock)};
+  // The region that is about to be overwritten must not be the current one on the device.
+  if (is_header_pending_) CO_RETURN_IF_ERROR(co_await write_header());
+  const Header previous_header = std::exchange(
+      header_, {0, header_.epoch + 1, random_.generate_uint64(), divide_rounding_up(records.size(), kRecordsPerBlock)});
   block_count_ = 0;
   if (!records.empty()) {
-    CO_RETURN_IF_ERROR(co_await append_records(std::move(records)));
+    if (const Status status = co_await append_records(std::move(records)); !status.is_ok()) {
+      header_ = previous_header;
+      co_return status;
+    }
     CO_RETURN_IF_ERROR(co_await device_.sync_writes());
   }
+  CO_RETURN_IF_ERROR(co_await write_header());
+  co_return co_await rewrite_unreadable_blocks();
+}
+
+// A drive remaps a sector when it is written. The blocks that the new snapshot uses have just been written.
+Task<Status> DeviceJournal::rewrite_unreadable_blocks() {
+  const std::uint64_t header_offset = get_journal_header_offset(header_.epoch % 2);
+  for (const std::uint64_t offset : std::exchange(unreadable_offsets_, {})) {
+    if (offset >= header_offset && offset < header_offset + kJournalHeaderCopyCount * kBlockSize) continue;
+    if (offset >= get_block_offset(0) && offset < get_block_offset(block_count_)) continue;
+    CO_RETURN_IF_ERROR(co_await device_.write_blocks(offset, {Buffer::allocate_zeroed(kBlockSize)}));
+  }
+  co_return Status{};
+}
+
+Task<Status> DeviceJournal::write_header() {
+  is_header_pending_ = true;
   const Buffer block = Buffer::allocate_zeroed(kBlockSize);
   store_struct(block.data(), header_);
   store_leading_checksum({block.data(), sizeof(Header)}, superblock_.device_id());
   CO_RETURN_IF_ERROR(co_await device_.write_blocks(get_journal_header_offset(header_.epoch % 2),
                                                    BufferList(kJournalHeaderCopyCount, block)));
-  co_return co_await device_.sync_writes();
+  CO_RETURN_IF_ERROR(co_await device_.sync_writes());
+  is_header_pending_ = false;
+  co_return Status{};
 }
 
 bool DeviceJournal::can_append(std::size_t record_count) const {
@@ -162,7 +205,7 @@ Task<Result<bool>> DeviceJournal::verify_blocks() {
     CO_ASSIGN_OR_RETURN(const std::uint64_t window_count, co_await read_window(index, records));
     intact_count += window_count;
   }
-  co_return intact_count == kJournalHeaderCopyCount + block_count_;
+  co_return unreadable_offsets_.empty() && intact_count == kJournalHeaderCopyCount + block_count_;
 }
 
 }  // namespace paldera

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -38,9 +39,10 @@ class DeviceJournal {
   DeviceJournal(Device& device, const pb::DeviceSuperblock& superblock, Random& random)
       : device_(device), superblock_(superblock), random_(random) {}
 
-  // Skips damaged blocks. write_snapshot() must precede the first append_records() after it.
+  // Skips damaged and unreadable blocks. write_snapshot() must precede the first append_records() after it.
   Task<Result<std::vector<JournalRecord>>> load_records();
-  // Durably replaces the journal.
+  // Durably replaces the journal, and rewrites the blocks that were unreadable. After a failure of this function or of
+  // append_records(), it must succeed before the next append_records().
   Task<Status> write_snapshot(std::vector<JournalRecord> records);
   // False if the region is full, or if the changes have become large compared to the snapshot.
   bool can_append(std::size_t record_count) const;
@@ -57,7 +59,12 @@ class DeviceJournal {
     std::uint64_t snapshot_block_count = 0;
   };
 
+  // Returns zeros for unreadable blocks, and adds them to unreadable_offsets_.
+  Task<Result<Buffer>> read_blocks(std::uint64_t offset, std::size_t size);
+  std::size_t count_unreadable_blocks(std::uint64_t offset, std::uint64_t block_count) const;
   Task<Result<std::vector<Header>>> read_headers();
+  Task<Status> write_header();
+  Task<Status> rewrite_unreadable_blocks();
   // Appends the records of the intact blocks in a window to `records`, and returns the number of these blocks.
   Task<Result<std::uint64_t>> read_window(std::uint64_t first_index, std::vector<JournalRecord>& records);
   std::uint64_t get_block_offset(std::uint64_t block_index) const;
@@ -66,7 +73,9 @@ class DeviceJournal {
   const pb::DeviceSuperblock& superblock_;
   Random& random_;
   Header header_;
+  bool is_header_pending_ = false;  // The device may hold header_ or its predecessor.
   std::uint64_t block_count_ = 0;
+  std::set<std::uint64_t> unreadable_offsets_;
 };
 
 }  // namespace paldera

@@ -7,6 +7,7 @@
 #include "chunkstore/device_format.h"
 #include "chunkstore/disk_copy.h"
 #include "chunkstore/flash_copy.h"
+#include "chunkstore/salvaged_blocks.h"
 #include "chunkstore/scrubber.h"
 
 namespace paldera {
@@ -29,10 +30,9 @@ bool has_only_zeros(const Buffer& bytes) {
   return bytes.data()[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
 }
 
-// Errors that indicate a wrong configuration and not a failed device.
-bool is_configuration_error(const Status& status) {
-  return status.has_error(ErrorCode::kConflict) || status.has_error(ErrorCode::kInvalidArgument) ||
-         status.has_error(ErrorCode::kUnsupportedVersion);
+// The path names something that is in use, has another owner or is no device.
+bool is_foreign_device_error(const Status& status) {
+  return status.has_error(ErrorCode::kConflict) || status.has_error(ErrorCode::kInvalidArgument);
 }
 
 Task<Status> recover_flash_copy(FlashCopy& copy, Semaphore& concurrency_limit) {
@@ -74,15 +74,17 @@ DeviceSet::DeviceSet(ServerContext context, DeviceProvider& provider, const Chun
       disk_model_(options.disk_model),
       scrub_period_(options.scrub_period),
       table_(table),
+      write_faults_(context.runtime.clock),
       slots_(create_slots(options)) {}
 
 std::list<DeviceSet::Slot> DeviceSet::create_slots(const ChunkStoreOptions& options) {
   std::list<Slot> slots;
   for (const pb::Tier tier : {pb::TIER_FLASH, pb::TIER_CAPACITY}) {
     for (const std::string& path : tier == pb::TIER_FLASH ? options.flash_paths : options.capacity_paths) {
-      pb::DeviceInfo& info = slots.emplace_back().info;
-      info.set_path(path);
-      info.set_tier(tier);
+      Slot& slot = slots.emplace_back();
+      slot.info.set_path(path);
+      slot.info.set_tier(tier);
+      slot.configured_tier = tier;
     }
   }
   return slots;
@@ -96,9 +98,13 @@ Task<Status> DeviceSet::open_devices() {
   for (Slot& slot : slots_) inspections.push_back(inspect_at_startup(slot));
   const std::vector<Status> statuses = co_await wait_for_all(std::move(inspections));
   CO_RETURN_IF_ERROR(check_startup_errors(statuses));
+  // A host that has been replaced has only blank devices.
+  const bool is_new_host =
+      !has_started_before() || (!has_own_device() && std::ranges::all_of(statuses, &Status::is_ok));
 
   TaskGroup attachments;
   for (std::size_t index = 0; Slot & slot : slots_) {
+    slot.may_format_block_device = is_new_host && statuses[index].is_ok();
     attachments.spawn_task([this, &slot, status = statuses[index++]]() mutable -> Task<void> {
       if (status.is_ok()) status = co_await attach_device(slot);
       if (!status.is_ok()) co_await detach_device(slot, status.get_error());
@@ -118,18 +124,24 @@ Task<Status> DeviceSet::inspect_at_startup(Slot& slot) {
   }
 }
 
-// Unknown data beside blank devices, with no sign of an earlier start, is more likely a wrong path than a failure.
-Status DeviceSet::check_startup_errors(const std::vector<Status>& statuses) const {
-  const bool has_own_device = std::ranges::any_of(slots_, [](const Slot& slot) { return slot.superblock.has_value(); });
-  for (std::size_t index = 0; const Slot& slot : slots_) {
-    const Status& status = statuses[index++];
-    // A device that was swapped within the cluster is failed, and the server starts with its other devices.
-    if (is_configuration_error(status) && !(has_own_device && slot.is_of_this_cluster)) return status;
-  }
+bool DeviceSet::has_own_device() const {
+  return std::ranges::any_of(slots_, [](const Slot& slot) { return slot.superblock.has_value(); });
+}
+
+bool DeviceSet::has_started_before() const {
   const pb::ServerInfo* server = context_.view.find_server(context_.server_id);
-  const bool has_started_before =
-      has_own_device || (server != nullptr && std::ranges::any_of(server->devices(), &pb::DeviceInfo::device_id));
-  if (has_started_before || std::ranges::none_of(statuses, &Status::is_ok)) return {};
+  return has_own_device() || (server != nullptr && std::ranges::any_of(server->devices(), &pb::DeviceInfo::device_id));
+}
+
+Status DeviceSet::check_startup_errors(const std::vector<Status>& statuses) const {
+  for (const Status& status : statuses) {
+    if (status.has_error(ErrorCode::kUnsupportedVersion)) return status;
+    // Beside devices of this server, a foreign one has taken over a name. Without any, the configuration is wrong or
+    // the server is already running.
+    if (is_foreign_device_error(status) && !has_own_device()) return status;
+  }
+  // Unknown data beside blank devices, with no sign of an earlier start, is more likely a wrong path than a failure.
+  if (has_started_before() || std::ranges::none_of(statuses, &Status::is_ok)) return {};
   for (const Status& status : statuses) {
     if (status.has_error(ErrorCode::kChecksumMismatch)) {
       return Error{ErrorCode::kInvalidArgument, status.get_error().message};
@@ -150,7 +162,6 @@ Task<Result<bool>> DeviceSet::is_device_blank(Device& device, const Buffer& firs
 Task<Status> DeviceSet::inspect_device(Slot& slot) {
   const std::string& path = slot.info.path();
   slot.superblock.reset();
-  slot.is_of_this_cluster = false;
   CO_ASSIGN_OR_RETURN(std::unique_ptr<Device> device, co_await provider_.open_device(path));
   const std::uint64_t size_bytes = device->get_size_bytes();
   if (size_bytes < kMinDeviceBytes) {
@@ -158,10 +169,14 @@ Task<Status> DeviceSet::inspect_device(Slot& slot) {
                          kMinDeviceBytes);
   }
   slot.device = std::make_shared<MonitoredDevice>(context_.runtime.clock, std::move(device), slot.wakeup);
-  CO_ASSIGN_OR_RETURN(const Buffer blocks, co_await slot.device->read_blocks(0, kSuperblockCopyCount * kBlockSize));
-  Result<pb::DeviceSuperblock> superblock = decode_superblock(blocks);
+  CO_ASSIGN_OR_RETURN(const SalvagedBlocks blocks,
+                      co_await salvage_blocks(*slot.device, 0, kSuperblockCopyCount * kBlockSize));
+  Result<pb::DeviceSuperblock> superblock = decode_superblock(blocks.bytes);
   if (superblock.has_error(ErrorCode::kChecksumMismatch)) {
-    CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_device_blank(*slot.device, blocks));
+    if (!blocks.unreadable_offsets.empty()) {
+      co_return make_error(ErrorCode::kIoError, "device {} has no readable superblock", path);
+    }
+    CO_ASSIGN_OR_RETURN(const bool is_blank, co_await is_device_blank(*slot.device, blocks.bytes));
     if (is_blank) co_return Status{};
     co_return make_error(ErrorCode::kChecksumMismatch,
                          "device {} holds unknown data; only a blank (zeroed) device is formatted", path);
@@ -169,7 +184,6 @@ Task<Status> DeviceSet::inspect_device(Slot& slot) {
   if (!superblock.is_ok()) {
     co_return make_error(superblock.get_error().code, "device {} {}", path, superblock.get_error().message);
   }
-  slot.is_of_this_cluster = superblock->cluster_id() == context_.view.get_settings().cluster_id();
   CO_RETURN_IF_ERROR(check_identity(slot, *superblock));
   slot.superblock = *std::move(superblock);
   if (size_bytes < slot.superblock->size_bytes()) {
@@ -189,7 +203,6 @@ Status DeviceSet::check_identity(const Slot& slot, const pb::DeviceSuperblock& s
   RETURN_IF_ERROR(compare_field("cluster", superblock.cluster_id(), settings.cluster_id()));
   RETURN_IF_ERROR(compare_field("site", superblock.site_name(), settings.site_name()));
   RETURN_IF_ERROR(compare_field("server", superblock.server_id(), to_integer(context_.server_id)));
-  RETURN_IF_ERROR(compare_field("tier", pb::Tier_Name(superblock.tier()), pb::Tier_Name(slot.info.tier())));
   for (const Slot& other : slots_) {
     if (other.device && other.superblock && other.superblock->device_id() == superblock.device_id()) {
       return make_error(ErrorCode::kIoError, "device {} is a copy of device {}", slot.info.path(), other.info.path());
@@ -199,26 +212,35 @@ Status DeviceSet::check_identity(const Slot& slot, const pb::DeviceSuperblock& s
 }
 
 Task<Status> DeviceSet::format_device(Slot& slot) {
+  if (slot.device->is_block_device() && !slot.may_format_block_device) {
+    co_return make_error(ErrorCode::kConflict,
+                         "block device {} is blank, but its name may have passed to another drive; to format it, run "
+                         "`paldera admin device replace`",
+                         slot.info.path());
+  }
   const pb::SiteSettings& settings = context_.view.get_settings();
   pb::DeviceSuperblock& superblock = slot.superblock.emplace();
   superblock.set_cluster_id(settings.cluster_id());
   superblock.set_site_name(settings.site_name());
   superblock.set_server_id(to_integer(context_.server_id));
   superblock.set_device_id(std::max<std::uint64_t>(1, context_.runtime.random.generate_uint64()));
-  superblock.set_tier(slot.info.tier());
+  superblock.set_tier(slot.configured_tier);
   choose_geometry(superblock, slot.device->get_size_bytes(), settings.chunk_size_bytes());
   CO_ASSIGN_OR_RETURN(const Buffer block, encode_superblock(superblock));
   CO_RETURN_IF_ERROR(co_await slot.device->write_blocks(0, BufferList(kSuperblockCopyCount, block)));
+  slot.may_format_block_device = false;
   co_return co_await slot.device->sync_writes();
 }
 
 Task<Status> DeviceSet::attach_device(Slot& slot) {
   if (!slot.superblock) CO_RETURN_IF_ERROR(co_await format_device(slot));
+  CO_RETURN_IF_ERROR(co_await write_faults_.check_device(DeviceId{slot.superblock->device_id()}, *slot.device));
   const auto volume = std::make_shared<Volume>(context_.runtime, slot.device, *slot.superblock, disk_model_);
   CO_ASSIGN_OR_RETURN(const std::vector<CopyPointer> copies, co_await recover_copies(volume));
   co_await table_.add_copies(copies);
   slot.volume = volume;
   slot.info.set_device_id(slot.superblock->device_id());
+  slot.info.set_tier(slot.superblock->tier());
   slot.info.set_size_bytes(slot.superblock->size_bytes());
   if (!std::exchange(slot.failure_message, {}).empty()) {
     log_info("attached device {} ({}) with {} chunks", slot.info.path(), volume->get_device_id(), copies.size());
@@ -234,6 +256,10 @@ Task<Status> DeviceSet::attach_device(Slot& slot) {
 Task<void> DeviceSet::detach_device(Slot& slot, Error error) {
   if (std::exchange(slot.failure_message, error.message) != error.message) {
     log_error("device {} is failed: {}", slot.info.path(), error.message);
+  }
+  // A write that failed before the attachment is repeated by the next attempt.
+  if (slot.volume && slot.device->get_failed_write()) {
+    write_faults_.record_fault(slot.volume->get_device_id(), *slot.device->get_failed_write());
   }
   if (slot.device) std::exchange(slot.device, nullptr)->mark_failed(error);
   if (!slot.volume) co_return;
@@ -251,17 +277,26 @@ void DeviceSet::index_volumes() {
   ++version_;
 }
 
+// Returns when the volume has failed or the slot is removed.
+Task<Status> DeviceSet::watch_volume(Slot& slot) {
+  Volume& volume = *slot.volume;
+  Scrubber scrubber(table_, slot.volume, context_.runtime.random);
+  while (volume.get_status().is_ok() && !slot.is_removed) {
+    co_await slot.wakeup.wait();
+    CO_RETURN_IF_ERROR(co_await volume.check_health());
+    co_await volume.check_backing_space();
+    // The backing space of an evicted chunk returns to a full file system, where the shard logs need it.
+    if (volume.is_backing_reserve_low()) table_.evict_chunk(volume);
+    scrubber.grant_budget(to_seconds(kCheckInterval) / to_seconds(std::max<Duration>(scrub_period_, 1ms)),
+                          kMinScrubBytesPerCheck / static_cast<double>(slots_.size()));
+  }
+  co_return volume.get_status();
+}
+
 Task<void> DeviceSet::watch_slot(Slot& slot) {
   while (!slot.is_removed) {
     if (slot.volume) {
-      Scrubber scrubber(table_, slot.volume, context_.runtime.random);
-      Status status = slot.volume->get_status();
-      while (status.is_ok() && !slot.is_removed) {
-        co_await slot.wakeup.wait();
-        status = co_await slot.volume->check_health();
-        scrubber.grant_budget(to_seconds(kCheckInterval) / to_seconds(std::max<Duration>(scrub_period_, 1ms)),
-                              kMinScrubBytesPerCheck / static_cast<double>(slots_.size()));
-      }
+      const Status status = co_await watch_volume(slot);
       if (slot.is_removed) break;
       co_await detach_device(slot, status.get_error());
       // The failed state lasts at least one whole interval, so that the server's reports show it.
@@ -309,7 +344,7 @@ Task<void> DeviceSet::run_presence_checks() {
 }
 
 std::size_t DeviceSet::get_configured_count(pb::Tier tier) const {
-  return std::ranges::count_if(slots_, [tier](const Slot& slot) { return slot.info.tier() == tier; });
+  return std::ranges::count_if(slots_, [tier](const Slot& slot) { return slot.configured_tier == tier; });
 }
 
 VolumePointer DeviceSet::find_volume(DeviceId device_id) const {

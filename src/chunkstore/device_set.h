@@ -3,6 +3,7 @@
 #include <list>
 
 #include "chunkstore/chunk_table.h"
+#include "chunkstore/write_fault_history.h"
 
 namespace paldera {
 
@@ -29,10 +30,11 @@ class DeviceSet {
 
  private:
   struct Slot {
-    pb::DeviceInfo info;  // Keeps the id of a device that has failed.
+    pb::DeviceInfo info;  // Keeps the id and the tier of a device that has failed.
+    pb::Tier configured_tier = pb::TIER_FLASH;
+    bool may_format_block_device = false;  // Until the next formatting.
     std::shared_ptr<MonitoredDevice> device;
     std::optional<pb::DeviceSuperblock> superblock;  // Of `device`; absent if it is blank.
-    bool is_of_this_cluster = false;                 // It may still belong to another site, server or tier.
     VolumePointer volume;
     std::string failure_message;
     Condition wakeup;
@@ -49,11 +51,14 @@ class DeviceSet {
   Task<Status> inspect_at_startup(Slot& slot);
   Task<Result<bool>> is_device_blank(Device& device, const Buffer& first_blocks);
   Status check_identity(const Slot& slot, const pb::DeviceSuperblock& superblock) const;
+  bool has_own_device() const;
+  bool has_started_before() const;
   Status check_startup_errors(const std::vector<Status>& statuses) const;
   Task<Status> format_device(Slot& slot);
   Task<Status> attach_device(Slot& slot);
   Task<void> detach_device(Slot& slot, Error error);
   void index_volumes();
+  Task<Status> watch_volume(Slot& slot);
   Task<void> watch_slot(Slot& slot);
   Task<void> run_check_timer();
   Task<void> run_presence_checks();
@@ -63,6 +68,7 @@ class DeviceSet {
   DiskModel disk_model_;
   Duration scrub_period_;
   ChunkTable& table_;
+  WriteFaultHistory write_faults_;
   std::list<Slot> slots_;
   // The volume of a removed slot can outlive its task, and refers to the slot's condition.
   std::list<Slot> removed_slots_;

@@ -35,7 +35,7 @@ Task<Status> DeviceSet::reconfigure_devices(ChunkStoreOptions options) {
   const Semaphore::Permit permit = co_await reconfiguration_mutex_.acquire_permit();
   const auto contains_slot = [](const std::list<Slot>& slots, const Slot& slot) {
     return std::ranges::any_of(slots, [&](const Slot& other) {
-      return other.info.path() == slot.info.path() && other.info.tier() == slot.info.tier();
+      return other.info.path() == slot.info.path() && other.configured_tier == slot.configured_tier;
     });
   };
   std::list<Slot> new_slots = create_slots(options);
@@ -58,11 +58,17 @@ Task<Status> DeviceSet::reconfigure_devices(ChunkStoreOptions options) {
     removed_slots_.splice(removed_slots_.end(), slots_, slot);
     index_volumes();
   }
+  for (Slot& slot : slots_) {
+    if (slot.info.path() != options.replaced_path) continue;
+    slot.may_format_block_device = true;
+    slot.wakeup.notify_all();
+  }
   Status outcome;
   while (!new_slots.empty()) {
     // It joins the list only after its attachment, so that no heartbeat reports it as failed.
     Slot& slot = new_slots.front();
     log_info("adding device {}", slot.info.path());
+    slot.may_format_block_device = !slot.superblock;
     const Status status = co_await attach_device(slot);
     if (!status.is_ok()) {
       outcome = status;

@@ -48,27 +48,53 @@ TEST_F(DeviceSetTest, RefusesDataAtTheEndOfAnOtherwiseBlankDevice) {
   expect_refusal("disk0 holds unknown data");
 }
 
-TEST_F(DeviceSetTest, RefusesDeviceOfAnotherClusterSiteOrTier) {
+TEST_F(DeviceSetTest, RefusesDevicesOfAnotherClusterOrSite) {
   start_with_chunk();
   map.mutable_settings()->set_cluster_id("other");
   expect_refusal("belongs to cluster test");
   map.mutable_settings()->set_cluster_id("test");
   map.mutable_settings()->set_site_name("north");
   expect_refusal("belongs to site primary");
-  map.mutable_settings()->set_site_name("primary");
-  std::swap(options.flash_paths, options.capacity_paths);
-  expect_refusal("belongs to tier");
 }
 
-TEST_F(DeviceSetTest, StartsWithDevicesThatWereSwappedBetweenTiers) {
+TEST_F(DeviceSetTest, AttachesDevicesThatSwappedNamesBetweenTiers) {
   start_with_chunk();
   stop_server();
   std::swap(options.flash_paths[0], options.capacity_paths[0]);
   ASSERT_TRUE(is_ok(start_server()));
-  EXPECT_EQ(std::ranges::count_if(store->get_devices(), &pb::DeviceInfo::is_failed), 2);
+  EXPECT_EQ(std::ranges::count_if(store->get_devices(), &pb::DeviceInfo::is_failed), 0);
+  EXPECT_EQ(get_flash_info().tier(), pb::TIER_CAPACITY);
+  EXPECT_TRUE(has_contents(chunk_id, bytes));
+  EXPECT_TRUE(is_ok(world.run_task(store->reconfigure_devices(options))));
 }
 
-TEST_F(DeviceSetTest, RefusesDeviceThatIsInUse) {
+TEST_F(DeviceSetTest, StartsWhenNameHasPassedToBusyDevice) {
+  start_with_chunk();
+  stop_server();
+  devices.create_medium("disk0", 32 * kMiB).is_open = true;
+  ASSERT_TRUE(is_ok(start_server()));
+  EXPECT_EQ(std::ranges::count_if(store->get_devices(), &pb::DeviceInfo::is_failed), 1);
+  EXPECT_TRUE(has_contents(chunk_id, bytes));
+}
+
+TEST_F(DeviceSetTest, FormatsBlankBlockDeviceOnlyAtFirstStartOrOnRequest) {
+  devices.get_medium("flash0").is_block_device = true;
+  start_with_chunk();
+  for (const bool restarts : {false, true}) {
+    if (restarts) stop_server();
+    devices.create_medium("flash0", 8 * kMiB).is_block_device = true;
+    if (restarts) ASSERT_TRUE(is_ok(start_server()));
+    world.run_for(20s);
+    EXPECT_TRUE(get_flash_info().is_failed());
+    EXPECT_TRUE(devices.get_medium("flash0").contents.empty());
+    ChunkStoreOptions request = options;
+    request.replaced_path = "flash0";
+    ASSERT_TRUE(is_ok(world.run_task(store->reconfigure_devices(request))));
+    EXPECT_TRUE(wait_until_flash_failed(false));
+  }
+}
+
+TEST_F(DeviceSetTest, RefusesDeviceThatIsInUseOnFirstStart) {
   options.capacity_paths.emplace_back("flash0");
   expect_refusal("flash0 is in use");
 }

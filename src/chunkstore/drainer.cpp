@@ -32,8 +32,9 @@ VolumePointer Drainer::choose_disk(std::uint64_t length) const {
   };
   VolumePointer best;
   for (const VolumePointer& disk : devices_.get_volumes(pb::TIER_CAPACITY)) {
-    if (disk->get_status().is_ok() && !disk->is_evacuating() && disk->get_free_copy_count() > 0 &&
-        disk->get_free_bytes() >= DiskCopy::get_stored_size(length) && (!best || get_rank(disk) < get_rank(best))) {
+    if (disk->get_status().is_ok() && !disk->is_evacuating() && !disk->is_backing_full() &&
+        disk->get_free_copy_count() > 0 && disk->get_free_bytes() >= DiskCopy::get_stored_size(length) &&
+        (!best || get_rank(disk) < get_rank(best))) {
       best = disk;
     }
   }

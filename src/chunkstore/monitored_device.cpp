@@ -1,5 +1,6 @@
 #include "chunkstore/monitored_device.h"
 
+#include <algorithm>
 #include <numeric>
 
 namespace paldera {
@@ -7,6 +8,8 @@ namespace {
 
 // Fewer differing bytes in a block are corruption of that block, which checksums handle.
 constexpr int kMinRollbackByteCount = 4;
+constexpr std::uint64_t kFullSampleCount = 2;
+constexpr std::uint64_t kSingleReadTimeoutFactor = 12;
 
 }  // namespace
 
@@ -14,19 +17,22 @@ MonitoredDevice::MonitoredDevice(Clock& clock, std::unique_ptr<Device> device, C
     : clock_(clock),
       device_(std::move(device)),
       failure_condition_(failure_condition),
-      size_bytes_(device_->get_size_bytes()) {}
+      size_bytes_(device_->get_size_bytes()),
+      is_block_device_(device_->is_block_device()),
+      is_backing_full_(device_->is_backing_full()) {}
 
 template <typename T, typename Function>
-Task<Result<T>> MonitoredDevice::run_operation(Function start_function, bool is_latency_sample) {
+Task<Result<T>> MonitoredDevice::run_operation(Function start_function, OperationKind kind) {
   CO_RETURN_IF_ERROR(status_);
   std::optional<Result<T>> result;
   Operation operation;
+  operation.kind = kind;
   operation.first_sample_index = sample_index_;
   operations_.push_back(operation);
   const auto run_function = [&]() -> Task<void> {
     const TimePoint start_time = clock_.get_time();
     result.emplace(co_await start_function());
-    if (is_latency_sample) {
+    if (kind != OperationKind::kOther) {
       min_latency_ = std::min(min_latency_.value_or(Duration::max()), clock_.get_time() - start_time);
     }
     operation.finished.notify_all();
@@ -38,20 +44,22 @@ Task<Result<T>> MonitoredDevice::run_operation(Function start_function, bool is_
 }
 
 Task<Result<Buffer>> MonitoredDevice::read_blocks(std::uint64_t offset, std::size_t size) {
-  return run_operation<Buffer>([=, this] { return device_->read_blocks(offset, size); }, true);
+  return run_operation<Buffer>([=, this] { return device_->read_blocks(offset, size); }, OperationKind::kRead);
 }
 
 Task<Status> MonitoredDevice::write_blocks(std::uint64_t offset, BufferList buffers) {
-  forget_written_blocks(offset, get_total_size(buffers));
+  const std::uint64_t size = get_total_size(buffers);
+  forget_written_blocks(offset, size);
   Buffer first_block = buffers.front().get_slice(0, kBlockSize);
-  CO_RETURN_IF_ERROR(fail_on_error(
-      co_await run_operation<void>([&] { return device_->write_blocks(offset, std::move(buffers)); }, true)));
+  const Status status = co_await run_operation<void>([&] { return device_->write_blocks(offset, std::move(buffers)); },
+                                                     OperationKind::kWrite);
+  if (!status.is_ok()) co_return co_await handle_write_error(status.get_error(), {offset, size});
   remember_written_block({offset, std::move(first_block)});
   co_return Status{};
 }
 
 Task<Result<BlockSource>> MonitoredDevice::open_blocks(std::uint64_t offset, std::size_t size) {
-  return run_operation<BlockSource>([=, this] { return device_->open_blocks(offset, size); }, true);
+  return run_operation<BlockSource>([=, this] { return device_->open_blocks(offset, size); }, OperationKind::kRead);
 }
 
 Task<Status> MonitoredDevice::write_generated_blocks(std::uint64_t offset, std::size_t max_size,
@@ -63,23 +71,44 @@ Task<Status> MonitoredDevice::write_generated_blocks(std::uint64_t offset, std::
     if (first_block->empty() && !blocks.empty()) *first_block = Buffer::copy_from(blocks.get_slice(0, kBlockSize));
     return blocks;
   };
-  CO_RETURN_IF_ERROR(fail_on_error(co_await run_operation<void>(
-      [&] { return device_->write_generated_blocks(offset, max_size, std::move(observer)); }, true)));
+  const Status status = co_await run_operation<void>(
+      [&] { return device_->write_generated_blocks(offset, max_size, std::move(observer)); }, OperationKind::kWrite);
+  if (!status.is_ok()) co_return co_await handle_write_error(status.get_error(), {offset, max_size});
   if (!first_block->empty()) remember_written_block({offset, *first_block});
   co_return Status{};
 }
 
 Task<Status> MonitoredDevice::sync_writes() {
-  co_return fail_on_error(co_await run_operation<void>([this] { return device_->sync_writes(); }, false));
+  const Status status = co_await run_operation<void>([this] { return device_->sync_writes(); }, OperationKind::kOther);
+  if (status.is_ok()) co_return status;
+  // Whatever the cause, completed writes may have been lost.
+  co_return co_await handle_write_error({ErrorCode::kIoError, status.get_error().message}, {});
+}
+
+Task<Status> MonitoredDevice::handle_write_error(Error error, DeviceRange range) {
+  if (error.code == ErrorCode::kFull) {
+    full_end_sample_index_ = sample_index_ + kFullSampleCount;
+    co_return error;
+  }
+  CO_RETURN_IF_ERROR(co_await check_presence());
+  failed_write_ = range;
+  co_return fail_on_error(std::move(error));
+}
+
+Task<Status> MonitoredDevice::reserve_blocks(std::uint64_t offset, std::uint64_t size) {
+  return run_operation<void>([=, this] { return device_->reserve_blocks(offset, size); }, OperationKind::kOther);
 }
 
 Task<Status> MonitoredDevice::discard_blocks(std::uint64_t offset, std::uint64_t size) {
   forget_written_blocks(offset, size);
-  co_return co_await run_operation<void>([&] { return device_->discard_blocks(offset, size); }, false);
+  co_return co_await run_operation<void>([&] { return device_->discard_blocks(offset, size); }, OperationKind::kOther);
 }
 
 Task<Status> MonitoredDevice::check_presence() {
-  co_return fail_on_error(co_await run_operation<void>([this] { return device_->check_medium(); }, false));
+  CO_RETURN_IF_ERROR(
+      fail_on_error(co_await run_operation<void>([this] { return device_->check_medium(); }, OperationKind::kOther)));
+  is_backing_full_ = device_->is_backing_full();
+  co_return Status{};
 }
 
 Task<Status> MonitoredDevice::check_medium() {
@@ -95,7 +124,13 @@ Task<Status> MonitoredDevice::check_medium() {
 Task<Status> MonitoredDevice::verify_checked_block() {
   const WrittenBlock expected = checked_block_;
   if (expected.bytes.empty()) co_return Status{};
-  CO_ASSIGN_OR_RETURN(const Buffer actual, co_await read_blocks(expected.offset, kBlockSize));
+  const Result<Buffer> block = co_await read_blocks(expected.offset, kBlockSize);
+  if (!block.is_ok()) {
+    // An unreadable sector is no sign of a rollback. Scrub finds it if it holds data.
+    forget_written_blocks(expected.offset, kBlockSize);
+    co_return status_;
+  }
+  const Buffer& actual = *block;
   const bool was_rewritten = checked_block_.bytes.data() != expected.bytes.data();
   if (was_rewritten || actual.as_string_view() == expected.bytes.as_string_view()) co_return Status{};
   if (std::inner_product(actual.data(), actual.data() + kBlockSize, expected.bytes.data(), 0, std::plus{},
@@ -133,11 +168,19 @@ void MonitoredDevice::mark_failed(Error error) {
   failure_condition_.notify_all();
 }
 
+bool MonitoredDevice::has_timed_out(std::uint64_t timeout_sample_count) const {
+  return std::ranges::any_of(operations_, [&](const Operation& operation) {
+    const bool is_single_read = operation.kind == OperationKind::kRead && min_latency_;
+    return sample_index_ - operation.first_sample_index >=
+           timeout_sample_count * (is_single_read ? kSingleReadTimeoutFactor : 1);
+  });
+}
+
 void MonitoredDevice::sample_latency(Duration slow_latency, std::uint64_t timeout_sample_count) {
   const std::uint64_t pending_sample_count =
       operations_.empty() ? 0 : sample_index_ - operations_.front().first_sample_index;
+  if (has_timed_out(timeout_sample_count)) mark_failed({ErrorCode::kIoError, "an operation timed out"});
   ++sample_index_;
-  if (pending_sample_count >= timeout_sample_count) mark_failed({ErrorCode::kIoError, "an operation timed out"});
   if (min_latency_) slow_sample_count_ = *min_latency_ > slow_latency ? slow_sample_count_ + 1 : 0;
   if (pending_sample_count > 0) slow_sample_count_ = kMinSlowSampleCount;
   min_latency_.reset();

@@ -10,7 +10,7 @@
 namespace paldera {
 
 // A device that can be declared failed at any time, which closes it and ends all of its operations with the error.
-// A failed write, sync or medium check fails it; a failed read does not.
+// A failed write, sync or medium check fails it. A failed read does not, nor does a write that returns kFull.
 class MonitoredDevice final : public Device {
  public:
   // Notifies `failure_condition` when the device fails.
@@ -24,6 +24,10 @@ class MonitoredDevice final : public Device {
                                       BlockGenerator generate_blocks) override;
   Task<Status> sync_writes() override;
   Task<Status> discard_blocks(std::uint64_t offset, std::uint64_t size) override;
+  Task<Status> reserve_blocks(std::uint64_t offset, std::uint64_t size) override;
+  // As of the last check_presence(). Also true for two samples after a write that returned kFull.
+  bool is_backing_full() const override { return is_backing_full_ || sample_index_ < full_end_sample_index_; }
+  bool is_block_device() const override { return is_block_device_; }
   // Also fails if recently written blocks no longer hold their bytes, which detects a rollback.
   Task<Status> check_medium() override;
   // The part of check_medium() that reads no block.
@@ -32,9 +36,12 @@ class MonitoredDevice final : public Device {
   // Only the first call has an effect.
   void mark_failed(Error error);
   const Status& get_status() const { return status_; }
+  // Set if the device failed in a write although its medium was present. The range of a failed sync is empty.
+  const std::optional<DeviceRange>& get_failed_write() const { return failed_write_; }
 
   // Call it periodically. Fails the device if an operation has been pending for `timeout_sample_count` calls; counting
-  // calls keeps a pause of the process from looking like a hung device.
+  // calls keeps a pause of the process from looking like a hung device. A read gets longer while other transfers
+  // complete, because a drive may retry one sector for a minute.
   void sample_latency(Duration slow_latency, std::uint64_t timeout_sample_count);
   // True if even the fastest operation was slow in two consecutive samples, or if one has been pending for that long.
   bool is_slow() const { return slow_sample_count_ >= kMinSlowSampleCount; }
@@ -42,7 +49,9 @@ class MonitoredDevice final : public Device {
  private:
   static constexpr std::uint64_t kMinSlowSampleCount = 2;
 
+  enum class OperationKind { kRead, kWrite, kOther };
   struct Operation : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    OperationKind kind = OperationKind::kOther;
     std::uint64_t first_sample_index = 0;
     Condition finished;
     TaskGroup group;
@@ -54,8 +63,10 @@ class MonitoredDevice final : public Device {
 
   // `start_function` returns the Task<Result<T>> of the underlying device.
   template <typename T, typename Function>
-  Task<Result<T>> run_operation(Function start_function, bool is_latency_sample);
+  Task<Result<T>> run_operation(Function start_function, OperationKind kind);
   Status fail_on_error(Status status);
+  Task<Status> handle_write_error(Error error, DeviceRange range);
+  bool has_timed_out(std::uint64_t timeout_sample_count) const;
   void remember_written_block(WrittenBlock block);
   void forget_written_blocks(std::uint64_t offset, std::uint64_t size);
   Task<Status> verify_checked_block();
@@ -64,7 +75,11 @@ class MonitoredDevice final : public Device {
   std::unique_ptr<Device> device_;
   Condition& failure_condition_;
   std::uint64_t size_bytes_;
+  bool is_block_device_;
+  bool is_backing_full_;
+  std::uint64_t full_end_sample_index_ = 0;
   Status status_;
+  std::optional<DeviceRange> failed_write_;
   boost::intrusive::list<Operation, boost::intrusive::constant_time_size<false>> operations_;  // Oldest first.
 
   WrittenBlock newest_block_;

@@ -35,7 +35,9 @@ Task<Status> StoredCopy::complete_append(PreparedWrite write, IoPriority priorit
 
 Task<Status> StoredCopy::wait_for_appends() {
   while (completed_length_ < appended_length_ && append_status_.is_ok()) co_await append_completed_.wait();
-  co_return volume_->get_status().is_ok() ? append_status_ : volume_->get_status();
+  CO_RETURN_IF_ERROR(volume_->get_status());
+  // On flash the appends before one that found no space are durable, and the length no longer changes.
+  co_return volume_->is_flash() && append_status_.has_error(ErrorCode::kFull) ? Status{} : append_status_;
 }
 
 void StoredCopy::mark_sealed(std::uint64_t length) {

@@ -6,9 +6,13 @@
 #include "base/log.h"
 #include "chunkstore/buffer_cursor.h"
 #include "chunkstore/device_format.h"
+#include "chunkstore/salvaged_blocks.h"
 
 namespace paldera {
 namespace {
+
+// This fraction of a flash volume lies above the limits of ingest and repair.
+constexpr std::uint64_t kLogOnlyDivisor = 16;
 
 Task<Status> join_transfers(std::vector<Task<Status>> transfers) {
   return transfers.size() == 1 ? std::move(transfers.front()) : collect_first_error(std::move(transfers));
@@ -31,6 +35,7 @@ Volume::Volume(Runtime runtime, std::shared_ptr<MonitoredDevice> device, pb::Dev
     : device_(std::move(device)),
       superblock_(std::move(superblock)),
       allocator_(superblock_.unit_count()),
+      backing_reserve_(*device_, superblock_, allocator_),
       journal_(*device_, superblock_, runtime.random),
       queue_(runtime.clock, model) {}
 
@@ -58,14 +63,22 @@ Task<Result<std::vector<CopyMetadata>>> Volume::load_inventory() {
 
 Task<Status> Volume::start_journal() {
   tasks_.spawn_task(run_commits());
-  if (!is_flash()) tasks_.spawn_task(run_discards());
-  return commit_writes();
+  tasks_.spawn_task(run_discards());
+  // A volume that cannot write for lack of space still serves reads.
+  std::ignore = co_await commit_writes();
+  co_await check_backing_space();
+  co_return get_status();
+}
+
+std::uint64_t Volume::get_used_bytes() const {
+  if (!is_backing_full()) return get_allocated_bytes();
+  return std::max(get_allocated_bytes(), get_total_bytes() - (is_flash() ? get_total_bytes() / kLogOnlyDivisor : 0));
 }
 
 DeviceStatistics Volume::get_statistics() const {
   DeviceStatistics statistics = statistics_;
   statistics.device_id = get_device_id();
-  statistics.used_bytes = get_used_bytes();
+  statistics.used_bytes = get_allocated_bytes();
   statistics.is_evacuating = is_evacuating_;
   statistics.chunk_count = get_chunk_count();
   statistics.busy_fraction = queue_.get_busy_fraction();
@@ -109,7 +122,8 @@ void Volume::release_copy(const CopyMetadata& copy) {
   // A copy that is still registered stays on the device: the volume has failed or the store is closing.
   if (copies_.erase(copy.nonce) > 0) return;
   for (const Extent& extent : copy.extents) {
-    if (is_flash()) {
+    // Flash keeps its backing space for the next chunk, unless the file system needs it.
+    if (is_flash() && !is_backing_full()) {
       allocator_.release_range(extent.range);
     } else {
       pending_discards_.push(extent.range);
@@ -128,8 +142,7 @@ Task<void> Volume::run_discards() {
   }
 }
 
-std::vector<Volume::DeviceRange> Volume::map_range(const CopyMetadata& copy, std::uint64_t position,
-                                                   std::uint64_t size) const {
+std::vector<DeviceRange> Volume::map_range(const CopyMetadata& copy, std::uint64_t position, std::uint64_t size) const {
   std::vector<DeviceRange> ranges;
   for (const std::uint64_t end_position = position + size; position < end_position; position += ranges.back().size) {
     const Extent& extent =
@@ -214,11 +227,19 @@ Task<Status> Volume::schedule_writes(const std::vector<DeviceRange>& ranges,
   return join_transfers(std::move(transfers));
 }
 
+Task<Status> Volume::write_log_blocks(DeviceRange range, BufferList buffers) {
+  while (true) {
+    const Status status = co_await device_->write_blocks(range.offset, buffers);
+    if (!status.has_error(ErrorCode::kFull) || !co_await backing_reserve_.release_space(range.size)) co_return status;
+  }
+}
+
 Task<Status> Volume::write_range(const CopyMetadata& copy, std::uint64_t position, BufferList buffers,
                                  std::uint64_t chunk_bytes, IoPriority priority) {
   const std::vector<DeviceRange> ranges = map_range(copy, position, get_total_size(buffers));
   BufferCursor cursor(std::move(buffers));
   const auto create_write = [&](DeviceRange range) {
+    if (is_log_segment(copy.chunk_id.segment_id)) return write_log_blocks(range, cursor.take_slices(range.size));
     return device_->write_blocks(range.offset, cursor.take_slices(range.size));
   };
   return schedule_writes(ranges, create_write, chunk_bytes, priority);
@@ -241,7 +262,7 @@ Task<Status> Volume::commit_writes() {
   const std::uint64_t commit = requested_commit_ = started_commit_ + 1;
   commit_requested_.notify_all();
   while (finished_commit_ < commit) co_await commit_finished_.wait();
-  co_return get_status();
+  co_return get_status().is_ok() ? commit_status_ : get_status();
 }
 
 Task<Status> Volume::write_journal_and_sync() {
@@ -263,9 +284,14 @@ Task<void> Volume::run_commits() {
   while (true) {
     while (requested_commit_ == started_commit_) co_await commit_requested_.wait();
     ++started_commit_;
-    if (const Status status = co_await write_journal_and_sync(); !status.is_ok()) {
-      device_->mark_failed(status.get_error());
+    Status status = co_await write_journal_and_sync();
+    while (status.has_error(ErrorCode::kFull)) {
+      needs_snapshot_ = true;
+      if (!co_await backing_reserve_.release_space(kBlockSize)) break;
+      status = co_await write_journal_and_sync();
     }
+    if (!status.is_ok() && !status.has_error(ErrorCode::kFull)) device_->mark_failed(status.get_error());
+    commit_status_ = std::move(status);
     finished_commit_ = started_commit_;
     commit_finished_.notify_all();
   }
@@ -273,22 +299,32 @@ Task<void> Volume::run_commits() {
 
 Task<Status> Volume::check_health() {
   CO_RETURN_IF_ERROR(co_await device_->check_medium());
-  const Result<Buffer> blocks = co_await device_->read_blocks(0, kSuperblockCopyCount * kBlockSize);
+  const Result<SalvagedBlocks> blocks = co_await salvage_blocks(*device_, 0, kSuperblockCopyCount * kBlockSize);
   if (!blocks.is_ok()) {
     device_->mark_failed(blocks.get_error());
     co_return get_status();
   }
   CO_ASSIGN_OR_RETURN(const Buffer expected, encode_superblock(superblock_));
-  const bool is_first_intact = blocks->as_string_view().starts_with(expected.as_string_view());
-  const bool is_second_intact = blocks->as_string_view().ends_with(expected.as_string_view());
+  const bool is_first_intact = blocks->bytes.as_string_view().starts_with(expected.as_string_view());
+  const bool is_second_intact = blocks->bytes.as_string_view().ends_with(expected.as_string_view());
   if (!is_first_intact && !is_second_intact) {
-    device_->mark_failed({ErrorCode::kIoError, "the superblock was overwritten"});
+    device_->mark_failed({ErrorCode::kIoError, "the superblock was overwritten or is unreadable"});
   } else if (!is_first_intact || !is_second_intact) {
     log_warning("device {}: rewriting a damaged copy of the superblock", get_device_id());
-    CO_RETURN_IF_ERROR(co_await device_->write_blocks(is_first_intact ? kBlockSize : 0, {expected}));
-    co_return co_await commit_writes();
+    const Status status = co_await device_->write_blocks(is_first_intact ? kBlockSize : 0, {expected});
+    if (status.is_ok()) std::ignore = co_await commit_writes();
   }
   co_return get_status();
+}
+
+Task<void> Volume::check_backing_space() {
+  if (std::exchange(was_backing_full_, is_backing_full()) != is_backing_full()) {
+    log_warning("device {}: its file system {}", get_device_id(),
+                was_backing_full_ ? "is full, so it accepts no data" : "has space again");
+  }
+  if (was_backing_full_) co_return;
+  co_await backing_reserve_.restore_space();
+  if (!commit_status_.is_ok()) std::ignore = co_await commit_writes();
 }
 
 Task<void> Volume::scrub_journal() {

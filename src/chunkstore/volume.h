@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/semaphore.h"
+#include "chunkstore/backing_reserve.h"
 #include "chunkstore/device_journal.h"
 #include "chunkstore/disk_queue.h"
 #include "chunkstore/monitored_device.h"
@@ -41,8 +42,11 @@ class Volume {
   std::uint64_t get_unit_size() const { return superblock_.unit_size(); }
   std::uint64_t get_total_bytes() const { return superblock_.unit_count() * get_unit_size(); }
   std::uint64_t get_free_bytes() const { return allocator_.get_free_count() * get_unit_size(); }
-  // Excludes the cache.
-  std::uint64_t get_used_bytes() const { return get_total_bytes() - get_free_bytes() - usage_.cached_bytes; }
+  // Excludes the cache. While the backing file system is full, free space counts as used, except a part of a flash
+  // volume that is so small that only shard logs may allocate it.
+  std::uint64_t get_used_bytes() const;
+  bool is_backing_full() const { return device_->is_backing_full(); }
+  bool is_backing_reserve_low() const { return backing_reserve_.is_low(); }
   // The journal can hold as many copies as the device has units.
   std::uint64_t get_free_copy_count() const {
     return superblock_.unit_count() - std::min<std::uint64_t>(superblock_.unit_count(), copies_.size());
@@ -82,25 +86,25 @@ class Volume {
       IoPriority priority);
   // Bounds the memory of the flash reads in progress. On a disk the queue does that.
   Semaphore& get_read_memory() { return read_memory_; }
-  // Makes the completed writes and the journal changes durable. Concurrent calls share one sync.
+  // Makes the completed writes and the journal changes durable. Concurrent calls share one sync. After kFull the
+  // volume still works, and a later commit includes the changes.
   Task<Status> commit_writes();
   bool has_uncommitted_deletion() const { return finished_commit_ < deletion_commit_; }
 
   // Fails the volume if its medium is dead, truncated, replaced, overwritten or rolled back.
   Task<Status> check_health();
+  // Call it periodically. Once the backing file system has space, restores the reserve and repeats a failed commit.
+  Task<void> check_backing_space();
   // Rewrites the journal from memory if any of its blocks is damaged.
   Task<void> scrub_journal();
 
  private:
-  struct DeviceRange {
-    std::uint64_t offset;
-    std::uint64_t size;
-  };
-
+  std::uint64_t get_allocated_bytes() const { return get_total_bytes() - get_free_bytes() - usage_.cached_bytes; }
   // The device ranges of a range of positions. On a disk each is at most one slice.
   std::vector<DeviceRange> map_range(const CopyMetadata& copy, std::uint64_t position, std::uint64_t size) const;
   bool claim_extents(const CopyMetadata& copy);
   Task<Status> read_into(DeviceRange range, Buffer& output);
+  Task<Status> write_log_blocks(DeviceRange range, BufferList buffers);
   Task<Status> schedule_writes(const std::vector<DeviceRange>& ranges,
                                const std::function<Task<Status>(DeviceRange)>& create_write, std::uint64_t chunk_bytes,
                                IoPriority priority);
@@ -112,6 +116,8 @@ class Volume {
   std::shared_ptr<MonitoredDevice> device_;
   pb::DeviceSuperblock superblock_;
   UnitAllocator allocator_;
+  BackingReserve backing_reserve_;
+  bool was_backing_full_ = false;
   DeviceJournal journal_;
   DiskQueue queue_;
   Semaphore read_memory_{32 * kMiB};
@@ -128,6 +134,7 @@ class Volume {
   std::uint64_t started_commit_ = 0;
   std::uint64_t finished_commit_ = 0;
   std::uint64_t deletion_commit_ = 0;  // The commit that makes the latest deletion durable.
+  Status commit_status_;               // Of the last commit.
   Condition commit_requested_;
   Condition commit_finished_;
   AsyncQueue<UnitRange> pending_discards_;

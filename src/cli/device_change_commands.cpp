@@ -24,7 +24,9 @@ class DeviceChange {
     CO_RETURN_IF_ERROR(co_await reload_server());
     CO_RETURN_IF_ERROR(co_await wait_for_report(true));
     if (device_->info().is_failed()) {
-      co_return make_error(ErrorCode::kConflict, "{} is failed; see the server's log", describe_device());
+      co_return make_error(ErrorCode::kConflict,
+                           "{} is failed; see the server's log. `device replace` formats a blank one",
+                           describe_device());
     }
     co_await print_outcome("added", "is attached");
     co_return Status{};
@@ -52,14 +54,17 @@ class DeviceChange {
   }
 
   Task<Status> replace_device() {
-    CO_RETURN_IF_ERROR(co_await set_evacuation(true));
+    CO_RETURN_IF_ERROR(co_await find_device());
     const std::uint64_t old_id = device_->info().device_id();
+    if (!device_->info().is_failed()) CO_RETURN_IF_ERROR(co_await set_evacuation(true));
     CO_RETURN_IF_ERROR(co_await wait_until_evacuated());
+    CO_RETURN_IF_ERROR(co_await reload_server(device_name_));
     CO_RETURN_IF_ERROR(
         co_await site_.wait_until(describe_device() + " is replaced", [&]() -> Task<Result<std::string>> {
           CO_RETURN_IF_ERROR(co_await find_device());
           const bool is_replaced = !device_->info().is_failed() && device_->info().device_id() != old_id;
-          co_return std::string(is_replaced ? "" : "put a blank device at that path");
+          co_return std::string(
+              is_replaced ? "" : "put a blank device at that path; repeat this command if the server restarts");
         }));
     co_await print_outcome("replaced", "was replaced");
     co_return Status{};
@@ -98,9 +103,11 @@ class DeviceChange {
                          "server {} reports no device '{}'", options_.server_name, device_name_);
   }
 
-  Task<Status> reload_server() {
+  Task<Status> reload_server(std::string replaced_device_path = {}) {
     CO_RETURN_IF_ERROR(co_await refresh_device());
-    co_return to_status(co_await site_.call_for_server<pb::ReloadConfiguration>(server_));
+    pb::ReloadConfiguration::Request request;
+    request.set_replaced_device_path(std::move(replaced_device_path));
+    co_return to_status(co_await site_.call_for_server<pb::ReloadConfiguration>(server_, request));
   }
 
   // After a reload, the server's next heartbeat shows whether its configuration lists the device.

@@ -122,9 +122,17 @@ Result<ClusterSummary> generate_deployment(const DeploymentOptions& options) {
   ClusterOptions cluster = options.cluster;
   cluster.server_count = std::ranges::count(entries, 0, &HostEntry::site_index);
   cluster.site_count = cluster.server_count == entries.size() ? 1 : 2;
+  const bool lists_devices =
+      std::ranges::any_of(entries, [](const HostEntry& entry) { return !entry.server.flash_devices.empty(); });
+  // The paths name devices on other hosts, so their sizes cannot be read here.
+  if (lists_devices && (!cluster.flash_size_bytes || !cluster.disk_size_bytes)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} lists devices, so --flash-size and --disk-size must give the size of the smallest device of "
+                      "each tier: the chunk size follows from them and cannot change later",
+                      options.hosts_path.string());
+  }
   // The profiles are for tests. Their grace period would start a rebuild at every reboot of a real server.
-  const auto lists_devices = [](const HostEntry& entry) { return !entry.server.flash_devices.empty(); };
-  if (!cluster.profile && std::ranges::any_of(entries, lists_devices)) {
+  if (!cluster.profile && lists_devices) {
     cluster.shard_count = cluster.shard_count.value_or(kDefaultShardCount);
     cluster.repair_grace = cluster.repair_grace.value_or(kDefaultRepairGrace);
   }

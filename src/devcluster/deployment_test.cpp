@@ -27,6 +27,9 @@ class DeploymentTest : public testing::Test {
 TEST_F(DeploymentTest, WritesLoadableSitesAndNeverOverwritesThem) {
   std::string hosts = "# site name host\r\nprimary raw 10.0.0.9 flash=/dev/nvme0n1 disk=/dev/sda disk=/dev/sdb\r\n\n";
   for (int index = 0; index < 4; ++index) hosts += fmt::format("primary p{0} host{0}\nnorth n{0} shared\n", index);
+  options_.cluster.flash_size_bytes = kTiB;
+  EXPECT_THAT(generate_from_text(hosts).get_error().message, HasSubstr("--flash-size and --disk-size must give"));
+  options_.cluster.disk_size_bytes = 16 * kTiB;
   EXPECT_EQ(require_value(generate_from_text(hosts)).server_count, 9);
 
   const std::vector<SiteConfig> sites = require_value(load_cluster_sites(options_.output_directory, 2));
@@ -35,6 +38,7 @@ TEST_F(DeploymentTest, WritesLoadableSitesAndNeverOverwritesThem) {
   EXPECT_EQ(sites[0].servers[1].s3_endpoint, "https://host0:7401");
   EXPECT_EQ(sites[1].servers[1].address, "shared:7406");
   EXPECT_EQ(sites[0].settings.shard_count(), 256);
+  EXPECT_EQ(sites[0].settings.chunk_size_bytes(), 256 * kMiB);
   EXPECT_EQ(Duration(sites[0].settings.repair_grace_ns()), 15min);
   EXPECT_EQ(sites[1].role, pb::SITE_ROLE_REPLICA);
   EXPECT_EQ(sites[1].peer.servers(0).addresses(0), "10.0.0.9:7405");

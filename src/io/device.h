@@ -15,6 +15,11 @@ namespace paldera {
 using BlockSource = std::function<Result<Buffer>(std::uint64_t offset, std::size_t size)>;
 using BlockGenerator = std::function<Buffer()>;  // Returns an empty buffer at its end.
 
+struct DeviceRange {
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+};
+
 BufferList collect_blocks(const BlockGenerator& generate_blocks);
 
 // A block device. Offsets, sizes and buffer addresses are multiples of kBlockSize. Concurrent operations complete in
@@ -25,7 +30,8 @@ class Device {
 
   virtual std::uint64_t get_size_bytes() const = 0;
   virtual Task<Result<Buffer>> read_blocks(std::uint64_t offset, std::size_t size) = 0;
-  // Until a later sync_writes() succeeds, a crash may keep or drop each block independently.
+  // Until a later sync_writes() succeeds, a crash may keep or drop each block independently. kFull if the file system
+  // under a sparse file has no space; some of the blocks may have been written.
   virtual Task<Status> write_blocks(std::uint64_t offset, BufferList buffers) = 0;
   // The two halves of a copy between devices that runs off the event loop, in pieces that stay in the cache. The source
   // serves any part of its range, which it reads either now or when it is called.
@@ -36,6 +42,12 @@ class Device {
   virtual Task<Status> sync_writes() = 0;
   // Releases the backing space. The range then holds its old contents or zeros.
   virtual Task<Status> discard_blocks(std::uint64_t offset, std::uint64_t size) = 0;
+  // Allocates the backing space, or returns kFull. The range keeps its contents.
+  virtual Task<Status> reserve_blocks(std::uint64_t offset, std::uint64_t size) = 0;
+  // Whether the file system under a sparse file is full or nearly so.
+  virtual bool is_backing_full() const = 0;
+  // The path of a block device may name another drive after a reboot.
+  virtual bool is_block_device() const = 0;
   // Fails if the path no longer names the medium that was opened, or if the medium has shrunk.
   virtual Task<Status> check_medium() = 0;
 };

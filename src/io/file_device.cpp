@@ -19,6 +19,9 @@ namespace {
 
 // Above the largest append, and below a slice of repair.
 constexpr std::size_t kLargeWriteBytes = 512 * kKiB;
+// A file system counts as full below the smaller of these, which leaves room for the writes in progress.
+constexpr std::uint64_t kMinBackingFreeBytes = 64 * kMiB;
+constexpr std::uint64_t kMinBackingFreeDivisor = 32;
 
 // Operations in the kernel share it, so the lock on the file lasts until the last of them has completed.
 struct OpenFile {
@@ -30,7 +33,8 @@ struct OpenFile {
 };
 
 Error make_system_error(std::string_view path, std::string_view operation, int error_number) {
-  return make_error(ErrorCode::kIoError, "device {}: {} failed: {}", path, operation,
+  const bool is_full = error_number == ENOSPC || error_number == EDQUOT;
+  return make_error(is_full ? ErrorCode::kFull : ErrorCode::kIoError, "device {}: {} failed: {}", path, operation,
                     std::generic_category().message(error_number));
 }
 
@@ -191,17 +195,22 @@ class FileDevice final : public Device {
   }
 
   Task<Status> discard_blocks(std::uint64_t offset, std::uint64_t size) override {
-    CO_RETURN_IF_ERROR(check_range(offset, size));
-    // On a block device the call would write zeros, outside the disk's scheduler.
-    if (S_ISBLK(file_->status.st_mode)) co_return Status{};
-    const int result = co_await ring_.run_operation([file = file_, offset, size](io_uring_sqe* entry) {
-      io_uring_prep_fallocate(entry, file->descriptor.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                              static_cast<off_t>(offset), 0);
-      entry->addr = size;  // liburing 2.3 truncates the length argument to 32 bits.
-    });
-    if (result < 0 && result != -EOPNOTSUPP) co_return make_system_error(file_->path, "fallocate", -result);
-    co_return Status{};
+    return change_allocation(FALLOC_FL_PUNCH_HOLE, offset, size);
   }
+
+  Task<Status> reserve_blocks(std::uint64_t offset, std::uint64_t size) override {
+    return change_allocation(0, offset, size);
+  }
+
+  bool is_backing_full() const override {
+    struct statfs status{};
+    if (is_block_device() || fstatfs(file_->descriptor.get(), &status) != 0) return false;
+    const auto block_size = static_cast<std::uint64_t>(status.f_frsize);
+    return status.f_bavail * block_size <
+           std::min(kMinBackingFreeBytes, status.f_blocks * block_size / kMinBackingFreeDivisor);
+  }
+
+  bool is_block_device() const override { return S_ISBLK(file_->status.st_mode); }
 
   Task<Status> check_medium() override {
     struct stat status{};
@@ -213,6 +222,18 @@ class FileDevice final : public Device {
   }
 
  private:
+  Task<Status> change_allocation(int mode, std::uint64_t offset, std::uint64_t size) {
+    CO_RETURN_IF_ERROR(check_range(offset, size));
+    // A block device has no backing space. A discard would write zeros, outside the disk's scheduler.
+    if (is_block_device()) co_return Status{};
+    const int result = co_await ring_.run_operation([file = file_, mode, offset, size](io_uring_sqe* entry) {
+      io_uring_prep_fallocate(entry, file->descriptor.get(), mode | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset), 0);
+      entry->addr = size;  // liburing 2.3 truncates the length argument to 32 bits.
+    });
+    if (result < 0 && result != -EOPNOTSUPP) co_return make_system_error(file_->path, "fallocate", -result);
+    co_return Status{};
+  }
+
   Status check_range(std::uint64_t offset, std::uint64_t size) const {
     if (offset <= file_->size_bytes && size <= file_->size_bytes - offset) return {};
     return make_error(ErrorCode::kIoError, "device {}: offset={} size={} exceeds size_bytes={}", file_->path, offset,

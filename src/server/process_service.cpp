@@ -107,12 +107,14 @@ Task<Result<pb::GetServerProcess::Response>> ProcessService::get_process(pb::Get
   co_return response;
 }
 
-Task<Result<pb::ReloadConfiguration::Response>> ProcessService::reload_configuration(pb::ReloadConfiguration::Request,
-                                                                                     Deadline) {
+Task<Result<pb::ReloadConfiguration::Response>> ProcessService::reload_configuration(
+    pb::ReloadConfiguration::Request request, Deadline) {
   const Semaphore::Permit permit = co_await change_mutex_.acquire_permit();
   CO_ASSIGN_OR_RETURN(const ServerInputs loaded, co_await load_inputs());
   ServerInputs merged = merge_reloadable_inputs(inputs_, loaded);
-  CO_RETURN_IF_ERROR(co_await node_.reconfigure_node(make_node_options(merged)));
+  NodeOptions options = make_node_options(merged);
+  options.chunk_store.replaced_path = request.replaced_device_path();
+  CO_RETURN_IF_ERROR(co_await node_.reconfigure_node(std::move(options)));
   etcd_supervisor_.add_servers(merged.site.servers);
   inputs_ = std::move(merged);
   pb::ReloadConfiguration::Response response;
@@ -124,8 +126,9 @@ Task<Result<pb::ReloadConfiguration::Response>> ProcessService::reload_configura
 Status ProcessService::check_devices_remain(const ServerInputs& loaded) const {
   const ServerConfig& server = loaded.get_server();
   for (const pb::DeviceInfo& device : node_.get_chunk_store().get_devices()) {
-    const auto& paths = device.tier() == pb::TIER_FLASH ? server.flash_devices : server.capacity_devices;
-    if (device.is_failed() || std::ranges::count(paths, device.path()) > 0) continue;
+    // A device may have taken over a name in the list of the other tier.
+    const auto is_in_list = [&](const auto& paths) { return std::ranges::count(paths, device.path()) > 0; };
+    if (device.is_failed() || is_in_list(server.flash_devices) || is_in_list(server.capacity_devices)) continue;
     return make_error(ErrorCode::kConflict, "device {} is missing from the configuration; evacuate and remove it first",
                       device.path());
   }

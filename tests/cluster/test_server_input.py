@@ -82,12 +82,15 @@ def test_swapped_devices_count_as_failed_after_restart(small_cluster):
     assert small_cluster.get_bytes("/b/p/d/file") == b"content"
 
 
-def test_device_in_use_by_other_server_is_refused(small_cluster):
+def test_device_in_use_by_other_server_is_failed(small_cluster):
     owner, other = small_cluster.get_servers()[:2]
     kill_servers([other])
     other.flash_devices[0].unlink()
     other.flash_devices[0].symlink_to(owner.flash_devices[0])
-    assert "in use" in run_failing_server(small_cluster, other.name)
+    small_cluster.start_cluster()
+    status = small_cluster.wait_for_status(lambda status: status["failed_device_count"] > 0, "the device is failed")
+    assert status["failed_device_count"] == 1
+    assert "in use" in other.read_log() and "is failed" not in owner.read_log()
 
 
 def test_new_server_does_not_format_unknown_data(small_cluster):

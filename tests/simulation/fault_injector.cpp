@@ -52,8 +52,12 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"split_log", 6, false, &FaultInjector::split_log},
       {"force_competing_takeover", 6, false, &FaultInjector::force_competing_takeover},
       {"interrupt_takeovers", 10, false, &FaultInjector::interrupt_takeovers},
+      {"break_redundant_sector", 4, false, &FaultInjector::break_redundant_sector},
+      {"fill_file_system", 2, false, &FaultInjector::fill_file_system},
+      {"fill_device", 2, false, &FaultInjector::fill_device},
+      {"break_written_sectors", 4, true, &FaultInjector::break_written_sectors},
+      {"make_sector_unwritable", 2, true, &FaultInjector::make_sector_unwritable},
       {"roll_back_log", 8, true, &FaultInjector::roll_back_log},
-      {"fill_device", 2, true, &FaultInjector::fill_device},
       {"replace_device", 5, true, &FaultInjector::replace_device},
       {"detach_device", 3, true, &FaultInjector::detach_device},
       {"roll_back_device", 6, true, &FaultInjector::roll_back_device},
@@ -79,6 +83,7 @@ Task<void> FaultInjector::inject_faults(std::size_t fault_count, Duration mean_i
     faults.spawn_task((this->*kind.inject)({site, server}));
   }
   co_await faults.join_tasks();
+  replace_unidentifiable_devices();
   log_warning("FAULT all undone");
 }
 
@@ -278,14 +283,10 @@ Task<void> FaultInjector::roll_back_device(Target target) {
 }
 
 Task<void> FaultInjector::flip_bits(Target target) {
-  SimulatedDevices& devices = target.server.get_host().get_devices();
-  const std::string& path = choose_device_path(target.server);
-  SimulatedMedium& medium = devices.get_medium(path);
+  SimulatedMedium& medium = choose_medium(target.server);
   for (std::uint64_t count = 1 + random_.generate_below(20); count > 0; --count) medium.flip_random_bit(random_);
-  if (!medium.is_block_flipped(0) || !medium.is_block_flipped(1)) co_return;
-  // Without either superblock copy a device cannot be identified and is never formatted, so an operator replaces it.
   co_await wait_for_fault_end();
-  devices.create_medium(path, devices.get_medium(path).size_bytes);
+  replace_unidentifiable_devices();
 }
 
 Task<void> FaultInjector::fail_store(Target target) {

@@ -63,6 +63,16 @@ class FaultInjector {
   Task<void> roll_back_store(Target target);
   Task<void> congest_network(Target target);
 
+  // In medium_faults.cpp.
+  using DeviceVisitor = std::function<void(SimulatedDevices& devices, const std::string& path)>;
+  void for_each_device(const DeviceVisitor& visit_device, const SimulatedSite* only_site = nullptr);
+  SimulatedMedium& choose_medium(SimulatedServer& server);
+  void replace_unidentifiable_devices();
+  Task<void> break_redundant_sector(Target target);
+  Task<void> break_written_sectors(Target target);
+  Task<void> make_sector_unwritable(Target target);
+  Task<void> fill_file_system(Target target);
+
   // In shard_faults.cpp.
   ShardId choose_shard(const SimulatedSite& site);
   // Returns a short random time after the condition holds, or after a timeout.

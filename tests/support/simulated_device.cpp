@@ -30,6 +30,11 @@ class SimulatedDevices::OpenDevice final : public Device {
 
   Task<Result<Buffer>> read_blocks(std::uint64_t offset, std::size_t size) override {
     CO_RETURN_IF_ERROR(co_await begin_operation(offset, size));
+    const auto unreadable = medium_->unreadable_blocks.lower_bound(offset / kBlockSize);
+    if (unreadable != medium_->unreadable_blocks.end() && *unreadable * kBlockSize < offset + size) {
+      co_await owner_.clock_.sleep_for(medium_->read_error_latency);
+      co_return make_error(ErrorCode::kIoError, "{}: read error at offset={} size={}", path_, offset, size);
+    }
     Buffer bytes = Buffer::allocate_zeroed(size);
     for (auto block = medium_->contents.lower_bound(offset / kBlockSize);
          block != medium_->contents.end() && block->first * kBlockSize < offset + size; ++block) {
@@ -44,9 +49,11 @@ class SimulatedDevices::OpenDevice final : public Device {
     for (const Buffer& buffer : buffers) {
       CHECK(buffer.size() % kBlockSize == 0 && reinterpret_cast<std::uintptr_t>(buffer.data()) % kBlockSize == 0);
       for (std::size_t position = 0; position < buffer.size(); position += kBlockSize, ++block_index) {
-        if (medium_->is_full && !medium_->contents.contains(block_index)) {
-          co_return make_error(ErrorCode::kIoError, "{}: no space left on device", path_);
+        if (medium_->unwritable_blocks.contains(block_index)) {
+          co_return make_error(ErrorCode::kIoError, "{}: write error at block_index={}", path_, block_index);
         }
+        CO_RETURN_IF_ERROR(allocate_block(block_index));
+        medium_->unreadable_blocks.erase(block_index);
         medium_->unsynced_blocks[medium_->next_write_serial++] = {
             block_index, std::exchange(medium_->contents[block_index], buffer.get_slice(position, kBlockSize))};
       }
@@ -65,9 +72,31 @@ class SimulatedDevices::OpenDevice final : public Device {
   Task<Status> discard_blocks(std::uint64_t offset, std::uint64_t size) override {
     CO_RETURN_IF_ERROR(co_await begin_operation(offset, size));
     auto& contents = medium_->contents;
-    contents.erase(contents.lower_bound(offset / kBlockSize), contents.lower_bound((offset + size) / kBlockSize));
+    auto& reserved = medium_->reserved_blocks;
+    const std::uint64_t first_index = offset / kBlockSize;
+    const std::uint64_t end_index = (offset + size) / kBlockSize;
+    for (auto block = contents.lower_bound(first_index); block != contents.end() && block->first < end_index;) {
+      reserved.insert(block->first);
+      block = contents.erase(block);
+    }
+    const std::size_t reserved_count = reserved.size();
+    reserved.erase(reserved.lower_bound(first_index), reserved.lower_bound(end_index));
+    if (medium_->is_full) medium_->spare_block_count += reserved_count - reserved.size();
     co_return Status{};
   }
+
+  // It transfers nothing, so it takes no time.
+  Task<Status> reserve_blocks(std::uint64_t offset, std::uint64_t size) override {
+    CO_RETURN_IF_ERROR(check_range(offset, size));
+    for (std::uint64_t index = offset / kBlockSize; index < (offset + size) / kBlockSize; ++index) {
+      CO_RETURN_IF_ERROR(allocate_block(index));
+      medium_->reserved_blocks.insert(medium_->reserved_blocks.end(), index);
+    }
+    co_return Status{};
+  }
+
+  bool is_backing_full() const override { return medium_->is_full; }
+  bool is_block_device() const override { return medium_->is_block_device; }
 
   Task<Status> check_medium() override {
     const auto found = owner_.media_.find(path_);
@@ -78,6 +107,13 @@ class SimulatedDevices::OpenDevice final : public Device {
   }
 
  private:
+  Status allocate_block(std::uint64_t index) {
+    if (!medium_->is_full || medium_->contents.contains(index) || medium_->reserved_blocks.contains(index)) return {};
+    if (medium_->spare_block_count == 0) return make_error(ErrorCode::kFull, "{}: no space left on device", path_);
+    --medium_->spare_block_count;
+    return {};
+  }
+
   Status check_range(std::uint64_t offset, std::uint64_t size) const {
     if (medium_->is_dead || offset + size > medium_->size_bytes) {
       return make_error(ErrorCode::kIoError, "{}: I/O error at offset={} size={}", path_, offset, size);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,9 +26,15 @@ struct SimulatedMedium {
   Contents contents;
   std::map<std::uint64_t, UnsyncedBlock> unsynced_blocks;  // By write order.
   std::uint64_t next_write_serial = 0;
-  Duration latency = 100us;  // Each operation takes from one to two times this.
-  bool is_dead = false;      // Every operation fails.
-  bool is_full = false;      // Writes to unallocated blocks fail, as on a full file system.
+  Duration latency = 100us;             // Each operation takes from one to two times this.
+  bool is_dead = false;                 // Every operation fails.
+  bool is_full = false;                 // Writes to unallocated blocks fail, as on a full file system.
+  std::uint64_t spare_block_count = 0;  // What discards have returned to the full file system.
+  std::set<std::uint64_t> reserved_blocks;
+  std::set<std::uint64_t> unreadable_blocks;  // Reads fail until the block is written, as with a pending sector.
+  Duration read_error_latency{};
+  std::set<std::uint64_t> unwritable_blocks;
+  bool is_block_device = false;
   bool ignores_sync = false;
   bool is_open = false;
   Contents flipped_blocks;

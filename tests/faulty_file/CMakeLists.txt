@@ -1,0 +1,5 @@
+pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET fuse3)
+add_executable(faulty_file main.cpp)
+target_compile_definitions(faulty_file PRIVATE FUSE_USE_VERSION=34)
+target_compile_options(faulty_file PRIVATE ${PALDERA_WARNINGS})
+target_link_libraries(faulty_file PRIVATE PkgConfig::fuse3)
