@@ -10,12 +10,14 @@
 namespace paldera::s3 {
 
 class FeedTails;
+class Md5Cache;
 
 // What the requests of one gateway share.
 struct GatewayContext {
   Clock& clock;
   KeySessions& sessions;
   FeedTails& feed_tails;
+  Md5Cache& md5_cache;
   DownloadPacer* read_pacer;  // Null: no limit.
   GatewayBudgets& budgets;
   Credentials server_credentials;

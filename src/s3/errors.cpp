@@ -49,6 +49,8 @@ ErrorKind get_error_kind(ErrorCode code) {
                                                      {kInvalidRange, {416, "InvalidRange"}},
                                                      {kPreconditionFailed, {412, "PreconditionFailed"}},
                                                      {kNotImplemented, {501, "NotImplemented"}},
+                                                     {kUnresolvedLink, {409, "UnresolvedLink"}},
+                                                     {kParentIsLink, {409, "ParentIsLink"}},
                                                      {kSlowDown, {503, "SlowDown"}}};
   const auto found = kKinds.find(code);
   return found == kKinds.end() ? ErrorKind{500, "InternalError"} : found->second;

@@ -39,7 +39,7 @@ class ThreadedGateway final : public Gateway {
 
  private:
   Task<void> serve_requests(const GatewayOptions& options) {
-    RequestHandler handler(loop_->get_runtime(),
+    RequestHandler handler(*loop_,
                            {options.seed_addresses, options.cluster_secrets, options.read_bytes_per_second,
                             std::bind_front(&ThreadedGateway::sample_server_load, this), options.limits},
                            std::bind_front(&ThreadedGateway::look_up_key, this));

@@ -54,6 +54,13 @@ Task<Result<std::shared_ptr<KeySession>>> KeySessions::open_session(Credentials 
   co_return session;
 }
 
+Task<Result<std::shared_ptr<KeySession>>> KeySessions::open_server_session(Credentials credentials) {
+  const std::shared_ptr<KeySession> session = find_session(credentials.access_key, credentials);
+  CO_RETURN_IF_ERROR(
+      co_await connect_client(*session, {.seed_addresses = seed_addresses_, .operation_timeout = kOperationTimeout}));
+  co_return session;
+}
+
 Task<Result<std::shared_ptr<KeySession>>> KeySessions::open_primary_session(Credentials credentials,
                                                                             pb::PeerSite primary) {
   const std::shared_ptr<KeySession> session = find_session(primary.SerializeAsString(), credentials);

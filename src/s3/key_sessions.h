@@ -18,6 +18,7 @@ using KeyLookup = std::function<Task<PrincipalResult>(std::string access_key, bo
 // A request beyond one of the key's limits waits, and delays no other key.
 struct KeySession {
   static constexpr std::uint64_t kMaxDownloadCount = 32;
+  static constexpr std::uint64_t kMaxMd5ComputationCount = 16;
   static constexpr std::uint64_t kMaxRequestCount = 96;
   static constexpr std::uint64_t kMaxStreamCount = 1024;
 
@@ -37,6 +38,7 @@ struct KeySession {
   Semaphore::Permit session_permit;  // Empty for an admin key.
   std::unique_ptr<Client> client;
   Semaphore downloads{kMaxDownloadCount};
+  Semaphore md5_computations{kMaxMd5ComputationCount};
   Semaphore requests{kMaxRequestCount};
   Semaphore listings{kMaxListingCount};
   Semaphore streams{kMaxStreamCount};  // Feeds and waits.
@@ -58,6 +60,8 @@ class KeySessions {
   Task<Status> validate_session(KeySession& session);
   // Whether the key exists, for the choice of an error message.
   Task<Status> check_key(std::string access_key);
+  // A client of this site with the key of the servers.
+  Task<Result<std::shared_ptr<KeySession>>> open_server_session(Credentials credentials);
   // A client of the primary site across the WAN, for its cluster map and the positions of its datasets.
   Task<Result<std::shared_ptr<KeySession>>> open_primary_session(Credentials credentials, pb::PeerSite primary);
 

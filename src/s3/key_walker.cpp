@@ -3,7 +3,9 @@
 #include "base/path.h"
 #include "base/scope_exit.h"
 #include "http/message.h"
-#include "s3/text_formats.h"
+#include "s3/errors.h"
+#include "s3/link_resolver.h"
+#include "s3/object_metadata.h"
 #include "topology/datasets.h"
 
 namespace paldera::s3 {
@@ -13,114 +15,223 @@ namespace {
 constexpr std::size_t kMaxPageKeyBytes = kMiB;
 // Of the responses of the directories that enclose the one being listed. Beyond it, their rest is read again.
 constexpr std::size_t kMaxRetainedBytes = kMiB;
+// Links to directories can multiply the paths of a tree without adding a key.
+constexpr std::size_t kMaxPageLinkedDirectoryCount = 20'000;
 
-// A directory key is empty or ends in "/".
 class KeyWalker {
  public:
-  KeyWalker(Client& client, ListingQuery query)
-      : client_(client), query_(std::move(query)), position_(std::move(query_.start)) {}
+  KeyWalker(Client& client, std::shared_ptr<const Principal> principal, ListingQuery query)
+      : client_(client),
+        principal_(std::move(principal)),
+        resolver_(client),
+        query_(std::move(query)),
+        position_(std::move(query_.start)) {}
 
   Task<Result<ListingPage>> read_page() {
     const std::size_t name_offset = query_.prefix.rfind('/') + 1;
     const std::string directory_key = query_.prefix.substr(0, name_offset);
-    CO_ASSIGN_OR_RETURN(page_.has_directory, co_await has_directory(directory_key));
-    if (page_.has_directory && query_.max_item_count > 0 &&
+    CO_ASSIGN_OR_RETURN(std::optional<Directory> directory, co_await find_directory(directory_key));
+    page_.has_directory = directory.has_value();
+    if (directory && query_.max_item_count > 0 &&
         (position_.key < directory_key || position_.key.starts_with(directory_key))) {
-      const Status status = co_await walk_directory(directory_key, query_.prefix.substr(name_offset), {});
+      const Status status = co_await walk_directory(*std::move(directory), query_.prefix.substr(name_offset), {});
       if (!is_absent(status)) CO_RETURN_IF_ERROR(status);
     }
     co_return std::move(page_);
   }
 
  private:
-  using Sequences = std::map<std::size_t, std::uint64_t>;
+  using Sequences = std::map<std::uint64_t, std::uint64_t>;
+
+  struct Directory {
+    std::string key;   // Empty, or ends in "/".
+    std::string path;  // Without links.
+    LinkTrail trail;
+    std::uint64_t dataset_id = 0;  // As in ListingCursor.
+  };
+
+  // A link to a directory sorts as "name" at the shard and as "name/" here, so it waits for keys such as "name.txt".
+  using PendingDirectories = std::map<std::string, Directory>;
 
   static bool is_absent(const Status& status) {
     return status.has_error(ErrorCode::kNotFound) || status.has_error(ErrorCode::kNotDirectory) ||
            status.has_error(ErrorCode::kNotReplicated) || status.has_error(ErrorCode::kPrimaryUnreachable);
   }
 
-  std::string get_path(std::string_view directory_key) const {
-    std::string path = fmt::format("{}/{}", query_.bucket_path, directory_key);
-    path.pop_back();
-    return path;
+  Directory make_directory(std::string key, std::string path, LinkTrail trail, const Directory* parent) const {
+    const std::string_view dataset_path = get_directory_dataset(client_.get_settings(), path);
+    std::uint64_t dataset_id =
+        trail.has_links() ? compute_checksum(as_byte_span(dataset_path)) : get_path_depth(dataset_path);
+    if (parent != nullptr && get_directory_dataset(client_.get_settings(), parent->path) == dataset_path) {
+      dataset_id = parent->dataset_id;
+    }
+    return {std::move(key), std::move(path), std::move(trail), dataset_id};
   }
 
-  Task<Result<bool>> has_directory(std::string directory_key) {
-    const std::string path = get_path(directory_key);
-    if (!validate_path(path).is_ok()) co_return false;
+  // Succeeds if the listing can show `target`, to which a link leads.
+  Task<Status> check_target(const pb::Entry& target) {
+    CO_RETURN_IF_ERROR(principal_->check_permission(pb::PERMISSION_READ, target.path()));
+    if (target.type() != pb::ENTRY_TYPE_DIRECTORY) co_return Status{};
+    co_return to_status(co_await client_.look_up_entry(target.path()));
+  }
+
+  Task<Result<std::optional<Directory>>> find_directory(std::string key) {
+    std::string path = fmt::format("{}/{}", query_.bucket_path, key);
+    path.pop_back();
+    if (!validate_path(path).is_ok()) co_return std::nullopt;
+    Directory directory = make_directory(key, path, {}, nullptr);
     // The directory may have been renamed since the first page.
-    if (!position_.sequences_by_depth.empty()) co_return true;
-    const Result<pb::Entry> entry = co_await client_.look_up_local_entry(path);
-    if (is_absent(to_status(entry))) co_return false;
-    CO_RETURN_IF_ERROR(entry);
-    co_return entry->type() == pb::ENTRY_TYPE_DIRECTORY;
+    if (position_.sequences_by_dataset.contains(directory.dataset_id)) co_return directory;
+    Result<pb::Entry> entry = co_await client_.look_up_local_entry(path);
+    if (!is_absent(to_status(entry))) CO_RETURN_IF_ERROR(entry);
+    if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY) co_return directory;
+    LinkTrail trail;
+    entry = co_await resolver_.resolve_path(path, trail);
+    if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY && trail.has_links()) {
+      CO_RETURN_IF_ERROR(co_await check_target(*entry));
+      co_return make_directory(std::move(key), entry->path(), std::move(trail), nullptr);
+    }
+    const bool is_missing = trail.has_links() ? entry.has_error(ErrorCode::kNotFound) : is_absent(to_status(entry));
+    if (!is_missing) CO_RETURN_IF_ERROR(entry);
+    if (position_.sequences_by_dataset.empty()) co_return std::nullopt;
+    co_return make_error(ErrorCode::kConflict, "the link to {} has changed since the first page", path);
   }
 
   // `sequences` has those of the enclosing datasets.
-  Task<Status> walk_directory(std::string directory_key, std::string name_prefix, Sequences sequences) {
-    ListRequest request{.path = get_path(directory_key), .name_prefix = std::move(name_prefix)};
-    const std::size_t depth = get_path_depth(get_directory_dataset(client_.get_view().get_settings(), request.path));
-    std::string resumed_name;  // Of the subdirectory that contains the position.
-    if (position_.key.starts_with(directory_key)) {
-      request.start_after = position_.key.substr(directory_key.size());
-      if (const std::size_t slash = request.start_after.find('/'); slash != std::string::npos) {
-        resumed_name = request.start_after.substr(0, slash + 1);
-      }
-      if (position_.sequences_by_depth.contains(depth)) sequences.emplace(depth, position_.sequences_by_depth[depth]);
+  Task<Status> walk_directory(Directory directory, std::string name_prefix, Sequences sequences) {
+    if (directory.trail.has_links() && ++linked_directory_count_ > kMaxPageLinkedDirectoryCount) {
+      co_return make_error(kUnresolvedLink, "symbolic links lead to more than {} directories for one page",
+                           kMaxPageLinkedDirectoryCount);
     }
-    if (sequences.contains(depth)) request.at_sequence = sequences[depth];
-    for (bool has_more = true; has_more && !page_.next;) {
+    ListRequest request{.path = directory.path, .name_prefix = std::move(name_prefix)};
+    const std::uint64_t dataset_id = directory.dataset_id;
+    if (position_.key.starts_with(directory.key)) {
+      request.start_after = position_.key.substr(directory.key.size());
+      const Sequences& resumed = position_.sequences_by_dataset;
+      if (resumed.contains(dataset_id)) sequences.emplace(dataset_id, resumed.at(dataset_id));
+    }
+    if (sequences.contains(dataset_id)) request.at_sequence = sequences[dataset_id];
+    PendingDirectories pending;
+    for (bool is_first = true, has_more = true; has_more && !page_.next; is_first = false) {
       request.limit = static_cast<std::uint32_t>(query_.max_item_count - get_item_count() + 1);
       CO_ASSIGN_OR_RETURN(auto response, co_await client_.list_directory(request));
-      request.at_sequence = sequences[depth] = response.at_sequence();
+      request.at_sequence = sequences[dataset_id] = response.at_sequence();
       has_more = response.has_more();
       if (drop_excess_entries(response)) has_more = true;
       const std::size_t response_bytes = response.ByteSizeLong();
       retained_bytes_ += response_bytes;
       const ScopeExit release([&] { retained_bytes_ -= response_bytes; });
-      if (const std::string name = std::exchange(resumed_name, {});
-          !name.empty() && name.starts_with(request.name_prefix) &&
-          validate_path(get_path(directory_key + name)).is_ok()) {
-        CO_RETURN_IF_ERROR(co_await visit_directory(directory_key + name, sequences));
-      }
-      for (pb::Entry& entry : *response.mutable_entries()) {
-        if (page_.next) break;
+      if (is_first) CO_RETURN_IF_ERROR(co_await find_resumed_directories(directory, request, pending));
+      for (const pb::Entry& entry : response.entries()) {
         request.start_after = get_sort_key(entry);
-        std::string key = directory_key + request.start_after;
-        if (entry.type() == pb::ENTRY_TYPE_FILE)
-          add_item(std::move(key), &entry, sequences);
-        else if (entry.type() == pb::ENTRY_TYPE_DIRECTORY)
-          CO_RETURN_IF_ERROR(co_await visit_directory(std::move(key), sequences));
+        std::string key = directory.key + request.start_after;
+        if (!pending.empty()) CO_RETURN_IF_ERROR(co_await visit_pending_directories(pending, key, sequences));
+        if (page_.next) break;
+        if (entry.type() == pb::ENTRY_TYPE_FILE) {
+          add_file(std::move(key), entry, directory.trail, sequences);
+        } else if (entry.type() == pb::ENTRY_TYPE_DIRECTORY) {
+          CO_RETURN_IF_ERROR(
+              co_await visit_directory(make_directory(key, entry.path(), directory.trail, &directory), sequences));
+        } else {
+          CO_ASSIGN_OR_RETURN(const auto object, co_await follow_link(directory, entry, pending));
+          if (object) add_item(std::move(key), &*object, sequences);
+        }
       }
+    }
+    co_return co_await visit_pending_directories(pending, std::nullopt, sequences);
+  }
+
+  // Adds the subdirectories that the shard lists up to request.start_after, and that have keys after it.
+  Task<Status> find_resumed_directories(const Directory& parent, ListRequest request, PendingDirectories& pending) {
+    const std::string start_key = std::exchange(request.start_after, {});
+    const std::string name = start_key.substr(0, start_key.find('/'));
+    if (name.empty() || !name.starts_with(request.name_prefix)) co_return Status{};
+    request.limit = 1;
+    const std::size_t max_size = std::min(name.size(), kMaxNameBytes);
+    for (std::size_t size = std::max<std::size_t>(request.name_prefix.size(), 1); size <= max_size; ++size) {
+      if (name[size - 1] == '\0') break;
+      if (size < name.size() && static_cast<unsigned char>(name[size]) > '/') continue;
+      request.name_prefix = name.substr(0, size);
+      CO_ASSIGN_OR_RETURN(const auto response, co_await client_.list_directory(request));
+      for (const pb::Entry& entry : response.entries()) {
+        if (entry.type() != pb::ENTRY_TYPE_SYMLINK || get_sort_key(entry) != request.name_prefix) continue;
+        CO_RETURN_IF_ERROR(co_await follow_link(parent, entry, pending));
+      }
+    }
+    const std::string key = parent.key + name + "/";
+    if (const std::string path = join_path(parent.path, name); name != start_key && validate_path(path).is_ok()) {
+      pending.emplace(key, make_directory(key, path, parent.trail, &parent));
     }
     co_return Status{};
   }
 
-  // Keeps what the page shows. If too much is retained, the entries end with the first directory, and it returns true.
+  // Returns the object for `link`, unless it adds a directory to `pending`.
+  Task<Result<std::optional<ListedObject>>> follow_link(const Directory& parent, const pb::Entry& link,
+                                                        PendingDirectories& pending) {
+    LinkTrail trail = parent.trail;
+    const Result<pb::Entry> target = co_await resolver_.resolve_link(link, trail);
+    Status status = to_status(target);
+    if (status.is_ok()) status = co_await check_target(*target);
+    if (status.is_ok() && target->type() == pb::ENTRY_TYPE_FILE) co_return describe_file(*target, trail);
+    if (status.is_ok() && !trail.is_cyclic(target->path())) {
+      const std::string key = fmt::format("{}{}/", parent.key, get_base_name(link.path()));
+      pending.emplace(key, make_directory(key, target->path(), std::move(trail), &parent));
+      co_return std::nullopt;
+    }
+    if (!is_absent(status) && !status.has_error(kUnresolvedLink) && !status.has_error(ErrorCode::kPermissionDenied)) {
+      CO_RETURN_IF_ERROR(status);
+    }
+    // Clients send no request for an empty object, so it has the size that lstat() reports.
+    const std::string& text = link.symlink_target();
+    co_return ListedObject{.tag = {compute_checksum(as_byte_span(text)), text.size()},
+                           .last_modified = parent.trail.get_last_modified(link)};
+  }
+
+  // Keeps what the page shows. If too much is retained, the entries end with the first one that may be a directory, and
+  // it returns true.
   bool drop_excess_entries(pb::ListDirectory::Response& response) const {
     auto& entries = *response.mutable_entries();
     for (pb::Entry& entry : entries) entry.clear_attributes();
-    const auto directory = std::ranges::find(entries, pb::ENTRY_TYPE_DIRECTORY, &pb::Entry::type);
+    const auto directory =
+        std::ranges::find_if(entries, [](const pb::Entry& entry) { return entry.type() != pb::ENTRY_TYPE_FILE; });
     if (retained_bytes_ <= kMaxRetainedBytes || directory == entries.end()) return false;
     const int kept_count = static_cast<int>(directory - entries.begin()) + 1;
     entries.DeleteSubrange(kept_count, entries.size() - kept_count);
     return true;
   }
 
-  Task<Status> visit_directory(std::string key, const Sequences& sequences) {
-    if (query_.find_common_prefix(key)) {
-      add_item(std::move(key), nullptr, sequences);
+  // Visits those before `end_key`, or all.
+  Task<Status> visit_pending_directories(PendingDirectories& pending, std::optional<std::string> end_key,
+                                         const Sequences& sequences) {
+    while (!page_.next && !pending.empty() && (!end_key || pending.begin()->first < *end_key)) {
+      Directory directory = std::move(pending.extract(pending.begin()).mapped());
+      CO_RETURN_IF_ERROR(co_await visit_directory(std::move(directory), sequences));
+    }
+    co_return Status{};
+  }
+
+  Task<Status> visit_directory(Directory directory, const Sequences& sequences) {
+    if (query_.find_common_prefix(directory.key)) {
+      add_item(std::move(directory.key), nullptr, sequences);
       co_return Status{};
     }
     // A dataset may have been removed since its parent's sequence number, and a write grant shows only its directory.
-    const Status status = co_await walk_directory(std::move(key), "", sequences);
+    const Status status = co_await walk_directory(std::move(directory), "", sequences);
     co_return is_absent(status) || status.has_error(ErrorCode::kPermissionDenied) ? Status{} : status;
   }
 
   std::size_t get_item_count() const { return page_.files.size() + page_.common_prefixes.size(); }
 
-  void add_item(std::string key, pb::Entry* file, const Sequences& sequences) {
+  static ListedObject describe_file(const pb::Entry& file, const LinkTrail& trail) {
+    return {.tag = get_entity_tag(file), .last_modified = trail.get_last_modified(file)};
+  }
+
+  void add_file(std::string key, const pb::Entry& file, const LinkTrail& trail, const Sequences& sequences) {
+    const ListedObject object = describe_file(file, trail);
+    add_item(std::move(key), &object, sequences);
+  }
+
+  void add_item(std::string key, const ListedObject* object, const Sequences& sequences) {
     const std::optional<std::string> common_prefix = query_.find_common_prefix(key);
     if (common_prefix.value_or(key) <= position_.key) return;
     if (get_item_count() == query_.max_item_count || page_key_bytes_ >= kMaxPageKeyBytes) {
@@ -131,17 +242,20 @@ class KeyWalker {
     if (common_prefix) {
       page_.common_prefixes.push_back(*common_prefix);
     } else {
-      page_.files.push_back(std::move(*file));
+      page_.files.emplace_back(*object).key = key;
     }
     position_ = {common_prefix.value_or(std::move(key)), sequences};
   }
 
   Client& client_;
+  std::shared_ptr<const Principal> principal_;
+  LinkResolver resolver_;
   ListingQuery query_;
   ListingCursor position_;  // The last item.
   ListingPage page_;
   std::size_t page_key_bytes_ = 0;
   std::size_t retained_bytes_ = 0;
+  std::size_t linked_directory_count_ = 0;
 };
 
 }  // namespace
@@ -154,9 +268,10 @@ std::optional<std::string> ListingQuery::find_common_prefix(const std::string& k
 
 std::string format_cursor(const ListingCursor& cursor) {
   std::string text = cursor.key + "//";
-  for (const auto& [depth, sequence] : cursor.sequences_by_depth) text += fmt::format("{}:{},", depth, sequence);
+  for (const auto& [dataset_id, sequence] : cursor.sequences_by_dataset)
+    text += fmt::format("{}:{},", dataset_id, sequence);
   text.pop_back();
-  return cursor.sequences_by_depth.empty() ? cursor.key : text;
+  return cursor.sequences_by_dataset.empty() ? cursor.key : text;
 }
 
 ListingCursor parse_cursor(std::string_view text) {
@@ -165,16 +280,16 @@ ListingCursor parse_cursor(std::string_view text) {
   ListingCursor cursor{std::string(text.substr(0, separator))};
   for (const std::string& item : split_list(text.substr(separator + 2), ',')) {
     const std::size_t colon = item.find(':');
-    const std::optional<std::uint64_t> depth = http::parse_unsigned(item.substr(0, colon));
+    const std::optional<std::uint64_t> dataset_id = http::parse_unsigned(item.substr(0, colon));
     const std::optional<std::uint64_t> sequence = http::parse_unsigned(item.substr(colon + 1));
-    if (colon == std::string::npos || !depth || !sequence) return {std::string(text)};
-    cursor.sequences_by_depth[*depth] = *sequence;
+    if (colon == std::string::npos || !dataset_id || !sequence) return {std::string(text)};
+    cursor.sequences_by_dataset[*dataset_id] = *sequence;
   }
-  return cursor.sequences_by_depth.empty() ? ListingCursor{std::string(text)} : cursor;
+  return cursor.sequences_by_dataset.empty() ? ListingCursor{std::string(text)} : cursor;
 }
 
-Task<Result<ListingPage>> list_keys(Client& client, ListingQuery query) {
-  KeyWalker walker(client, std::move(query));
+Task<Result<ListingPage>> list_keys(Client& client, std::shared_ptr<const Principal> principal, ListingQuery query) {
+  KeyWalker walker(client, std::move(principal), std::move(query));
   co_return co_await walker.read_page();
 }
 

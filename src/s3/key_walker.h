@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/client.h"
+#include "s3/text_formats.h"
 
 namespace paldera::s3 {
 
@@ -10,12 +11,13 @@ namespace paldera::s3 {
 // earlier pages showed it (I13).
 struct ListingCursor {
   std::string key;
-  std::map<std::size_t, std::uint64_t> sequences_by_depth;
+  // A dataset is identified by the depth of its path or, if a link led to it, by the checksum of its path.
+  std::map<std::uint64_t, std::uint64_t> sequences_by_dataset;
 
   bool operator==(const ListingCursor&) const = default;
 };
 
-// "<key>//<depth>:<sequence>,...". No key contains "//", so any other text parses as a plain key.
+// "<key>//<dataset>:<sequence>,...". No key contains "//", so any other text parses as a plain key.
 std::string format_cursor(const ListingCursor& cursor);
 ListingCursor parse_cursor(std::string_view text);
 
@@ -30,14 +32,21 @@ struct ListingQuery {
   std::optional<std::string> find_common_prefix(const std::string& key) const;
 };
 
+struct ListedObject {
+  std::string key;
+  EntityTag tag;
+  UnixSeconds last_modified;
+};
+
 struct ListingPage {
-  std::vector<pb::Entry> files;
+  std::vector<ListedObject> files;
   std::vector<std::string> common_prefixes;
   std::optional<ListingCursor> next;  // Set if there are more items.
   bool has_directory = false;         // The directory of the prefix exists at this site.
 };
 
-// One page of the bucket's keys in bytewise order. It shows only what this site has.
-Task<Result<ListingPage>> list_keys(Client& client, ListingQuery query);
+// One page of the bucket's keys in bytewise order. It shows only the names that this site has. A symbolic link stands
+// for its target. One that cannot be followed is listed as an object that cannot be read, so that a copy fails.
+Task<Result<ListingPage>> list_keys(Client& client, std::shared_ptr<const Principal> principal, ListingQuery query);
 
 }  // namespace paldera::s3

@@ -1,6 +1,5 @@
 #include "base/path.h"
 #include "s3/key_walker.h"
-#include "s3/object_metadata.h"
 #include "s3/operations.h"
 #include "s3/upload_drafts.h"
 
@@ -26,13 +25,13 @@ Result<ListingCursor> parse_start(const http::Fields& parameters, bool is_versio
   if (!is_version_2 || token.empty())
     return parse_cursor(parameters.get_value(is_version_2 ? "start-after" : "marker"));
   ListingCursor cursor = parse_cursor(decode_hex(token).value_or(""));
-  if (cursor.sequences_by_depth.empty()) return Error{ErrorCode::kInvalidArgument, "invalid continuation-token"};
+  if (cursor.sequences_by_dataset.empty()) return Error{ErrorCode::kInvalidArgument, "invalid continuation-token"};
   return cursor;
 }
 
 // Clients take an empty listing for "not found", which a site may say only when it knows (I14).
 Task<Result<ListingPage>> list_known_keys(Call& call, const ListingQuery& query) {
-  CO_ASSIGN_OR_RETURN(ListingPage page, co_await list_keys(call.get_client(), query));
+  CO_ASSIGN_OR_RETURN(ListingPage page, co_await list_keys(call.get_client(), call.session->principal, query));
   if (!page.files.empty() || !page.common_prefixes.empty()) co_return page;
   if (!page.has_directory) CO_RETURN_IF_ERROR(co_await check_bucket(call));
   std::string path = fmt::format("{}/{}", query.bucket_path, query.prefix);
@@ -41,7 +40,7 @@ Task<Result<ListingPage>> list_known_keys(Call& call, const ListingQuery& query)
   if (!validate_path(path).is_ok()) co_return page;
   const Status status = to_status(co_await call.get_client().look_up_entry(path));
   // The name may have arrived meanwhile.
-  if (status.is_ok()) co_return co_await list_keys(call.get_client(), query);
+  if (status.is_ok()) co_return co_await list_keys(call.get_client(), call.session->principal, query);
   if (get_error_kind(status.get_error().code).status >= 500) co_return status.get_error();
   co_return page;
 }
@@ -105,11 +104,11 @@ Task<Status> list_objects(Call& call) {
     add_key("Marker", parameters.get_value("marker"));
     if (page.next) add_key("NextMarker", format_cursor(*page.next));
   }
-  for (const pb::Entry& file : page.files) {
+  for (const ListedObject& file : page.files) {
     document.open_element("Contents");
-    add_key("Key", std::string_view(file.path()).substr(call.get_path().size() + 1));
-    document.add_text("LastModified", format_time(get_last_modified(file), kXmlTimeFormat));
-    document.add_text("ETag", format_entity_tag(get_entity_tag(file))).add_number("Size", file.size());
+    add_key("Key", file.key);
+    document.add_text("LastModified", format_time(file.last_modified, kXmlTimeFormat));
+    document.add_text("ETag", format_entity_tag(file.tag)).add_number("Size", file.tag.size);
     document.add_text("StorageClass", "STANDARD").close_element();
   }
   for (const std::string& prefix : page.common_prefixes) add_common_prefix(call, prefix, document);

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <ranges>
 #include <set>
 
 #include "io/base64.h"
@@ -68,7 +69,9 @@ EntityTag combine_entity_tags(const std::vector<Part>& parts) {
 Result<std::vector<Part>> find_stored_parts(const Upload& upload, const std::vector<Part>& requested_parts) {
   std::vector<Part> parts;
   for (const Part& requested : requested_parts) {
-    const auto candidates = std::ranges::equal_range(upload.parts, requested.number, {}, &Part::number);
+    // Uploads of a part with other bytes can have one entity tag, and then the newest counts.
+    const auto candidates =
+        std::ranges::equal_range(upload.parts, requested.number, {}, &Part::number) | std::views::reverse;
     const auto stored = std::ranges::find_if(candidates, [&](const Part& part) {
       return part.tag == requested.tag && std::ranges::all_of(requested.checksums, [&](const auto& field) {
                return part.checksums.get_value(field.first) == field.second;
@@ -136,7 +139,7 @@ Task<Result<pb::Entry>> publish_parts(Call& call, const std::vector<Part>& reque
   write.set_publishes(true);
   write.set_creates_parents(true);
   write.set_accepts_identical(!call.get_fields().has_field("if-none-match"));
-  *write.mutable_attributes() = upload.metadata;
+  *write.mutable_attributes() = make_object_attributes(upload);
   for (const Part& part : parts) write.add_part_draft_ids(part.draft_id);
   const std::set<std::uint64_t> consumed_ids(write.part_draft_ids().begin(), write.part_draft_ids().end());
   const bool accepts_identical = write.accepts_identical();
@@ -149,6 +152,7 @@ Task<Result<pb::Entry>> publish_parts(Call& call, const std::vector<Part>& reque
   }
   if (entry.has_error(ErrorCode::kExpired)) co_return Error{kNoSuchUpload, entry.get_error().message};
   if (!entry.is_ok()) co_return co_await conclude_close(call, entry.get_error(), {});
+  CO_RETURN_IF_ERROR(co_await record_completion(call, upload.upload_id, *entry));
   // The file is saved. Drafts that remain after a failure here expire.
   static_cast<void>(co_await discard_upload(call, upload));
   co_return co_await conclude_close(call, std::move(entry), std::move(upload.metadata));
@@ -234,8 +238,9 @@ Task<Status> complete_multipart_upload(Call& call) {
   if (entry.has_error(kNoSuchUpload) || entry.has_error(kInvalidPart)) {
     Result<pb::Entry> existing = co_await call.get_client().look_up_local_entry(call.get_path());
     if (existing.is_ok() && existing->type() == pb::ENTRY_TYPE_FILE && !existing->is_lost() &&
-        get_entity_tag(*existing) == combine_entity_tags(parts)) {
-      entry = std::move(existing);
+        EntityTag{existing->checksum(), existing->size()} == combine_entity_tags(parts)) {
+      CO_ASSIGN_OR_RETURN(const bool is_completed, co_await has_completed_as(call, *existing));
+      if (is_completed) entry = std::move(existing);
     }
   }
   CO_RETURN_IF_ERROR(entry);

@@ -86,6 +86,12 @@ std::optional<pb::Attributes> plan_metadata_change(const pb::Attributes& current
   return change;
 }
 
+// The sequence number tells the files of a dataset apart, and the time those of the datasets that a link may lead to.
+EntityTag get_entity_tag(const pb::Entry& entry) {
+  const std::uint64_t version = static_cast<std::uint64_t>(entry.creation_unix_ns()) + entry.sequence();
+  return {entry.checksum(), entry.size(), entry.has_versioned_tag() ? version : 0};
+}
+
 http::Fields describe_object(const pb::Entry& entry, pb::SiteRole role) {
   http::Fields fields{{"ETag", format_entity_tag(get_entity_tag(entry))},
                       {kSequenceField, std::to_string(entry.sequence())},
@@ -98,16 +104,17 @@ http::Fields describe_object(const pb::Entry& entry, pb::SiteRole role) {
   return fields;
 }
 
-Precondition evaluate_preconditions(const http::Fields& fields, const std::string& prefix, const pb::Entry& entry) {
+Precondition evaluate_preconditions(const http::Fields& fields, const std::string& prefix, EntityTag tag,
+                                    UnixSeconds last_modified) {
   const auto find_time = [&](const char* name) { return parse_time(fields.get_value(prefix + name), kHttpTimeFormat); };
   if (const auto tags = fields.find_value(prefix + "if-match")) {
-    if (!matches_entity_tag(*tags, get_entity_tag(entry))) return Precondition::kFailed;
-  } else if (const auto time = find_time("if-unmodified-since"); time && get_last_modified(entry) > *time) {
+    if (!matches_entity_tag(*tags, tag)) return Precondition::kFailed;
+  } else if (const auto time = find_time("if-unmodified-since"); time && last_modified > *time) {
     return Precondition::kFailed;
   }
   if (const auto tags = fields.find_value(prefix + "if-none-match")) {
-    if (matches_entity_tag(*tags, get_entity_tag(entry))) return Precondition::kNotModified;
-  } else if (const auto time = find_time("if-modified-since"); time && get_last_modified(entry) <= *time) {
+    if (matches_entity_tag(*tags, tag)) return Precondition::kNotModified;
+  } else if (const auto time = find_time("if-modified-since"); time && last_modified <= *time) {
     return Precondition::kNotModified;
   }
   return Precondition::kHolds;

@@ -18,7 +18,7 @@ http::Fields load_fields(const pb::Attributes& attributes);
 // The change that gives `current` the metadata of `expected`, if they differ.
 std::optional<pb::Attributes> plan_metadata_change(const pb::Attributes& current, const pb::Attributes& expected);
 
-inline EntityTag get_entity_tag(const pb::Entry& entry) { return {entry.checksum(), entry.size()}; }
+EntityTag get_entity_tag(const pb::Entry& entry);
 // The time of the close.
 inline UnixSeconds get_last_modified(const pb::Entry& entry) { return to_unix_seconds(entry.creation_unix_ns()); }
 // ETag, sequence number, checksum and replication status. `role` is that of the site which returned the entry.
@@ -27,6 +27,7 @@ http::Fields describe_object(const pb::Entry& entry, pb::SiteRole role);
 enum class Precondition { kHolds, kFailed, kNotModified };
 
 // Evaluates the fields `prefix` + "if-match", "if-none-match", "if-modified-since" and "if-unmodified-since".
-Precondition evaluate_preconditions(const http::Fields& fields, const std::string& prefix, const pb::Entry& entry);
+Precondition evaluate_preconditions(const http::Fields& fields, const std::string& prefix, EntityTag tag,
+                                    UnixSeconds last_modified);
 
 }  // namespace paldera::s3

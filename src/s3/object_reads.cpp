@@ -1,4 +1,5 @@
 #include "io/base64.h"
+#include "s3/md5_cache.h"
 #include "s3/object_metadata.h"
 #include "s3/object_transfer.h"
 #include "s3/operations.h"
@@ -42,9 +43,11 @@ Task<Status> redirect_to_primary(Call& call, Error cause) {
   co_return co_await call.exchange.send_response(std::move(response), document.take_document());
 }
 
-http::Fields make_object_fields(const Call& call, const pb::Entry& entry, bool is_proxied, bool is_whole_file) {
+http::Fields make_object_fields(const Call& call, pb::Entry entry, const LinkTrail& trail, bool is_proxied,
+                                bool is_whole_file) {
+  if (!trail.is_remote_safe) entry.set_is_remote_safe(false);
   http::Fields fields = describe_object(entry, is_proxied ? pb::SITE_ROLE_PRIMARY : call.get_site_role());
-  fields.add_field("Last-Modified", format_time(get_last_modified(entry), kHttpTimeFormat));
+  fields.add_field("Last-Modified", format_time(trail.get_last_modified(entry), kHttpTimeFormat));
   fields.add_field("Accept-Ranges", "bytes");
   if (is_proxied) fields.add_field(kSourceField, "primary");
   for (const auto& [name, value] : call.get_parameters()) {
@@ -55,39 +58,57 @@ http::Fields make_object_fields(const Call& call, const pb::Entry& entry, bool i
   const bool includes_checksums = is_whole_file && call.get_fields().get_value("x-amz-checksum-mode") == "ENABLED";
   for (const auto& [name, value] : load_fields(entry.attributes())) {
     const bool is_included = is_metadata_field(name) || (includes_checksums && get_checksum_algorithm_name(name));
-    if (is_included && !fields.has_field(name)) fields.add_field(name, value);
+    if (is_included && name != kMd5Field && !fields.has_field(name)) fields.add_field(name, value);
   }
   if (!fields.has_field("content-type")) fields.add_field("content-type", "application/octet-stream");
   if (call.get_fields().has_field(kEntryField)) {
-    pb::Entry summary = entry;
-    summary.mutable_attributes()->clear_extended();
-    fields.add_field(kEntryField, encode_base64(summary.SerializeAsString()));
+    entry.mutable_attributes()->clear_extended();
+    fields.add_field(kEntryField, encode_base64(entry.SerializeAsString()));
   }
   return fields;
 }
 
-Result<std::optional<ByteRange>> find_requested_range(const http::Fields& fields, const pb::Entry& entry) {
+// The value that a client stored in this field is unverified, so it gets the file's own digest or none.
+Task<Status> add_md5_field(Call& call, const OpenObject& object, http::Fields& fields) {
+  const pb::Entry& entry = object.reader->get_entry();
+  const bool is_required = requires_md5(call.get_fields());
+  std::optional<std::string> md5;
+  if (is_required && call.exchange.get_request().method == "HEAD") {
+    CO_ASSIGN_OR_RETURN(md5, co_await call.gateway.md5_cache.obtain_md5(call, object.reader));
+  } else if (is_required || load_fields(entry.attributes()).has_field(kMd5Field)) {
+    md5 = call.gateway.md5_cache.find_md5(call, entry);
+  }
+  if (md5) fields.add_field(kMd5Field, encode_base64(*md5));
+  co_return Status{};
+}
+
+Result<std::optional<ByteRange>> find_requested_range(const http::Fields& fields, const OpenObject& object) {
+  const pb::Entry& entry = object.reader->get_entry();
   const std::optional<std::string_view> validator = fields.find_value("if-range");
   if (validator && parse_entity_tag(*validator) != get_entity_tag(entry) &&
-      parse_time(*validator, kHttpTimeFormat) != get_last_modified(entry)) {
+      parse_time(*validator, kHttpTimeFormat) != object.get_last_modified()) {
     return std::nullopt;
   }
   return parse_range(fields.get_value("range"), entry.size());
 }
 
-Task<Status> send_object(Call& call, FileReader& reader) {
+Task<Status> send_object(Call& call, OpenObject object) {
+  FileReader& reader = *object.reader;
   const pb::Entry& entry = reader.get_entry();
   http::Exchange& exchange = call.exchange;
-  const Precondition precondition = evaluate_preconditions(call.get_fields(), "", entry);
+  const Precondition precondition =
+      evaluate_preconditions(call.get_fields(), "", get_entity_tag(entry), object.get_last_modified());
   if (precondition == Precondition::kFailed) {
     co_return make_error(kPreconditionFailed, "a condition on {} does not hold", entry.path());
   }
   if (precondition == Precondition::kNotModified) {
-    co_return co_await exchange.send_response({304, make_object_fields(call, entry, reader.is_redirected(), false)});
+    co_return co_await exchange.send_response(
+        {304, make_object_fields(call, entry, object.trail, reader.is_redirected(), false)});
   }
-  CO_ASSIGN_OR_RETURN(const std::optional<ByteRange> requested_range, find_requested_range(call.get_fields(), entry));
+  CO_ASSIGN_OR_RETURN(const std::optional<ByteRange> requested_range, find_requested_range(call.get_fields(), object));
   const ByteRange range = requested_range.value_or(ByteRange{0, entry.size()});
-  http::Response response{200, make_object_fields(call, entry, reader.is_redirected(), !requested_range)};
+  http::Response response{200, make_object_fields(call, entry, object.trail, reader.is_redirected(), !requested_range)};
+  CO_RETURN_IF_ERROR(co_await add_md5_field(call, object, response.fields));
   if (requested_range) {
     response.status = 206;
     response.fields.add_field("Content-Range",
@@ -95,7 +116,7 @@ Task<Status> send_object(Call& call, FileReader& reader) {
   }
   exchange.start_response(std::move(response), range.size);
   if (exchange.get_request().method == "GET") {
-    CO_RETURN_IF_ERROR(co_await stream_object(call, reader, range,
+    CO_RETURN_IF_ERROR(co_await stream_object(call.gateway, *call.session, reader, range,
                                               [&](Buffer data) { return exchange.write_body({std::move(data)}); }));
   }
   co_return co_await exchange.finish_response();
@@ -104,13 +125,22 @@ Task<Status> send_object(Call& call, FileReader& reader) {
 // "directory/" is an empty object.
 Task<Status> send_directory_marker(Call& call) {
   CO_RETURN_IF_ERROR(call.check_permission(pb::PERMISSION_READ));
-  const Result<pb::Entry> entry = co_await call.get_client().look_up_entry(call.get_path());
+  Result<pb::Entry> entry = co_await call.get_client().look_up_entry(call.get_path());
+  LinkTrail trail;
+  if (entry.is_ok() ? entry->type() == pb::ENTRY_TYPE_SYMLINK
+                    : entry.has_error(ErrorCode::kNotFound) &&
+                          co_await may_have_linked_parent(call.get_client(), call.get_path())) {
+    LinkResolver resolver(call.get_client());
+    CO_ASSIGN_OR_RETURN(const pb::Entry target, co_await resolver.resolve_path(call.get_path(), trail));
+    CO_RETURN_IF_ERROR(call.session->principal->check_permission(pb::PERMISSION_READ, target.path()));
+    entry = co_await call.get_client().look_up_entry(target.path());
+  }
   if (entry.has_error(ErrorCode::kNotReplicated)) co_return co_await redirect_to_primary(call, entry.get_error());
   if (entry.has_error(ErrorCode::kNotDirectory) || (entry.is_ok() && entry->type() != pb::ENTRY_TYPE_DIRECTORY)) {
     co_return make_error(ErrorCode::kNotFound, "{} is not a directory", call.get_path());
   }
   CO_RETURN_IF_ERROR(entry);
-  co_return co_await call.exchange.send_response({200, make_object_fields(call, *entry, false, false)});
+  co_return co_await call.exchange.send_response({200, make_object_fields(call, *entry, trail, false, false)});
 }
 
 // The id may come from the primary's feed, so a replica site knows only about the ids that it has reached (I14).
@@ -137,14 +167,14 @@ Task<Result<std::unique_ptr<FileReader>>> open_object_by_id(Call& call, std::uin
 Task<Status> get_object(Call& call) {
   if (call.get_parameters().has_field(kFileIdParameter)) {
     CO_ASSIGN_OR_RETURN(const std::uint64_t file_id, call.parse_number(kFileIdParameter, 0));
-    CO_ASSIGN_OR_RETURN(const auto reader, co_await open_object_by_id(call, file_id));
-    co_return co_await send_object(call, *reader);
+    CO_ASSIGN_OR_RETURN(auto reader, co_await open_object_by_id(call, file_id));
+    co_return co_await send_object(call, {std::move(reader)});
   }
   if (call.resource.names_directory) co_return co_await send_directory_marker(call);
-  const auto reader = co_await open_object(call, call.get_path());
-  if (reader.has_error(ErrorCode::kNotReplicated)) co_return co_await redirect_to_primary(call, reader.get_error());
-  CO_RETURN_IF_ERROR(reader);
-  co_return co_await send_object(call, **reader);
+  Result<OpenObject> object = co_await open_object(call, call.get_path());
+  if (object.has_error(ErrorCode::kNotReplicated)) co_return co_await redirect_to_primary(call, object.get_error());
+  CO_RETURN_IF_ERROR(object);
+  co_return co_await send_object(call, *std::move(object));
 }
 
 // No object has tags. The aws cli asks for them before a multipart copy.

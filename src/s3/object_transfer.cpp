@@ -1,47 +1,70 @@
 #include "s3/object_transfer.h"
 
+#include "base/path.h"
 #include "erasure/row_layout.h"
-#include "proto/replication.pb.h"
 #include "s3/object_metadata.h"
+#include "s3/protocol_extensions.h"
 
 namespace paldera::s3 {
 namespace {
 
 constexpr std::size_t kTurnBytes = 256 * kKiB;
 
-// A key that cannot follow a redirect gets none for a name that is a directory at the primary.
-Task<bool> is_directory_at_primary(Client& client, std::string path) {
-  pb::ResolveAtPrimary::Request request;
-  request.set_path(std::move(path));
-  const auto response = co_await client.call_site<pb::ResolveAtPrimary>(request);
-  co_return response.is_ok() && response->entry().type() == pb::ENTRY_TYPE_DIRECTORY;
+Task<Result<std::unique_ptr<FileReader>>> open_file(Call& call, std::string path) {
+  const Principal& principal = *call.session->principal;
+  CO_RETURN_IF_ERROR(principal.check_permission(pb::PERMISSION_READ, path));
+  const RedirectPolicy policy = principal.get_key().proxies_reads() ? RedirectPolicy::kFollow : RedirectPolicy::kRefuse;
+  auto reader = co_await call.get_client().open_file(path, policy);
+  if (!reader.has_error(ErrorCode::kNotDirectory)) co_return reader;
+  co_return make_error(ErrorCode::kNotFound, "{} is not a file", path);
+}
+
+// Whether a symbolic link can explain that opening `path` failed with `code`.
+Task<bool> needs_resolution(Call& call, std::string path, ErrorCode code) {
+  // The command line handles links itself.
+  if (call.get_fields().has_field(kEntryField)) co_return false;
+  if (code == ErrorCode::kNotFound || code == ErrorCode::kPrimaryUnreachable) {
+    co_return co_await may_have_linked_parent(call.get_client(), std::move(path));
+  }
+  co_return code == ErrorCode::kInvalidArgument;
 }
 
 }  // namespace
 
-Task<Result<std::unique_ptr<FileReader>>> open_object(Call& call, std::string path) {
-  const Principal& principal = *call.session->principal;
-  CO_RETURN_IF_ERROR(principal.check_permission(pb::PERMISSION_READ, path));
-  const bool is_proxied = principal.get_key().proxies_reads();
-  Client& client = call.get_client();
-  auto reader = co_await client.open_file(path, is_proxied ? RedirectPolicy::kFollow : RedirectPolicy::kRefuse);
-  if (reader.has_error(ErrorCode::kIsDirectory) || reader.has_error(ErrorCode::kNotDirectory) ||
-      (is_proxied && reader.has_error(ErrorCode::kNotReplicated) && co_await is_directory_at_primary(client, path))) {
-    co_return make_error(ErrorCode::kNotFound, "{} is not a file", path);
-  }
-  co_return reader;
+Task<bool> may_have_linked_parent(Client& client, std::string path) {
+  if (get_path_depth(path) <= 2) co_return false;
+  const Result<pb::Entry> parent = co_await client.look_up_local_entry(std::string(get_parent_path(path)));
+  co_return !parent.is_ok() || parent->type() == pb::ENTRY_TYPE_SYMLINK;
 }
 
-Task<Status> stream_object(Call& call, FileReader& reader, ByteRange range, FileReader::Consumer consumer) {
+Task<Result<OpenObject>> open_object(Call& call, std::string path) {
+  auto reader = co_await open_file(call, path);
+  LinkTrail trail;
+  bool is_directory = reader.has_error(ErrorCode::kIsDirectory);
+  // A key that cannot follow a redirect gets none for a name that is a link or a directory at the primary.
+  const bool is_unproxied =
+      reader.has_error(ErrorCode::kNotReplicated) && call.session->principal->get_key().proxies_reads();
+  if (!reader.is_ok() && (is_unproxied || co_await needs_resolution(call, path, reader.get_error().code))) {
+    LinkResolver resolver(call.get_client());
+    CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await resolver.resolve_path(path, trail));
+    is_directory = entry.type() == pb::ENTRY_TYPE_DIRECTORY;
+    if (!is_directory && trail.has_links()) reader = co_await open_file(call, entry.path());
+  }
+  if (is_directory) co_return make_error(ErrorCode::kNotFound, "{} is not a file", path);
+  CO_RETURN_IF_ERROR(reader);
+  co_return OpenObject{*std::move(reader), std::move(trail)};
+}
+
+Task<Status> stream_object(GatewayContext& gateway, KeySession& session, FileReader& reader, ByteRange range,
+                           FileReader::Consumer consumer) {
   if (range.size == 0) co_return Status{};
-  GatewayContext& gateway = call.gateway;
   co_return co_await reader.stream_range(range.offset, range.size, [&](Buffer data) -> Task<Status> {
-    CO_RETURN_IF_ERROR(co_await gateway.sessions.validate_session(*call.session));
+    CO_RETURN_IF_ERROR(co_await gateway.sessions.validate_session(session));
     for (std::size_t offset = 0; offset < data.size(); offset += kTurnBytes) {
       const Buffer piece = data.get_slice(offset, std::min(kTurnBytes, data.size() - offset));
       if (gateway.read_pacer != nullptr) {
-        const Semaphore::Permit turn = co_await call.session->pacing_turn.acquire_permit();
-        co_await gateway.read_pacer->pace_bytes(piece.size(), !call.session->is_admin());
+        const Semaphore::Permit turn = co_await session.pacing_turn.acquire_permit();
+        co_await gateway.read_pacer->pace_bytes(piece.size(), !session.is_admin());
       }
       CO_RETURN_IF_ERROR(co_await consumer(piece));
     }
@@ -55,7 +78,7 @@ Task<Status> stream_copy(Call& call, FileReader& reader, ByteRange range, FileRe
                                                        settings.data_chunk_count(), settings.parity_chunk_count());
   const FairBudget::Permit permit =
       co_await call.gateway.budgets.transfers.copies.acquire_permit(call.session->credentials.access_key, row_bytes);
-  co_return co_await stream_object(call, reader, range, std::move(consumer));
+  co_return co_await stream_object(call.gateway, *call.session, reader, range, std::move(consumer));
 }
 
 Status check_object_write(const Call& call) {
@@ -64,7 +87,7 @@ Status check_object_write(const Call& call) {
   return Error{ErrorCode::kInvalidArgument, "a key that ends in / names a directory, which cannot hold bytes"};
 }
 
-Task<Result<std::unique_ptr<FileReader>>> open_copy_source(Call& call) {
+Task<Result<std::shared_ptr<FileReader>>> open_copy_source(Call& call) {
   const std::string_view text = call.get_fields().get_value("x-amz-copy-source");
   CO_ASSIGN_OR_RETURN(http::Target target, http::parse_target(fmt::format("/{}", text)));
   if (target.parameters.find_value("versionId").value_or("null") != "null") {
@@ -72,11 +95,12 @@ Task<Result<std::unique_ptr<FileReader>>> open_copy_source(Call& call) {
   }
   if (target.path.starts_with("//")) target.path.erase(0, 1);
   CO_ASSIGN_OR_RETURN(const Resource source, parse_resource(target.path));
-  CO_ASSIGN_OR_RETURN(auto reader, co_await open_object(call, source.path));
-  if (evaluate_preconditions(call.get_fields(), "x-amz-copy-source-", reader->get_entry()) != Precondition::kHolds) {
+  CO_ASSIGN_OR_RETURN(OpenObject object, co_await open_object(call, source.path));
+  if (evaluate_preconditions(call.get_fields(), "x-amz-copy-source-", get_entity_tag(object.reader->get_entry()),
+                             object.get_last_modified()) != Precondition::kHolds) {
     co_return make_error(kPreconditionFailed, "a condition on the copy source {} does not hold", source.path);
   }
-  co_return reader;
+  co_return std::move(object.reader);
 }
 
 Task<Result<pb::Entry>> conclude_close(Call& call, Result<pb::Entry> entry, pb::Attributes metadata) {

@@ -1,6 +1,8 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "io/base64.h"
+#include "s3/implicit_directories.h"
+#include "s3/md5_cache.h"
 #include "s3/object_metadata.h"
 #include "s3/object_transfer.h"
 #include "s3/operations.h"
@@ -75,13 +77,24 @@ Task<Status> copy_object(Call& call) {
   co_return co_await call.send_document(document);
 }
 
+// The key is listed, so success would be false. Deleting its file would also delete another key, the link's target.
+Task<Status> refuse_linked_object(Client& client, std::string path) {
+  if (!co_await may_have_linked_parent(client, path)) co_return Status{};
+  LinkResolver resolver(client);
+  LinkTrail trail;
+  const Result<pb::Entry> entry = co_await resolver.resolve_path(path, trail);
+  if (!entry.is_ok() || !trail.has_links() || entry->type() != pb::ENTRY_TYPE_FILE) co_return Status{};
+  co_return make_error(kParentIsLink, "{} lies below a symbolic link; delete the link, or the file {}", path,
+                       entry->path());
+}
+
 // As in S3, deleting a key that names no object succeeds.
 Task<Status> delete_resource(Client& client, Result<Resource> resource) {
   CO_RETURN_IF_ERROR(resource);
   const Status status = co_await (resource->names_directory ? client.remove_directory(resource->path)
                                                             : client.delete_file(resource->path));
-  const bool is_absent = status.has_error(ErrorCode::kNotFound) || status.has_error(ErrorCode::kIsDirectory) ||
-                         status.has_error(ErrorCode::kNotDirectory);
+  if (status.has_error(ErrorCode::kNotFound)) co_return co_await refuse_linked_object(client, resource->path);
+  const bool is_absent = status.has_error(ErrorCode::kIsDirectory) || status.has_error(ErrorCode::kNotDirectory);
   co_return is_absent ? Status{} : status;
 }
 
@@ -110,6 +123,12 @@ Task<Status> put_object(Call& call) {
   store_fields(checksums, attributes);
   writer->set_attributes(attributes);
   CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await conclude_close(call, co_await writer->close_file(), attributes));
+  // rclone asks for the digest next, and receive_payload() has verified this one.
+  if (const auto md5 = call.get_fields().find_value("content-md5"); md5 && requires_md5(call.get_fields())) {
+    if (std::optional<std::string> digest = decode_base64(*md5)) {
+      call.gateway.md5_cache.insert_md5(call, entry, *std::move(digest));
+    }
+  }
   http::Fields fields = describe_object(entry, call.get_site_role());
   for (const auto& [name, value] : checksums) fields.add_field(name, value);
   co_return co_await call.exchange.send_response({200, std::move(fields)});
@@ -117,6 +136,7 @@ Task<Status> put_object(Call& call) {
 
 Task<Status> delete_object(Call& call) {
   CO_RETURN_IF_ERROR(co_await delete_resource(call.get_client(), call.resource));
+  CO_RETURN_IF_ERROR(co_await remove_implicit_directories(call.get_client(), {call.get_path()}));
   co_return co_await call.exchange.send_response({204});
 }
 
@@ -124,14 +144,18 @@ Task<Status> delete_objects(Call& call) {
   CO_RETURN_IF_ERROR(co_await check_bucket(call));
   CO_ASSIGN_OR_RETURN(XmlRequest request, co_await call.receive_document("Delete", "Object", kMaxDeleteCount, true));
   std::vector<Task<Status>> deletions;
+  std::vector<Result<Resource>> resources;
   for (XmlRecord& object : request.records) {
-    deletions.push_back(delete_resource(call.get_client(), parse_deleted_object(call, object)));
+    resources.push_back(parse_deleted_object(call, object));
+    deletions.push_back(delete_resource(call.get_client(), resources.back()));
   }
   const std::vector<Status> outcomes = co_await wait_for_all(std::move(deletions));
+  std::vector<std::string> deleted_paths;
   XmlWriter document("DeleteResult");
   for (std::size_t index = 0; index < outcomes.size(); ++index) {
     const Status& status = outcomes[index];
     if (status.has_error(ErrorCode::kReadOnlySite)) co_return status;
+    if (status.is_ok()) deleted_paths.push_back(resources[index]->path);
     if (status.is_ok() && request.values["Quiet"] == "true") continue;
     document.open_element(status.is_ok() ? "Deleted" : "Error").add_text("Key", request.records[index]["Key"]);
     if (!status.is_ok()) {
@@ -140,6 +164,7 @@ Task<Status> delete_objects(Call& call) {
     }
     document.close_element();
   }
+  CO_RETURN_IF_ERROR(co_await remove_implicit_directories(call.get_client(), std::move(deleted_paths)));
   co_return co_await call.send_document(document);
 }
 

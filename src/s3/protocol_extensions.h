@@ -14,8 +14,10 @@ inline constexpr char kEventsParameter[] = "paldera-events";
 inline constexpr char kCopyCheckParameter[] = "paldera-copy-check";
 inline constexpr char kMessageContentType[] = "application/x-protobuf";
 
-// In a request: respond with the same field, which holds the file's Entry message in base64.
+// In a request: respond with the same field, which holds the file's Entry message in base64, and follow no link.
 inline constexpr char kEntryField[] = "x-paldera-entry";
+// In a HEAD request: respond with the file's MD5, even if the file must be read for it.
+inline constexpr char kMd5RequestField[] = "x-paldera-md5";
 inline constexpr char kSequenceField[] = "x-paldera-sequence";
 inline constexpr char kChecksumField[] = "x-paldera-checksum";
 // "primary" if a replica site answers with the primary's file.

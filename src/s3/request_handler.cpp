@@ -23,18 +23,20 @@ Result<http::Target> parse_request_target(std::string_view text) {
 
 }  // namespace
 
-RequestHandler::RequestHandler(Runtime runtime, HandlerOptions options, KeyLookup look_up_key)
+RequestHandler::RequestHandler(EventLoop& loop, HandlerOptions options, KeyLookup look_up_key)
     : cluster_secrets_(std::move(options.cluster_secrets)),
       budgets_(options.limits),
-      sessions_(runtime, budgets_, std::move(options.seed_addresses), std::move(look_up_key)),
-      read_pacer_(runtime.clock, static_cast<double>(options.read_bytes_per_second),
+      sessions_(loop.get_runtime(), budgets_, std::move(options.seed_addresses), std::move(look_up_key)),
+      read_pacer_(loop.get_runtime().clock, static_cast<double>(options.read_bytes_per_second),
                   std::move(options.get_server_load)),
-      context_{.clock = runtime.clock,
+      context_{.clock = loop.get_runtime().clock,
                .sessions = sessions_,
                .feed_tails = feed_tails_,
+               .md5_cache = md5_cache_,
                .read_pacer = options.read_bytes_per_second == 0 ? nullptr : &read_pacer_,
                .budgets = budgets_,
-               .server_credentials = derive_credentials(cluster_secrets_.current.value, kServerAccessKey)} {}
+               .server_credentials = derive_credentials(cluster_secrets_.current.value, kServerAccessKey)},
+      md5_cache_(loop) {}
 
 Task<void> RequestHandler::handle_request(http::Exchange& exchange) {
   const Status status = co_await run_request(exchange);

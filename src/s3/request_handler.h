@@ -1,6 +1,7 @@
 #pragma once
 
 #include "s3/feed_tail.h"
+#include "s3/md5_cache.h"
 #include "security/cluster_secrets.h"
 
 namespace paldera::s3 {
@@ -16,7 +17,7 @@ struct HandlerOptions {
 // Authenticates and answers the HTTP requests of one thread.
 class RequestHandler {
  public:
-  RequestHandler(Runtime runtime, HandlerOptions options, KeyLookup look_up_key);
+  RequestHandler(EventLoop& loop, HandlerOptions options, KeyLookup look_up_key);
 
   Task<void> handle_request(http::Exchange& exchange);
 
@@ -29,6 +30,7 @@ class RequestHandler {
   FeedTails feed_tails_;
   DownloadPacer read_pacer_;
   GatewayContext context_;
+  Md5Cache md5_cache_;  // Its tasks use the other members.
 };
 
 // Has no effect once the response has begun; its body then ends short of its length.

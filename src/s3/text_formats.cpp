@@ -55,7 +55,8 @@ std::string replace_invalid_utf8(std::string_view bytes) {
 }
 
 std::string format_entity_tag(EntityTag tag) {
-  return fmt::format("\"{}-{}\"", format_checksum(tag.checksum), tag.size);
+  const std::string suffix = tag.version == 0 ? "" : fmt::format("-{}", tag.version);
+  return fmt::format("\"{}-{}{}\"", format_checksum(tag.checksum), tag.size, suffix);
 }
 
 std::optional<EntityTag> parse_entity_tag(std::string_view text) {
@@ -63,9 +64,13 @@ std::optional<EntityTag> parse_entity_tag(std::string_view text) {
   EntityTag tag;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), tag.checksum, 16);
   if (error != std::errc{} || end == text.end() || *end != '-') return std::nullopt;
-  const std::optional<std::uint64_t> size = http::parse_unsigned({end + 1, text.end()});
-  if (!size) return std::nullopt;
+  const std::string_view numbers(end + 1, text.end());
+  const std::size_t hyphen = numbers.find('-');
+  const std::optional<std::uint64_t> size = http::parse_unsigned(numbers.substr(0, hyphen));
+  const auto version = http::parse_unsigned(hyphen == std::string_view::npos ? "0" : numbers.substr(hyphen + 1));
+  if (!size || !version) return std::nullopt;
   tag.size = *size;
+  tag.version = *version;
   return tag;
 }
 

@@ -27,10 +27,11 @@ std::vector<std::string> split_list(std::string_view text, char separator);
 // Replaces each byte that is not part of a valid UTF-8 sequence by U+FFFD.
 std::string replace_invalid_utf8(std::string_view bytes);
 
-// An entity tag is "<CRC-64>-<size>" in quotes. The hyphen tells clients that it is not an MD5 hash.
+// An entity tag is "<CRC-64>-<size>[-<version>]" in quotes. The hyphen tells clients that it is not an MD5 hash.
 struct EntityTag {
   Checksum checksum = 0;
   std::uint64_t size = 0;
+  std::uint64_t version = 0;  // Tells files of equal size and checksum apart. 0: none.
 
   bool operator==(const EntityTag&) const = default;
 };

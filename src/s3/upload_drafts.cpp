@@ -72,6 +72,10 @@ Task<Result<Upload>> load_upload_header(Call& call) {
   co_return make_error(kNoSuchUpload, "upload {} of {} is unknown, or was completed or aborted", text, call.get_path());
 }
 
+bool has_upload_id(const pb::Attributes& attributes, std::string_view upload_id) {
+  return load_fields(attributes).find_value("upload-id") == upload_id;
+}
+
 Task<Status> discard_draft(Call& call, std::uint64_t draft_id) {
   pb::Mutation mutation;
   mutation.set_dataset_path(get_dataset_path(call));
@@ -129,6 +133,33 @@ Task<Result<Upload>> load_upload(Call& call) {
   CO_RETURN_IF_ERROR(co_await visit_drafts(call, make_draft_request(call, 1, kMaxDraftId), add_part));
   sort_parts(upload.parts);
   co_return upload;
+}
+
+pb::Attributes make_object_attributes(const Upload& upload) {
+  pb::Attributes attributes = upload.metadata;
+  store_fields({{"upload-id", std::to_string(upload.upload_id)}}, attributes);
+  return attributes;
+}
+
+Task<Status> record_completion(Call& call, std::uint64_t upload_id, const pb::Entry& file) {
+  if (has_upload_id(file.attributes(), std::to_string(upload_id))) co_return Status{};
+  CreateOptions options;
+  store_fields({{"upload-id", std::to_string(upload_id)}, {"file-id", std::to_string(file.sequence())}},
+               options.attributes);
+  CO_ASSIGN_OR_RETURN(const auto writer, co_await call.get_client().create_file(call.get_path(), std::move(options)));
+  co_return to_status(co_await writer->save_draft(pb::DRAFT_KIND_MULTIPART));
+}
+
+Task<Result<bool>> has_completed_as(Call& call, const pb::Entry& file) {
+  const std::string_view upload_id = call.get_parameters().get_value("uploadId");
+  if (has_upload_id(file.attributes(), upload_id)) co_return true;
+  bool is_recorded = false;
+  const auto check_record = [&](const pb::ListDrafts::Draft& draft) {
+    is_recorded |= has_upload_id(draft.attributes(), upload_id) &&
+                   load_fields(draft.attributes()).get_value("file-id") == std::to_string(file.sequence());
+  };
+  CO_RETURN_IF_ERROR(co_await visit_drafts(call, make_draft_request(call, 1, kMaxDraftId), check_record));
+  co_return is_recorded;
 }
 
 // The upload's own draft goes last, so that a failed attempt can be repeated.

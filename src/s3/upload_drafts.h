@@ -41,4 +41,10 @@ Task<Result<std::uint64_t>> check_upload(Call& call);
 Task<Result<Upload>> load_upload(Call& call);
 Task<Status> discard_upload(Call& call, const Upload& upload);
 
+// A completion consumes the drafts, and a checksum is no identity, so its repetition needs a record of the outcome. A
+// new file has the upload id among its attributes. For a file that already had the bytes, an empty draft names both.
+pb::Attributes make_object_attributes(const Upload& upload);
+Task<Status> record_completion(Call& call, std::uint64_t upload_id, const pb::Entry& file);
+Task<Result<bool>> has_completed_as(Call& call, const pb::Entry& file);
+
 }  // namespace paldera::s3

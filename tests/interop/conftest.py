@@ -2,6 +2,7 @@
 
 import pytest
 
+from client_installation import install_current_clients
 from s3_helpers import create_bucket_gateway
 
 
@@ -14,3 +15,8 @@ def gateway(create_session_cluster):
 @pytest.fixture(scope="session")
 def plain_gateway(create_session_cluster):
     return create_bucket_gateway(create_session_cluster("--sites", 1))
+
+
+@pytest.fixture(scope="session")
+def current_clients():
+    return install_current_clients()

@@ -7,6 +7,7 @@ import http.client
 import os
 import socket
 import ssl
+import subprocess
 import urllib.parse
 import xml.etree.ElementTree as ElementTree
 from dataclasses import dataclass, replace
@@ -19,10 +20,11 @@ import botocore.credentials
 import botocore.exceptions
 
 import paldera
-from local_cluster import LocalCluster, wait_until
+from local_cluster import REPOSITORY, LocalCluster, wait_until
 
 BUCKET = "mx1"
 TIMEOUT_S = 120
+CLIENT_TIMEOUT_S = 600
 
 
 class PayloadSigner(botocore.auth.S3SigV4Auth):
@@ -142,6 +144,49 @@ class Gateway:
         """Send one signed request exactly as given, and follow no redirect."""
         headers = {"content-length": str(len(body)), **dict(headers)}
         return self.send_bytes(self.format_header(method, target, headers, **options) + body, method)
+
+
+class ProgramRunner:
+    """Runs the client programs of `program_directory` with the key of `gateway`."""
+
+    def __init__(self, gateway, program_directory, home_directory):
+        self.gateway, self.program_directory = gateway, program_directory
+        self.environment = {**gateway.get_client_environment(home_directory), "PYTHONPATH": str(REPOSITORY / "python")}
+
+    def get_ca_options(self, option_name):
+        return [option_name, self.gateway.ca_file] if self.gateway.ca_file else []
+
+    def run_program(self, name, *arguments, succeeds=True, **variables):
+        command = [self.program_directory / name, *arguments]
+        result = subprocess.run(
+            command, env={**self.environment, **variables}, capture_output=True, timeout=CLIENT_TIMEOUT_S
+        )
+        assert (result.returncode == 0) == succeeds, result.stderr.decode()[-3000:]
+        return result.stdout
+
+    def run_rclone_command(self, *arguments, **options):
+        return self.run_program("rclone", *self.get_ca_options("--ca-cert"), "--retries=1", *arguments, **options)
+
+    def run_aws_command(self, *arguments, **options):
+        endpoint_options = ["--endpoint-url", self.gateway.endpoint, *self.get_ca_options("--ca-bundle")]
+        return self.run_program("aws", *endpoint_options, *arguments, **options)
+
+
+def make_colliding_content(content):
+    """Return other bytes of the same size and checksum: the difference is the polynomial of CRC-64/XZ."""
+    difference = (0xC96C5795D7870F42 << 1 | 1).to_bytes(9, "little")
+    return content[:-9] + bytes(left ^ right for left, right in zip(content[-9:], difference))
+
+
+def list_items(client, operation, page_size, **arguments):
+    pages = client.get_paginator(operation).paginate(
+        Bucket=BUCKET, PaginationConfig={"PageSize": page_size}, **arguments
+    )
+    for page in pages:
+        yield from sorted(
+            [item["Key"] for item in page.get("Contents", [])]
+            + [item["Prefix"] for item in page.get("CommonPrefixes", [])]
+        )
 
 
 def format_header(method, target, headers):

@@ -1,41 +1,17 @@
 """Real clients with default settings, over HTTP and TLS: upload, sync, list, range read and download."""
 
 import random
-import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
 from cli_helpers import make_dataset_path, read_files, write_files
-from client_installation import install_current_clients
-from local_cluster import REPOSITORY
-
-CLIENT_TIMEOUT_S = 600
+from s3_helpers import ProgramRunner
 
 
-@pytest.fixture(scope="session")
-def current_clients():
-    return install_current_clients()
-
-
-class ClientRunner:
+class ClientRunner(ProgramRunner):
     """Each run_* method uploads `source` twice, downloads it to `target`, and returns bytes 1000 to 1999 of "large"."""
-
-    def __init__(self, gateway, program_directory, home_directory):
-        self.gateway, self.program_directory = gateway, program_directory
-        self.environment = {**gateway.get_client_environment(home_directory), "PYTHONPATH": str(REPOSITORY / "python")}
-
-    def get_ca_options(self, option_name):
-        return [option_name, self.gateway.ca_file] if self.gateway.ca_file else []
-
-    def run_program(self, name, *arguments, **variables):
-        command = [self.program_directory / name, *arguments]
-        result = subprocess.run(
-            command, env={**self.environment, **variables}, capture_output=True, timeout=CLIENT_TIMEOUT_S
-        )
-        assert result.returncode == 0, result.stderr.decode()[-3000:]
-        return result.stdout
 
     def run_python_client(self, name, source, url, target):
         return self.run_program("python3", Path(__file__).with_name("python_client.py"), name, source, url, target)
@@ -47,15 +23,14 @@ class ClientRunner:
         return self.run_python_client("s3fs", *arguments)
 
     def run_aws(self, source, url, target):
-        options = ["--endpoint-url", self.gateway.endpoint, *self.get_ca_options("--ca-bundle")]
         for arguments in (("cp", "--recursive", source, url), ("sync", source, url), ("sync", url, target)):
-            self.run_program("aws", *options, "s3", *arguments)
-        assert b"PRE sub/" in self.run_program("aws", *options, "s3", "ls", url + "/")
-        self.run_program("aws", *options, "s3", "cp", url + "/large", url + "-copy/large")
+            self.run_aws_command("s3", *arguments)
+        assert b"PRE sub/" in self.run_aws_command("s3", "ls", url + "/")
+        self.run_aws_command("s3", "cp", url + "/large", url + "-copy/large")
         bucket, _, prefix = url.removeprefix("s3://").partition("/")
         output = target.with_name("range")
         range_options = (f"--bucket={bucket}", f"--key={prefix}/large", "--range=bytes=1000-1999")
-        self.run_program("aws", *options, "s3api", "get-object", *range_options, output)
+        self.run_aws_command("s3api", "get-object", *range_options, output)
         return output.read_bytes()
 
     def run_rclone(self, source, url, target):

@@ -90,7 +90,8 @@ def test_concurrent_copies_that_end_in_the_middle_of_rows_finish(limited_gateway
 
     with ThreadPoolExecutor(64) as pool:
         tags = list(pool.map(copy_part, range(1, 65)))
-    assert tags == [[gateway.send_request("PUT", dataset + "/expected", content[2 << 20 :]).headers["ETag"]]] * 64
+    checksum = gateway.send_request("PUT", dataset + "/expected", content[2 << 20 :]).headers["x-paldera-checksum"]
+    assert tags == [[f'"{checksum}-{4 << 20}"']] * 64
 
 
 def test_listing_of_long_keys_has_short_pages_and_every_key(limited_gateway):

@@ -10,22 +10,11 @@ import pytest
 from cli_helpers import make_dataset_path
 from local_mount import open_mount
 from mount_helpers import requires_fuse
-from s3_helpers import BUCKET, get_error, get_object_key
+from s3_helpers import BUCKET, get_error, get_object_key, list_items, make_colliding_content
 
 
 def encode_crc32(content):
     return base64.b64encode(zlib.crc32(content).to_bytes(4, "big")).decode()
-
-
-def list_items(client, operation, page_size, **arguments):
-    pages = client.get_paginator(operation).paginate(
-        Bucket=BUCKET, PaginationConfig={"PageSize": page_size}, **arguments
-    )
-    for page in pages:
-        yield from sorted(
-            [item["Key"] for item in page.get("Contents", [])]
-            + [item["Prefix"] for item in page.get("CommonPrefixes", [])]
-        )
 
 
 def test_put_is_a_close_that_can_be_repeated_but_not_changed(gateway):
@@ -141,9 +130,7 @@ def test_repeated_upload_may_have_other_parts_but_not_other_bytes(gateway):
     tag = upload_parts(content[:3_000_001], content[3_000_001:])
     assert upload_parts(content[:70_000], b"", content[70_000:]) == tag
     assert client.put_object(**name, Body=content)["ETag"] == tag
-    # The difference is the polynomial of CRC-64/XZ, so the size and the checksum stay the same.
-    difference = (0xC96C5795D7870F42 << 1 | 1).to_bytes(9, "little")
-    other_tail = bytes(left ^ right for left, right in zip(content[-9:], difference))
+    other_tail = make_colliding_content(content)[-9:]
     assert get_error(lambda: upload_parts(content[:-9], other_tail)) == (409, "ObjectAlreadyExists")
     assert gateway.cluster.get_bytes(path) == content
 
@@ -260,4 +247,4 @@ def test_mount_and_gateway_read_the_files_of_each_other(gateway):
         assert mount.get_path(dataset + "/uploaded").read_bytes() == content
         mount.get_path(dataset + "/written").write_bytes(content)
         response = gateway.send_request("GET", dataset + "/written")
-    assert (response.body, response.headers["ETag"]) == (content, tag)
+    assert (response.body, response.headers["ETag"].split("-")[:2]) == (content, tag.split("-")[:2])

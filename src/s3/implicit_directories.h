@@ -1,0 +1,11 @@
+#pragma once
+
+#include "client/client.h"
+
+namespace paldera::s3 {
+
+// In S3 a prefix exists only while it has objects. Removes the ancestors of `deleted_paths` that are empty and were
+// made only as parents, as far as the key may. A concurrent close either prevents a removal or makes its parents again.
+Task<Status> remove_implicit_directories(Client& client, std::vector<std::string> deleted_paths);
+
+}  // namespace paldera::s3

@@ -1,0 +1,92 @@
+#include "s3/link_resolver.h"
+
+#include <algorithm>
+#include <boost/algorithm/string/split.hpp>
+
+#include "base/path.h"
+#include "proto/replication.pb.h"
+#include "s3/errors.h"
+
+namespace paldera::s3 {
+namespace {
+
+constexpr std::size_t kMaxLinkCount = 40;  // As in Linux.
+
+pb::Entry make_directory_entry(std::string_view path) {
+  pb::Entry entry;
+  entry.set_path(std::string(path));
+  entry.set_type(pb::ENTRY_TYPE_DIRECTORY);
+  return entry;
+}
+
+Error make_link_error(const pb::Entry& link, std::string_view cause) {
+  return make_error(kUnresolvedLink, "the symbolic link {} -> {} cannot be resolved: {}", link.path(),
+                    link.symlink_target(), cause);
+}
+
+}  // namespace
+
+bool LinkTrail::is_cyclic(std::string_view path) const {
+  return std::ranges::any_of(directories, [&](const std::string& parent) { return is_path_within(parent, path); });
+}
+
+UnixSeconds LinkTrail::get_last_modified(const pb::Entry& file) const {
+  return to_unix_seconds(std::max(file.creation_unix_ns(), creation_unix_ns));
+}
+
+Task<Result<pb::Entry>> LinkResolver::resolve_path(std::string path, LinkTrail& trail) {
+  return resolve_relative_path("/", std::move(path), trail);
+}
+
+Task<Result<pb::Entry>> LinkResolver::resolve_link(pb::Entry link, LinkTrail& trail) {
+  if (trail.directories.size() == kMaxLinkCount) {
+    co_return make_link_error(link, fmt::format("the path has a loop or more than {} links", kMaxLinkCount));
+  }
+  const std::string parent(get_parent_path(link.path()));
+  trail.directories.push_back(parent);
+  trail.creation_unix_ns = std::max(trail.creation_unix_ns, link.creation_unix_ns());
+  trail.is_remote_safe = trail.is_remote_safe && link.is_remote_safe();
+  const std::string& target = link.symlink_target();
+  Result<pb::Entry> entry = co_await resolve_relative_path(target.starts_with('/') ? "/" : parent, target, trail);
+  if (entry.has_error(ErrorCode::kNotFound)) co_return make_link_error(link, entry.get_error().message);
+  co_return entry;
+}
+
+Task<Result<pb::Entry>> LinkResolver::resolve_relative_path(std::string directory, std::string relative_path,
+                                                            LinkTrail& trail) {
+  std::vector<std::string> names;
+  boost::split(names, relative_path, [](char byte) { return byte == '/'; });
+  pb::Entry entry = make_directory_entry(directory);
+  for (const std::string& name : names) {
+    if (entry.type() != pb::ENTRY_TYPE_DIRECTORY) {
+      co_return make_error(ErrorCode::kNotFound, "{} is not a directory", entry.path());
+    }
+    if (name == "..") {
+      if (entry.path() == "/") co_return Error{ErrorCode::kNotFound, "the path leaves the store"};
+      entry = make_directory_entry(get_parent_path(entry.path()));
+    } else if (!name.empty() && name != ".") {
+      CO_ASSIGN_OR_RETURN(entry, co_await look_up_entry(join_path(entry.path(), name)));
+      if (entry.type() != pb::ENTRY_TYPE_SYMLINK) continue;
+      CO_ASSIGN_OR_RETURN(entry, co_await resolve_link(entry, trail));
+    }
+  }
+  co_return entry;
+}
+
+Task<Result<pb::Entry>> LinkResolver::look_up_entry(std::string path) {
+  if (known_directories_.contains(path)) co_return make_directory_entry(path);
+  if (const Status status = validate_path(path); !status.is_ok()) {
+    co_return Error{ErrorCode::kNotFound, status.get_error().message};
+  }
+  Result<pb::Entry> entry = co_await client_.look_up_entry(path);
+  if (entry.has_error(ErrorCode::kNotReplicated)) {
+    pb::ResolveAtPrimary::Request request;
+    request.set_path(path);
+    CO_ASSIGN_OR_RETURN(const auto response, co_await client_.call_site<pb::ResolveAtPrimary>(request));
+    entry = response.entry();
+  }
+  if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY) known_directories_.insert(std::move(path));
+  co_return entry;
+}
+
+}  // namespace paldera::s3

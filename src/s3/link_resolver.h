@@ -1,0 +1,42 @@
+#pragma once
+
+#include <set>
+
+#include "client/client.h"
+#include "s3/text_formats.h"
+
+namespace paldera::s3 {
+
+// The symbolic links that were followed to reach an entry.
+struct LinkTrail {
+  std::vector<std::string> directories;  // The parent of each link.
+  std::int64_t creation_unix_ns = 0;     // Of the newest link.
+  bool is_remote_safe = true;            // All links are.
+
+  bool has_links() const { return !directories.empty(); }
+  // True if a walk of the directory `path` would reach one of the links again.
+  bool is_cyclic(std::string_view path) const;
+  // An object is no older than the links that lead to it.
+  UnixSeconds get_last_modified(const pb::Entry& file) const;
+};
+
+// Resolves paths as a file system does whose root is that of the store, with the grants of the client's key. A replica
+// site asks the primary for the names that it lacks. It caches directories, so use it for one request only.
+class LinkResolver {
+ public:
+  explicit LinkResolver(Client& client) : client_(client) {}
+
+  // These return a file or a directory, and extend `trail`, also if they fail. kUnresolvedLink if a link's target does
+  // not exist, lies outside the store or needs too many links.
+  Task<Result<pb::Entry>> resolve_path(std::string path, LinkTrail& trail);
+  Task<Result<pb::Entry>> resolve_link(pb::Entry link, LinkTrail& trail);
+
+ private:
+  Task<Result<pb::Entry>> resolve_relative_path(std::string directory, std::string relative_path, LinkTrail& trail);
+  Task<Result<pb::Entry>> look_up_entry(std::string path);
+
+  Client& client_;
+  std::set<std::string> known_directories_;
+};
+
+}  // namespace paldera::s3

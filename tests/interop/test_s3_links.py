@@ -1,0 +1,139 @@
+"""A symbolic link stands for its target. One that cannot be followed makes a copy fail."""
+
+import random
+import urllib.parse
+
+import pytest
+
+import paldera
+from cli_helpers import make_dataset_path, read_files
+from local_cluster import wait_until
+from local_mount import open_mount
+from mount_helpers import requires_fuse
+from s3_helpers import BUCKET, Gateway, ProgramRunner, get_object_key, list_items
+
+pytestmark = requires_fuse
+
+
+def create_links(cluster, directory, links):
+    with open_mount(cluster) as mount:
+        for name, target in links.items():
+            mount.get_path(f"{directory}/{name}").symlink_to(target)
+
+
+def download_directory(runner, client_name, directory, target, succeeds=True):
+    if client_name == "aws":
+        runner.run_aws_command("s3", "sync", "s3:/" + directory, target, succeeds=succeeds)
+    else:
+        runner.run_rclone_command("copy", "store:" + directory[1:], target, succeeds=succeeds)
+    return read_files(target)
+
+
+@pytest.fixture(scope="module")
+def linked_proposal(gateway):
+    """The path of a proposal. All links of its dataset "scan" can be followed, and none of "broken"."""
+    proposal, outside = make_dataset_path().rpartition("/")[0], make_dataset_path()
+    for name in ("scan/run/a", "scan/run/d/b", "scan/l.txt", "scan/l-2/c", "scan/l0", "other/e", "broken/file"):
+        gateway.send_request("PUT", f"{proposal}/{name}", name.encode())
+    gateway.send_request("PUT", outside + "/secret", b"secret")
+    links = {"l": "run", "l.1": "l/d/", "m": "./l.txt", "n": "m", "o": "../other", "p": proposal + "/scan/l.1/../a"}
+    create_links(gateway.cluster, proposal + "/scan", {**links, "run/q": "../o/e"})
+    links = {"dangling": "absent", "loop": "loop", "host": "/data/f", "above": "../../../../f", "cycle": "."}
+    create_links(gateway.cluster, proposal + "/broken", {**links, "denied": outside + "/secret", "hidden": outside})
+    paldera.wait_until_remote_safe(proposal, connection=gateway.get_connection())
+    return proposal
+
+
+SCAN_CONTENTS = {
+    **{f"{run}/{name}": b"scan/run/" + name.encode() for run in ("run", "l") for name in ("a", "d/b")},
+    **{name: b"scan/" + name.encode() for name in ("l-2/c", "l0")},
+    **dict.fromkeys(("l.txt", "m", "n"), b"scan/l.txt"),
+    **dict.fromkeys(("o/e", "run/q", "l/q"), b"other/e"),
+    "l.1/b": b"scan/run/d/b",
+    "p": b"scan/run/a",
+}
+
+
+@pytest.mark.parametrize("client_name, site", [("aws", "primary"), ("aws", "north"), ("rclone", "primary")])
+def test_copy_has_every_target_or_fails(gateway, linked_proposal, current_clients, client_name, site, tmp_path):
+    visitor = gateway.create_key("--read", linked_proposal).select_server(site).wait_until_key_is_known()
+    runner = ProgramRunner(visitor, current_clients, tmp_path)
+    assert download_directory(runner, client_name, linked_proposal + "/scan", tmp_path / "scan") == SCAN_CONTENTS
+    files = download_directory(runner, client_name, linked_proposal + "/broken", tmp_path / "broken", succeeds=False)
+    assert files == {"file": b"broken/file"}
+
+
+@pytest.mark.parametrize("operation", ["list_objects", "list_objects_v2"])
+def test_listings_with_links_equal_a_model(gateway, linked_proposal, operation):
+    client, root = gateway.create_boto3_client(), get_object_key(linked_proposal) + "/scan/"
+    keys = sorted(root + name for name in SCAN_CONTENTS)
+    for prefix in (root + suffix for suffix in ("", "l", "l.", "l/", "l/d", "l.1/", "o/", "m/", "l/absent/")):
+        for delimiter in ("", "/", "."):
+            parts = [key[len(prefix) :].partition(delimiter or "\0") for key in keys if key.startswith(prefix)]
+            expected = sorted({prefix + head + separator for head, separator, _ in parts})
+            for page_size in (1, 1000):
+                assert list(list_items(client, operation, page_size, Prefix=prefix, Delimiter=delimiter)) == expected
+    for start in (root + name for name in ("l", "l-", "l.1", "l.2", "l/", "l/b")):
+        arguments = {"Prefix": root, "Marker" if operation == "list_objects" else "StartAfter": start}
+        assert list(list_items(client, operation, 1000, **arguments)) == [key for key in keys if key > start]
+
+
+def test_unreadable_links_are_listed_and_reveal_nothing_of_their_targets(gateway, linked_proposal):
+    visitor, directory = gateway.create_key("--read", linked_proposal), linked_proposal + "/broken/"
+    expected_statuses = dict(above=409, cycle=404, dangling=409, denied=403, file=200, hidden=403, host=403, loop=409)
+    items = visitor.create_boto3_client().list_objects_v2(Bucket=BUCKET, Prefix=get_object_key(directory))["Contents"]
+    sizes = {item["Key"].rpartition("/")[2]: item["Size"] for item in items}
+    assert {name: visitor.send_request("GET", directory + name).status for name in sizes} == expected_statuses
+    assert sizes["denied"] == sizes["hidden"] + len("/secret") and all(sizes.values())
+    assert visitor.send_request("GET", directory + "hidden/secret").status == 403
+    assert visitor.send_request("GET", f"/{BUCKET}?prefix={quote_key(directory + 'hidden/')}").status == 403
+
+
+def quote_key(path):
+    return urllib.parse.quote(get_object_key(path), safe="")
+
+
+def test_listing_and_head_agree_and_a_deletion_spares_the_target(gateway):
+    client, dataset = gateway.create_boto3_client(), make_dataset_path()
+    gateway.send_request("PUT", dataset + "/run/f", b"data")
+    create_links(gateway.cluster, dataset, {"latest": "run", "master": "run/f"})
+    for item in client.list_objects_v2(Bucket=BUCKET, Prefix=get_object_key(dataset))["Contents"]:
+        head = client.head_object(Bucket=BUCKET, Key=item["Key"])
+        assert (item["ETag"], item["Size"], item["LastModified"]) == (head["ETag"], 4, head["LastModified"])
+    assert [gateway.send_request("HEAD", dataset + name).status for name in ("/latest/", "/latest/g")] == [200, 404]
+    assert gateway.send_request("DELETE", dataset + "/latest/f").get_error() == (409, "ParentIsLink")
+    for name in ("/latest", "/master"):
+        assert gateway.send_request("DELETE", dataset + name).status == 204
+    assert list(list_items(client, "list_objects_v2", 1000, Prefix=get_object_key(dataset))) == [
+        get_object_key(dataset) + "/run/f"
+    ]
+
+
+def test_north_never_denies_a_path_through_a_link_that_it_lacks(create_cluster):
+    primary = Gateway.create_for_admin(create_cluster("--servers", 7, "--code", "2+3", "--wan-rate", "400kB/s"))
+    cluster, dataset = primary.cluster, make_dataset_path()
+    primary.send_request("PUT", dataset + "/run/f", b"old")
+    create_links(cluster, dataset, {"early": "run", "future": "next"})
+    paldera.wait_until_remote_safe(dataset, connection=primary.get_connection())
+    visitor, proxied = (
+        primary.create_key("--read", dataset, *options).select_server("north").wait_until_key_is_known()
+        for options in ((), ("--proxy-reads",))
+    )
+    # Replicating this file takes minutes, and later events wait for it.
+    primary.send_request("PUT", dataset + "/large", random.randbytes(100_000_000))
+    primary.send_request("PUT", dataset + "/next/f", b"new")
+    create_links(cluster, dataset, {"late": "run", "master": "next/f"})
+
+    def wait_for_answer(client, path):
+        return wait_until(lambda: (response := client.send_request("GET", path)).status != 503 and response, path)
+
+    for name, content in (("late/f", b"old"), ("future/f", b"new"), ("master", b"new")):
+        assert wait_for_answer(proxied, f"{dataset}/{name}").body == content
+    assert wait_for_answer(visitor, dataset + "/future/f").status == 307
+    assert visitor.send_request("GET", f"/{BUCKET}?prefix={quote_key(dataset + '/future/')}").status == 503
+    expected_keys = [f"{get_object_key(dataset)}/{name}" for name in ("early/f", "future", "run/f")]
+    assert wait_for_answer(visitor, f"/{BUCKET}").find_texts("Key") == expected_keys
+    cluster.cut_wan()
+    statuses = [visitor.send_request("GET", f"{dataset}/{name}").status for name in ("early/f", "late/f", "future/f")]
+    assert statuses == [200, 503, 503]
+    assert visitor.send_request("GET", f"/{BUCKET}").find_texts("Key") == expected_keys
