@@ -65,9 +65,9 @@ Task<Status> run_ls(Session& session, const ListingOptions& options) {
   if (root.type() != pb::ENTRY_TYPE_DIRECTORY) co_return co_await print_entry(session, std::move(root));
   if (options.is_recursive) {
     co_return co_await client.walk_tree(options.path,
-                                        [&](pb::Entry entry) { return print_entry(session, std::move(entry)); });
+                                        [&](pb::Entry entry) { return print_entry(session, std::move(entry)); }, true);
   }
-  for (ListRequest request{.path = options.path};;) {
+  for (ListRequest request{.path = options.path, .computes_directory_safety = true};;) {
     CO_ASSIGN_OR_RETURN(const pb::ListDirectory::Response page, co_await client.list_directory(request));
     for (const pb::Entry& entry : page.entries()) CO_RETURN_IF_ERROR(co_await print_entry(session, entry));
     if (!page.has_more() || page.entries().empty()) co_return Status{};
@@ -78,7 +78,8 @@ Task<Status> run_ls(Session& session, const ListingOptions& options) {
 
 Task<Status> run_stat(Session& session, const ListingOptions& options) {
   Client& client = session.get_client();
-  CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await client.look_up_entry(options.path));
+  CO_ASSIGN_OR_RETURN(pb::Entry entry, co_await client.look_up_entry(options.path));
+  entry.set_is_remote_safe(co_await client.compute_remote_safety(entry));
   JsonObject json = describe_entry(entry);
   std::string text;
   append_report_line(text, "Path", format_annotated_path(entry));

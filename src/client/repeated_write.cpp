@@ -25,11 +25,9 @@ Task<Result<pb::Entry>> find_similar_file(SiteConnection& site, const std::strin
                        "'{}' already exists with other bytes, and a closed file cannot change", path);
 }
 
-}  // namespace
-
-Task<Result<pb::Entry>> confirm_repeated_write(SiteConnection& site, std::string path, std::uint64_t size,
-                                               std::optional<Checksum> checksum, Client::BlockSource read_block) {
-  CO_ASSIGN_OR_RETURN(pb::Entry entry, co_await find_similar_file(site, path, size, checksum));
+Task<Result<pb::Entry>> compare_file(SiteConnection& site, std::string path, pb::Entry entry,
+                                     Client::BlockSource read_block) {
+  const std::uint64_t size = entry.size();
   // The server confirms whole rows only, so a window has at least one.
   const std::uint64_t window_bytes = std::max(kWindowBytes, site.get_code().get_data_count() * kMaxCellBytes);
   FairBudget::Permit permit;
@@ -63,6 +61,26 @@ Task<Result<pb::Entry>> confirm_repeated_write(SiteConnection& site, std::string
     request.set_offset(response.end_offset());
   }
   co_return entry;
+}
+
+}  // namespace
+
+Task<Result<pb::Entry>> confirm_repeated_write(SiteConnection& site, std::string path, std::uint64_t size,
+                                               std::optional<Checksum> checksum, Client::BlockSource read_block) {
+  CO_ASSIGN_OR_RETURN(pb::Entry entry, co_await find_similar_file(site, path, size, checksum));
+  co_return co_await compare_file(site, std::move(path), std::move(entry), std::move(read_block));
+}
+
+Task<std::uint64_t> find_identical_deleted_file(SiteConnection& site, std::string path, std::uint64_t size,
+                                                Checksum checksum, Client::BlockSource read_block) {
+  pb::LookUp::Request request;
+  request.set_path(path);
+  request.set_checks_creation(true);
+  const auto response = co_await site.call_dataset<pb::LookUp>(get_entry_dataset(site.get_settings(), path), request);
+  if (!response.is_ok() || !response->has_deleted_entry()) co_return 0;
+  const pb::Entry& entry = response->deleted_entry();
+  if (entry.size() != size || entry.checksum() != checksum) co_return 0;
+  co_return (co_await compare_file(site, std::move(path), entry, std::move(read_block))).is_ok() ? entry.sequence() : 0;
 }
 
 }  // namespace paldera

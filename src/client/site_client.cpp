@@ -205,6 +205,13 @@ std::unique_ptr<FileReader> SiteClient::open_file_with_layout(std::string datase
 }
 
 Task<Result<pb::ListDirectory::Response>> SiteClient::list_directory(ListRequest request) {
+  const bool computes_directory_safety = request.computes_directory_safety;
+  CO_ASSIGN_OR_RETURN(pb::ListDirectory::Response page, co_await list_entries(std::move(request)));
+  if (computes_directory_safety) co_await remote_safety_.mark_directories(page);
+  co_return page;
+}
+
+Task<Result<pb::ListDirectory::Response>> SiteClient::list_entries(ListRequest request) {
   CO_ASSIGN_OR_RETURN(const std::string path, normalize_path(request.path));
   pb::ListDirectory::Request message;
   message.set_path(path);

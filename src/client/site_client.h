@@ -1,7 +1,6 @@
 #pragma once
 
-#include <map>
-
+#include "client/remote_safety.h"
 #include "client/stored_file_reader.h"
 #include "client/write_context.h"
 
@@ -43,9 +42,6 @@ class SiteClient final : public Client {
   ShardRouter& get_router() override { return site_->get_router(); }
 
  private:
-  // The last sequence number to wait for, by dataset.
-  using SequenceTargets = std::map<std::string, std::uint64_t>;
-
   pb::SiteRole get_role() const { return get_view().get_map().role(); }
   // Normalizes `path` in place.
   Task<Result<pb::LookUp::Response>> look_up_path(std::string& path, pb::LookUp::Request request = {});
@@ -56,16 +52,12 @@ class SiteClient final : public Client {
   Task<Result<std::unique_ptr<StoredFileReader>>> open_local_file(std::string& path);
   Task<Result<std::unique_ptr<StoredFileReader>>> open_at_primary(std::string path);
 
-  Task<Status> collect_targets(std::string directory, SequenceTargets& targets);
-  Task<Result<pb::Dataset>> wait_for_acknowledgement(std::string dataset_path, std::uint64_t sequence,
-                                                     Deadline deadline);
-  // An acknowledged event does not imply replicated bytes if its file was recorded as lost.
-  Task<Status> check_remote_copies(std::string path, const SequenceTargets& targets);
-  Task<Status> wait_for_replication(std::string path, Deadline deadline);
+  Task<Result<pb::ListDirectory::Response>> list_entries(ListRequest request);
 
   std::unique_ptr<SiteConnection> site_;
   ReadContext read_context_;
   WriteContext write_context_;
+  RemoteSafety remote_safety_{*this};
   Semaphore primary_client_mutex_{1};
   std::unique_ptr<SiteClient> primary_client_;  // Connected by the first redirect.
 };

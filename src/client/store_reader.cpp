@@ -14,14 +14,17 @@ bool is_file_event(const pb::Event& event) {
          (event.type() == pb::EVENT_TYPE_RESTORE && event.symlink_target().empty());
 }
 
-Task<Status> StoreReader::walk_tree(std::string path, EntryVisitor visitor) {
-  CO_ASSIGN_OR_RETURN(path, normalize_path(path));
-  co_return co_await walk_directory(std::move(path), std::nullopt, visitor);
+Task<bool> StoreReader::compute_remote_safety(pb::Entry entry) {
+  if (entry.type() != pb::ENTRY_TYPE_DIRECTORY) co_return entry.is_remote_safe();
+  co_return (co_await wait_until_remote_safe(entry.path(), TimePoint{})).is_ok();
 }
 
-Task<Status> StoreReader::walk_directory(std::string path, std::optional<std::uint64_t> at_sequence,
-                                         const EntryVisitor& visitor) {
-  ListRequest request{.path = std::move(path), .at_sequence = at_sequence};
+Task<Status> StoreReader::walk_tree(std::string path, EntryVisitor visitor, bool computes_directory_safety) {
+  CO_ASSIGN_OR_RETURN(path, normalize_path(path));
+  co_return co_await walk_directory({.path = std::move(path), .computes_directory_safety = computes_directory_safety}, visitor);
+}
+
+Task<Status> StoreReader::walk_directory(ListRequest request, const EntryVisitor& visitor) {
   for (bool has_more = true; has_more;) {
     CO_ASSIGN_OR_RETURN(pb::ListDirectory::Response page, co_await list_directory(request));
     request.at_sequence = page.at_sequence();
@@ -34,7 +37,7 @@ Task<Status> StoreReader::walk_directory(std::string path, std::optional<std::ui
       if (!is_directory) continue;
       const bool is_dataset = get_directory_dataset(get_settings(), entry_path) == entry_path;
       const Status status =
-          co_await walk_directory(entry_path, is_dataset ? std::nullopt : request.at_sequence, visitor);
+          co_await walk_directory({.path = entry_path, .at_sequence = is_dataset ? std::nullopt : request.at_sequence, .computes_directory_safety = request.computes_directory_safety}, visitor);
       // Another dataset may have been removed since this one's sequence number.
       const bool is_removed = is_dataset && status.has_error(ErrorCode::kNotFound) &&
                               (co_await look_up_entry(entry_path)).has_error(ErrorCode::kNotFound);

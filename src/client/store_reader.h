@@ -20,6 +20,7 @@ struct ListRequest {
   std::string name_prefix;
   std::uint32_t limit = 1000;
   std::optional<std::uint64_t> at_sequence;  // From the first page.
+  bool computes_directory_safety = false;    // Sets is_remote_safe of directories too, which takes more calls.
 };
 
 // The value of ListRequest::start_after that continues a listing after `entry`.
@@ -44,7 +45,7 @@ class StoreReader {
   // Visits everything below the directory `path`, across datasets, depth first in sort key order. Each dataset is seen
   // at one sequence number.
   using EntryVisitor = std::function<Task<Status>(pb::Entry)>;
-  Task<Status> walk_tree(std::string path, EntryVisitor visitor);
+  Task<Status> walk_tree(std::string path, EntryVisitor visitor, bool computes_directory_safety = false);
 
   // Fills in the shard. A dataset that has an entry in its parent and no record yet is reported as open and empty.
   virtual Task<Result<pb::ReadEvents::Response>> read_events(pb::ReadEvents::Request request) = 0;
@@ -55,12 +56,14 @@ class StoreReader {
                                                         EventVisitor visitor) = 0;
   // Waits for the file, or for everything that is now under the directory.
   virtual Task<Status> wait_until_remote_safe(std::string path, Deadline deadline) = 0;
+  // The is_remote_safe of an entry that was just looked up, for a directory too. False if it cannot be known.
+  Task<bool> compute_remote_safety(pb::Entry entry);
 
   // They map paths to datasets.
   virtual const pb::SiteSettings& get_settings() const = 0;
 
  private:
-  Task<Status> walk_directory(std::string path, std::optional<std::uint64_t> at_sequence, const EntryVisitor& visitor);
+  Task<Status> walk_directory(ListRequest request, const EntryVisitor& visitor);
 };
 
 }  // namespace paldera

@@ -4,6 +4,7 @@
 #include "metadata/service/draft_leases.h"
 #include "metadata/service/list_deleted_files.h"
 #include "metadata/service/mutate_method.h"
+#include "metadata/service/pending_events.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/service/relocation_methods.h"
 #include "metadata/service/segment_methods.h"
@@ -52,6 +53,8 @@ class MetadataServiceImpl final : public MetadataService {
     register_method<pb::ListDirectory>(Access::kAnyKey, serve_list_directory);
     register_method<pb::ListDeletedFiles>(Access::kAnyKey, serve_list_deleted_files);
     register_method<pb::ReadEvents>(Access::kAnyKey, serve_read_events);
+    register_method<pb::GetPendingEvents>(Access::kAnyKey,
+                                          std::bind_front(&PendingEventFinder::serve_request, &pending_event_finder_));
     register_method<pb::ListDatasets>(Access::kAdmin, serve_list_datasets);
     register_method<pb::OpenSegment>(Access::kAnyKey, std::bind_front(&SegmentAllocator::open_segment, &allocator_));
     register_method<pb::ExtendSegment>(Access::kAnyKey,
@@ -118,6 +121,7 @@ class MetadataServiceImpl final : public MetadataService {
   ServerContext context_;
   ReadObserver read_observer_;
   DatasetLifecycle lifecycle_;
+  PendingEventFinder pending_event_finder_;
   ChunkMessenger messenger_;
   SegmentAllocator allocator_;
   std::map<ShardId, std::shared_ptr<ShardSession>> sessions_;

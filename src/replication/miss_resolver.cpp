@@ -2,6 +2,8 @@
 
 #include "base/path.h"
 #include "client/dataset_copy.h"
+#include "client/remote_safety.h"
+#include "metadata/service/pending_events.h"
 #include "proto/replication.pb.h"
 #include "topology/datasets.h"
 
@@ -22,23 +24,73 @@ MissResolver::MissResolver(ServerContext context, SiteClients& clients) : contex
         }
         if (context_.view.get_map().role() != pb::SITE_ROLE_REPLICA)
           co_return co_await explain_after_loss(request.path());
+        const std::string& path = request.path();
+        if (co_await is_name_excluded(path)) co_return make_error(ErrorCode::kNotFound, "'{}' does not exist", path);
         pb::ResolveAtPrimary::Response response;
-        CO_ASSIGN_OR_RETURN(*response.mutable_entry(), co_await ask_primary(request.path()));
+        CO_ASSIGN_OR_RETURN(*response.mutable_entry(),
+                            co_await ask_primary(look_up_at_primary(path),
+                                                 fmt::format("{} is not at this site, but may exist", path)));
         co_return response;
       });
+  context.rpc_server.register_method<pb::GetPendingEventsAtPrimary>(
+      Access::kAnyKey, std::bind_front(&MissResolver::serve_pending_events, this));
 }
 
 // Only the primary's own "not found" is passed on.
-Task<Result<pb::Entry>> MissResolver::ask_primary(std::string path) {
+template <typename T>
+Task<Result<T>> MissResolver::ask_primary(Task<Result<T>> call, std::string unknown_fact) {
   Clock& clock = context_.runtime.clock;
   const Duration timeout = kTimeoutInFailureTimeouts * context_.view.get_failure_timeout();
-  Result<pb::Entry> entry = co_await run_with_deadline(clock, clock.get_deadline(timeout), look_up_at_primary(path));
-  if (entry.is_ok() || entry.has_error(ErrorCode::kNotFound) || entry.has_error(ErrorCode::kNotDirectory) ||
-      entry.has_error(ErrorCode::kPrimaryUnreachable))
-    co_return entry;
-  co_return make_error(ErrorCode::kPrimaryUnreachable,
-                       "{} is not at this site, and the primary site is unreachable, so it may exist there ({})", path,
-                       entry.get_error().message);
+  Result<T> answer = co_await run_with_deadline(clock, clock.get_deadline(timeout), std::move(call));
+  if (answer.is_ok() || answer.has_error(ErrorCode::kNotFound) || answer.has_error(ErrorCode::kNotDirectory) ||
+      answer.has_error(ErrorCode::kPrimaryUnreachable))
+    co_return answer;
+  co_return make_error(ErrorCode::kPrimaryUnreachable, "{}, and the primary site is unreachable ({})", unknown_fact,
+                       answer.get_error().message);
+}
+
+// The shard repeats the caller's lookup, because the name and the seal may both have arrived since.
+Task<bool> MissResolver::is_name_excluded(std::string path) {
+  const Result<Client*> client = co_await clients_.get_local_client();
+  if (!client.is_ok()) co_return false;
+  const pb::SiteSettings& settings = context_.view.get_settings();
+  pb::LookUp::Request request;
+  request.set_shard_id(to_integer(get_dataset_shard(settings, get_entry_dataset(settings, path))));
+  request.set_path(std::move(path));
+  request.set_checks_seal(true);
+  const auto response = co_await (*client)->get_router().call_leader<pb::LookUp>(
+      request, context_.runtime.clock.get_deadline(kTimeoutInFailureTimeouts * context_.view.get_failure_timeout()));
+  co_return response.is_ok() && response->is_excluded();
+}
+
+Task<Result<pb::GetPendingEventsAtPrimary::Response>> MissResolver::serve_pending_events(
+    CallContext& call, pb::GetPendingEventsAtPrimary::Request request) {
+  const std::vector<std::string> paths(request.paths().begin(), request.paths().end());
+  CO_RETURN_IF_ERROR(metadata::check_pending_event_paths(*call.principal, request.paths()));
+  if (context_.view.get_map().role() != pb::SITE_ROLE_REPLICA) {
+    co_return Error{ErrorCode::kPrimaryUnreachable, "this site is not a replica and has no primary site"};
+  }
+  CO_ASSIGN_OR_RETURN(std::vector<pb::PendingEvents> results,
+                      co_await ask_primary(fetch_pending_events_at_primary(paths),
+                                           "this site may lack files below the directory"));
+  CO_ASSIGN_OR_RETURN(Client* const client, co_await clients_.get_local_client());
+  pb::GetPendingEventsAtPrimary::Response response;
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    pb::PendingEvents& result = *response.add_results() = std::move(results[index]);
+    metadata::redact_pending_events(*call.principal, paths[index], result);
+    auto targets = std::exchange(*result.mutable_targets(), {});
+    for (pb::PendingEvents::Target& target : targets) {
+      CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(*client, target.dataset_path()));
+      if (dataset.last_sequence() < target.sequence()) *result.add_targets() = std::move(target);
+    }
+  }
+  co_return response;
+}
+
+Task<Result<std::vector<pb::PendingEvents>>> MissResolver::fetch_pending_events_at_primary(
+    std::vector<std::string> paths) {
+  CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
+  co_return co_await fetch_pending_events(*peer_client, std::move(paths));
 }
 
 Task<Result<pb::Entry>> MissResolver::look_up_at_primary(std::string path) {

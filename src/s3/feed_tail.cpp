@@ -28,6 +28,7 @@ Task<Result<std::shared_ptr<FeedBatch>>> read_feed_batch(Client& client, std::st
   request.set_from_sequence(from_sequence);
   request.set_limit(kPageEventCount);
   request.set_wait_ns(wait_duration.count());
+  request.set_includes_remote_safety(true);
   const auto response = co_await client.read_local_events(std::move(request));
   auto batch = std::make_shared<FeedBatch>(FeedBatch{from_sequence, from_sequence});
   if (response.has_error(ErrorCode::kNotFound)) co_return batch;
@@ -35,9 +36,10 @@ Task<Result<std::shared_ptr<FeedBatch>>> read_feed_batch(Client& client, std::st
   batch->next_sequence = std::max(from_sequence, response->next_sequence());
   batch->dataset = response->dataset();
   std::string text;
-  for (const pb::Event& event : response->events()) {
+  for (int index = 0; const pb::Event& event : response->events()) {
     const std::size_t offset = text.size();
-    text += format_event_message(event, dataset_path, event.sequence() <= batch->dataset.remote_safe_sequence());
+    const bool is_remote_safe = index < response->is_remote_safe_size() && response->is_remote_safe(index++);
+    text += format_event_message(event, dataset_path, is_remote_safe);
     batch->items.push_back({event.sequence(), is_file_event(event), offset, text.size() - offset});
   }
   batch->text = Buffer::copy_from(text);

@@ -21,6 +21,10 @@ Status check_dataset_grant(const Principal& principal, const pb::SiteSettings& s
 Status authorize_mutation(const Principal& principal, const pb::Mutation& mutation);
 // True if a grant of any kind covers `path`, so that the key may look its entry up.
 bool has_any_permission(const Principal& principal, std::string_view path);
+// True if a grant of any kind covers `directory` or lies below it.
+inline bool is_directory_visible(const Principal& principal, std::string_view directory) {
+  return has_any_permission(principal, directory) || principal.has_grant_within(directory);
+}
 // The names in `directory` that lead to grants below it.
 std::set<std::string> list_granted_names(const Principal& principal, std::string_view directory);
 // For a key that cannot read the whole dataset: removes what it may not see, and returns false if that is everything.

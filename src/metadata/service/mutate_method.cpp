@@ -145,6 +145,10 @@ class MutateCall {
     const std::string& dataset_path = mutation.dataset_path();
     pb::MutationResult& result = *response_.mutable_results(index);
     result = std::move(*outcome.mutable_result());
+    // An outcome of format 1 disregards renames, restores and what lies below a directory.
+    if (result.has_entry() && session_.get_context().view.get_format_version() < 2) {
+      result.mutable_entry()->clear_is_remote_safe();
+    }
     Status status;
     if (outcome.blocker() == pb::BLOCKER_DATASET) {
       status = co_await lifecycle_.ensure_dataset(session_, principal_, dataset_path, creates_dataset_entry(mutation),

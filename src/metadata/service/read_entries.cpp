@@ -62,13 +62,14 @@ Result<bool> extend_listing(const ShardSession& session, const Principal& princi
                            ? reader.read_directory_page(directory_id, request.name_prefix(), request.start_after(),
                                                         at_sequence, scan_limit)
                            : read_granted_entries(principal, reader, directory_id, request, at_sequence);
+  const std::uint64_t pending_binding = reader.find_pending_binding(request.path(), at_sequence);
   std::size_t size_bytes = response.ByteSizeLong();
   for (auto& [sort_key, record] : page.records) {
     response.set_has_more(response.entries_size() == limit || size_bytes > kMaxPageBytes);
     if (response.has_more()) return true;
     const std::string path = join_path(request.path(), std::string_view(sort_key).substr(0, sort_key.find('/')));
     pb::Entry& entry = *response.add_entries();
-    entry = reader.make_entry(std::move(record), path, session.get_role());
+    entry = reader.make_entry(std::move(record), path, session.get_role(), pending_binding);
     size_bytes += entry.ByteSizeLong();
   }
   if (page.resume_after) request.set_start_after(*page.resume_after);
@@ -123,14 +124,17 @@ Task<Result<pb::LookUp::Response>> look_up_entry(ShardSession& session, const Ca
   if (path == "/") {
     response.mutable_entry()->set_path(path);
     response.mutable_entry()->set_type(pb::ENTRY_TYPE_DIRECTORY);
-    const pb::SiteRole role = session.get_role();
-    response.mutable_entry()->set_is_remote_safe(role == pb::SITE_ROLE_REPLICA || has_replica_site(role));
     co_return response;
   }
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
   CO_ASSIGN_OR_RETURN(const pb::DatasetRecord dataset, read_dataset(session, dataset_path, path));
   const DatasetReader reader(session.get_state(), dataset);
-  CO_ASSIGN_OR_RETURN(const PathLocation location, reader.find_entry(path));
+  Result<PathLocation> found = reader.find_entry(path);
+  if (request.checks_seal() && found.has_error(ErrorCode::kNotFound) && reader.is_name_excluded(path)) {
+    response.set_is_excluded(true);
+    co_return response;
+  }
+  CO_ASSIGN_OR_RETURN(const PathLocation location, std::move(found));
   const pb::Entry& entry = location.record->entry();
   const bool includes_layout = request.includes_layout() && entry.type() == pb::ENTRY_TYPE_FILE;
   if (includes_layout || !is_entry_visible(principal, path, entry.type())) {
@@ -142,7 +146,9 @@ Task<Result<pb::LookUp::Response>> look_up_entry(ShardSession& session, const Ca
         *response.mutable_layout(),
         LayoutBuilder(session, principal, dataset_path).build_file_layout(file, 0, kMaxLayoutExtentCount));
   }
-  if (request.includes_pending_sequence()) response.set_pending_sequence(reader.find_pending_sequence(path));
+  if (request.includes_pending_sequence()) {
+    response.set_pending_sequence(reader.find_pending_sequence(*location.record, path));
+  }
   *response.mutable_entry() = reader.make_entry(*location.record, path, session.get_role());
   co_return response;
 }
@@ -154,7 +160,13 @@ Task<Result<pb::LookUp::Response>> serve_look_up(ShardSession& session, const Ca
   Result<pb::LookUp::Response> found = co_await look_up_entry(session, call, request);
   if (!request.checks_creation() || !found.has_error(ErrorCode::kNotFound)) co_return found;
   pb::LookUp::Response response;
-  *response.mutable_creation_status() = to_proto(check_file_creation(session, *call.principal, request.path()));
+  const Status creation_status = check_file_creation(session, *call.principal, request.path());
+  *response.mutable_creation_status() = to_proto(creation_status);
+  if (!creation_status.has_error(ErrorCode::kNameNotReleased)) co_return response;
+  const auto dataset = session.read_dataset(get_entry_dataset(session.get_settings(), request.path()));
+  if (auto file = dataset ? DatasetReader(session.get_state(), *dataset).find_vacating_file(request.path()) : std::nullopt) {
+    *response.mutable_deleted_entry() = std::move(*file->mutable_entry());
+  }
   co_return response;
 }
 
@@ -185,6 +197,7 @@ Task<Result<pb::GetLayout::Response>> serve_get_layout(ShardSession& session, co
     co_return make_error(ErrorCode::kDataLoss, "the bytes of '{}' were lost before they reached this site", file.path);
   }
   *response.mutable_entry() = reader.make_entry(file.record, file.path, session.get_role());
+  if (file.creation.inode().has_deletion()) response.mutable_entry()->clear_is_remote_safe();
   co_return response;
 }
 

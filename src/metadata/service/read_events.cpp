@@ -38,6 +38,25 @@ pb::Layout build_event_layout(LayoutBuilder& builder, const DatasetReader& reade
   return layout.is_ok() ? std::move(*layout) : pb::Layout{};
 }
 
+// The entry that the event bound or changed must still be at its path. The events of a directory are reported only when
+// the whole dataset is remote-safe, and never those of a directory of datasets.
+bool is_event_remote_safe(const ShardSession& session, const DatasetReader& reader, const pb::Dataset& dataset,
+                          const pb::Event& event) {
+  if (event.sequence() > dataset.remote_safe_sequence() || event.type() == pb::EVENT_TYPE_LOST) return false;
+  const bool removes_entry = event.type() == pb::EVENT_TYPE_DELETE || event.type() == pb::EVENT_TYPE_PURGE ||
+                             event.type() == pb::EVENT_TYPE_REMOVE_DIRECTORY || event.type() == pb::EVENT_TYPE_TRIMMED;
+  if (removes_entry) return true;
+  if (event.path() != dataset.path()) {
+    const Result<PathLocation> location = reader.find_entry(event.path());
+    if (!location.is_ok() || location->record->entry().sequence() != event.file_id()) return false;
+    if (location->record->entry().type() != pb::ENTRY_TYPE_DIRECTORY) {
+      return reader.make_entry(*location->record, event.path(), session.get_role()).is_remote_safe();
+    }
+  }
+  return has_replica_site(session.get_role()) && dataset.remote_safe_sequence() == dataset.last_sequence() &&
+         !dataset.has_unreplicated_loss() && !is_shallow_dataset(session.get_settings(), dataset.path());
+}
+
 // Adds the visible events of one page from response.next_sequence on.
 void read_event_page(const ShardSession& session, const Principal& principal, const pb::DatasetRecord& dataset,
                      const pb::ReadEvents::Request& request, pb::ReadEvents::Response& response) {
@@ -118,9 +137,10 @@ Task<Result<pb::ReadEvents::Response>> serve_read_events(ShardSession& session, 
   const Principal& principal = *call.principal;
   const std::string& dataset_path = request.dataset_path();
   CO_RETURN_IF_ERROR(session.check_dataset_path(dataset_path));
-  // Any grant suffices to learn the state, so that a writer can wait until its files are remote-safe.
-  CO_RETURN_IF_ERROR(check_dataset_grant(principal, session.get_settings(), dataset_path,
-                                         request.limit() == 0 ? std::nullopt : std::optional(pb::PERMISSION_READ)));
+  // Any grant in or below it suffices to learn the state, so that a writer can wait until its files are remote-safe.
+  if (request.limit() != 0 || !is_directory_visible(principal, dataset_path)) {
+    CO_RETURN_IF_ERROR(check_dataset_grant(principal, session.get_settings(), dataset_path, pb::PERMISSION_READ));
+  }
   session.report_read(principal, dataset_path);
   pb::ReadEvents::Response response;
   response.set_next_sequence(std::max<std::uint64_t>(request.from_sequence(), 1));
@@ -134,6 +154,12 @@ Task<Result<pb::ReadEvents::Response>> serve_read_events(ShardSession& session, 
 
   pb::Dataset& dataset = *response.mutable_dataset();
   dataset = describe_dataset(*record, session.get_role());
+  if (request.includes_remote_safety()) {
+    const DatasetReader reader(session.get_state(), *record);
+    for (const pb::Event& event : response.events()) {
+      response.add_is_remote_safe(!event.path().empty() && is_event_remote_safe(session, reader, dataset, event));
+    }
+  }
   if (!principal.has_permission(pb::PERMISSION_READ, dataset_path)) {
     dataset.clear_last_digest();
     dataset.clear_backlog_bytes();

@@ -90,16 +90,21 @@ Result<PathLocation> DatasetReader::find_entry(std::string_view path) const {
   return location;
 }
 
-std::uint64_t DatasetReader::find_pending_sequence(std::string_view path) const {
+std::uint64_t DatasetReader::find_pending_binding(std::string_view path, std::uint64_t at_sequence) const {
+  if (get_if_pending(record_.dataset().last_sequence()) == 0) return 0;
   std::uint64_t sequence = 0;
   std::uint64_t directory_id = kRootDirectoryId;
   for (const std::string_view name : split_relative_path(path)) {
-    const std::optional<pb::EntryRecord> record = find_child(directory_id, name);
+    const auto record = find_version(directory_id, make_sort_key(name, pb::ENTRY_TYPE_DIRECTORY), at_sequence);
     if (!record) break;
-    sequence = std::max(sequence, record->version_sequence());
+    sequence = std::max(sequence, get_binding_sequence(*record));
     directory_id = record->entry().sequence();
   }
-  return sequence > record_.dataset().remote_safe_sequence() ? sequence : 0;
+  return get_if_pending(sequence);
+}
+
+std::uint64_t DatasetReader::find_pending_sequence(const pb::EntryRecord& record, std::string_view path) const {
+  return std::max(get_if_pending(record.version_sequence()), find_pending_binding(get_parent_path(path)));
 }
 
 Result<std::uint64_t> DatasetReader::find_directory(std::string_view path, std::uint64_t at_sequence) const {
@@ -197,29 +202,62 @@ std::vector<std::uint64_t> DatasetReader::list_deleted_files(std::string_view pa
   return file_ids;
 }
 
-std::uint64_t DatasetReader::find_unacknowledged_vacancy(std::string_view path, const pb::Entry& entry) const {
-  const std::uint64_t acknowledged_sequence = record_.dataset().remote_safe_sequence();
-  if (record_.last_vacating_sequence() <= acknowledged_sequence) return 0;
-  const auto read_name = [&](std::string_view vacated_path) {
-    return read_record<pb::VacatedName>(store_, make_key(Table::kVacatedName, get_id(), vacated_path))
-        .value_or(pb::VacatedName{});
-  };
-  const pb::VacatedName name = read_name(path);
-  const bool has_same_bytes = entry.type() == pb::ENTRY_TYPE_FILE && name.has_file_size() &&
-                              name.file_size() == entry.size() && name.file_checksum() == entry.checksum();
-  std::uint64_t sequence = has_same_bytes ? 0 : name.sequence();
-  for (path = get_parent_path(path); path.size() > get_path().size(); path = get_parent_path(path)) {
-    sequence = std::max(sequence, read_name(path).subtree_sequence());
-  }
-  return sequence > acknowledged_sequence ? sequence : 0;
+pb::VacatedName DatasetReader::read_vacated_name(std::string_view path) const {
+  return read_record<pb::VacatedName>(store_, make_key(Table::kVacatedName, get_id(), path))
+      .value_or(pb::VacatedName{});
 }
 
-pb::Entry DatasetReader::make_entry(pb::EntryRecord record, std::string_view path, pb::SiteRole role) const {
+std::uint64_t DatasetReader::find_unacknowledged_vacancy(std::string_view path, const pb::Entry& entry) const {
+  // The replica site may still take a removed dataset for sealed, and call its new names absent.
+  const bool is_open = record_.dataset().state() == pb::DATASET_STATE_OPEN || !is_live_dataset(record_);
+  std::uint64_t sequence = is_open ? get_if_pending(record_.unsealing_sequence()) : 0;
+  if (get_if_pending(record_.last_vacating_sequence()) == 0) return sequence;
+  const bool is_new_directory = entry.type() == pb::ENTRY_TYPE_DIRECTORY && entry.sequence() == 0;
+  for (std::string_view prefix = path; prefix.size() > get_path().size(); prefix = get_parent_path(prefix)) {
+    const pb::VacatedName name = read_vacated_name(prefix);
+    if (get_if_pending(name.sequence()) == 0) continue;
+    const pb::Event event = read_event(name.sequence()).value_or(pb::EventRecord{}).event();
+    // A directory may follow a directory. Below any other former entry the replica site would resolve a link.
+    bool is_compatible =
+        event.type() == pb::EVENT_TYPE_REMOVE_DIRECTORY || name.subtree_sequence() == name.sequence();
+    if (prefix == path && !is_new_directory) {
+      const bool are_empty_files = entry.type() == pb::ENTRY_TYPE_FILE && entry.size() == 0 && name.has_file_size() &&
+                                   name.file_size() == 0;
+      is_compatible =
+          are_empty_files || (entry.type() != pb::ENTRY_TYPE_DIRECTORY && entry.sequence() == event.file_id());
+    }
+    if (!is_compatible) sequence = std::max(sequence, name.sequence());
+    if (prefix != path && !is_new_directory) sequence = std::max(sequence, name.subtree_sequence());
+  }
+  return get_if_pending(sequence);
+}
+
+std::optional<pb::EntryRecord> DatasetReader::find_vacating_file(std::string_view path) const {
+  const std::uint64_t sequence = get_if_pending(read_vacated_name(path).sequence());
+  const std::optional<pb::EventRecord> vacating = sequence == 0 ? std::nullopt : read_event(sequence);
+  if (!vacating || vacating->event().type() != pb::EVENT_TYPE_DELETE) return std::nullopt;
+  Result<LocatedFile> file = find_file(vacating->event().file_id());
+  if (!file.is_ok() || file->record.entry().type() != pb::ENTRY_TYPE_FILE) return std::nullopt;
+  return std::move(file->record);
+}
+
+bool DatasetReader::is_name_excluded(std::string_view path) const {
+  const pb::DatasetState state = record_.dataset().state();
+  const std::vector<std::string_view> names = split_relative_path(path);
+  return record_.has_sealed_names() && (state == pb::DATASET_STATE_FINISHED || state == pb::DATASET_STATE_ABORTED) &&
+         !names.empty() && !names.front().starts_with(".recovered") && list_deleted_files(path, true, 1).empty();
+}
+
+pb::Entry DatasetReader::make_entry(pb::EntryRecord record, std::string_view path, pb::SiteRole role,
+                                    std::optional<std::uint64_t> pending_parent_binding) const {
+  bool is_remote_safe = record.entry().type() != pb::ENTRY_TYPE_DIRECTORY && !may_lack_remote_copy(record);
+  if (role != pb::SITE_ROLE_REPLICA) {
+    is_remote_safe = is_remote_safe && has_replica_site(role) && get_if_pending(record.version_sequence()) == 0 &&
+                     (pending_parent_binding ? *pending_parent_binding : find_pending_sequence(record, path)) == 0;
+  }
   pb::Entry entry = std::move(*record.mutable_entry());
   entry.set_path(std::string(path));
-  const bool is_acknowledged = entry.sequence() <= record_.dataset().remote_safe_sequence();
-  entry.set_is_remote_safe((role == pb::SITE_ROLE_REPLICA && !entry.is_lost()) ||
-                           (has_replica_site(role) && is_acknowledged && !record.lacks_remote_copy()));
+  entry.set_is_remote_safe(is_remote_safe);
   return entry;
 }
 

@@ -47,6 +47,14 @@ inline bool is_live_dataset(const pb::DatasetRecord& record) {
   return record.dataset().state() != pb::DATASET_STATE_REMOVED;
 }
 
+// True for a file that no acknowledgement makes remote-safe. The replica site may have lost a lost file too.
+inline bool may_lack_remote_copy(const pb::EntryRecord& record) {
+  return record.lacks_remote_copy() || record.entry().is_lost();
+}
+inline std::uint64_t get_binding_sequence(const pb::EntryRecord& record) {
+  return record.binding_sequence() != 0 ? record.binding_sequence() : record.version_sequence();
+}
+
 // Reads the names and events of one dataset. Paths are absolute and lie in the dataset.
 class DatasetReader {
  public:
@@ -58,8 +66,10 @@ class DatasetReader {
 
   // kNotDirectory if an ancestor is not a directory.
   Result<PathLocation> resolve_path(std::string_view path) const;
-  // The last event that bound a component of `path`, or 0 if the replica site has acknowledged it.
-  std::uint64_t find_pending_sequence(std::string_view path) const;
+  // The last event up to `at_sequence` that bound a component of the directory `path`, or 0 if it is acknowledged.
+  std::uint64_t find_pending_binding(std::string_view path, std::uint64_t at_sequence = kLatestSequence) const;
+  // The same for the entry `record` at `path`, including the changes of its own attributes.
+  std::uint64_t find_pending_sequence(const pb::EntryRecord& record, std::string_view path) const;
   // As resolve_path(), but kNotFound unless the entry exists, also below a file.
   Result<PathLocation> find_entry(std::string_view path) const;
   Result<std::uint64_t> find_directory(std::string_view path, std::uint64_t at_sequence) const;
@@ -80,10 +90,25 @@ class DatasetReader {
   std::vector<std::uint64_t> list_deleted_files(std::string_view path, bool includes_subtree, std::size_t limit,
                                                 std::string_view first_path = {}) const;
 
-  // The event that the replica site must acknowledge before `path` can be bound to `entry` (I10), or 0.
+  // The event that the replica site must acknowledge before `path` can be bound to `entry` (I10), or 0. A new entry
+  // has sequence number 0, or that of a file with the same bytes.
   std::uint64_t find_unacknowledged_vacancy(std::string_view path, const pb::Entry& entry) const;
+  // The file whose unacknowledged deletion vacated `path`.
+  std::optional<pb::EntryRecord> find_vacating_file(std::string_view path) const;
+  // True if the dataset cannot gain the free name `path` before the replica site acknowledges a later event.
+  bool is_name_excluded(std::string_view path) const;
 
-  pb::Entry make_entry(pb::EntryRecord record, std::string_view path, pb::SiteRole role) const;
+  // Sets is_remote_safe, except for a directory, whose value depends on everything below it. A caller with many entries
+  // of one directory passes its find_pending_binding().
+  pb::Entry make_entry(pb::EntryRecord record, std::string_view path, pb::SiteRole role,
+                       std::optional<std::uint64_t> pending_parent_binding = std::nullopt) const;
+
+ protected:
+  pb::VacatedName read_vacated_name(std::string_view path) const;
+  // `sequence`, or 0 if the replica site has acknowledged it.
+  std::uint64_t get_if_pending(std::uint64_t sequence) const {
+    return sequence > record_.dataset().remote_safe_sequence() ? sequence : 0;
+  }
 
  private:
   std::optional<pb::EntryRecord> find_child(std::uint64_t directory_id, std::string_view name) const;

@@ -69,6 +69,7 @@ std::int64_t DatasetWriter::append_event(pb::Event event, std::optional<pb::Inod
   dataset.set_backlog_bytes(dataset.backlog_bytes() + new_bytes);
   dataset.set_last_sequence(event.sequence());
   dataset.set_last_digest(event.digest());
+  if (update_.get_format_version() >= 2) update_name_seal(event);
 
   pb::EventRecord stored;
   *stored.mutable_event() = std::move(event);
@@ -76,6 +77,16 @@ std::int64_t DatasetWriter::append_event(pb::Event event, std::optional<pb::Inod
   if (inode) *stored.mutable_inode() = std::move(*inode);
   store_inode(stored);
   return stored.event().time_unix_ns();
+}
+
+void DatasetWriter::update_name_seal(const pb::Event& event) {
+  const bool removes_dataset = event.type() == pb::EVENT_TYPE_REMOVE_DIRECTORY && event.path() == get_path();
+  const bool ends_seal = removes_dataset || event.name_seal() == pb::NAME_SEAL_ENDS || event.parent_sequence() != 0;
+  if (ends_seal && record_.has_sealed_names()) {
+    record_.set_has_sealed_names(false);
+    record_.set_unsealing_sequence(event.sequence());
+  }
+  if (event.name_seal() == pb::NAME_SEAL_BEGINS) record_.set_has_sealed_names(true);
 }
 
 std::int64_t DatasetWriter::append_entry_event(pb::Event event, const pb::Entry& entry) {
@@ -191,6 +202,7 @@ pb::EntryRecord DatasetWriter::rename_entry(pb::Event event, const PathLocation&
   append_entry_event(event, record.entry());
   unbind_name(source.directory_id, event.old_path(), record);
   record_vacated_name(event.old_path(), record.entry(), is_directory);
+  record.clear_binding_sequence();
   record.mutable_entry()->clear_is_implicit();
   bind_name(destination.directory_id, event.path(), record);
   if (std::optional<pb::EventRecord> creation = read_event(record.entry().sequence())) {
@@ -206,6 +218,7 @@ pb::EntryRecord DatasetWriter::set_attributes(pb::Event event, const PathLocatio
   append_entry_event(event, record.entry());
   unbind_name(location.directory_id, event.path(), record);
   merge_attributes(*record.mutable_entry()->mutable_attributes(), event.attributes());
+  if (update_.get_format_version() >= 2) record.set_binding_sequence(get_binding_sequence(record));
   record.mutable_entry()->clear_is_implicit();
   bind_name(location.directory_id, event.path(), record);
   return record;
@@ -260,6 +273,7 @@ pb::EntryRecord DatasetWriter::restore_file(pb::Event event, LocatedFile file, c
   file.creation.mutable_inode()->clear_deletion();
   set_inode_location(file.creation, directory_id, file.path);
   store_inode(file.creation);
+  file.record.clear_binding_sequence();
   bind_name(directory_id, file.path, file.record);
   update_usage(file.record.entry(), 1);
   return std::move(file.record);
@@ -297,7 +311,26 @@ void DatasetWriter::store_file_entry(LocatedFile& file) {
 void DatasetWriter::record_lost_file(pb::Event event, LocatedFile file) {
   const bool is_local = event.sequence() == 0;
   append_entry_event(std::move(event), file.record.entry());
-  if (is_local) mark_file_lost(std::move(file));
+  if (!is_local) return;
+  if (update_.get_format_version() >= 2) {
+    file.record.set_loss_sequence(get_last_sequence());
+    record_.mutable_dataset()->set_has_unreplicated_loss(true);
+  }
+  mark_file_lost(std::move(file));
+}
+
+// The purge comes last: until the close, a replica must see the name as one that its sealed dataset can gain.
+pb::EntryRecord DatasetWriter::rewrite_lost_file(pb::Event event, PathLocation location, pb::FileContent content) {
+  const std::string path = event.path();
+  const std::uint64_t lost_file_id = location.record->entry().sequence();
+  delete_file(make_event(pb::EVENT_TYPE_DELETE, path), location);
+  location.record.reset();
+  pb::EntryRecord record = create_entry(std::move(event), location, std::move(content));
+  record_.set_last_rewrite_sequence(get_last_sequence());
+  if (Result<LocatedFile> lost_file = find_file(lost_file_id); lost_file.is_ok()) {
+    purge_file(make_event(pb::EVENT_TYPE_PURGE, path), std::move(*lost_file));
+  }
+  return record;
 }
 
 void DatasetWriter::mark_file_lost(LocatedFile file) {
@@ -349,7 +382,7 @@ void DatasetWriter::defer_release(const pb::DeferredRelease& release) {
 void DatasetWriter::record_vacated_name(std::string_view path, const pb::Entry& entry, bool vacates_subtree) {
   if (!has_replica_site(update_.get_role())) return;
   const std::string key = make_key(Table::kVacatedName, get_id(), path);
-  pb::VacatedName name = read_record<pb::VacatedName>(update_.get_store(), key).value_or(pb::VacatedName{});
+  pb::VacatedName name = read_vacated_name(path);
   name.clear_file_size();
   if (entry.type() == pb::ENTRY_TYPE_FILE) {
     name.set_file_size(entry.size());
@@ -365,7 +398,29 @@ void DatasetWriter::record_vacated_name(std::string_view path, const pb::Entry& 
 }
 
 std::uint64_t DatasetWriter::get_blocking_sequence(std::string_view path, const pb::Entry& entry) const {
-  return has_replica_site(update_.get_role()) ? find_unacknowledged_vacancy(path, entry) : 0;
+  if (!has_replica_site(update_.get_role())) return 0;
+  if (update_.get_format_version() >= 2) return find_unacknowledged_vacancy(path, entry);
+  // The rule with which the commands of format 1 were committed.
+  const bool is_new_directory = entry.type() == pb::ENTRY_TYPE_DIRECTORY && entry.sequence() == 0;
+  if (is_new_directory || get_if_pending(record_.last_vacating_sequence()) == 0) return 0;
+  const pb::VacatedName name = read_vacated_name(path);
+  const bool has_same_checksum = entry.type() == pb::ENTRY_TYPE_FILE && name.has_file_size() &&
+                                 name.file_size() == entry.size() && name.file_checksum() == entry.checksum();
+  std::uint64_t sequence = has_same_checksum ? 0 : name.sequence();
+  for (path = get_parent_path(path); path.size() > get_path().size(); path = get_parent_path(path)) {
+    sequence = std::max(sequence, read_vacated_name(path).subtree_sequence());
+  }
+  return get_if_pending(sequence);
+}
+
+pb::Entry DatasetWriter::make_outcome_entry(pb::EntryRecord record, std::string_view path) const {
+  const pb::SiteRole role = update_.get_role();
+  const bool is_safe_in_format_1 =
+      (role == pb::SITE_ROLE_REPLICA && !record.entry().is_lost()) ||
+      (has_replica_site(role) && get_if_pending(record.entry().sequence()) == 0 && !record.lacks_remote_copy());
+  pb::Entry entry = make_entry(std::move(record), path, role);
+  if (update_.get_format_version() < 2) entry.set_is_remote_safe(is_safe_in_format_1);
+  return entry;
 }
 
 void DatasetWriter::release_acknowledged_events() {

@@ -33,6 +33,8 @@ class DatasetWriter : public DatasetReader {
   pb::EntryRecord restore_file(pb::Event event, LocatedFile file, const PathLocation& location);
   void purge_file(pb::Event event, LocatedFile file);
   void record_lost_file(pb::Event event, LocatedFile file);
+  // Deletes the lost file at `location`, closes a new one under its name, and purges the lost one.
+  pb::EntryRecord rewrite_lost_file(pb::Event event, PathLocation location, pb::FileContent content);
   // Finishes, aborts or removes the dataset.
   void change_state(pb::Event event);
 
@@ -46,6 +48,8 @@ class DatasetWriter : public DatasetReader {
   void release_acknowledged_events();
   // The sequence number that the peer must acknowledge before `path` may be bound to `entry`; 0 if none (I10).
   std::uint64_t get_blocking_sequence(std::string_view path, const pb::Entry& entry) const;
+  // As make_entry(), for the outcome of a mutation, which is stored and so depends on the format.
+  pb::Entry make_outcome_entry(pb::EntryRecord record, std::string_view path) const;
 
  private:
   // Returns the event's time.
@@ -58,6 +62,7 @@ class DatasetWriter : public DatasetReader {
   void bind_name(std::uint64_t directory_id, std::string_view path, pb::EntryRecord& record);
   void unbind_name(std::uint64_t directory_id, std::string_view path, const pb::EntryRecord& record);
   void record_vacated_name(std::string_view path, const pb::Entry& entry, bool vacates_subtree);
+  void update_name_seal(const pb::Event& event);
   void defer_release(const pb::DeferredRelease& release);
   void store_inode(const pb::EventRecord& creation);
   void store_file_entry(LocatedFile& file);

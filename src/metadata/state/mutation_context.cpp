@@ -32,11 +32,15 @@ Status MutationContext::check_binding(const DatasetWriter& writer, std::string_v
   }
   const std::uint64_t sequence = entry == nullptr ? 0 : writer.get_blocking_sequence(path, *entry);
   if (sequence == 0) return {};
+  return request_acknowledgement(sequence, make_unreleased_name_error(path, sequence));
+}
+
+Error MutationContext::request_acknowledgement(std::uint64_t sequence, Error error) const {
   if (operation_.waits_for_name()) {
     outcome_.set_blocker(pb::BLOCKER_NAME);
     outcome_.set_awaited_sequence(sequence);
   }
-  return make_unreleased_name_error(path, sequence);
+  return error;
 }
 
 Error make_unreleased_name_error(std::string_view path, std::uint64_t sequence) {
@@ -53,7 +57,7 @@ Error MutationContext::request_next_step(std::string resume_path) const {
 }
 
 void MutationContext::set_entry(const DatasetWriter& writer, pb::EntryRecord record, std::string_view path) const {
-  *get_result().mutable_entry() = writer.make_entry(std::move(record), path, update_.get_role());
+  *get_result().mutable_entry() = writer.make_outcome_entry(std::move(record), path);
 }
 
 Status check_dataset_open(const pb::DatasetRecord& record) {

@@ -21,10 +21,12 @@ class MutationContext {
   // Blocks until the dataset exists.
   Result<pb::DatasetRecord*> find_live_dataset() const;
   Result<pb::DraftRecord> find_draft(std::uint64_t draft_id) const;
-  // Checks that a new `entry` can be bound to `path`, which was resolved to `location`. An empty directory has no
-  // bytes, so it passes no entry and does not wait for a vacated name.
+  // Checks that a new `entry` can be bound to `path`, which was resolved to `location`. A replicated event passes no
+  // entry, and does not wait for a vacated name.
   Status check_binding(const DatasetWriter& writer, std::string_view path, const PathLocation& location,
                        bool creates_parents, const pb::Entry* entry) const;
+  // Blocks the mutation until the replica site has acknowledged `sequence`. Returns `error`.
+  Error request_acknowledgement(std::uint64_t sequence, Error error) const;
   Error request_next_step(std::string resume_path = {}) const;
   void set_entry(const DatasetWriter& writer, pb::EntryRecord record, std::string_view path) const;
 

@@ -18,7 +18,9 @@ Status make_directory(const MutationContext& context, DatasetWriter& writer, con
     context.set_entry(writer, *location.record, request.path());
     return {};
   }
-  RETURN_IF_ERROR(context.check_binding(writer, request.path(), location, request.creates_parents(), nullptr));
+  pb::Entry entry;
+  entry.set_type(pb::ENTRY_TYPE_DIRECTORY);
+  RETURN_IF_ERROR(context.check_binding(writer, request.path(), location, request.creates_parents(), &entry));
   if (!is_shallow_dataset(context.get_update().get_settings(), writer.get_path())) {
     RETURN_IF_ERROR(check_dataset_open(dataset));
   }
@@ -63,7 +65,33 @@ Status check_directory_rename(const MutationContext& context, const DatasetWrite
                     kMaxPathBytes, kMaxPathDepth);
 }
 
-Status rename_entry(const MutationContext& context, DatasetWriter& writer, const Mutation::Rename& request) {
+// A shallow dataset gains new datasets after its finish, so it has no seal.
+bool supports_name_seal(const MutationContext& context) {
+  const ShardUpdate& update = context.get_update();
+  return update.get_format_version() >= 2 && !is_shallow_dataset(update.get_settings(), context.get_dataset_path());
+}
+
+// The replica site must stop calling the new name absent before the rename binds it. The event that tells it changes
+// no attribute of the source.
+Status end_name_seal(const MutationContext& context, DatasetWriter& writer, const pb::DatasetRecord& dataset,
+                     const std::string& old_path, const PathLocation& source) {
+  if (!has_replica_site(context.get_update().get_role())) return {};
+  if (dataset.has_sealed_names()) {
+    pb::Event event = make_event(pb::EVENT_TYPE_SET_ATTRIBUTES, old_path);
+    event.set_name_seal(pb::NAME_SEAL_ENDS);
+    writer.set_attributes(std::move(event), source);
+  }
+  const std::uint64_t sequence = dataset.unsealing_sequence();
+  if (sequence <= dataset.dataset().remote_safe_sequence()) return {};
+  return context.request_acknowledgement(
+      sequence, make_error(ErrorCode::kNameNotReleased,
+                           "'{}' lies in a finished dataset and cannot be renamed until the replica site acknowledges "
+                           "event {}, which announces the rename",
+                           old_path, sequence));
+}
+
+Status rename_entry(const MutationContext& context, DatasetWriter& writer, const pb::DatasetRecord& dataset,
+                    const Mutation::Rename& request) {
   ASSIGN_OR_RETURN(const PathLocation source, writer.find_entry(request.old_path()));
   const pb::Entry& entry = source.record->entry();
   if (entry.type() == pb::ENTRY_TYPE_DIRECTORY) {
@@ -73,6 +101,10 @@ Status rename_entry(const MutationContext& context, DatasetWriter& writer, const
   RETURN_IF_ERROR(context.check_binding(writer, request.new_path(), destination, false, &entry));
   pb::Event event = make_event(pb::EVENT_TYPE_RENAME, request.new_path());
   event.set_old_path(request.old_path());
+  if (dataset.dataset().state() != pb::DATASET_STATE_OPEN && supports_name_seal(context)) {
+    RETURN_IF_ERROR(end_name_seal(context, writer, dataset, request.old_path(), source));
+    event.set_name_seal(pb::NAME_SEAL_BEGINS);
+  }
   context.set_entry(writer, writer.rename_entry(std::move(event), source, destination), request.new_path());
   return {};
 }
@@ -132,11 +164,19 @@ Status delete_file(DatasetWriter& writer, const std::string& path) {
   return {};
 }
 
-// A repetition succeeds. The other outcome does not, because followers have already been told the first.
-Status finish_dataset(DatasetWriter& writer, const pb::DatasetRecord& record, bool is_aborted) {
-  if (record.dataset().state() == (is_aborted ? pb::DATASET_STATE_ABORTED : pb::DATASET_STATE_FINISHED)) return {};
-  RETURN_IF_ERROR(check_dataset_open(record));
-  writer.change_state(make_event(is_aborted ? pb::EVENT_TYPE_ABORTED : pb::EVENT_TYPE_FINISHED, writer.get_path()));
+// A repetition succeeds, and seals the names if they are not sealed. The other outcome does not succeed, because
+// followers have already been told the first.
+Status finish_dataset(const MutationContext& context, DatasetWriter& writer, const pb::DatasetRecord& record,
+                      bool is_aborted) {
+  const bool seals_names = supports_name_seal(context) && !record.has_sealed_names();
+  if (record.dataset().state() != (is_aborted ? pb::DATASET_STATE_ABORTED : pb::DATASET_STATE_FINISHED)) {
+    RETURN_IF_ERROR(check_dataset_open(record));
+  } else if (!seals_names) {
+    return {};
+  }
+  pb::Event event = make_event(is_aborted ? pb::EVENT_TYPE_ABORTED : pb::EVENT_TYPE_FINISHED, writer.get_path());
+  if (supports_name_seal(context)) event.set_name_seal(pb::NAME_SEAL_BEGINS);
+  writer.change_state(std::move(event));
   return {};
 }
 
@@ -152,7 +192,7 @@ Status change_live_dataset(const MutationContext& context, const Mutation& mutat
       RETURN_IF_ERROR(check_dataset_open(*dataset));
       return make_symlink(context, writer, mutation.make_symlink());
     case Mutation::kRename:
-      return rename_entry(context, writer, mutation.rename());
+      return rename_entry(context, writer, *dataset, mutation.rename());
     case Mutation::kSetAttributes:
       return set_attributes(context, writer, mutation.set_attributes());
     case Mutation::kRemoveDirectory: {
@@ -164,7 +204,7 @@ Status change_live_dataset(const MutationContext& context, const Mutation& mutat
     case Mutation::kDeleteFile:
       return delete_file(writer, mutation.delete_file().path());
     case Mutation::kFinishDataset:
-      return finish_dataset(writer, *dataset, mutation.finish_dataset().is_aborted());
+      return finish_dataset(context, writer, *dataset, mutation.finish_dataset().is_aborted());
     default:
       return Error{ErrorCode::kInvalidArgument, "the mutation has no known operation"};
   }

@@ -133,44 +133,72 @@ class FileWrite {
     }
   }
 
-  bool has_same_bytes(const pb::Entry& entry) const {
+  bool has_same_checksum(const pb::Entry& entry) const {
     return entry.type() == pb::ENTRY_TYPE_FILE && entry.size() == size_ && entry.checksum() == write_.checksum();
   }
 
-  Status publish_file() {
-    ASSIGN_OR_RETURN(pb::DatasetRecord* const dataset, context_.find_live_dataset());
-    DatasetWriter writer(update_, *dataset);
-    ASSIGN_OR_RETURN(const PathLocation location, writer.resolve_path(write_.path()));
-    if (location.record) return publish_over_entry(writer, *location.record);
-    RETURN_IF_ERROR(check_dataset_open(*dataset));
-    pb::Entry entry;
-    entry.set_size(size_);
-    entry.set_checksum(write_.checksum());
-    RETURN_IF_ERROR(context_.check_binding(writer, write_.path(), location, write_.creates_parents(), &entry));
-    RETURN_IF_ERROR(check_extents());
-
+  pb::Event make_close_event() const {
     pb::Event event = make_event(pb::EVENT_TYPE_FILE, write_.path());
     event.set_size(size_);
     event.set_checksum(write_.checksum());
     if (write_.has_attributes() || draft_.has_attributes()) {
       *event.mutable_attributes() = write_.has_attributes() ? write_.attributes() : draft_.attributes();
     }
-    context_.set_entry(writer, writer.create_entry(std::move(event), location, take_content()), write_.path());
+    return event;
+  }
+
+  Status publish_file() {
+    ASSIGN_OR_RETURN(pb::DatasetRecord* const dataset, context_.find_live_dataset());
+    DatasetWriter writer(update_, *dataset);
+    ASSIGN_OR_RETURN(const PathLocation location, writer.resolve_path(write_.path()));
+    if (location.record) return publish_over_entry(writer, dataset->dataset(), location);
+    RETURN_IF_ERROR(check_dataset_open(*dataset));
+    pb::Entry entry;
+    entry.set_size(size_);
+    entry.set_checksum(write_.checksum());
+    if (write_.identical_file_id() != 0) {
+      const std::optional<pb::EntryRecord> deleted = writer.find_vacating_file(write_.path());
+      if (deleted && has_same_checksum(deleted->entry())) entry.set_sequence(write_.identical_file_id());
+    }
+    RETURN_IF_ERROR(context_.check_binding(writer, write_.path(), location, write_.creates_parents(), &entry));
+    RETURN_IF_ERROR(check_extents());
+    context_.set_entry(writer, writer.create_entry(make_close_event(), location, take_content()), write_.path());
     return {};
   }
 
-  Status publish_over_entry(DatasetWriter& writer, const pb::EntryRecord& record) {
+  Status publish_over_entry(DatasetWriter& writer, const pb::Dataset& dataset, const PathLocation& location) {
+    const pb::EntryRecord& record = *location.record;
     const pb::Entry& entry = record.entry();
     // Equal checksums show neither that the bytes are equal nor that the stored ones are intact, so the writer must
     // continue with ConfirmFileRange. Only the bytes of a file that an operator recorded as lost are replaced here.
-    if (!write_.accepts_identical() || !has_same_bytes(entry) || (entry.size() > 0 && !entry.is_lost())) {
-      const bool has_other_bytes = entry.type() == pb::ENTRY_TYPE_FILE && !has_same_bytes(entry);
+    if (!write_.accepts_identical() || !has_same_checksum(entry) || (entry.size() > 0 && !entry.is_lost())) {
+      const bool has_other_bytes = entry.type() == pb::ENTRY_TYPE_FILE && !has_same_checksum(entry);
       return make_error(ErrorCode::kAlreadyExists, "'{}' already exists{}", write_.path(),
                         has_other_bytes ? " with other bytes, and a closed file cannot change" : "");
     }
+    if (entry.is_lost() && update_.get_format_version() >= 2) return rewrite_lost_file(writer, dataset, location);
     if (entry.is_lost()) return replace_content(writer, entry.sequence());
     discard_drafts();
     context_.set_entry(writer, record, write_.path());
+    return {};
+  }
+
+  // The bytes cannot be compared with the lost ones, so they become another file, which replicates like any other.
+  Status rewrite_lost_file(DatasetWriter& writer, const pb::Dataset& dataset, const PathLocation& location) {
+    const pb::EntryRecord& lost = *location.record;
+    if (has_replica_site(update_.get_role()) && !lost.lacks_remote_copy() &&
+        lost.loss_sequence() > dataset.remote_safe_sequence()) {
+      return context_.request_acknowledgement(
+          lost.loss_sequence(),
+          make_error(ErrorCode::kNameNotReleased,
+                     "'{}' is lost here, and the replica site has a copy; it cannot be written until that site "
+                     "acknowledges event {}",
+                     write_.path(), lost.loss_sequence()));
+    }
+    RETURN_IF_ERROR(check_extents());
+    pb::Event event = make_close_event();
+    if (event.attributes().ByteSizeLong() == 0) *event.mutable_attributes() = lost.entry().attributes();
+    context_.set_entry(writer, writer.rewrite_lost_file(std::move(event), location, take_content()), write_.path());
     return {};
   }
 
@@ -182,11 +210,13 @@ class FileWrite {
 
   Status replace_content(DatasetWriter& writer, std::uint64_t file_id) {
     ASSIGN_OR_RETURN(LocatedFile file, writer.find_file(file_id));
-    if (!has_same_bytes(file.record.entry())) {
+    if (!has_same_checksum(file.record.entry())) {
       return make_error(ErrorCode::kConflict, "size={} and checksum={:016x} differ from those of file {} ('{}')", size_,
                         write_.checksum(), file_id, file.path);
     }
     RETURN_IF_ERROR(check_extents());
+    // A server relocates a whole file only to restore it from the other site.
+    if (context_.get_operation().is_server() && update_.get_format_version() >= 2) file.record.clear_lacks_remote_copy();
     const std::string path = file.path;
     context_.set_entry(writer, writer.relocate_file(std::move(file), take_content()), path);
     return {};

@@ -1,0 +1,258 @@
+#include "client/remote_safety.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/first_error.h"
+#include "base/path.h"
+#include "topology/datasets.h"
+#include "topology/map_entries.h"
+
+namespace paldera {
+namespace {
+
+constexpr Duration kRequestTimeout = 60s;
+constexpr Duration kMinQueryTimeout = 10s;
+constexpr Duration kLongPollDuration = 10s;
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kMarkingRetryDelay = 30s;
+
+bool contains_datasets(const pb::SiteSettings& settings, std::string_view directory) {
+  return get_path_depth(directory) < get_dataset_depth(settings, directory);
+}
+
+Error make_wait_timeout(std::string_view path) {
+  return make_error(ErrorCode::kTimeout, "{} was not remote-safe at the deadline", path);
+}
+
+Error make_missing_copy_error(std::string_view path) {
+  return make_error(ErrorCode::kDataLoss, "{} cannot become remote-safe: it was recorded as lost", path);
+}
+
+void add_target(std::string_view dataset_path, std::uint64_t sequence, pb::PendingEvents& pending) {
+  pb::PendingEvents::Target& target = *pending.add_targets();
+  target.set_dataset_path(std::string(dataset_path));
+  target.set_sequence(sequence);
+}
+
+// Until a site has format 2, a leader may lack GetPendingEvents. The client then visits each dataset, and takes all
+// events of a dataset for events of the directory.
+Task<Status> walk_datasets(Client& client, std::string directory, pb::PendingEvents& pending) {
+  pb::ReadEvents::Request request;
+  request.set_dataset_path(std::string(get_directory_dataset(client.get_settings(), directory)));
+  CO_ASSIGN_OR_RETURN(const auto state, co_await client.read_local_events(request));
+  const pb::Dataset& dataset = state.dataset();
+  if (dataset.last_sequence() > dataset.remote_safe_sequence()) {
+    add_target(dataset.path(), dataset.last_sequence(), pending);
+  }
+  ListRequest listing{.path = directory};
+  for (bool has_more = dataset.has_unreplicated_loss() || contains_datasets(client.get_settings(), directory);
+       has_more;) {
+    CO_ASSIGN_OR_RETURN(const pb::ListDirectory::Response page, co_await client.list_directory(listing));
+    has_more = page.has_more();
+    for (const pb::Entry& entry : page.entries()) {
+      listing.start_after = get_sort_key(entry);
+      if (entry.type() == pb::ENTRY_TYPE_DIRECTORY) {
+        const Status status = co_await walk_datasets(client, entry.path(), pending);
+        if (!status.has_error(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(status);
+      } else if (entry.is_lost() ||
+                 (!entry.is_remote_safe() && dataset.last_sequence() == dataset.remote_safe_sequence() &&
+                  page.at_sequence() == dataset.last_sequence())) {
+        pending.set_lost_path(entry.path());
+      }
+    }
+  }
+  co_return Status{};
+}
+
+Task<Result<pb::PendingEvents>> fetch_in_format_1(Client& client, std::string path) {
+  const std::string dataset_path(get_entry_dataset(client.get_settings(), path));
+  pb::LookUp::Request request;
+  request.set_shard_id(to_integer(get_dataset_shard(client.get_settings(), dataset_path)));
+  request.set_path(path);
+  request.set_includes_pending_sequence(true);
+  const auto response = co_await client.get_router().call_leader<pb::LookUp>(
+      request, client.get_runtime().clock.get_deadline(kRequestTimeout));
+  pb::PendingEvents pending;
+  pending.set_is_absent(response.has_error(ErrorCode::kNotFound));
+  if (pending.is_absent()) co_return pending;
+  CO_RETURN_IF_ERROR(response);
+  const pb::Entry& entry = response->entry();
+  if (response->pending_sequence() != 0) add_target(dataset_path, response->pending_sequence(), pending);
+  if (entry.type() == pb::ENTRY_TYPE_DIRECTORY) {
+    CO_RETURN_IF_ERROR(co_await walk_datasets(client, std::move(path), pending));
+  } else if (entry.is_lost() || (!entry.is_remote_safe() && pending.targets().empty())) {
+    pending.set_lost_path(std::move(path));
+  }
+  co_return pending;
+}
+
+// The shards that hold the entry of `path` or a dataset at or below it.
+std::set<ShardId> list_path_shards(const pb::SiteSettings& settings, std::string_view path) {
+  std::set<ShardId> shard_ids{get_dataset_shard(settings, get_entry_dataset(settings, path)),
+                              get_dataset_shard(settings, get_directory_dataset(settings, path))};
+  for (std::uint32_t index = 0; index < settings.shard_count() && contains_datasets(settings, path); ++index) {
+    shard_ids.insert(ShardId{index});
+  }
+  return shard_ids;
+}
+
+Task<Result<std::vector<pb::PendingEvents>>> fetch_from_shards(Client& client, std::vector<std::string> paths) {
+  std::map<ShardId, std::vector<std::size_t>> path_indexes;
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    for (const ShardId shard_id : list_path_shards(client.get_settings(), paths[index])) {
+      path_indexes[shard_id].push_back(index);
+    }
+  }
+  std::vector<pb::PendingEvents> results(paths.size());
+  const auto ask_shard = [&](ShardId shard_id) -> Task<Status> {
+    const std::vector<std::size_t>& indexes = path_indexes.at(shard_id);
+    pb::GetPendingEvents::Request request;
+    request.set_shard_id(to_integer(shard_id));
+    for (const std::size_t index : indexes) request.add_paths(paths[index]);
+    CO_ASSIGN_OR_RETURN(const auto response, co_await client.get_router().call_leader<pb::GetPendingEvents>(
+                                                 request, client.get_runtime().clock.get_deadline(kRequestTimeout)));
+    if (response.results_size() != request.paths_size()) {
+      co_return Error{ErrorCode::kInternal, "a GetPendingEvents response lacks a result"};
+    }
+    for (int position = 0; const std::size_t index : indexes) results[index].MergeFrom(response.results(position++));
+    co_return Status{};
+  };
+  std::vector<Task<Status>> calls;
+  calls.reserve(path_indexes.size());
+  for (const auto& [shard_id, indexes] : path_indexes) calls.push_back(ask_shard(shard_id));
+  CO_RETURN_IF_ERROR(co_await collect_first_error(std::move(calls)));
+  co_return results;
+}
+
+Task<Result<std::vector<pb::PendingEvents>>> fetch_through_replica(Client& client, std::vector<std::string> paths) {
+  pb::GetPendingEventsAtPrimary::Request request;
+  request.mutable_paths()->Assign(paths.begin(), paths.end());
+  CO_ASSIGN_OR_RETURN(const auto response, co_await client.call_site<pb::GetPendingEventsAtPrimary>(request));
+  if (response.results_size() != request.paths_size()) {
+    co_return Error{ErrorCode::kInternal, "a GetPendingEventsAtPrimary response lacks a result"};
+  }
+  co_return std::vector<pb::PendingEvents>(response.results().begin(), response.results().end());
+}
+
+}  // namespace
+
+Task<Result<std::vector<pb::PendingEvents>>> fetch_pending_events(Client& client, std::vector<std::string> paths) {
+  const ClusterView& view = client.get_view();
+  if (view.get_map().role() == pb::SITE_ROLE_REPLICA) co_return co_await fetch_through_replica(client, std::move(paths));
+  if (view.get_format_version() >= 2) co_return co_await fetch_from_shards(client, std::move(paths));
+  std::vector<pb::PendingEvents> results;
+  for (std::string& path : paths) {
+    CO_ASSIGN_OR_RETURN(pb::PendingEvents pending, co_await fetch_in_format_1(client, std::move(path)));
+    results.push_back(std::move(pending));
+  }
+  co_return results;
+}
+
+template <typename T>
+Task<Result<T>> RemoteSafety::run_query(Task<Result<T>> query, std::string path, Deadline deadline) {
+  Clock& clock = client_.get_runtime().clock;
+  Result<T> result =
+      co_await run_with_deadline(clock, std::max(deadline, clock.get_deadline(kMinQueryTimeout)), std::move(query));
+  if (!result.has_error(ErrorCode::kTimeout)) co_return result;
+  co_return make_error(ErrorCode::kTimeout, "the site did not answer in time whether {} is remote-safe ({})", path,
+                       result.get_error().message);
+}
+
+Task<Result<pb::PendingEvents>> RemoteSafety::fetch_path_state(std::string path, Deadline deadline) {
+  std::vector<std::string> paths{path};
+  CO_ASSIGN_OR_RETURN(auto results, co_await run_query(fetch_pending_events(client_, std::move(paths)), path, deadline));
+  if (!results.front().lost_path().empty()) co_return make_missing_copy_error(results.front().lost_path());
+  co_return std::move(results.front());
+}
+
+Task<Result<pb::Entry>> RemoteSafety::wait_for_entry(std::string path, Deadline deadline) {
+  Clock& clock = client_.get_runtime().clock;
+  while (true) {
+    Result<pb::Entry> entry = co_await run_query(client_.look_up_entry(path), path, deadline);
+    if (!entry.has_error(ErrorCode::kNotReplicated)) co_return entry;
+    if (clock.get_time() >= deadline) co_return make_wait_timeout(path);
+    co_await clock.sleep_for(4 * kPollInterval);
+  }
+}
+
+// A replica site reports the events that it has published as acknowledged, and may not have the dataset yet.
+Task<Status> RemoteSafety::wait_for_target(pb::PendingEvents::Target target, Deadline deadline) {
+  Clock& clock = client_.get_runtime().clock;
+  pb::ReadEvents::Request request;
+  request.set_dataset_path(target.dataset_path());
+  request.set_until_remote_safe_sequence(target.sequence());
+  while (true) {
+    const TimePoint now = clock.get_time();
+    request.set_wait_ns((std::clamp(deadline, now, now + kLongPollDuration) - now).count());
+    request.set_shard_id(to_integer(get_dataset_shard(client_.get_settings(), target.dataset_path())));
+    const auto response = co_await client_.get_router().call_leader<pb::ReadEvents>(
+        request, now + Duration(request.wait_ns()) + kMinQueryTimeout);
+    if (response.is_ok() && response->dataset().remote_safe_sequence() >= target.sequence()) co_return Status{};
+    if (!response.is_ok() && !response.has_error(ErrorCode::kNotFound) && !is_transient(response.get_error().code)) {
+      co_return response.get_error();
+    }
+    if (clock.get_time() >= deadline) co_return make_wait_timeout(target.dataset_path());
+    co_await clock.sleep_until(now + kPollInterval);
+  }
+}
+
+Task<Status> RemoteSafety::wait_for_path(std::string path, Deadline deadline) {
+  CO_ASSIGN_OR_RETURN(path, normalize_path(path));
+  const pb::SiteRole role = client_.get_view().get_map().role();
+  if (role == pb::SITE_ROLE_REPLICA) {
+    CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await wait_for_entry(path, deadline));
+    if (entry.type() != pb::ENTRY_TYPE_DIRECTORY) {
+      co_return entry.is_remote_safe() ? Status{} : make_missing_copy_error(path);
+    }
+  } else if (!has_replica_site(role)) {
+    co_return make_error(ErrorCode::kInvalidArgument, "{} cannot become remote-safe: site {} has no peer site", path,
+                         client_.get_settings().site_name());
+  }
+  CO_ASSIGN_OR_RETURN(pb::PendingEvents pending, co_await fetch_path_state(path, deadline));
+  if (pending.is_absent()) co_return make_error(ErrorCode::kNotFound, "'{}' does not exist", path);
+  if (role == pb::SITE_ROLE_FENCED && !pending.targets().empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "{} cannot become remote-safe: this site was declared lost", path);
+  }
+  while (!pending.targets().empty()) {
+    for (const pb::PendingEvents::Target& target : pending.targets()) {
+      const Status status = co_await wait_for_target(target, deadline);
+      CO_RETURN_IF_ERROR(status.has_error(ErrorCode::kTimeout) ? make_wait_timeout(path) : status);
+    }
+    // A file that was recorded as lost meanwhile was acknowledged without its bytes, and may have been written again.
+    CO_ASSIGN_OR_RETURN(pending, co_await fetch_path_state(path, deadline));
+    auto& targets = *pending.mutable_targets();
+    targets.erase(std::remove_if(targets.begin(), targets.end(),
+                                 [](const auto& target) { return !target.has_rewritten_file(); }),
+                  targets.end());
+  }
+  co_return Status{};
+}
+
+Task<void> RemoteSafety::mark_directories(pb::ListDirectory::Response& page) {
+  std::vector<pb::Entry*> directories;
+  std::vector<std::string> paths;
+  for (pb::Entry& entry : *page.mutable_entries()) {
+    if (entry.type() != pb::ENTRY_TYPE_DIRECTORY) continue;
+    entry.clear_is_remote_safe();  // A leader of format 1 sets it.
+    directories.push_back(&entry);
+    paths.push_back(entry.path());
+  }
+  Clock& clock = client_.get_runtime().clock;
+  const pb::SiteRole role = client_.get_view().get_map().role();
+  if (paths.empty() || clock.get_time() < next_marking_time_) co_return;
+  if (role != pb::SITE_ROLE_REPLICA && !has_replica_site(role)) co_return;
+  const auto results = co_await run_with_deadline(clock, clock.get_deadline(kMinQueryTimeout),
+                                                  fetch_pending_events(client_, std::move(paths)));
+  if (!results.is_ok()) {
+    next_marking_time_ = clock.get_deadline(kMarkingRetryDelay);
+    co_return;
+  }
+  for (std::size_t index = 0; const pb::PendingEvents& pending : *results) {
+    directories[index++]->set_is_remote_safe(!pending.is_absent() && pending.targets().empty() &&
+                                             pending.lost_path().empty());
+  }
+}
+
+}  // namespace paldera

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+#include "proto/remote_safety.pb.h"
+
+namespace paldera {
+
+// What keeps each of the normalized `paths` from being remote-safe now. A client of a replica site asks the primary.
+Task<Result<std::vector<pb::PendingEvents>>> fetch_pending_events(Client& client, std::vector<std::string> paths);
+
+// The answers of a client that need more than one entry. All of them come from fetch_pending_events().
+class RemoteSafety {
+ public:
+  explicit RemoteSafety(Client& client) : client_(client) {}
+
+  // The implementation of Client::wait_until_remote_safe().
+  Task<Status> wait_for_path(std::string path, Deadline deadline);
+  // Sets is_remote_safe of the directories that are known to be remote-safe.
+  Task<void> mark_directories(pb::ListDirectory::Response& page);
+
+ private:
+  Task<Result<pb::PendingEvents>> fetch_path_state(std::string path, Deadline deadline);
+  Task<Result<pb::Entry>> wait_for_entry(std::string path, Deadline deadline);
+  Task<Status> wait_for_target(pb::PendingEvents::Target target, Deadline deadline);
+  // Bounds a query. Even a deadline that has passed leaves time to find that a path is already remote-safe.
+  template <typename T>
+  Task<Result<T>> run_query(Task<Result<T>> query, std::string path, Deadline deadline);
+
+  Client& client_;
+  TimePoint next_marking_time_ = TimePoint::min();  // After a failure, listings are not delayed again at once.
+};
+
+}  // namespace paldera

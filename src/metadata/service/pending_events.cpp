@@ -1,0 +1,221 @@
+#include "metadata/service/pending_events.h"
+
+#include <algorithm>
+
+#include "base/path.h"
+#include "metadata/service/authorization.h"
+#include "metadata/service/read_methods.h"
+#include "topology/datasets.h"
+
+namespace paldera::metadata {
+namespace {
+
+constexpr std::size_t kScanSliceKeyCount = 1024;
+constexpr std::size_t kMaxIndexedDirectoryCount = 65536;
+
+// The directories below the dataset's root that hold the event's paths, or the root for an event of the whole dataset.
+std::vector<std::string_view> list_changed_directories(const pb::Event& event, std::string_view dataset_path) {
+  if (event.path() == dataset_path) return {dataset_path};
+  std::vector<std::string_view> directories;
+  for (const std::string* path : {&event.path(), &event.old_path()}) {
+    if (path->empty()) continue;
+    for (std::string_view parent = get_parent_path(*path); parent.size() > dataset_path.size();
+         parent = get_parent_path(parent)) {
+      directories.push_back(parent);
+    }
+  }
+  return directories;
+}
+
+void add_target(const pb::DatasetRecord& record, std::uint64_t sequence, pb::PendingEvents& pending) {
+  const std::uint64_t acknowledged_sequence = record.dataset().remote_safe_sequence();
+  if (sequence <= acknowledged_sequence) return;
+  pb::PendingEvents::Target& target = *pending.add_targets();
+  target.set_dataset_path(record.dataset().path());
+  target.set_sequence(sequence);
+  target.set_has_rewritten_file(record.last_rewrite_sequence() > acknowledged_sequence);
+}
+
+}  // namespace
+
+// The work of one request.
+class PendingEventFinder::Search {
+ public:
+  Search(ShardSession& session, Deadline deadline, std::shared_ptr<DirectoryIndex>& cached_index)
+      : session_(session), deadline_(deadline), cached_index_(cached_index) {}
+
+  Task<Status> search_path(std::string path, pb::PendingEvents& pending) {
+    const pb::SiteSettings& settings = session_.get_settings();
+    const bool is_dataset = get_directory_dataset(settings, path) == path;
+    const std::string_view entry_dataset = get_entry_dataset(settings, path);
+    if (path != "/" && get_dataset_shard(settings, entry_dataset) == session_.get_shard_id()) {
+      CO_RETURN_IF_ERROR(co_await search_entry(std::string(entry_dataset), path, is_dataset, pending));
+    }
+    if (!is_dataset) co_return Status{};
+
+    // Datasets with a lost file have no index, so the records are scanned and not the markers of the backlog.
+    std::vector<pb::DatasetRecord> lossy_datasets;
+    const auto add_dataset = [&](const pb::DatasetRecord& record) {
+      add_target(record, record.dataset().last_sequence(), pending);
+      if (record.dataset().has_unreplicated_loss()) lossy_datasets.push_back(record);
+    };
+    if (path != "/") add_dataset(session_.read_dataset(path).value_or(pb::DatasetRecord{}));
+    if (is_shallow_dataset(session_.get_settings(), path)) {
+      const std::string prefix = make_key(Table::kDataset, path, path == "/" ? "" : "/");
+      CO_RETURN_IF_ERROR(co_await scan_in_slices(prefix, get_prefix_end(prefix), [&](std::string_view value) {
+        add_dataset(parse_record<pb::DatasetRecord>(value));
+      }));
+    }
+    for (const pb::DatasetRecord& record : lossy_datasets) {
+      CO_RETURN_IF_ERROR(co_await search_lost_files(record, path, pending));
+    }
+    co_return Status{};
+  }
+
+ private:
+  // The entry itself, and what lies below it in the same dataset.
+  Task<Status> search_entry(std::string dataset_path, std::string path, bool is_dataset, pb::PendingEvents& pending) {
+    const pb::DatasetRecord record = session_.read_dataset(dataset_path).value_or(pb::DatasetRecord{});
+    const DatasetReader reader(session_.get_state(), record);
+    const bool is_live = record.has_dataset() && is_live_dataset(record);
+    const Result<PathLocation> location = is_live ? reader.find_entry(path) : PathLocation{};
+    if (!location.is_ok() || !location->record) {
+      pending.set_is_absent(true);
+      co_return Status{};
+    }
+    std::uint64_t sequence = reader.find_pending_sequence(*location->record, path);
+    if (may_lack_remote_copy(*location->record)) pending.set_lost_path(path);
+    if (location->record->entry().type() == pb::ENTRY_TYPE_DIRECTORY && !is_dataset) {
+      CO_ASSIGN_OR_RETURN(const std::uint64_t last_change, co_await find_last_change(record, path));
+      sequence = std::max(sequence, last_change);
+      if (record.dataset().has_unreplicated_loss()) {
+        CO_RETURN_IF_ERROR(co_await search_lost_files(record, path, pending));
+      }
+    }
+    add_target(record, sequence, pending);
+    co_return Status{};
+  }
+
+  Task<Status> search_lost_files(const pb::DatasetRecord& record, std::string directory, pb::PendingEvents& pending) {
+    const auto [position, is_new] = lost_paths_.try_emplace(record.dataset_id());
+    std::vector<std::string>& lost_paths = position->second;
+    if (is_new) {
+      const std::string prefix = make_key(Table::kEntry, record.dataset_id());
+      CO_RETURN_IF_ERROR(co_await scan_in_slices(prefix, get_prefix_end(prefix), [&](std::string_view value) {
+        const auto entry = parse_record<pb::EntryRecord>(value);
+        if (!may_lack_remote_copy(entry)) return;
+        const auto file = DatasetReader(session_.get_state(), record).find_file(entry.entry().sequence());
+        if (file.is_ok()) lost_paths.push_back(file->path);
+      }));
+    }
+    const auto found = std::ranges::find_if(lost_paths, [&](const auto& path) { return is_path_within(path, directory); });
+    if (found != lost_paths.end()) pending.set_lost_path(*found);
+    co_return Status{};
+  }
+
+  // The last event below `directory`, if it is unacknowledged.
+  Task<Result<std::uint64_t>> find_last_change(const pb::DatasetRecord& record, std::string directory) {
+    const pb::Dataset& dataset = record.dataset();
+    if (dataset.remote_safe_sequence() == dataset.last_sequence()) co_return 0;
+    const std::shared_ptr<DirectoryIndex> index = get_index(record);
+    std::uint64_t last_change = 0;
+    for (const std::string& key : {directory, dataset.path()}) {
+      const auto found = index->last_sequences.find(key);
+      if (found != index->last_sequences.end()) last_change = std::max(last_change, found->second);
+    }
+    if (index->end_sequence >= dataset.last_sequence()) co_return last_change;
+    const auto visit_event = [&](std::string_view value) {
+      const auto stored = parse_record<pb::EventRecord>(value);
+      const pb::Event& event = stored.event();
+      // Another request may have indexed the event while this one was suspended.
+      const bool extends_index =
+          event.sequence() == index->end_sequence + 1 && index->last_sequences.size() < kMaxIndexedDirectoryCount;
+      for (const std::string_view changed : list_changed_directories(event, dataset.path())) {
+        if (changed == directory || changed == dataset.path()) last_change = event.sequence();
+        if (extends_index) index->last_sequences[std::string(changed)] = event.sequence();
+      }
+      if (extends_index) {
+        index->end_sequence = event.sequence();
+        index->end_digest = event.digest();
+      }
+    };
+    CO_RETURN_IF_ERROR(co_await scan_in_slices(make_key(Table::kEvent, record.dataset_id(), index->end_sequence + 1),
+                                               make_key(Table::kEvent, record.dataset_id(), dataset.last_sequence() + 1),
+                                               visit_event));
+    co_return last_change;
+  }
+
+  std::shared_ptr<DirectoryIndex> get_index(const pb::DatasetRecord& record) {
+    const std::uint64_t acknowledged_sequence = record.dataset().remote_safe_sequence();
+    if (cached_index_ && cached_index_->dataset_path == record.dataset().path() &&
+        cached_index_->begin_sequence <= acknowledged_sequence && acknowledged_sequence < cached_index_->end_sequence) {
+      const auto last = DatasetReader(session_.get_state(), record).read_event(cached_index_->end_sequence);
+      if (last && last->event().digest() == cached_index_->end_digest) return cached_index_;
+    }
+    cached_index_ = std::make_shared<DirectoryIndex>(
+        DirectoryIndex{record.dataset().path(), acknowledged_sequence, acknowledged_sequence});
+    return cached_index_;
+  }
+
+  // Visits the values of a key range, and lets the event loop run in between.
+  Task<Status> scan_in_slices(std::string begin, std::string end, std::function<void(std::string_view)> visitor) {
+    while (true) {
+      std::optional<std::string> resume_key;
+      session_.get_state().scan_range(begin, end, [&](std::string_view key, std::string_view value) {
+        visitor(value);
+        if (++scanned_key_count_ % kScanSliceKeyCount == 0) resume_key = get_key_successor(key);
+        return !resume_key;
+      });
+      if (!resume_key || *resume_key >= end) co_return Status{};
+      begin = std::move(*resume_key);
+      co_await yield_execution();
+      CO_RETURN_IF_ERROR(session_.check_active());
+      if (session_.get_clock().get_time() >= deadline_) co_return Error{ErrorCode::kTimeout, "deadline exceeded"};
+    }
+  }
+
+  ShardSession& session_;
+  Deadline deadline_;
+  std::shared_ptr<DirectoryIndex>& cached_index_;
+  std::map<std::uint64_t, std::vector<std::string>> lost_paths_;  // By dataset id.
+  std::size_t scanned_key_count_ = 0;
+};
+
+Status check_pending_event_paths(const Principal& principal,
+                                 const google::protobuf::RepeatedPtrField<std::string>& paths) {
+  if (std::cmp_greater(paths.size(), kMaxPageItemCount)) {
+    return make_error(ErrorCode::kLimitExceeded, "the request has {} paths; the limit is {}", paths.size(),
+                      kMaxPageItemCount);
+  }
+  for (const std::string& path : paths) {
+    RETURN_IF_ERROR(validate_path(path));
+    if (!is_directory_visible(principal, path)) return principal.check_permission(pb::PERMISSION_READ, path);
+  }
+  return {};
+}
+
+void redact_pending_events(const Principal& principal, const std::string& path, pb::PendingEvents& pending) {
+  auto& targets = *pending.mutable_targets();
+  targets.erase(std::remove_if(targets.begin(), targets.end(),
+                               [&](const auto& target) { return !is_directory_visible(principal, target.dataset_path()); }),
+                targets.end());
+  if (!pending.lost_path().empty() && !has_any_permission(principal, pending.lost_path())) pending.set_lost_path(path);
+}
+
+Task<Result<pb::GetPendingEvents::Response>> PendingEventFinder::serve_request(ShardSession& session,
+                                                                               const CallContext& call,
+                                                                               pb::GetPendingEvents::Request request) {
+  CO_RETURN_IF_ERROR(check_pending_event_paths(*call.principal, request.paths()));
+  if (!has_replica_site(session.get_role())) co_return Error{ErrorCode::kInvalidArgument, "this site has no replica"};
+  CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
+  Search search(session, call.deadline, index_);
+  pb::GetPendingEvents::Response response;
+  for (const std::string& path : request.paths()) {
+    pb::PendingEvents& pending = *response.add_results();
+    CO_RETURN_IF_ERROR(co_await search.search_path(path, pending));
+    redact_pending_events(*call.principal, path, pending);
+  }
+  co_return response;
+}
+
+}  // namespace paldera::metadata
