@@ -64,8 +64,8 @@ Task<Status> run_ls(Session& session, const ListingOptions& options) {
   CO_ASSIGN_OR_RETURN(pb::Entry root, co_await client.look_up_entry(options.path));
   if (root.type() != pb::ENTRY_TYPE_DIRECTORY) co_return co_await print_entry(session, std::move(root));
   if (options.is_recursive) {
-    co_return co_await client.walk_tree(options.path,
-                                        [&](pb::Entry entry) { return print_entry(session, std::move(entry)); }, true);
+    co_return co_await client.walk_tree(
+        options.path, [&](pb::Entry entry) { return print_entry(session, std::move(entry)); }, true);
   }
   for (ListRequest request{.path = options.path, .computes_directory_safety = true};;) {
     CO_ASSIGN_OR_RETURN(const pb::ListDirectory::Response page, co_await client.list_directory(request));

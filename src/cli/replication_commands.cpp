@@ -7,6 +7,7 @@
 #include "proto/replication.pb.h"
 #include "replication/dataset_positions.h"
 #include "replication/link_shares.h"
+#include "topology/datasets.h"
 
 namespace paldera {
 namespace {
@@ -26,8 +27,41 @@ Task<Result<typename Method::Response>> call_board(Session& session, typename Me
                                                                session.get_clock().get_deadline(kRequestTimeout));
 }
 
-// Files are saved under their present names. One that was deleted since, and not purged, keeps the name of its close.
-Task<Status> export_dataset(Session& session, TransferPool& pool, OutputDirectory directory, pb::Dataset dataset) {
+Task<void> start_export(Session& session, TransferPool& pool, OutputDirectory directory, std::string dataset_path,
+                        pb::Entry entry) {
+  DownloadItem item{std::move(dataset_path),
+                    entry.sequence(),
+                    {entry.size(), entry.checksum()},
+                    entry.path(),
+                    entry.path().substr(1)};
+  co_await pool.start_transfer(entry.size(), download_missing_file(session, pool, directory, std::move(item)));
+}
+
+// The files of the dataset below request.path that are not remote-safe.
+Task<Status> export_directory(Session& session, TransferPool& pool, OutputDirectory directory, std::string dataset_path,
+                              ListRequest request) {
+  Client& client = session.get_client();
+  for (bool has_more = true; has_more;) {
+    CO_ASSIGN_OR_RETURN(const pb::ListDirectory::Response page, co_await client.list_directory(request));
+    has_more = page.has_more();
+    request.at_sequence = page.at_sequence();
+    for (const pb::Entry& entry : page.entries()) {
+      request.start_after = get_sort_key(entry);
+      if (entry.type() == pb::ENTRY_TYPE_FILE && !entry.is_remote_safe()) {
+        co_await start_export(session, pool, directory, dataset_path, entry);
+      } else if (entry.type() == pb::ENTRY_TYPE_DIRECTORY &&
+                 get_directory_dataset(client.get_settings(), entry.path()) == dataset_path) {
+        CO_RETURN_IF_ERROR(co_await export_directory(session, pool, directory, dataset_path,
+                                                     {.path = entry.path(), .at_sequence = request.at_sequence}));
+      }
+    }
+  }
+  co_return Status{};
+}
+
+// An unreplicated file that was deleted, and not purged, is saved under its last name unless that is in use again.
+Task<Status> export_deleted_files(Session& session, TransferPool& pool, OutputDirectory directory,
+                                  pb::Dataset dataset) {
   pb::ReadEvents::Request request;
   request.set_dataset_path(dataset.path());
   request.set_from_sequence(dataset.remote_safe_sequence() + 1);
@@ -35,25 +69,34 @@ Task<Status> export_dataset(Session& session, TransferPool& pool, OutputDirector
   while (request.from_sequence() <= dataset.last_sequence()) {
     CO_ASSIGN_OR_RETURN(const pb::ReadEvents::Response page, co_await session.get_client().read_events(request));
     for (const pb::Event& event : page.events()) {
-      if (event.type() != pb::EVENT_TYPE_FILE && event.type() != pb::EVENT_TYPE_RECOVERED) continue;
-      const auto reader = co_await session.get_client().open_file_by_id(dataset.path(), event.sequence());
-      if (!reader.has_error(ErrorCode::kNotFound)) session.report_status(to_status(reader));
+      const bool is_unreplicated = event.file_id() > dataset.remote_safe_sequence();
+      if (event.type() != pb::EVENT_TYPE_DELETE || !is_unreplicated) continue;
+      const auto reader = co_await session.get_client().open_file_by_id(dataset.path(), event.file_id());
+      // A symbolic link is an invalid argument.
+      if (!reader.has_error(ErrorCode::kNotFound) && !reader.has_error(ErrorCode::kInvalidArgument))
+        session.report_status(to_status(reader));
       if (!reader.is_ok()) continue;
-      const std::string& path = (*reader)->get_entry().path();
-      DownloadItem item{dataset.path(), event.sequence(), {event.size(), event.checksum()}, path, path.substr(1)};
-      co_await pool.start_transfer(event.size(), download_missing_file(session, pool, directory, std::move(item)));
+      const pb::Entry& entry = (*reader)->get_entry();
+      const Result<pb::Entry> current = co_await session.get_client().look_up_local_entry(entry.path());
+      if (!current.is_ok()) co_await start_export(session, pool, directory, dataset.path(), entry);
     }
     request.set_from_sequence(page.next_sequence());
   }
   co_return Status{};
 }
 
+Task<Status> export_dataset(Session& session, TransferPool& pool, OutputDirectory directory, pb::Dataset dataset) {
+  if (dataset.remote_safe_sequence() == dataset.last_sequence() && !dataset.has_unreplicated_loss()) co_return Status{};
+  if (dataset.state() != pb::DATASET_STATE_REMOVED) {
+    CO_RETURN_IF_ERROR(co_await export_directory(session, pool, directory, dataset.path(), {.path = dataset.path()}));
+  }
+  co_return co_await export_deleted_files(session, pool, directory, std::move(dataset));
+}
+
 Task<Status> export_unreplicated(Session& session, const ReplicationOptions& options) {
   CO_ASSIGN_OR_RETURN(const OutputDirectory directory, OutputDirectory::open_root(options.path, true));
   TransferPool pool(session);
-  pb::ListDatasets::Request request;
-  request.set_is_backlogged_only(true);
-  const Status status = co_await visit_site_datasets(session.get_client(), request, [&](const pb::Dataset& dataset) {
+  const Status status = co_await visit_site_datasets(session.get_client(), {}, [&](const pb::Dataset& dataset) {
     return export_dataset(session, pool, directory, dataset);
   });
   co_await pool.join_transfers();

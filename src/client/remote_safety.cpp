@@ -140,7 +140,8 @@ Task<Result<std::vector<pb::PendingEvents>>> fetch_through_replica(Client& clien
 
 Task<Result<std::vector<pb::PendingEvents>>> fetch_pending_events(Client& client, std::vector<std::string> paths) {
   const ClusterView& view = client.get_view();
-  if (view.get_map().role() == pb::SITE_ROLE_REPLICA) co_return co_await fetch_through_replica(client, std::move(paths));
+  if (view.get_map().role() == pb::SITE_ROLE_REPLICA)
+    co_return co_await fetch_through_replica(client, std::move(paths));
   if (view.get_format_version() >= 2) co_return co_await fetch_from_shards(client, std::move(paths));
   std::vector<pb::PendingEvents> results;
   for (std::string& path : paths) {
@@ -162,7 +163,8 @@ Task<Result<T>> RemoteSafety::run_query(Task<Result<T>> query, std::string path,
 
 Task<Result<pb::PendingEvents>> RemoteSafety::fetch_path_state(std::string path, Deadline deadline) {
   std::vector<std::string> paths{path};
-  CO_ASSIGN_OR_RETURN(auto results, co_await run_query(fetch_pending_events(client_, std::move(paths)), path, deadline));
+  CO_ASSIGN_OR_RETURN(auto results,
+                      co_await run_query(fetch_pending_events(client_, std::move(paths)), path, deadline));
   if (!results.front().lost_path().empty()) co_return make_missing_copy_error(results.front().lost_path());
   co_return std::move(results.front());
 }
@@ -213,7 +215,8 @@ Task<Status> RemoteSafety::wait_for_path(std::string path, Deadline deadline) {
   CO_ASSIGN_OR_RETURN(pb::PendingEvents pending, co_await fetch_path_state(path, deadline));
   if (pending.is_absent()) co_return make_error(ErrorCode::kNotFound, "'{}' does not exist", path);
   if (role == pb::SITE_ROLE_FENCED && !pending.targets().empty()) {
-    co_return make_error(ErrorCode::kInvalidArgument, "{} cannot become remote-safe: this site was declared lost", path);
+    co_return make_error(ErrorCode::kInvalidArgument, "{} cannot become remote-safe: this site was declared lost",
+                         path);
   }
   while (!pending.targets().empty()) {
     for (const pb::PendingEvents::Target& target : pending.targets()) {
@@ -223,9 +226,9 @@ Task<Status> RemoteSafety::wait_for_path(std::string path, Deadline deadline) {
     // A file that was recorded as lost meanwhile was acknowledged without its bytes, and may have been written again.
     CO_ASSIGN_OR_RETURN(pending, co_await fetch_path_state(path, deadline));
     auto& targets = *pending.mutable_targets();
-    targets.erase(std::remove_if(targets.begin(), targets.end(),
-                                 [](const auto& target) { return !target.has_rewritten_file(); }),
-                  targets.end());
+    targets.erase(
+        std::remove_if(targets.begin(), targets.end(), [](const auto& target) { return !target.has_rewritten_file(); }),
+        targets.end());
   }
   co_return Status{};
 }

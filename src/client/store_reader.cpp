@@ -21,7 +21,8 @@ Task<bool> StoreReader::compute_remote_safety(pb::Entry entry) {
 
 Task<Status> StoreReader::walk_tree(std::string path, EntryVisitor visitor, bool computes_directory_safety) {
   CO_ASSIGN_OR_RETURN(path, normalize_path(path));
-  co_return co_await walk_directory({.path = std::move(path), .computes_directory_safety = computes_directory_safety}, visitor);
+  co_return co_await walk_directory({.path = std::move(path), .computes_directory_safety = computes_directory_safety},
+                                    visitor);
 }
 
 Task<Status> StoreReader::walk_directory(ListRequest request, const EntryVisitor& visitor) {
@@ -36,8 +37,10 @@ Task<Status> StoreReader::walk_directory(ListRequest request, const EntryVisitor
       CO_RETURN_IF_ERROR(co_await visitor(std::move(entry)));
       if (!is_directory) continue;
       const bool is_dataset = get_directory_dataset(get_settings(), entry_path) == entry_path;
-      const Status status =
-          co_await walk_directory({.path = entry_path, .at_sequence = is_dataset ? std::nullopt : request.at_sequence, .computes_directory_safety = request.computes_directory_safety}, visitor);
+      const Status status = co_await walk_directory({.path = entry_path,
+                                                     .at_sequence = is_dataset ? std::nullopt : request.at_sequence,
+                                                     .computes_directory_safety = request.computes_directory_safety},
+                                                    visitor);
       // Another dataset may have been removed since this one's sequence number.
       const bool is_removed = is_dataset && status.has_error(ErrorCode::kNotFound) &&
                               (co_await look_up_entry(entry_path)).has_error(ErrorCode::kNotFound);

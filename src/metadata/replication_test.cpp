@@ -64,7 +64,11 @@ TEST_F(ReplicationTest, GapsAndOtherHistoriesAreRefused) {
 
 TEST_F(ReplicationTest, CreateOfAVacatedNameWaitsForTheAcknowledgement) {
   primary.require_mutations({make_close("/b/p/d/a/f"), make_close("/b/p/d/g"), make_rename("/b/p/d/a", "/b/p/d/c"),
-                             make_delete("/b/p/d/g"), make_close("/b/p/d/g")});
+                             make_delete("/b/p/d/g")});
+  EXPECT_TRUE(has_error(primary.apply_mutation(make_close("/b/p/d/g")), ErrorCode::kNameNotReleased));
+  pb::Mutation compared_close = make_close("/b/p/d/g");
+  compared_close.mutable_write_file()->set_identical_file_id(3);
+  primary.require_mutations({compared_close});
   EXPECT_TRUE(has_error(primary.apply_mutation(make_close("/b/p/d/a/f", 2)), ErrorCode::kNameNotReleased));
 
   std::optional<Status> outcome;

@@ -5,6 +5,7 @@
 #include "client/remote_safety.h"
 #include "metadata/service/pending_events.h"
 #include "proto/replication.pb.h"
+#include "replication/dataset_positions.h"
 #include "topology/datasets.h"
 
 namespace paldera {
@@ -27,9 +28,9 @@ MissResolver::MissResolver(ServerContext context, SiteClients& clients) : contex
         const std::string& path = request.path();
         if (co_await is_name_excluded(path)) co_return make_error(ErrorCode::kNotFound, "'{}' does not exist", path);
         pb::ResolveAtPrimary::Response response;
-        CO_ASSIGN_OR_RETURN(*response.mutable_entry(),
-                            co_await ask_primary(look_up_at_primary(path),
-                                                 fmt::format("{} is not at this site, but may exist", path)));
+        CO_ASSIGN_OR_RETURN(
+            *response.mutable_entry(),
+            co_await ask_primary(look_up_at_primary(path), fmt::format("{} is not at this site, but may exist", path)));
         co_return response;
       });
   context.rpc_server.register_method<pb::GetPendingEventsAtPrimary>(
@@ -70,9 +71,9 @@ Task<Result<pb::GetPendingEventsAtPrimary::Response>> MissResolver::serve_pendin
   if (context_.view.get_map().role() != pb::SITE_ROLE_REPLICA) {
     co_return Error{ErrorCode::kPrimaryUnreachable, "this site is not a replica and has no primary site"};
   }
-  CO_ASSIGN_OR_RETURN(std::vector<pb::PendingEvents> results,
-                      co_await ask_primary(fetch_pending_events_at_primary(paths),
-                                           "this site may lack files below the directory"));
+  CO_ASSIGN_OR_RETURN(
+      std::vector<pb::PendingEvents> results,
+      co_await ask_primary(fetch_pending_events_at_primary(paths), "this site may lack files below the directory"));
   CO_ASSIGN_OR_RETURN(Client* const client, co_await clients_.get_local_client());
   pb::GetPendingEventsAtPrimary::Response response;
   for (std::size_t index = 0; index < results.size(); ++index) {

@@ -50,6 +50,7 @@ class GatewayClientImpl final : public GatewayClient {
                             {"start-after", request.start_after},
                             {"prefix", request.name_prefix},
                             {"limit", std::to_string(request.limit)}};
+    if (request.computes_directory_safety) parameters.add_field("directory-safety", "");
     if (request.at_sequence) parameters.add_field("at-sequence", std::to_string(*request.at_sequence));
     return query_message<pb::ListDirectory::Response>(request.path, parameters, connection_.get_operation_deadline());
   }

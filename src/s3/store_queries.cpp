@@ -43,6 +43,7 @@ Task<Status> query_directory(Call& call) {
                       .start_after = std::string(parameters.get_value("start-after")),
                       .name_prefix = std::string(parameters.get_value("prefix")),
                       .limit = static_cast<std::uint32_t>(std::min(limit, kMaxItemCount))};
+  request.computes_directory_safety = parameters.has_field("directory-safety");
   if (parameters.has_field("at-sequence")) {
     CO_ASSIGN_OR_RETURN(request.at_sequence, call.parse_number("at-sequence", 0));
   }

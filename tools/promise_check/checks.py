@@ -45,7 +45,6 @@ class NameLifetime:
     """The times between which a name may exist and must exist. The workload binds each name at most once."""
 
     digest: str | None = None
-    is_rename_target: bool = False
     creation_start: float = math.inf
     creation_end: float = math.inf
     removal_start: float = math.inf
@@ -64,16 +63,13 @@ def collect_lifetimes(history: History) -> defaultdict[str, NameLifetime]:
         if operation.kind != "rm":
             created = lifetimes[operation.target or operation.path]
             created.digest = created.digest or operation.digest or source.digest
-            created.is_rename_target |= operation.kind == "mv"
             created.creation_start = min(created.creation_start, operation.start_time)
             created.creation_end = min(created.creation_end, end_time)
     for operation in history.select_operations("wait", "stat", "ls", "follow"):
         records = [record for record in operation.records if record.get("type", "file") == "file"]
         paths = [record["path"] for record in records if record.get("remote_safe") and "path" in record]
         for path in [operation.path] if operation.kind == "wait" and operation.exit_status == 0 else paths:
-            # `remote_safe` describes a file's bytes. Its new name may reach North later.
-            if not lifetimes[path].is_rename_target:
-                lifetimes[path].remote_safe_time = min(lifetimes[path].remote_safe_time, operation.end_time)
+            lifetimes[path].remote_safe_time = min(lifetimes[path].remote_safe_time, operation.end_time)
     return lifetimes
 
 

@@ -108,7 +108,8 @@ class PendingEventFinder::Search {
         if (file.is_ok()) lost_paths.push_back(file->path);
       }));
     }
-    const auto found = std::ranges::find_if(lost_paths, [&](const auto& path) { return is_path_within(path, directory); });
+    const auto found =
+        std::ranges::find_if(lost_paths, [&](const auto& path) { return is_path_within(path, directory); });
     if (found != lost_paths.end()) pending.set_lost_path(*found);
     co_return Status{};
   }
@@ -139,9 +140,9 @@ class PendingEventFinder::Search {
         index->end_digest = event.digest();
       }
     };
-    CO_RETURN_IF_ERROR(co_await scan_in_slices(make_key(Table::kEvent, record.dataset_id(), index->end_sequence + 1),
-                                               make_key(Table::kEvent, record.dataset_id(), dataset.last_sequence() + 1),
-                                               visit_event));
+    CO_RETURN_IF_ERROR(co_await scan_in_slices(
+        make_key(Table::kEvent, record.dataset_id(), index->end_sequence + 1),
+        make_key(Table::kEvent, record.dataset_id(), dataset.last_sequence() + 1), visit_event));
     co_return last_change;
   }
 
@@ -196,9 +197,10 @@ Status check_pending_event_paths(const Principal& principal,
 
 void redact_pending_events(const Principal& principal, const std::string& path, pb::PendingEvents& pending) {
   auto& targets = *pending.mutable_targets();
-  targets.erase(std::remove_if(targets.begin(), targets.end(),
-                               [&](const auto& target) { return !is_directory_visible(principal, target.dataset_path()); }),
-                targets.end());
+  targets.erase(
+      std::remove_if(targets.begin(), targets.end(),
+                     [&](const auto& target) { return !is_directory_visible(principal, target.dataset_path()); }),
+      targets.end());
   if (!pending.lost_path().empty() && !has_any_permission(principal, pending.lost_path())) pending.set_lost_path(path);
 }
 

@@ -164,7 +164,8 @@ Task<Result<pb::LookUp::Response>> serve_look_up(ShardSession& session, const Ca
   *response.mutable_creation_status() = to_proto(creation_status);
   if (!creation_status.has_error(ErrorCode::kNameNotReleased)) co_return response;
   const auto dataset = session.read_dataset(get_entry_dataset(session.get_settings(), request.path()));
-  if (auto file = dataset ? DatasetReader(session.get_state(), *dataset).find_vacating_file(request.path()) : std::nullopt) {
+  if (auto file =
+          dataset ? DatasetReader(session.get_state(), *dataset).find_vacating_file(request.path()) : std::nullopt) {
     *response.mutable_deleted_entry() = std::move(*file->mutable_entry());
   }
   co_return response;

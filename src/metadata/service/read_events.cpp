@@ -53,8 +53,10 @@ bool is_event_remote_safe(const ShardSession& session, const DatasetReader& read
       return reader.make_entry(*location->record, event.path(), session.get_role()).is_remote_safe();
     }
   }
-  return has_replica_site(session.get_role()) && dataset.remote_safe_sequence() == dataset.last_sequence() &&
-         !dataset.has_unreplicated_loss() && !is_shallow_dataset(session.get_settings(), dataset.path());
+  // A replica site cannot know what a directory has gained since, unless the event ended the dataset.
+  return (has_replica_site(session.get_role()) || event.path() == dataset.path()) &&
+         dataset.remote_safe_sequence() == dataset.last_sequence() && !dataset.has_unreplicated_loss() &&
+         !is_shallow_dataset(session.get_settings(), dataset.path());
 }
 
 // Adds the visible events of one page from response.next_sequence on.

@@ -218,11 +218,10 @@ std::uint64_t DatasetReader::find_unacknowledged_vacancy(std::string_view path, 
     if (get_if_pending(name.sequence()) == 0) continue;
     const pb::Event event = read_event(name.sequence()).value_or(pb::EventRecord{}).event();
     // A directory may follow a directory. Below any other former entry the replica site would resolve a link.
-    bool is_compatible =
-        event.type() == pb::EVENT_TYPE_REMOVE_DIRECTORY || name.subtree_sequence() == name.sequence();
+    bool is_compatible = event.type() == pb::EVENT_TYPE_REMOVE_DIRECTORY || name.subtree_sequence() == name.sequence();
     if (prefix == path && !is_new_directory) {
-      const bool are_empty_files = entry.type() == pb::ENTRY_TYPE_FILE && entry.size() == 0 && name.has_file_size() &&
-                                   name.file_size() == 0;
+      const bool are_empty_files =
+          entry.type() == pb::ENTRY_TYPE_FILE && entry.size() == 0 && name.has_file_size() && name.file_size() == 0;
       is_compatible =
           are_empty_files || (entry.type() != pb::ENTRY_TYPE_DIRECTORY && entry.sequence() == event.file_id());
     }

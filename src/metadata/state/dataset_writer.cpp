@@ -311,12 +311,11 @@ void DatasetWriter::store_file_entry(LocatedFile& file) {
 void DatasetWriter::record_lost_file(pb::Event event, LocatedFile file) {
   const bool is_local = event.sequence() == 0;
   append_entry_event(std::move(event), file.record.entry());
-  if (!is_local) return;
   if (update_.get_format_version() >= 2) {
     file.record.set_loss_sequence(get_last_sequence());
     record_.mutable_dataset()->set_has_unreplicated_loss(true);
   }
-  mark_file_lost(std::move(file));
+  if (is_local) mark_file_lost(std::move(file));
 }
 
 // The purge comes last: until the close, a replica must see the name as one that its sealed dataset can gain.

@@ -216,7 +216,8 @@ class FileWrite {
     }
     RETURN_IF_ERROR(check_extents());
     // A server relocates a whole file only to restore it from the other site.
-    if (context_.get_operation().is_server() && update_.get_format_version() >= 2) file.record.clear_lacks_remote_copy();
+    if (context_.get_operation().is_server() && update_.get_format_version() >= 2)
+      file.record.clear_lacks_remote_copy();
     const std::string path = file.path;
     context_.set_entry(writer, writer.relocate_file(std::move(file), take_content()), path);
     return {};

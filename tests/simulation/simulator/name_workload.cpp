@@ -43,7 +43,9 @@ std::string NameWorkload::choose_path() {
   return path;
 }
 
-Buffer NameWorkload::choose_bytes() { return append_own_checksum(fmt::format("version {}", random_.generate_below(3))); }
+Buffer NameWorkload::choose_bytes() {
+  return append_own_checksum(fmt::format("version {}", random_.generate_below(3)));
+}
 
 Task<void> NameWorkload::run_operation() {
   const std::string chosen_path = choose_path();
