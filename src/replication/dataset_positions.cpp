@@ -1,5 +1,8 @@
 #include "replication/dataset_positions.h"
 
+#include <algorithm>
+#include <numeric>
+
 #include "topology/datasets.h"
 
 namespace paldera {
@@ -10,15 +13,57 @@ constexpr std::uint32_t kDatasetsPerPage = 1000;
 
 }  // namespace
 
+Task<Result<pb::ReadEvents::Response>> read_history(Client& client, pb::ReadEvents::Request request) {
+  request.set_shard_id(to_integer(get_dataset_shard(client.get_settings(), request.dataset_path())));
+  Result<pb::ReadEvents::Response> response = co_await client.get_router().call_leader<pb::ReadEvents>(
+      request, client.get_runtime().clock.get_deadline(kRequestTimeout));
+  if (response.has_error(ErrorCode::kNotFound)) co_return pb::ReadEvents::Response{};
+  co_return response;
+}
+
+Task<Result<std::vector<pb::Event>>> read_event_page(Client& client, std::string dataset_path,
+                                                     std::uint64_t from_sequence, std::uint32_t limit) {
+  pb::ReadEvents::Request request;
+  request.set_dataset_path(std::move(dataset_path));
+  request.set_from_sequence(from_sequence);
+  request.set_limit(limit);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await read_history(client, std::move(request)));
+  co_return std::vector(response.events().begin(), response.events().end());
+}
+
+Task<Result<bool>> is_common_event(Client& local_client, Client& peer_client, std::string dataset_path,
+                                   std::uint64_t sequence) {
+  CO_ASSIGN_OR_RETURN(const auto local, co_await read_event_page(local_client, dataset_path, sequence, 1));
+  CO_ASSIGN_OR_RETURN(const auto peer, co_await read_event_page(peer_client, dataset_path, sequence, 1));
+  co_return !local.empty() && !peer.empty() && local[0].sequence() == peer[0].sequence() &&
+      local[0].digest() == peer[0].digest();
+}
+
+// A binary search, from the first event that neither site has trimmed.
+Task<Result<std::uint64_t>> find_common_sequence(Client& local_client, Client& peer_client, std::string dataset_path) {
+  CO_ASSIGN_OR_RETURN(const pb::Dataset local, co_await read_dataset(local_client, dataset_path));
+  CO_ASSIGN_OR_RETURN(const pb::Dataset peer, co_await read_dataset(peer_client, dataset_path));
+  std::uint64_t common_sequence = 0;
+  std::uint64_t first = std::max({local.trimmed_sequence(), peer.trimmed_sequence(), std::uint64_t{1}});
+  for (std::uint64_t last = std::min(local.last_sequence(), peer.last_sequence()); first <= last;) {
+    const std::uint64_t middle = std::midpoint(first, last);
+    CO_ASSIGN_OR_RETURN(const bool is_common,
+                        co_await is_common_event(local_client, peer_client, dataset_path, middle));
+    if (is_common) {
+      common_sequence = middle;
+      first = middle + 1;
+    } else {
+      last = middle - 1;
+    }
+  }
+  co_return common_sequence;
+}
+
 Task<Result<pb::Dataset>> read_dataset(Client& client, std::string dataset_path) {
   pb::ReadEvents::Request request;
-  request.set_shard_id(to_integer(get_dataset_shard(client.get_view().get_settings(), dataset_path)));
   request.set_dataset_path(std::move(dataset_path));
-  const Result<pb::ReadEvents::Response> response = co_await client.get_router().call_leader<pb::ReadEvents>(
-      request, client.get_runtime().clock.get_deadline(kRequestTimeout));
-  if (response.has_error(ErrorCode::kNotFound)) co_return pb::Dataset{};
-  CO_RETURN_IF_ERROR(response);
-  co_return response->dataset();
+  CO_ASSIGN_OR_RETURN(const auto response, co_await read_history(client, std::move(request)));
+  co_return response.dataset();
 }
 
 Task<Status> acknowledge_position(Client& primary_client, std::string dataset_path, std::uint64_t sequence,
@@ -31,13 +76,16 @@ Task<Status> acknowledge_position(Client& primary_client, std::string dataset_pa
   co_return to_status(co_await primary_client.apply_mutation(std::move(mutation)));
 }
 
+Task<Result<pb::ListDatasets::Response>> list_dataset_page(Client& client, pb::ListDatasets::Request request) {
+  request.set_limit(kDatasetsPerPage);
+  co_return co_await client.get_router().call_leader<pb::ListDatasets>(
+      request, client.get_runtime().clock.get_deadline(kRequestTimeout));
+}
+
 Task<Status> visit_datasets(Client& client, pb::ListDatasets::Request request,
                             std::function<Task<Status>(const pb::Dataset&)> visitor) {
-  request.set_limit(kDatasetsPerPage);
   while (true) {
-    CO_ASSIGN_OR_RETURN(const pb::ListDatasets::Response page,
-                        co_await client.get_router().call_leader<pb::ListDatasets>(
-                            request, client.get_runtime().clock.get_deadline(kRequestTimeout)));
+    CO_ASSIGN_OR_RETURN(const pb::ListDatasets::Response page, co_await list_dataset_page(client, request));
     for (const pb::Dataset& dataset : page.datasets()) {
       CO_RETURN_IF_ERROR(co_await visitor(dataset));
       request.set_start_after(dataset.path());

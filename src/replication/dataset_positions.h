@@ -2,18 +2,30 @@
 
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "client/client.h"
 
 // How far a site has come in a dataset's history.
 namespace paldera {
 
+// Asks the client's own site, and fills in the shard. The response is empty if the dataset has no record there.
+Task<Result<pb::ReadEvents::Response>> read_history(Client& client, pb::ReadEvents::Request request);
+// Up to `limit` events from `from_sequence` on. A trimmed event may have a later sequence number.
+Task<Result<std::vector<pb::Event>>> read_event_page(Client& client, std::string dataset_path,
+                                                     std::uint64_t from_sequence, std::uint32_t limit);
+// Whether both sites have the event `sequence`, and the same events before it.
+Task<Result<bool>> is_common_event(Client& local_client, Client& peer_client, std::string dataset_path,
+                                   std::uint64_t sequence);
+// The last such event, or 0.
+Task<Result<std::uint64_t>> find_common_sequence(Client& local_client, Client& peer_client, std::string dataset_path);
 // The record at the client's own site. A dataset that has none there is returned with an empty path.
 Task<Result<pb::Dataset>> read_dataset(Client& client, std::string dataset_path);
 
 Task<Status> acknowledge_position(Client& primary_client, std::string dataset_path, std::uint64_t sequence,
                                   Checksum digest, bool allows_rewind);
 
+Task<Result<pb::ListDatasets::Response>> list_dataset_page(Client& client, pb::ListDatasets::Request request);
 // Visits the datasets that `request` selects in its shard, page by page.
 Task<Status> visit_datasets(Client& client, pb::ListDatasets::Request request,
                             std::function<Task<Status>(const pb::Dataset&)> visitor);

@@ -14,7 +14,6 @@ constexpr std::uint32_t kEventsPerFetch = 512;
 constexpr int kEventsPerPublication = 512;
 constexpr Duration kIdleTimeout = 5s;
 constexpr Duration kRequestTimeout = 30s;
-constexpr Duration kParentRetryDelay = 10ms;
 
 bool has_content(const pb::Event& event) {
   return (event.type() == pb::EVENT_TYPE_FILE || event.type() == pb::EVENT_TYPE_RECOVERED) && event.size() > 0;
@@ -31,10 +30,10 @@ DatasetReplicator::DatasetReplicator(ReplicationResources resources, std::string
       shard_id_(get_dataset_shard(resources.local_client.get_view().get_settings(), dataset_path_)),
       copier_(resources, dataset_path_) {}
 
-Task<Status> DatasetReplicator::replicate_dataset(std::function<bool()> should_yield) {
+Task<Status> DatasetReplicator::replicate_dataset(SlotPolicy policy) {
   CO_RETURN_IF_ERROR(co_await load_published_position());
   const ScopeExit cancel([this] { stages_.cancel_tasks(); });
-  spawn_stage(fetch_events(should_yield));
+  spawn_stage(fetch_events(policy));
   spawn_stage(publish_events());
   spawn_stage(acknowledge_events());
   while (failure_.is_ok() &&
@@ -59,12 +58,15 @@ Task<Status> DatasetReplicator::load_published_position() {
   co_return Status{};
 }
 
-Task<Status> DatasetReplicator::fetch_events(const std::function<bool()>& should_yield) {
+std::uint64_t DatasetReplicator::get_fetched_sequence() const {
+  return pending_events_.empty() ? published_sequence_ : pending_events_.back().event.sequence();
+}
+
+Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
   pb::ReadEvents::Request request;
   request.set_shard_id(to_integer(shard_id_));
   request.set_dataset_path(dataset_path_);
   request.set_limit(kEventsPerFetch);
-  request.set_wait_ns(kIdleTimeout.count());
   request.set_includes_layouts(true);
   // An attempt after a failure probably fails at its first event, and should not fetch others in vain.
   if (last_failure_) request.set_limit(1);
@@ -75,8 +77,8 @@ Task<Status> DatasetReplicator::fetch_events(const std::function<bool()>& should
     while (pending_events_.size() + kEventsPerFetch > kMaxPendingEvents + scheduler.get_lookahead_count()) {
       co_await changed_.wait();
     }
-    request.set_from_sequence(
-        (pending_events_.empty() ? published_sequence_ : pending_events_.back().event.sequence()) + 1);
+    request.set_from_sequence(get_fetched_sequence() + 1);
+    request.set_wait_ns(policy.may_idle() ? kIdleTimeout.count() : 0);
     CO_ASSIGN_OR_RETURN(pb::ReadEvents::Response response,
                         co_await resources_.peer_client.get_router().call_leader<pb::ReadEvents>(
                             request, clock_.get_deadline(kRequestTimeout)));
@@ -86,6 +88,14 @@ Task<Status> DatasetReplicator::fetch_events(const std::function<bool()>& should
                            response.events_size());
     }
     for (int index = 0; index < response.events_size(); ++index) {
+      if (auto dependency =
+              find_dependency(resources_.local_client, resources_.peer_client, dataset_path_, response.events(index))) {
+        CO_ASSIGN_OR_RETURN(const bool is_satisfied, co_await check_dependency(*dependency));
+        if (!is_satisfied) {
+          dependency_ = std::move(dependency);
+          break;
+        }
+      }
       PendingEvent& pending = pending_events_.emplace_back(PendingEvent{std::move(*response.mutable_events(index))});
       const bool skips_content = last_failure_ == ErrorCode::kFull && response.layouts(index).is_purged();
       if (has_content(pending.event) && !skips_content) {
@@ -98,7 +108,7 @@ Task<Status> DatasetReplicator::fetch_events(const std::function<bool()>& should
       }
     }
     request.set_limit(kEventsPerFetch);
-  } while (!(last_failure_ && has_started_copy) && !should_yield());
+  } while (!dependency_ && !(last_failure_ && has_started_copy) && !policy.should_yield(get_fetched_sequence()));
   has_fetched_all_ = true;
   co_return Status{};
 }
@@ -114,7 +124,8 @@ void DatasetReplicator::complete_copy(PendingEvent& pending, Result<CopiedFile> 
 // failure ends this attempt, after the events that precede the file have been published and acknowledged.
 Task<Status> DatasetReplicator::handle_failed_copy(PendingEvent& pending, Error error) {
   const auto current = co_await resources_.peer_client.open_file_by_id(dataset_path_, pending.event.sequence());
-  if (current.has_error(ErrorCode::kNotFound) || (current.is_ok() && (*current)->get_entry().is_lost())) {
+  const bool is_lost = current.is_ok() && (*current)->get_entry().is_lost();
+  if (current.has_error(ErrorCode::kNotFound) || is_lost) {
     pending.is_ready = true;
     co_return Status{};
   }
@@ -126,7 +137,6 @@ Task<Status> DatasetReplicator::handle_failed_copy(PendingEvent& pending, Error 
 Task<Status> DatasetReplicator::publish_events() {
   const std::uint64_t client_id = resources_.local_client.get_runtime().random.generate_uint64();
   std::uint64_t request_serial = 0;
-  Duration retry_delay = kParentRetryDelay;
   while (true) {
     while (pending_events_.empty() || !pending_events_.front().is_ready) co_await changed_.wait();
     pb::Mutate::Request request;
@@ -143,21 +153,14 @@ Task<Status> DatasetReplicator::publish_events() {
     CO_ASSIGN_OR_RETURN(const pb::Mutate::Response response,
                         co_await resources_.local_client.get_router().call_leader<pb::Mutate>(
                             request, clock_.get_deadline(kRequestTimeout)));
-    Status status;
     for (const pb::MutationResult& result : response.results()) {
-      status = from_proto(result.status());
-      if (!status.is_ok()) break;
+      CO_RETURN_IF_ERROR(from_proto(result.status()));
       published_sequence_ = pending_events_.front().event.sequence();
       published_digest_ = pending_events_.front().event.digest();
       pending_events_.pop_front();
-      retry_delay = kParentRetryDelay;
       resources_.link_shares.record_success(dataset_path_);
       changed_.notify_all();
     }
-    if (status.is_ok()) continue;
-    if (!is_transient(status.get_error().code) || retry_delay > kRequestTimeout) co_return status;
-    co_await clock_.sleep_for(retry_delay);
-    retry_delay += retry_delay / 4;
   }
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "replication/dependency.h"
 #include "replication/file_copier.h"
 
 namespace paldera {
@@ -13,12 +14,19 @@ namespace paldera {
 // and only published events are acknowledged. It keeps no durable state: it starts from what this site has published.
 class DatasetReplicator {
  public:
+  struct SlotPolicy {
+    std::function<bool(std::uint64_t fetched_sequence)> should_yield;
+    std::function<bool()> may_idle;  // Whether to wait for further events when there are none.
+  };
+
   // A retry after `last_failure` copies only the next file. If this site was full, it publishes purged files without
   // their bytes: otherwise it could never reach the purge events that follow them and free its space.
   DatasetReplicator(ReplicationResources resources, std::string dataset_path, std::optional<ErrorCode> last_failure);
 
-  // Returns when the dataset has caught up and stayed idle, or, if `should_yield` holds, after the events in progress.
-  Task<Status> replicate_dataset(std::function<bool()> should_yield);
+  // Returns when the dataset has caught up and stayed idle. If it should yield, or its next event depends on one of
+  // another dataset that is not published, returns after the events in progress.
+  Task<Status> replicate_dataset(SlotPolicy policy);
+  const std::optional<Dependency>& get_dependency() const { return dependency_; }
   std::uint64_t get_next_sequence() const { return published_sequence_ + 1; }
 
  private:
@@ -29,7 +37,8 @@ class DatasetReplicator {
   };
 
   Task<Status> load_published_position();
-  Task<Status> fetch_events(const std::function<bool()>& should_yield);
+  Task<Status> fetch_events(const SlotPolicy& policy);
+  std::uint64_t get_fetched_sequence() const;
   void complete_copy(PendingEvent& pending, Result<CopiedFile> copied);
   Task<Status> handle_failed_copy(PendingEvent& pending, Error error);
   Task<Status> publish_events();
@@ -45,6 +54,7 @@ class DatasetReplicator {
   Checksum published_digest_ = 0;
   std::uint64_t acknowledged_sequence_ = 0;
   std::deque<PendingEvent> pending_events_;  // In sequence. Only a trimmed event follows a gap.
+  std::optional<Dependency> dependency_;
   bool has_fetched_all_ = false;
   Status failure_;
   Condition changed_;

@@ -1,6 +1,7 @@
 #include "replication/replication_service.h"
 
 #include "base/log.h"
+#include "base/scope_exit.h"
 #include "replication/copy_check.h"
 #include "replication/dataset_positions.h"
 #include "replication/peer_restore.h"
@@ -35,6 +36,15 @@ ReplicationService::ReplicationService(ServerContext context, ShardRouter& route
       miss_resolver_(context, clients_) {
   register_site_loss_methods(context, manager_service);
   register_copy_check_method(context, clients_);
+  context_.rpc_server.register_method<pb::ExpediteDataset>(
+      Access::kServer,
+      [this](CallContext&, pb::ExpediteDataset::Request request) -> Task<Result<pb::ExpediteDataset::Response>> {
+        CO_RETURN_IF_ERROR(metadata_service_.get_shard_host().find_leader(ShardId{request.shard_id()}));
+        const auto replicator = replicators_.find(ShardId{request.shard_id()});
+        if (replicator != replicators_.end())
+          replicator->second->expedite_dataset(request.dataset_path(), request.sequence());
+        co_return pb::ExpediteDataset::Response{};
+      });
   metadata_service.set_read_observer(std::bind_front(&LinkShares::record_read, &link_shares_));
   metadata_service.get_shard_host().add_leader_task([this](const std::shared_ptr<ShardLeader>& leader) {
     return run_in_role(pb::SITE_ROLE_REPLICA,
@@ -85,8 +95,10 @@ Task<Status> ReplicationService::prepare_and_replicate_shard(ShardId shard_id) {
   }
   // This site may have been emptied or rolled back since it last led the shard, and nothing in it would show that.
   CO_RETURN_IF_ERROR(co_await withdraw_foreign_acknowledgements(*local_client, *peer_client, shard_id));
-  co_await ShardReplicator({context_, *local_client, *peer_client, transfer_limits_, link_shares_}, shard_id)
-      .replicate_shard();
+  ShardReplicator replicator({context_, *local_client, *peer_client, transfer_limits_, link_shares_}, shard_id);
+  replicators_[shard_id] = &replicator;
+  const ScopeExit unregister([&] { replicators_.erase(shard_id); });
+  co_await replicator.replicate_shard();
   co_return Error{ErrorCode::kInternal, "the shard replicator ended"};
 }
 

@@ -7,6 +7,7 @@
 #include "replication/link_shares.h"
 #include "replication/miss_resolver.h"
 #include "replication/replication_board.h"
+#include "replication/shard_replicator.h"
 #include "replication/site_clients.h"
 
 namespace paldera {
@@ -40,6 +41,7 @@ class ReplicationService {
   LinkShares link_shares_;
   ReplicationBoard board_;
   MissResolver miss_resolver_;
+  std::map<ShardId, ShardReplicator*> replicators_;
   TimePoint next_mismatch_log_time_{};
   TaskGroup tasks_;
 };

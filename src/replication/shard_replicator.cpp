@@ -1,13 +1,22 @@
 #include "replication/shard_replicator.h"
 
 #include "base/log.h"
+#include "topology/datasets.h"
 
 namespace paldera {
 namespace {
 
 constexpr std::size_t kMaxActiveDatasets = 64;
+// Datasets that wait for a dependency or for a retry. Further ones are found again in the next rotation.
+constexpr std::size_t kMaxSuspendedDatasets = 256;
+constexpr std::size_t kMaxQueuedDatasets = 1024;
+constexpr std::uint32_t kDatasetsPerPage = 256;
 constexpr Duration kDiscoveryWait = 20s;
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kExpediteTimeout = 1s;
+constexpr Duration kDependencyWait = 5s;
+// Bounds the rate of a rotation through datasets that can neither advance nor be suspended.
+constexpr Duration kRotationDelay = 100ms;
 
 }  // namespace
 
@@ -15,56 +24,120 @@ ShardReplicator::ShardReplicator(ReplicationResources resources, ShardId shard_i
     : resources_(resources), clock_(resources.local_client.get_runtime().clock), shard_id_(shard_id) {}
 
 Task<void> ShardReplicator::replicate_shard() {
+  bool may_wait = false;
   while (true) {
-    // The long poll ignores the active datasets, so it starts again whenever one of them ends.
-    TaskGroup discovery;
-    discovery.spawn_task(discover_datasets());
-    co_await dataset_ended_.wait();
-  }
-}
-
-bool ShardReplicator::is_at_dataset_limit() const { return active_paths_.size() >= kMaxActiveDatasets; }
-
-Task<void> ShardReplicator::discover_datasets() {
-  while (!is_at_dataset_limit()) {
-    pb::ListDatasets::Request request;
-    request.set_shard_id(to_integer(shard_id_));
-    request.set_start_after(cursor_);
-    request.set_limit(static_cast<std::uint32_t>(kMaxActiveDatasets - active_paths_.size()));
-    request.set_is_backlogged_only(true);
-    request.set_wait_ns(cursor_.empty() ? kDiscoveryWait.count() : 0);
-    for (const std::string& path : active_paths_) request.add_ignored_paths(path);
-    const Result<pb::ListDatasets::Response> response =
-        co_await resources_.peer_client.get_router().call_leader<pb::ListDatasets>(
-            request, clock_.get_deadline(2 * kDiscoveryWait));
-    if (!response.is_ok()) {
-      log_warning("replication of shard {}: {}", shard_id_, response.get_error().message);
+    while (!queued_paths_.empty()) co_await queue_emptied_.wait();
+    const std::uint64_t ended_count = ended_count_;
+    std::optional<Result<pb::ListDatasets::Response>> page;
+    {
+      TaskGroup poll;
+      poll.spawn_task([&]() -> Task<void> {
+        page = co_await list_backlog(may_wait);
+        poll_ended_.notify_all();
+      });
+      // A long poll ignores the known datasets, so it is abandoned when one of them ends.
+      while (!page && !(may_wait && ended_count != ended_count_)) co_await poll_ended_.wait();
+    }
+    may_wait = false;
+    if (!page) continue;
+    if (!page->is_ok()) {
+      log_warning("replication of shard {}: {}", shard_id_, page->get_error().message);
       co_await clock_.sleep_for(kRetryDelay);
       continue;
     }
-    for (const pb::Dataset& dataset : response->datasets()) {
-      if (active_paths_.insert(dataset.path()).second) dataset_tasks_.spawn_task(replicate_dataset(dataset.path()));
+    const pb::ListDatasets::Response& response = **page;
+    for (const pb::Dataset& dataset : response.datasets()) {
+      if (awaited_sequences_.emplace(dataset.path(), 0).second) queued_paths_.push_back(dataset.path());
     }
-    cursor_ = response->has_more() && !response->datasets().empty() ? response->datasets().rbegin()->path() : "";
+    cursor_ = response.has_more() && !response.datasets().empty() ? response.datasets().rbegin()->path() : "";
+    may_wait = cursor_.empty() && ended_count == ended_count_;
+    start_queued_datasets();
   }
 }
 
-Task<void> ShardReplicator::replicate_dataset(std::string dataset_path) {
-  Status status;
-  {
-    LinkShares& shares = resources_.link_shares;
-    DatasetReplicator replicator(resources_, dataset_path, shares.find_failure_code(dataset_path));
-    status = co_await replicator.replicate_dataset([this] { return is_at_dataset_limit(); });
-    if (status.is_ok()) {
-      shares.record_success(dataset_path);
-    } else if (shares.record_failure(dataset_path, replicator.get_next_sequence(), status.get_error())) {
-      log_error("replication of dataset {} is held back at sequence {}: {}", dataset_path,
-                replicator.get_next_sequence(), status.get_error().message);
+Task<Result<pb::ListDatasets::Response>> ShardReplicator::list_backlog(bool may_wait) {
+  pb::ListDatasets::Request request;
+  request.set_shard_id(to_integer(shard_id_));
+  request.set_start_after(cursor_);
+  request.set_limit(kDatasetsPerPage);
+  request.set_is_backlogged_only(true);
+  request.set_wait_ns(may_wait ? kDiscoveryWait.count() : 0);
+  for (const auto& [path, awaited_sequence] : awaited_sequences_) request.add_ignored_paths(path);
+  co_return co_await resources_.peer_client.get_router().call_leader<pb::ListDatasets>(
+      request, clock_.get_deadline(2 * kDiscoveryWait));
+}
+
+void ShardReplicator::expedite_dataset(const std::string& dataset_path, std::uint64_t sequence) {
+  const bool is_known = awaited_sequences_.contains(dataset_path);
+  if (!is_known && queued_paths_.size() >= kMaxQueuedDatasets) return;
+  std::uint64_t& awaited_sequence = awaited_sequences_[dataset_path];
+  awaited_sequence = std::max(awaited_sequence, sequence);
+  if (!is_known || std::erase(queued_paths_, dataset_path) > 0) queued_paths_.push_front(dataset_path);
+  start_queued_datasets();
+}
+
+void ShardReplicator::start_queued_datasets() {
+  for (; active_count_ < kMaxActiveDatasets && !queued_paths_.empty(); queued_paths_.pop_front()) {
+    ++active_count_;
+    dataset_tasks_.spawn_task(run_dataset(std::move(queued_paths_.front())));
+  }
+  if (queued_paths_.empty()) queue_emptied_.notify_all();
+}
+
+void ShardReplicator::release_slot() {
+  --active_count_;
+  start_queued_datasets();
+}
+
+// Starts with a slot.
+Task<void> ShardReplicator::run_dataset(std::string dataset_path) {
+  const Result<std::optional<Dependency>> outcome = co_await attempt_replication(dataset_path);
+  const bool is_blocked = !outcome.is_ok() || outcome->has_value();
+  const bool is_suspended = is_blocked && suspended_count_ < kMaxSuspendedDatasets;
+  if (is_blocked && !is_suspended) co_await clock_.sleep_for(kRotationDelay);
+  release_slot();
+  if (is_suspended) {
+    ++suspended_count_;
+    const bool can_continue = outcome.is_ok() && co_await wait_for_dependency(**outcome);
+    if (!can_continue) co_await clock_.sleep_for(kRetryDelay);
+    --suspended_count_;
+    if (can_continue) {
+      queued_paths_.push_back(std::move(dataset_path));
+      co_return start_queued_datasets();
     }
   }
-  if (!status.is_ok()) co_await clock_.sleep_for(kRetryDelay);
-  active_paths_.erase(dataset_path);
-  dataset_ended_.notify_all();
+  awaited_sequences_.erase(dataset_path);
+  ++ended_count_;
+  poll_ended_.notify_all();
+}
+
+Task<Result<std::optional<Dependency>>> ShardReplicator::attempt_replication(std::string dataset_path) {
+  LinkShares& shares = resources_.link_shares;
+  DatasetReplicator replicator(resources_, dataset_path, shares.find_failure_code(dataset_path));
+  const std::uint64_t& awaited_sequence = awaited_sequences_.at(dataset_path);
+  const Status status = co_await replicator.replicate_dataset(
+      {.should_yield = [&](std::uint64_t sequence) { return !queued_paths_.empty() && sequence >= awaited_sequence; },
+       .may_idle = [this] { return active_count_ <= kMaxActiveDatasets / 2; }});
+  if (status.is_ok()) {
+    shares.record_success(dataset_path);
+    co_return replicator.get_dependency();
+  }
+  if (shares.record_failure(dataset_path, replicator.get_next_sequence(), status.get_error())) {
+    log_error("replication of dataset {} is held back at sequence {}: {}", dataset_path, replicator.get_next_sequence(),
+              status.get_error().message);
+  }
+  co_return status.get_error();
+}
+
+Task<bool> ShardReplicator::wait_for_dependency(Dependency dependency) {
+  pb::ExpediteDataset::Request request;
+  request.set_shard_id(to_integer(get_dataset_shard(resources_.local_client.get_settings(), dependency.dataset_path)));
+  request.set_dataset_path(dependency.dataset_path);
+  request.set_sequence(dependency.sequence);
+  // If the call fails, the dependency gets its slot in rotation.
+  (void)co_await resources_.local_client.get_router().call_leader<pb::ExpediteDataset>(
+      request, clock_.get_deadline(kExpediteTimeout));
+  co_return co_await watcher_.wait_for_dependency(std::move(dependency), clock_.get_deadline(kDependencyWait));
 }
 
 }  // namespace paldera

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <set>
+#include <deque>
+#include <map>
 #include <string>
 
 #include "replication/dataset_replicator.h"
@@ -8,25 +9,39 @@
 namespace paldera {
 
 // Finds the datasets of one shard of the primary that have unacknowledged events, and replicates a bounded number of
-// them at a time, in rotation.
+// them at a time, in rotation. A dataset that waits for another one holds no slot, because that one may need it.
 class ShardReplicator {
  public:
   ShardReplicator(ReplicationResources resources, ShardId shard_id);
 
   // Runs until it is cancelled.
   Task<void> replicate_shard();
+  // Gives the dataset the next free slot, which it keeps until it has fetched event `sequence`.
+  void expedite_dataset(const std::string& dataset_path, std::uint64_t sequence);
 
  private:
-  Task<void> discover_datasets();
-  Task<void> replicate_dataset(std::string dataset_path);
-  bool is_at_dataset_limit() const;
+  Task<Result<pb::ListDatasets::Response>> list_backlog(bool may_wait);
+  void start_queued_datasets();
+  Task<void> run_dataset(std::string dataset_path);
+  // Returns the dependency, if any, at which the attempt ended.
+  Task<Result<std::optional<Dependency>>> attempt_replication(std::string dataset_path);
+  // Returns whether the dependency was satisfied within a timeout.
+  Task<bool> wait_for_dependency(Dependency dependency);
+  void release_slot();
 
   ReplicationResources resources_;
   Clock& clock_;
   ShardId shard_id_;
-  std::set<std::string> active_paths_;
+  // The queued, active and suspended datasets, each with the last of its events that another dataset waits for.
+  std::map<std::string, std::uint64_t> awaited_sequences_;
+  std::deque<std::string> queued_paths_;
+  std::size_t active_count_ = 0;
+  std::size_t suspended_count_ = 0;
+  std::uint64_t ended_count_ = 0;
   std::string cursor_;
-  Condition dataset_ended_;
+  DependencyWatcher watcher_;
+  Condition queue_emptied_;
+  Condition poll_ended_;
   TaskGroup dataset_tasks_;
 };
 
