@@ -13,6 +13,7 @@ void add_wait_command(Command parent);
 void add_verify_command(Command parent);
 void add_manifest_commands(Command parent);
 void add_mutation_commands(Command parent);
+void add_restore_command(Command parent);
 void add_mount_command(Command parent);
 void add_status_command(Command parent);
 void add_status_token_command(Command parent);

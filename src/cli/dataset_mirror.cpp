@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "cli/exit_status.h"
+#include "cli/mirror_changes.h"
 
 namespace paldera {
 namespace {
@@ -11,22 +12,36 @@ namespace {
 constexpr std::uint32_t kEventPageSize = 1000;
 constexpr Duration kRetryDelay = 1s;
 
-// The digest ties the checkpoint to the history of one dataset.
-std::string format_checkpoint(const pb::Event& event) {
+// Precedes the checkpoint while its event is being applied.
+constexpr std::string_view kPendingPrefix = "pending ";
+
+std::string format_dataset_tag(std::string_view dataset_path) {
+  return format_checksum(compute_checksum(as_byte_span(dataset_path)));
+}
+
+// The time ties the checkpoint to one history of the dataset. A trimmed event has another time at each site.
+std::string format_checkpoint(std::string_view dataset_path, const pb::Event& event) {
+  return fmt::format("v2 {} {} {}", event.sequence(), event.type() == pb::EVENT_TYPE_TRIMMED ? 0 : event.time_unix_ns(),
+                     format_dataset_tag(dataset_path));
+}
+
+// Written by version 0.1.0, for renames.
+std::string format_version_1_checkpoint(const pb::Event& event) {
   return fmt::format("v1 {} {}", event.sequence(), format_checksum(event.digest()));
 }
 
-Status apply_rename(const OutputDirectory& directory, const pb::Event& event, const std::string& old_path,
-                    const std::string& new_path) {
-  // The entry is absent if it is older than --from, or if an interrupted run has renamed it.
-  if (directory.find_file_type(old_path)) RETURN_IF_ERROR(directory.rename_entry(old_path, new_path));
-  return directory.store_checkpoint(format_checkpoint(event));
+// True if the event takes a name away.
+bool is_vacating_event(const pb::Event& event) {
+  return event.type() == pb::EVENT_TYPE_RENAME || event.type() == pb::EVENT_TYPE_DELETE ||
+         event.type() == pb::EVENT_TYPE_REMOVE_DIRECTORY || event.type() == pb::EVENT_TYPE_TRIMMED;
 }
 
 }  // namespace
 
 Task<Result<pb::DatasetState>> DatasetMirror::mirror_events(std::uint64_t from_sequence, Client::EventVisitor visitor) {
   CO_RETURN_IF_ERROR(co_await load_checkpoint());
+  from_sequence_ = from_sequence;
+  if (checkpoint_sequence_) from_sequence = std::min(from_sequence, *checkpoint_sequence_ + 1);
   const Promise<Result<pb::DatasetState>> result;
   TaskGroup tasks;
   tasks.spawn_task([&]() -> Task<void> { result.set_value(co_await visit_applied_events(visitor)); });
@@ -41,9 +56,13 @@ Task<Result<pb::DatasetState>> DatasetMirror::mirror_events(std::uint64_t from_s
 
 // Ignores the checkpoint of another dataset.
 Task<Status> DatasetMirror::load_checkpoint() {
-  const std::string checkpoint = directory_.load_checkpoint();
+  std::string checkpoint = directory_.load_checkpoint();
+  const bool is_pending = checkpoint.starts_with(kPendingPrefix);
+  if (is_pending) checkpoint.erase(0, kPendingPrefix.size());
   std::uint64_t sequence = 0;
-  if (std::sscanf(checkpoint.c_str(), "v1 %" SCNu64, &sequence) != 1) co_return Status{};
+  if (std::sscanf(checkpoint.c_str(), "v%*d %" SCNu64, &sequence) != 1) co_return Status{};
+  const bool is_version_1 = checkpoint.starts_with("v1 ");
+  if (!is_version_1 && !checkpoint.ends_with(format_dataset_tag(dataset_path_))) co_return Status{};
   pb::ReadEvents::Request request;
   request.set_dataset_path(dataset_path_);
   request.set_from_sequence(1);
@@ -53,17 +72,34 @@ Task<Status> DatasetMirror::load_checkpoint() {
     if (page.has_error(ErrorCode::kNotFound)) break;
     CO_RETURN_IF_ERROR(page);
     for (const pb::Event& event : page->events()) {
-      if (event.type() != pb::EVENT_TYPE_RENAME) continue;
-      renames.add_rename(event.sequence(), event.old_path(), event.path());
-      if (format_checkpoint(event) != checkpoint) continue;
-      checkpoint_sequence_ = sequence;
-      applied_renames_ = std::move(renames);
-      co_return Status{};
+      if (event.type() == pb::EVENT_TYPE_RENAME) {
+        renames.add_rename(event.sequence(), event.old_path(), event.path());
+      } else if (is_vacating_event(event) && event.path() != dataset_path_) {
+        renames.add_rename(event.sequence(), event.path(), "");
+      }
+      if (format_checkpoint(dataset_path_, event) == checkpoint || format_version_1_checkpoint(event) == checkpoint) {
+        checkpoint_sequence_ = sequence;
+        has_earlier_events_ = true;
+        applied_renames_ = std::move(renames);
+        // No later event was applied, so repeating this one cannot affect a newer entry.
+        co_return is_pending ? co_await apply_vacating_event(event) : Status{};
+      }
+      if (event.type() == pb::EVENT_TYPE_TRIMMED && event.sequence() >= sequence) {
+        checkpoint_sequence_ = event.sequence() - 1;
+        has_earlier_events_ = event.sequence() > sequence;
+        co_return Status{};
+      }
     }
     if (page->next_sequence() <= request.from_sequence()) break;
     request.set_from_sequence(page->next_sequence());
   }
-  co_return Status{};
+  if (is_version_1) co_return Status{};
+  // Applying the events to a later or another state would mix the two.
+  const bool is_behind = request.from_sequence() <= sequence;
+  co_return make_error(is_behind ? ErrorCode::kNotReplicated : ErrorCode::kConflict,
+                       "{} has event {} of dataset {}, which {} at this site: use the other site or an empty output "
+                       "directory",
+                       directory_.get_display_path(""), sequence, dataset_path_, is_behind ? "is missing" : "differs");
 }
 
 Task<Error> DatasetMirror::visit_applied_events(const Client::EventVisitor& visitor) {
@@ -77,23 +113,62 @@ Task<Error> DatasetMirror::visit_applied_events(const Client::EventVisitor& visi
 Task<void> DatasetMirror::wait_for_pending_events() { co_await pending_slots_.acquire_permit(kMaxPendingEventCount); }
 
 Task<Status> DatasetMirror::start_event(pb::Event event) {
-  const std::string path =
-      event.path().empty() ? dataset_path_ : applied_renames_.get_final_path(event.path(), event.sequence());
-  CO_ASSIGN_OR_RETURN(std::string local_path, get_relative_path(path, dataset_path_));
   // Any other event may refer to a file that is still being downloaded.
   if (!is_file_event(event) && event.type() != pb::EVENT_TYPE_MAKE_DIRECTORY) co_await wait_for_pending_events();
+  if (is_vacating_event(event) && event.sequence() > checkpoint_sequence_.value_or(0)) {
+    CO_RETURN_IF_ERROR(co_await apply_vacating_event(event));
+    checkpoint_sequence_ = event.sequence();
+  } else if (!checkpoint_sequence_) {
+    CO_RETURN_IF_ERROR(co_await session_.get_loop().run_blocking(
+        [checkpoint = format_checkpoint(dataset_path_, event), directory = directory_] {
+          return directory.store_checkpoint(checkpoint);
+        }));
+    checkpoint_sequence_ = event.sequence();
+  }
+  has_earlier_events_ = true;
+  if (event.sequence() < from_sequence_) co_return Status{};
+
   const Promise<Status> outcome;
   Semaphore::Permit slot = co_await pending_slots_.acquire_permit();
   pending_events_.push({event, outcome, std::move(slot)});
-  if (is_file_event(event)) {
-    DownloadItem item{
-        dataset_path_, event.file_id(), {event.size(), event.checksum()}, event.path(), std::move(local_path)};
+  const std::string path = applied_renames_.get_final_path(event.path(), event.sequence());
+  if (path.empty() || is_vacating_event(event)) {
+    outcome.set_value(Status{});
+    co_return Status{};
+  }
+  CO_ASSIGN_OR_RETURN(std::string local_path, get_relative_path(path, dataset_path_));
+  CO_ASSIGN_OR_RETURN(const pb::Event creation, co_await find_creation_event(event));
+  if (is_file_event(creation)) {
+    DownloadItem item{.dataset_path = dataset_path_,
+                      .file_id = event.file_id(),
+                      .content = {event.size(), event.checksum()},
+                      .store_path = event.path(),
+                      .local_path = std::move(local_path),
+                      .creation_unix_ns = creation.time_unix_ns(),
+                      .keeps_superseded = true};
     co_await pool_.start_transfer(event.size(), download_event_file(std::move(item), outcome));
     co_return Status{};
   }
-  const Status status = co_await apply_namespace_event(std::move(event), std::move(local_path));
+  const Status status = co_await session_.get_loop().run_blocking(
+      [=, directory = directory_] { return apply_entry_event(directory, creation, local_path); });
   outcome.set_value(status);
   co_return status;
+}
+
+Task<Result<pb::Event>> DatasetMirror::find_creation_event(pb::Event event) {
+  if (event.type() != pb::EVENT_TYPE_RESTORE) co_return event;
+  pb::ReadEvents::Request request;
+  request.set_dataset_path(dataset_path_);
+  request.set_from_sequence(event.file_id());
+  request.set_limit(1);
+  while (true) {
+    const auto page = co_await session_.get_reader().read_events(request);
+    if (page.is_ok()) {
+      co_return !page->events().empty() && page->events(0).sequence() == event.file_id() ? page->events(0) : event;
+    }
+    if (!is_transient(page.get_error().code)) co_return page.get_error();
+    co_await session_.get_clock().sleep_for(kRetryDelay);
+  }
 }
 
 Task<Status> DatasetMirror::download_event_file(DownloadItem item, Promise<Status> outcome) {
@@ -111,28 +186,31 @@ Task<Status> DatasetMirror::download_event_file(DownloadItem item, Promise<Statu
   co_return Status{};
 }
 
-Task<Status> DatasetMirror::apply_namespace_event(pb::Event event, std::string local_path) {
-  std::string old_local_path;
+Task<Status> DatasetMirror::apply_vacating_event(pb::Event event) {
+  CO_ASSIGN_OR_RETURN(const std::string path, get_relative_path(event.path(), dataset_path_));
+  std::string old_path;
   if (event.type() == pb::EVENT_TYPE_RENAME) {
-    if (event.sequence() <= checkpoint_sequence_) co_return Status{};
-    CO_ASSIGN_OR_RETURN(old_local_path, get_relative_path(event.old_path(), dataset_path_));
+    CO_ASSIGN_OR_RETURN(old_path, get_relative_path(event.old_path(), dataset_path_));
   }
+  const auto change_directory = [=, directory = directory_, dataset_path = dataset_path_,
+                                 has_earlier_events = has_earlier_events_]() -> Status {
+    if (event.type() == pb::EVENT_TYPE_RENAME) return apply_rename(directory, old_path, path);
+    if (!path.empty()) return directory.remove_empty_directory(path) ? Status{} : directory.set_aside(path);
+    if (!has_earlier_events || event.type() != pb::EVENT_TYPE_TRIMMED) return {};
+    ASSIGN_OR_RETURN(const bool has_unknown_entry,
+                     set_aside_removed_files(directory, "", dataset_path, event.sequence()));
+    if (!has_unknown_entry) return {};
+    return make_error(ErrorCode::kConflict,
+                      "dataset {} was removed and its history trimmed, and {} has files or links that may belong to "
+                      "it: move them away, or use an empty output directory",
+                      dataset_path, directory.get_display_path(""));
+  };
+  const std::string checkpoint = format_checkpoint(dataset_path_, event);
   co_return co_await session_.get_loop().run_blocking([=, directory = directory_]() -> Status {
-    switch (event.type()) {
-      case pb::EVENT_TYPE_MAKE_DIRECTORY:
-        return directory.make_directory(local_path);
-      case pb::EVENT_TYPE_SYMLINK:
-      case pb::EVENT_TYPE_RESTORE:
-        return directory.make_symlink(local_path, event.symlink_target(), event.attributes());
-      case pb::EVENT_TYPE_RENAME:
-        return apply_rename(directory, event, old_local_path, local_path);
-      case pb::EVENT_TYPE_SET_ATTRIBUTES:
-        // A directory stays writable for the files to come.
-        if (directory.find_file_type(local_path) != S_IFREG) return {};
-        return directory.set_attributes(local_path, event.attributes());
-      default:
-        return {};
-    }
+    // A trimmed event is repeated by itself until its checkpoint is stored.
+    if (!path.empty()) RETURN_IF_ERROR(directory.store_checkpoint(std::string(kPendingPrefix) + checkpoint));
+    RETURN_IF_ERROR(change_directory());
+    return directory.store_checkpoint(checkpoint);
   });
 }
 

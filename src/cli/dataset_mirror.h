@@ -5,10 +5,10 @@
 
 namespace paldera {
 
-// Applies the events of a dataset to a local directory. Deletions are not applied.
+// Applies the events of a dataset to a local directory. Whatever an event deletes or replaces there is set aside.
 //
-// Renames cannot be applied twice, so the directory keeps a checkpoint: the last rename that it has seen. A later run
-// skips the renames up to there, and looks for older entries where those renames left them.
+// Renames and deletions cannot be applied twice, so the directory keeps a checkpoint: the last one that it has seen, or
+// else its first event. A later run skips those up to there, and looks for older entries where they left them.
 class DatasetMirror {
  public:
   DatasetMirror(Session& session, OutputDirectory directory, std::string dataset_path)
@@ -16,6 +16,7 @@ class DatasetMirror {
 
   // Files download concurrently, but `visitor` gets an event only when it and all earlier ones have been applied.
   // Stops at the first event that cannot be applied, except for a file that is damaged or purged in the store.
+  // Renames and deletions between the checkpoint and `from_sequence` are applied too, but not visited.
   Task<Result<pb::DatasetState>> mirror_events(std::uint64_t from_sequence, Client::EventVisitor visitor);
 
  private:
@@ -31,13 +32,17 @@ class DatasetMirror {
   Task<Error> visit_applied_events(const Client::EventVisitor& visitor);
   Task<void> wait_for_pending_events();
   Task<Status> start_event(pb::Event event);
+  // For a restore, the event that created the file or link, if the key may read it. Otherwise `event` itself.
+  Task<Result<pb::Event>> find_creation_event(pb::Event event);
   Task<Status> download_event_file(DownloadItem item, Promise<Status> outcome);
-  Task<Status> apply_namespace_event(pb::Event event, std::string local_path);
+  Task<Status> apply_vacating_event(pb::Event event);
 
   Session& session_;
   OutputDirectory directory_;
   std::string dataset_path_;
-  std::uint64_t checkpoint_sequence_ = 0;
+  std::uint64_t from_sequence_ = 1;
+  std::optional<std::uint64_t> checkpoint_sequence_;
+  bool has_earlier_events_ = false;  // Then a trimmed event stands for deletions that the directory has missed.
   RenameLog applied_renames_;
   Semaphore pending_slots_{kMaxPendingEventCount};
   AsyncQueue<PendingEvent> pending_events_;

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/text_format.h"
 #include "base/units.h"
+#include "cli/exit_status.h"
 
 namespace paldera {
 
@@ -14,6 +15,10 @@ std::string get_dataset_state_name(pb::DatasetState state) {
 
 std::string get_entry_type_name(const pb::Entry& entry) {
   return format_enum_name(pb::EntryType_Name(entry.type()), "ENTRY_TYPE_");
+}
+
+void print_aborted_notice(std::string_view dataset_path) {
+  print_notice(fmt::format("dataset {} was aborted", dataset_path));
 }
 
 JsonObject describe_deleted_file(const pb::DeletedFile& file) {

@@ -13,6 +13,8 @@ std::string get_dataset_state_name(pb::DatasetState state);
 // "file", "directory" or "symlink".
 std::string get_entry_type_name(const pb::Entry& entry);
 
+void print_aborted_notice(std::string_view dataset_path);
+
 // Has no field "type".
 JsonObject describe_deleted_file(const pb::DeletedFile& file);
 std::string format_deleted_file(const pb::DeletedFile& file);

@@ -22,7 +22,8 @@ Result<std::shared_ptr<PendingFile>> write_batch(const OutputDirectory& director
 }  // namespace
 
 Task<Status> download_file(EventLoop& loop, TransferPool& pool, FileReader& reader, OutputDirectory directory,
-                           std::string local_path) {
+                           DownloadItem item) {
+  const std::string& local_path = item.local_path;
   std::shared_ptr<PendingFile> file;
   BufferList batch;
   const auto consume_buffer = [&](Buffer buffer) -> Task<Status> {
@@ -35,9 +36,13 @@ Task<Status> download_file(EventLoop& loop, TransferPool& pool, FileReader& read
     co_return Status{};
   };
   CO_RETURN_IF_ERROR(co_await reader.stream_range(0, reader.get_entry().size(), consume_buffer));
-  CO_RETURN_IF_ERROR(co_await loop.run_blocking([=, attributes = reader.get_entry().attributes()]() -> Status {
+  CO_RETURN_IF_ERROR(co_await loop.run_blocking([=, entry = reader.get_entry()]() -> Status {
     ASSIGN_OR_RETURN(const std::shared_ptr<PendingFile> complete_file, write_batch(directory, local_path, file, batch));
-    return complete_file->publish_file(attributes);
+    complete_file->record_source({item.dataset_path, entry.sequence(), entry.creation_unix_ns()});
+    if (item.keeps_superseded && directory.find_file_type(local_path) && !complete_file->equals_existing_file()) {
+      RETURN_IF_ERROR(directory.set_aside(local_path));
+    }
+    return complete_file->publish_file(entry.attributes());
   }));
   pool.count_file();
   co_return Status{};
@@ -45,13 +50,17 @@ Task<Status> download_file(EventLoop& loop, TransferPool& pool, FileReader& read
 
 Task<Status> download_missing_file(Session& session, TransferPool& pool, OutputDirectory directory, DownloadItem item) {
   EventLoop& loop = session.get_loop();
-  if (co_await loop.run_blocking([=] { return directory.has_content(item.local_path, item.content); })) {
+  if (co_await loop.run_blocking([=] {
+        return directory.find_source(item.local_path) ==
+                   FileSource{item.dataset_path, item.file_id, item.creation_unix_ns} &&
+               directory.has_content(item.local_path, item.content);
+      })) {
     pool.count_skipped_file();
     co_return Status{};
   }
   const auto reader = co_await session.get_reader().open_file_by_id(item.dataset_path, item.file_id);
   if (!reader.is_ok()) co_return add_path_context(reader.get_error(), item.store_path);
-  co_return add_path_context(co_await download_file(loop, pool, **reader, directory, item.local_path), item.store_path);
+  co_return add_path_context(co_await download_file(loop, pool, **reader, directory, item), item.store_path);
 }
 
 Result<std::string> get_relative_path(std::string_view path, std::string_view directory) {

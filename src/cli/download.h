@@ -7,20 +7,22 @@
 
 namespace paldera {
 
-// Copies the file of `reader` to `local_path` in `directory`, whole or not at all, and counts it in `pool`.
-Task<Status> download_file(EventLoop& loop, TransferPool& pool, FileReader& reader, OutputDirectory directory,
-                           std::string local_path);
-
 struct DownloadItem {
   std::string dataset_path;
   std::uint64_t file_id = 0;
   ContentSummary content;
   std::string store_path;  // For messages.
   std::string local_path;
+  std::int64_t creation_unix_ns = 0;
+  bool keeps_superseded = false;  // Other content at `local_path` is set aside instead of replaced.
 };
 
+// Copies the file of `reader` to item.local_path in `directory`, whole or not at all, and counts it in `pool`.
+Task<Status> download_file(EventLoop& loop, TransferPool& pool, FileReader& reader, OutputDirectory directory,
+                           DownloadItem item);
+
 // As download_file(), by file id, so that a rename in the store does not disturb it. Skips the download if the local
-// file has the same content.
+// file is an unchanged download of the same stored file; equal size and checksum alone do not show that.
 Task<Status> download_missing_file(Session& session, TransferPool& pool, OutputDirectory directory, DownloadItem item);
 
 // Returns `path`, which must lie within the store directory `directory`, relative to it.

@@ -53,9 +53,12 @@ void add_follow_command(Command parent) {
                        store_parsed(options.dataset_path, normalize_path));
   command.add_option("--from", "N", "First sequence number (default: 1)",
                      store_parsed(options.from_sequence, parse_unsigned_integer));
-  command.add_option("--output-directory", "DIR", "Download each file before its event is printed, and apply renames",
+  command.add_option("--output-directory", "DIR",
+                     "Download each file before its event is printed, and apply renames and deletions",
                      store_parsed(options.output_directory, copy_text));
-  command.set_footer("Exit status 1 means that the dataset was aborted or that an event could not be applied.");
+  command.set_footer(
+      "Local files that are deleted or replaced move to DIR/.paldera-superseded.\n"
+      "Exit status 1 means that the dataset was aborted or that an event could not be applied.");
   command.set_reader_action([&options](Session& session) { return run_follow(session, options); },
                             /*waits_for_site=*/true);
 }

@@ -5,6 +5,7 @@
 
 #include "base/path.h"
 #include "cli/commands.h"
+#include "cli/complete_walk.h"
 #include "cli/download.h"
 #include "topology/datasets.h"
 
@@ -18,6 +19,7 @@ struct GetOptions {
   std::string local_path;
   bool is_recursive = false;
   bool refuses_redirect = false;
+  bool accepts_prefix = false;
 };
 
 Task<Status> stream_to_descriptor(Session& session, TransferPool& pool, FileReader& reader, int descriptor) {
@@ -56,7 +58,10 @@ Task<Status> download_single_file(Session& session, TransferPool& pool, const Ge
   CO_ASSIGN_OR_RETURN(
       const OutputDirectory directory,
       OutputDirectory::open_root(target.has_parent_path() ? target.parent_path() : ".", has_trailing_slash));
-  co_return co_await download_file(loop, pool, *reader, directory, target.filename());
+  const DownloadItem item{
+      .dataset_path = std::string(get_entry_dataset(session.get_reader().get_settings(), options.store_path)),
+      .local_path = target.filename()};
+  co_return co_await download_file(loop, pool, *reader, directory, item);
 }
 
 class TreeDownloader {
@@ -64,9 +69,9 @@ class TreeDownloader {
   TreeDownloader(Session& session, TransferPool& pool, OutputDirectory directory, std::string store_root)
       : session_(session), pool_(pool), directory_(std::move(directory)), store_root_(std::move(store_root)) {}
 
-  Task<Status> download_tree() {
-    const Status status = co_await session_.get_reader().walk_tree(
-        store_root_, [this](pb::Entry entry) { return visit_entry(std::move(entry)); });
+  Task<Status> download_tree(CompleteWalk& walk) {
+    const Status status =
+        co_await walk.walk_tree(store_root_, [this](pb::Entry entry) { return visit_entry(std::move(entry)); });
     co_await pool_.join_transfers();
     // Last and deepest first, because writing into a directory changes its time, and its mode may forbid writing.
     for (; !directory_attributes_.empty(); directory_attributes_.pop_back()) {
@@ -87,7 +92,8 @@ class TreeDownloader {
                         .file_id = entry.sequence(),
                         .content = {entry.size(), entry.checksum()},
                         .store_path = entry.path(),
-                        .local_path = local_path};
+                        .local_path = local_path,
+                        .creation_unix_ns = entry.creation_unix_ns()};
       co_await pool_.start_transfer(entry.size(), download_missing_file(session_, pool_, directory_, std::move(item)));
       co_return Status{};
     }
@@ -108,7 +114,7 @@ class TreeDownloader {
   std::vector<std::pair<std::string, pb::Attributes>> directory_attributes_;
 };
 
-Task<Status> download_path(Session& session, TransferPool& pool, const GetOptions& options) {
+Task<Status> download_path(Session& session, TransferPool& pool, CompleteWalk& walk, const GetOptions& options) {
   if (!options.is_recursive) co_return co_await download_single_file(session, pool, options);
   const Result<pb::Entry> entry = co_await session.get_reader().look_up_entry(options.store_path);
   if (!entry.is_ok() && !entry.has_error(ErrorCode::kNotReplicated)) co_return entry.get_error();
@@ -122,7 +128,7 @@ Task<Status> download_path(Session& session, TransferPool& pool, const GetOption
   if (local_root == "." || options.local_path.ends_with('/')) local_root /= get_base_name(options.store_path);
   CO_ASSIGN_OR_RETURN(OutputDirectory directory, OutputDirectory::open_root(local_root, true));
   TreeDownloader downloader(session, pool, std::move(directory), options.store_path);
-  co_return co_await downloader.download_tree();
+  co_return co_await downloader.download_tree(walk);
 }
 
 Task<Status> run_get(Session& session, const GetOptions& options) {
@@ -131,12 +137,14 @@ Task<Status> run_get(Session& session, const GetOptions& options) {
     co_return Error{ErrorCode::kInvalidArgument, "-r cannot write to standard output"};
   }
   TransferPool pool(session);
-  const Status status = co_await download_path(session, pool, options);
+  CompleteWalk walk(session, options.accepts_prefix);
+  const Status status = co_await download_path(session, pool, walk, options);
   if (status.has_error(ErrorCode::kIsDirectory)) {
     co_return make_error(ErrorCode::kIsDirectory, "{} is a directory: pass -r to download it", options.store_path);
   }
   CO_RETURN_IF_ERROR(add_path_context(status, options.store_path));
-  if (options.local_path != "-") co_await session.print_result(pool.get_summary(), "");
+  const JsonObject summary = options.is_recursive ? walk.extend_summary(pool.get_summary()) : pool.get_summary();
+  if (options.local_path != "-") co_await session.print_result(summary, "");
   co_return Status{};
 }
 
@@ -150,9 +158,10 @@ void add_get_command(Command parent) {
   command.add_flag("-r,--recursive", "Download a directory with everything below it", options.is_recursive);
   command.add_flag("--no-redirect", "At the replica site, exit with 4 instead of reading from the primary",
                    options.refuses_redirect);
+  add_prefix_flag(command, options.accepts_prefix);
   command.set_footer(
       "A local path that ends in '/' is a directory to download into. A local file appears whole or not at all.\n"
-      "Repeating 'get -r' skips the files whose size and checksum match.");
+      "Repeating 'get -r' skips the files that it has downloaded and that are unchanged.");
   command.set_reader_action([&options](Session& session) { return run_get(session, options); });
 }
 

@@ -1,8 +1,11 @@
 #include "base/log.h"
 #include "base/path.h"
 #include "cli/commands.h"
+#include "cli/descriptions.h"
 #include "cli/formatting.h"
 #include "cli/session.h"
+#include "client/deleted_files.h"
+#include "topology/datasets.h"
 
 namespace paldera {
 namespace {
@@ -10,20 +13,62 @@ namespace {
 struct ListingOptions {
   std::string path;
   bool is_recursive = false;
+  bool lists_deleted_files = false;
 };
 
-std::string get_type_name(const pb::Entry& entry) {
-  return format_enum_name(pb::EntryType_Name(entry.type()), "ENTRY_TYPE_");
-}
+// The states of the datasets that a listing has met, as this site has them.
+class DatasetStates {
+ public:
+  explicit DatasetStates(StoreReader& reader) : reader_(reader) {}
+
+  // The dataset that `entry` is, or else the one that holds it.
+  std::string get_dataset_path(const pb::Entry& entry) const {
+    const pb::SiteSettings& settings = reader_.get_settings();
+    return std::string(entry.type() == pb::ENTRY_TYPE_DIRECTORY ? get_directory_dataset(settings, entry.path())
+                                                                : get_entry_dataset(settings, entry.path()));
+  }
+
+  // Nothing if the key may not read the state, or if the dataset has just been removed.
+  Task<Result<std::optional<pb::DatasetState>>> read_state(pb::Entry entry) {
+    const std::string dataset_path = get_dataset_path(entry);
+    if (const auto known = states_.find(dataset_path); known != states_.end()) co_return known->second;
+    pb::ReadEvents::Request request;
+    request.set_dataset_path(dataset_path);
+    const Result<pb::ReadEvents::Response> response = co_await reader_.read_events(request);
+    if (response.has_error(ErrorCode::kPermissionDenied) || response.has_error(ErrorCode::kNotFound)) {
+      co_return states_[dataset_path] = std::nullopt;
+    }
+    CO_RETURN_IF_ERROR(response);
+    // A dataset that was created again keeps its tombstone until its first event.
+    const pb::DatasetState state = response->dataset().state();
+    co_return states_[dataset_path] = state == pb::DATASET_STATE_REMOVED ? pb::DATASET_STATE_OPEN : state;
+  }
+
+  // Reads the states of the datasets among `page` concurrently. read_state() reports any error.
+  Task<void> prefetch_states(const pb::ListDirectory::Response& page) {
+    std::vector<Task<Result<std::optional<pb::DatasetState>>>> reads;
+    for (const pb::Entry& entry : page.entries()) {
+      if (get_dataset_path(entry) == entry.path()) reads.push_back(read_state(entry));
+      if (reads.size() == kMaxConcurrentReadCount) co_await wait_for_all(std::exchange(reads, {}));
+    }
+    co_await wait_for_all(std::move(reads));
+  }
+
+ private:
+  static constexpr std::size_t kMaxConcurrentReadCount = 16;
+
+  StoreReader& reader_;
+  std::map<std::string, std::optional<pb::DatasetState>> states_;
+};
 
 std::int64_t get_modification_time(const pb::Entry& entry) {
   const pb::Attributes& attributes = entry.attributes();
   return attributes.has_modification_unix_ns() ? attributes.modification_unix_ns() : entry.creation_unix_ns();
 }
 
-JsonObject describe_entry(const pb::Entry& entry) {
+JsonObject describe_entry(const pb::Entry& entry, std::optional<pb::DatasetState> dataset_state) {
   JsonObject json;
-  json.add_string("path", entry.path()).add_string("type", get_type_name(entry)).add_number("size", entry.size());
+  json.add_string("path", entry.path()).add_string("type", get_entry_type_name(entry)).add_number("size", entry.size());
   if (entry.type() == pb::ENTRY_TYPE_FILE) {
     json.add_string("checksum", format_checksum(entry.checksum()));
   } else {
@@ -35,6 +80,7 @@ JsonObject describe_entry(const pb::Entry& entry) {
   if (entry.type() == pb::ENTRY_TYPE_SYMLINK) json.add_string("target", entry.symlink_target());
   if (entry.is_incomplete()) json.add_boolean("incomplete", true);
   if (entry.is_lost()) json.add_boolean("lost", true);
+  if (dataset_state) json.add_string("dataset_state", get_dataset_state_name(*dataset_state));
   return json;
 }
 
@@ -47,29 +93,54 @@ std::string format_annotated_path(const pb::Entry& entry) {
   return text;
 }
 
-Task<Status> print_entry(Session& session, pb::Entry entry) {
+Task<Status> print_entry(Session& session, DatasetStates& states, pb::Entry entry) {
+  CO_ASSIGN_OR_RETURN(const std::optional<pb::DatasetState> state, co_await states.read_state(entry));
   if (session.get_options().prints_json) {
-    co_await session.print_line(describe_entry(entry).get_text());
+    co_await session.print_line(describe_entry(entry, state).get_text());
   } else {
+    std::string text = format_annotated_path(entry);
+    // Beamline and proposal directories normally stay open.
+    const bool is_scan =
+        get_path_depth(entry.path()) == get_dataset_depth(session.get_reader().get_settings(), entry.path());
+    if (state && states.get_dataset_path(entry) == entry.path() && (is_scan || state != pb::DATASET_STATE_OPEN)) {
+      text += fmt::format(" ({})", get_dataset_state_name(*state));
+    }
     co_await session.print_line(
         fmt::format("{:>9}  {}  {:<11}  {}", entry.type() == pb::ENTRY_TYPE_FILE ? format_size(entry.size()) : "-",
                     format_unix_time(get_modification_time(entry)), entry.is_remote_safe() ? "remote-safe" : "local",
-                    escape_control_characters(format_annotated_path(entry))));
+                    escape_control_characters(text)));
   }
   co_return Status{};
 }
 
+Task<Status> list_deleted_files(Session& session, const ListingOptions& options) {
+  if (!session.has_client()) co_return Error{ErrorCode::kInvalidArgument, "--deleted needs --config, not an endpoint"};
+  co_return co_await visit_deleted_files(session.get_client(), options.path, [&](pb::DeletedFile file) -> Task<Status> {
+    const pb::Entry& entry = file.entry();
+    if (options.is_recursive || entry.path() == options.path || get_parent_path(entry.path()) == options.path) {
+      co_await session.print_result(describe_deleted_file(file).add_string("type", get_entry_type_name(entry)),
+                                    format_deleted_file(file));
+    }
+    co_return Status{};
+  });
+}
+
 Task<Status> run_ls(Session& session, const ListingOptions& options) {
+  if (options.lists_deleted_files) co_return co_await list_deleted_files(session, options);
   StoreReader& client = session.get_reader();
   CO_ASSIGN_OR_RETURN(pb::Entry root, co_await client.look_up_entry(options.path));
-  if (root.type() != pb::ENTRY_TYPE_DIRECTORY) co_return co_await print_entry(session, std::move(root));
+  DatasetStates states(client);
+  CO_ASSIGN_OR_RETURN(const std::optional<pb::DatasetState> state, co_await states.read_state(root));
+  if (state == pb::DATASET_STATE_ABORTED) print_aborted_notice(states.get_dataset_path(root));
+  if (root.type() != pb::ENTRY_TYPE_DIRECTORY) co_return co_await print_entry(session, states, std::move(root));
   if (options.is_recursive) {
     co_return co_await client.walk_tree(
-        options.path, [&](pb::Entry entry) { return print_entry(session, std::move(entry)); }, true);
+        options.path, [&](pb::Entry entry) { return print_entry(session, states, std::move(entry)); }, true);
   }
   for (ListRequest request{.path = options.path, .computes_directory_safety = true};;) {
     CO_ASSIGN_OR_RETURN(const pb::ListDirectory::Response page, co_await client.list_directory(request));
-    for (const pb::Entry& entry : page.entries()) CO_RETURN_IF_ERROR(co_await print_entry(session, entry));
+    co_await states.prefetch_states(page);
+    for (const pb::Entry& entry : page.entries()) CO_RETURN_IF_ERROR(co_await print_entry(session, states, entry));
     if (!page.has_more() || page.entries().empty()) co_return Status{};
     request.start_after = get_sort_key(*page.entries().rbegin());
     request.at_sequence = page.at_sequence();
@@ -80,10 +151,16 @@ Task<Status> run_stat(Session& session, const ListingOptions& options) {
   Client& client = session.get_client();
   CO_ASSIGN_OR_RETURN(pb::Entry entry, co_await client.look_up_entry(options.path));
   entry.set_is_remote_safe(co_await client.compute_remote_safety(entry));
-  JsonObject json = describe_entry(entry);
+  DatasetStates states(client);
+  CO_ASSIGN_OR_RETURN(const std::optional<pb::DatasetState> state, co_await states.read_state(entry));
+  JsonObject json = describe_entry(entry, state);
   std::string text;
   append_report_line(text, "Path", format_annotated_path(entry));
-  append_report_line(text, "Type", get_type_name(entry));
+  append_report_line(text, "Type", get_entry_type_name(entry));
+  if (state) {
+    append_report_line(text, "Dataset",
+                       fmt::format("{} ({})", states.get_dataset_path(entry), get_dataset_state_name(*state)));
+  }
   append_report_line(text, "Sequence number", std::to_string(entry.sequence()));
   append_report_line(text, "Modified", format_unix_time(get_modification_time(entry)));
   append_report_line(text, "Remote-safe", entry.is_remote_safe() ? "yes" : "no");
@@ -113,6 +190,7 @@ void add_listing_commands(Command parent) {
   Command ls = parent.add_command("ls", "List a directory");
   ls.add_argument("PATH", "Store path", store_parsed(options.path, normalize_path));
   ls.add_flag("-r,--recursive", "List everything below the directory, across datasets", options.is_recursive);
+  ls.add_flag("--deleted", "List the deleted files that can be restored, instead", options.lists_deleted_files);
   ls.set_reader_action([&options](Session& session) { return run_ls(session, options); });
 
   Command stat = parent.add_command("stat", "Show one entry, with the tier and margin of a file");

@@ -26,6 +26,7 @@ int main(int argc, char** argv) {
   add_verify_command(root);
   add_manifest_commands(root);
   add_mutation_commands(root);
+  add_restore_command(root);
   add_mount_command(root);
   add_status_command(root);
   add_status_token_command(root);

@@ -1,16 +1,20 @@
 #include "cli/manifest.h"
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <sstream>
 
 #include "base/path.h"
+#include "cli/descriptions.h"
 #include "http/message.h"
 
 namespace paldera {
 namespace {
 
 constexpr std::string_view kFormatName = "paldera-manifest ";
-constexpr std::string_view kHeaderPrefix = "paldera-manifest 1 crc-64/xz ";
+constexpr std::string_view kHeaderPrefix = "paldera-manifest 2 crc-64/xz ";
+constexpr std::string_view kVersion1HeaderPrefix = "paldera-manifest 1 crc-64/xz ";
+constexpr std::string_view kDatasetPrefix = "dataset ";
 constexpr std::string_view kTrailerPrefix = "end ";
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
@@ -25,20 +29,42 @@ Status parse_file_line(const std::string& line, Manifest& manifest) {
   }
   ASSIGN_OR_RETURN(std::string path, http::decode_percent(encoded_path));
   RETURN_IF_ERROR(validate_path("/" + path));
-  if (!manifest.try_emplace(std::move(path), summary).second) return Error{ErrorCode::kIoError, "the path is repeated"};
+  if (!manifest.files.try_emplace(std::move(path), summary).second)
+    return Error{ErrorCode::kIoError, "the path is repeated"};
+  return {};
+}
+
+Status parse_dataset_line(const std::string& line, Manifest& manifest) {
+  DatasetCopy& dataset = manifest.datasets.emplace_back();
+  std::string state_name;
+  std::string completeness;
+  std::string encoded_path;
+  std::istringstream fields(line.substr(kDatasetPrefix.size()));
+  if (!(fields >> state_name >> completeness >> encoded_path) || !fields.eof() ||
+      !pb::DatasetState_Parse("DATASET_STATE_" + boost::to_upper_copy(state_name), &dataset.state) ||
+      (completeness != "complete" && completeness != "prefix")) {
+    return Error{ErrorCode::kIoError, "expected dataset open|finished|aborted complete|prefix PATH"};
+  }
+  dataset.is_complete = completeness == "complete";
+  ASSIGN_OR_RETURN(dataset.path, http::decode_percent(encoded_path));
   return {};
 }
 
 Status check_header(std::string_view line) {
-  if (line.starts_with(kHeaderPrefix)) return {};
-  return Error{ErrorCode::kIoError,
-               line.starts_with(kFormatName) ? "the manifest's format version is not 1" : "this is not a manifest"};
+  if (line.starts_with(kHeaderPrefix) || line.starts_with(kVersion1HeaderPrefix)) return {};
+  return Error{ErrorCode::kIoError, line.starts_with(kFormatName) ? "the manifest's format version is not 1 or 2"
+                                                                  : "this is not a manifest"};
 }
 
 }  // namespace
 
 std::string ManifestFormatter::format_header(std::string_view directory) {
   return record_line(fmt::format("{}{}", kHeaderPrefix, encode_path(directory)));
+}
+
+std::string ManifestFormatter::format_dataset(const DatasetCopy& dataset) {
+  return record_line(fmt::format("{}{} {} {}", kDatasetPrefix, get_dataset_state_name(dataset.state),
+                                 dataset.is_complete ? "complete" : "prefix", encode_path(dataset.path)));
 }
 
 std::string ManifestFormatter::format_file(std::string_view relative_path, ContentSummary summary) {
@@ -77,6 +103,8 @@ Result<Manifest> parse_manifest(std::istream& input) {
       has_trailer = true;
       if (line != formatter.format_trailer())
         status = Error{ErrorCode::kIoError, "the manifest's own checksum is wrong"};
+    } else if (line.starts_with(kDatasetPrefix)) {
+      status = parse_dataset_line(line, manifest);
     } else {
       status = parse_file_line(line, manifest);
     }

@@ -3,6 +3,8 @@
 
 #include "base/path.h"
 #include "cli/commands.h"
+#include "cli/complete_walk.h"
+#include "cli/descriptions.h"
 #include "cli/manifest.h"
 #include "cli/transfer_pool.h"
 
@@ -13,25 +15,33 @@ struct ManifestOptions {
   std::string store_path;
   std::string manifest_path;
   std::string local_directory;
+  bool accepts_prefix = false;
 };
 
-Task<Status> export_manifest(Session& session, const std::string& directory) {
+Task<Status> export_manifest(Session& session, const ManifestOptions& options) {
+  const std::string& directory = options.store_path;
   if (session.get_options().prints_json) {
     co_return Error{ErrorCode::kInvalidArgument, "a manifest has no JSON form: use ls -r --json"};
   }
-  CO_ASSIGN_OR_RETURN(const pb::Entry root, co_await session.get_client().look_up_entry(directory));
+  CO_ASSIGN_OR_RETURN(const pb::Entry root, co_await session.get_reader().look_up_entry(directory));
   if (root.type() != pb::ENTRY_TYPE_DIRECTORY) {
     co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", directory);
   }
   const std::size_t prefix_size = directory == "/" ? 1 : directory.size() + 1;
   ManifestFormatter formatter;
   co_await session.print_line(formatter.format_header(directory));
-  CO_RETURN_IF_ERROR(co_await session.get_client().walk_tree(directory, [&](pb::Entry entry) -> Task<Status> {
+  const auto print_file = [&](pb::Entry entry) -> Task<Status> {
     if (entry.type() != pb::ENTRY_TYPE_FILE) co_return Status{};
     co_await session.print_line(
         formatter.format_file(entry.path().substr(prefix_size), {entry.size(), entry.checksum()}));
     co_return Status{};
-  }));
+  };
+  const auto print_dataset = [&](DatasetCopy dataset) -> Task<Status> {
+    co_await session.print_line(formatter.format_dataset(dataset));
+    co_return Status{};
+  };
+  CompleteWalk walk(session, options.accepts_prefix);
+  CO_RETURN_IF_ERROR(co_await walk.walk_tree(directory, print_file, print_dataset));
   co_await session.print_line(formatter.format_trailer());
   co_return Status{};
 }
@@ -64,13 +74,31 @@ Task<Status> verify_local_file(Session& session, TransferPool& pool, std::string
   co_return Status{};
 }
 
+// Returns a JSON object for each dataset.
+std::vector<JsonObject> report_datasets(Session& session, const Manifest& manifest, bool accepts_prefix) {
+  std::vector<JsonObject> descriptions;
+  for (const DatasetCopy& dataset : manifest.datasets) {
+    descriptions.push_back(JsonObject()
+                               .add_string("path", dataset.path)
+                               .add_string("dataset_state", get_dataset_state_name(dataset.state))
+                               .add_boolean("complete", dataset.is_complete));
+    if (dataset.state == pb::DATASET_STATE_ABORTED) print_aborted_notice(dataset.path);
+    if (dataset.is_complete) continue;
+    report_incompleteness(session,
+                          make_error(ErrorCode::kNotReplicated,
+                                     "the manifest lists only the replicated prefix of dataset {}", dataset.path),
+                          accepts_prefix);
+  }
+  return descriptions;
+}
+
 Task<Status> verify_manifest(Session& session, const ManifestOptions& options) {
   CO_ASSIGN_OR_RETURN(const Manifest manifest, load_manifest(options.manifest_path));
   if (std::error_code ignored; !std::filesystem::is_directory(options.local_directory, ignored)) {
     co_return make_error(ErrorCode::kIoError, "{} is not a directory", options.local_directory);
   }
   TransferPool pool(session);
-  for (const auto& [relative_path, expected] : manifest) {
+  for (const auto& [relative_path, expected] : manifest.files) {
     const std::string path = options.local_directory + "/" + relative_path;
     co_await pool.start_transfer(expected.size, verify_local_file(session, pool, path, expected));
   }
@@ -78,7 +106,8 @@ Task<Status> verify_manifest(Session& session, const ManifestOptions& options) {
   co_await session.print_result(JsonObject()
                                     .add_number("file_count", pool.get_file_count())
                                     .add_number("byte_count", pool.get_byte_count())
-                                    .add_number("error_count", pool.get_error_count()),
+                                    .add_number("error_count", pool.get_error_count())
+                                    .add_array("datasets", report_datasets(session, manifest, options.accepts_prefix)),
                                 fmt::format("{} files ({}) match the manifest; {} failed", pool.get_file_count(),
                                             format_size(pool.get_byte_count()), pool.get_error_count()));
   co_return Status{};
@@ -92,11 +121,13 @@ void add_manifest_commands(Command parent) {
 
   Command export_files = manifest.add_command("export", "Print the size and checksum of every file below PATH");
   export_files.add_argument("PATH", "A dataset or another directory", store_parsed(options.store_path, normalize_path));
-  export_files.set_client_action([&options](Session& session) { return export_manifest(session, options.store_path); });
+  add_prefix_flag(export_files, options.accepts_prefix);
+  export_files.set_reader_action([&options](Session& session) { return export_manifest(session, options); });
 
   Command verify = manifest.add_command("verify", "Check the files in DIR against a manifest, without a site or a key");
   verify.add_argument("MANIFEST", "The output of 'manifest export'", store_text(options.manifest_path));
   verify.add_argument("DIR", "The local copy of the exported directory", store_text(options.local_directory));
+  add_prefix_flag(verify, options.accepts_prefix);
   verify.set_session_action([&options](Session& session) { return verify_manifest(session, options); });
 }
 

@@ -33,12 +33,6 @@ Task<Status> move_entry(Session& session, const MutationOptions& options, std::s
   co_return to_status(co_await client.rename_entry(path, target));
 }
 
-Task<Status> restore_file(Session& session, const MutationOptions&, std::string path) {
-  pb::Mutation mutation;
-  mutation.mutable_restore_file()->set_path(path);
-  co_return to_status(co_await session.get_client().apply_mutation(std::move(mutation)));
-}
-
 Task<Status> remove_tree(Session& session, std::string root) {
   Client& client = session.get_client();
   std::vector<std::string> directories = {root};
@@ -109,9 +103,6 @@ void add_mutation_commands(Command parent) {
   Command rm = add_command("rm", "Delete files; they can be restored until they are purged", remove_entry);
   rm.add_repeated_argument("PATH", "Store paths", 1, append_path);
   rm.add_flag("-r,--recursive", "Remove directories with everything below them", options.is_recursive);
-
-  Command restore = add_command("restore", "Restore the most recently deleted file of each path", restore_file);
-  restore.add_repeated_argument("PATH", "Store paths", 1, append_path);
 }
 
 }  // namespace paldera

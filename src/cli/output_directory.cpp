@@ -5,10 +5,14 @@
 #include <unistd.h>
 
 #include <array>
+#include <climits>
 #include <filesystem>
+#include <numeric>
 #include <random>
+#include <sstream>
 
 #include "base/path.h"
+#include "base/units.h"
 
 namespace paldera {
 namespace {
@@ -16,6 +20,8 @@ namespace {
 constexpr int kDirectoryFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
 constexpr const char* kCheckpointAttribute = "user.paldera.checkpoint";
 constexpr const char* kCheckpointFileName = ".paldera-checkpoint";
+constexpr const char* kSourceAttribute = "user.paldera.source";
+constexpr const char* kSupersededDirectoryName = ".paldera-superseded";
 constexpr std::size_t kMaxCheckpointBytes = 256;
 
 std::string generate_temporary_name() {
@@ -38,6 +44,12 @@ mode_t get_local_mode(const pb::Attributes& attributes) { return attributes.mode
 // Some file systems, such as FAT and CIFS, refuse attributes. The data is still right.
 bool is_attribute_error(int result) { return result != 0 && errno != EPERM && errno != EOPNOTSUPP; }
 
+// Not open unless `name` is a regular file, because opening a device or a named pipe has effects.
+FileDescriptor open_regular_file(const FileDescriptor& directory, const std::string& name, struct stat& status) {
+  if (fstatat(directory.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0 || !S_ISREG(status.st_mode)) return {};
+  return FileDescriptor(openat(directory.get(), name.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+}
+
 }  // namespace
 
 Result<std::shared_ptr<PendingFile>> PendingFile::create(FileDescriptor directory, std::string name,
@@ -46,12 +58,12 @@ Result<std::shared_ptr<PendingFile>> PendingFile::create(FileDescriptor director
   static const bool has_proc = access("/proc/self/fd", X_OK) == 0;
   auto pending = std::make_shared<PendingFile>();
   if (has_proc) {
-    pending->file_ = FileDescriptor(openat(directory.get(), ".", O_TMPFILE | O_WRONLY | O_CLOEXEC, DEFFILEMODE));
+    pending->file_ = FileDescriptor(openat(directory.get(), ".", O_TMPFILE | O_RDWR | O_CLOEXEC, DEFFILEMODE));
   }
   if (!pending->file_.is_open()) {
     const std::string temporary_name = generate_temporary_name();
     pending->file_ = FileDescriptor(
-        openat(directory.get(), temporary_name.c_str(), O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC, DEFFILEMODE));
+        openat(directory.get(), temporary_name.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, DEFFILEMODE));
     if (!pending->file_.is_open()) return make_system_error(errno, display_path);
     pending->temporary_name_ = temporary_name;
   }
@@ -72,6 +84,25 @@ Status PendingFile::append_data(const BufferList& buffers) {
     }
   }
   return {};
+}
+
+void PendingFile::record_source(const FileSource& source) {
+  const std::string text = fmt::format("{} {} {}", source.file_id, source.creation_unix_ns, source.dataset_path);
+  fsetxattr(file_.get(), kSourceAttribute, text.data(), text.size(), 0);
+}
+
+bool PendingFile::equals_existing_file() const {
+  struct stat status{};
+  const FileDescriptor existing_file = open_regular_file(directory_, name_, status);
+  std::string block(256 * kKiB, '\0');
+  std::string existing_block = block;
+  for (off_t offset = 0;;) {
+    const ssize_t size = pread(file_.get(), block.data(), block.size(), offset);
+    if (size < 0 || pread(existing_file.get(), existing_block.data(), block.size(), offset) != size) return false;
+    if (size == 0) return true;
+    if (block != existing_block) return false;
+    offset += size;
+  }
 }
 
 Status PendingFile::publish_file(const pb::Attributes& attributes) {
@@ -175,17 +206,28 @@ Result<std::shared_ptr<PendingFile>> OutputDirectory::create_file(const std::str
 bool OutputDirectory::has_content(const std::string& path, ContentSummary expected) const {
   const Result<Location> location = resolve_path(path, false);
   if (!location.is_ok()) return false;
-  const int directory = location->directory.get();
   struct stat status{};
-  if (fstatat(directory, location->name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0 || !S_ISREG(status.st_mode) ||
-      static_cast<std::uint64_t>(status.st_size) != expected.size) {
-    return false;
-  }
-  Result<std::shared_ptr<SourceFile>> file = SourceFile::create(
-      FileDescriptor(openat(directory, location->name.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC)), path);
+  FileDescriptor descriptor = open_regular_file(location->directory, location->name, status);
+  if (!descriptor.is_open() || static_cast<std::uint64_t>(status.st_size) != expected.size) return false;
+  Result<std::shared_ptr<SourceFile>> file = SourceFile::create(std::move(descriptor), path);
   if (!file.is_ok()) return false;
   const Result<ContentSummary> summary = (*file)->summarize_content();
   return summary.is_ok() && *summary == expected;
+}
+
+std::optional<FileSource> OutputDirectory::find_source(const std::string& path) const {
+  const Result<Location> location = resolve_path(path, false);
+  if (!location.is_ok()) return std::nullopt;
+  struct stat status{};
+  const FileDescriptor file = open_regular_file(location->directory, location->name, status);
+  std::string text(2 * kMaxPathBytes, '\0');
+  text.resize(std::max<ssize_t>(fgetxattr(file.get(), kSourceAttribute, text.data(), text.size()), 0));
+  FileSource source;
+  std::istringstream fields(text);
+  if (!std::getline(fields >> source.file_id >> source.creation_unix_ns >> std::ws, source.dataset_path, '\0')) {
+    return std::nullopt;
+  }
+  return source;
 }
 
 std::optional<mode_t> OutputDirectory::find_file_type(const std::string& path) const {
@@ -217,6 +259,59 @@ Status OutputDirectory::rename_entry(const std::string& old_path, const std::str
     return make_system_error(errno, fmt::format("cannot rename {} to {}", get_display_path(old_path), new_path));
   }
   return {};
+}
+
+std::optional<std::string> OutputDirectory::find_link_target(const std::string& path) const {
+  const Result<Location> location = resolve_path(path, false);
+  if (!location.is_ok()) return std::nullopt;
+  std::string target(PATH_MAX, '\0');
+  const ssize_t size = readlinkat(location->directory.get(), location->name.c_str(), target.data(), target.size());
+  return size < 0 ? std::nullopt : std::optional(target.substr(0, size));
+}
+
+Result<std::vector<std::string>> OutputDirectory::list_names(const std::string& path) const {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(get_display_path(path), error), end; !error && entry != end;
+       entry.increment(error)) {
+    std::string name = entry->path().filename();
+    if (!path.empty() || (name != kSupersededDirectoryName && name != kCheckpointFileName)) {
+      names.push_back(std::move(name));
+    }
+  }
+  if (error) return make_system_error(error.value(), get_display_path(path));
+  return names;
+}
+
+bool OutputDirectory::remove_empty_directory(const std::string& path) const {
+  const Result<Location> location = resolve_path(path, false);
+  return location.is_ok() && unlinkat(location->directory.get(), location->name.c_str(), AT_REMOVEDIR) == 0;
+}
+
+// Neither `path` exists, nor anything but a directory in the place of an ancestor.
+bool OutputDirectory::is_name_free(const std::string& path) const {
+  for (std::filesystem::path prefix = path; !prefix.empty(); prefix = prefix.parent_path()) {
+    if (const std::optional<mode_t> type = find_file_type(prefix)) return prefix != path && type == S_IFDIR;
+  }
+  return true;
+}
+
+Status OutputDirectory::set_aside(const std::string& path) const {
+  if (!find_file_type(path)) return {};
+  if (find_file_type(kSupersededDirectoryName).value_or(S_IFDIR) != S_IFDIR) {
+    return make_system_error(ENOTDIR, get_display_path(kSupersededDirectoryName));
+  }
+  const auto get_target = [&](std::uint64_t number) {
+    return fmt::format("{}/{}/{}", kSupersededDirectoryName, number, path);
+  };
+  // A bisection, because a name such as a lock file's can be superseded very often.
+  std::uint64_t free_number = 1;
+  while (!is_name_free(get_target(free_number))) free_number *= 2;
+  for (std::uint64_t used_number = free_number / 2; used_number + 1 < free_number;) {
+    const std::uint64_t number = std::midpoint(used_number, free_number);
+    (is_name_free(get_target(number)) ? free_number : used_number) = number;
+  }
+  return rename_entry(path, get_target(free_number));
 }
 
 Status OutputDirectory::store_checkpoint(const std::string& text) const {

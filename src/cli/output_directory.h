@@ -2,12 +2,22 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "cli/local_file.h"
 #include "proto/namespace.pb.h"
 
 // Blocking operations that write below a local directory, for worker threads.
 namespace paldera {
+
+// Identifies a stored file at both sites. The time tells apart the files of two histories that have the same id.
+struct FileSource {
+  std::string dataset_path;
+  std::uint64_t file_id = 0;
+  std::int64_t creation_unix_ns = 0;
+
+  bool operator==(const FileSource&) const = default;
+};
 
 // A local file that gets its name only when it is complete. Until then it has no name where the file system supports
 // O_TMPFILE, and otherwise a temporary one that the destructor removes.
@@ -18,6 +28,10 @@ class PendingFile {
   ~PendingFile();
 
   Status append_data(const BufferList& buffers);
+  // In an extended attribute. Has no effect on a file system without them.
+  void record_source(const FileSource& source);
+  // True if the name is that of a regular file with the same bytes.
+  bool equals_existing_file() const;
   // Applies `attributes` and atomically replaces whatever has the name, unless that is a directory.
   Status publish_file(const pb::Attributes& attributes);
 
@@ -41,11 +55,23 @@ class OutputDirectory {
   Result<std::shared_ptr<PendingFile>> create_file(const std::string& path) const;
   // True if `path` is a regular file with this size and checksum.
   bool has_content(const std::string& path, ContentSummary expected) const;
+  // What PendingFile::record_source() recorded for the regular file `path`.
+  std::optional<FileSource> find_source(const std::string& path) const;
   // S_IFREG, S_IFDIR and so on; nothing if `path` does not exist.
   std::optional<mode_t> find_file_type(const std::string& path) const;
   // Applies the permission bits and the modification time, where they are set.
   Status set_attributes(const std::string& path, const pb::Attributes& attributes) const;
   Status rename_entry(const std::string& old_path, const std::string& new_path) const;
+  // Nothing unless `path` is a symbolic link.
+  std::optional<std::string> find_link_target(const std::string& path) const;
+  // The names in the directory `path`, without those that this class keeps in the root.
+  Result<std::vector<std::string>> list_names(const std::string& path) const;
+  // Returns false unless `path` was an empty directory.
+  bool remove_empty_directory(const std::string& path) const;
+  // Moves `path`, if it exists, to .paldera-superseded/N/`path`, with a number N for which that name is free.
+  Status set_aside(const std::string& path) const;
+
+  std::string get_display_path(const std::string& path) const;
 
   // A short text that belongs to the root: an extended attribute, or a hidden file where those are not supported.
   Status store_checkpoint(const std::string& text) const;
@@ -59,7 +85,7 @@ class OutputDirectory {
   };
 
   Result<Location> resolve_path(const std::string& path, bool creates_parents) const;
-  std::string get_display_path(const std::string& path) const;
+  bool is_name_free(const std::string& path) const;
 
   std::shared_ptr<const FileDescriptor> root_;
   std::string root_path_;

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "cli/mirror_changes.h"
 #include "support/temporary_directory.h"
 
 namespace paldera {
@@ -66,6 +67,44 @@ TEST_F(OutputDirectoryTest, LeavesTargetOfSymlinkUnchanged) {
   EXPECT_TRUE(write_file("link", "text").is_ok());
   EXPECT_EQ(fs::status(target).permissions(), permissions);
   EXPECT_EQ(fs::file_size(target), 7);
+}
+
+TEST_F(OutputDirectoryTest, SetsAsideEveryVersionOfName) {
+  for (int number = 1; number <= 11; ++number) {
+    ASSERT_TRUE(write_file("a/file", std::to_string(number)).is_ok());
+    ASSERT_TRUE(directory_.set_aside("a/file").is_ok());
+  }
+  ASSERT_TRUE(write_file("a/file/below", "below").is_ok());
+  ASSERT_TRUE(directory_.set_aside("a/file/below").is_ok());
+  for (int number = 1; number <= 11; ++number) {
+    EXPECT_TRUE(has_text(fmt::format(".paldera-superseded/{}/a/file", number), std::to_string(number))) << number;
+  }
+  EXPECT_TRUE(has_text(".paldera-superseded/12/a/file/below", "below"));
+  EXPECT_EQ(*directory_.list_names(""), std::vector<std::string>{"a"});
+}
+
+TEST_F(OutputDirectoryTest, ComparesPendingFileWithExistingOneByItsBytes) {
+  const std::string text(600'000, 'x');
+  ASSERT_TRUE(write_file("file", text).is_ok());
+  for (const std::string& other : {text, text + "x", text.substr(1), text.substr(1) + "y"}) {
+    const auto file = *directory_.create_file("file");
+    ASSERT_TRUE(file->append_data({Buffer::copy_from(other)}).is_ok());
+    EXPECT_EQ(file->equals_existing_file(), other == text);
+  }
+}
+
+TEST_F(OutputDirectoryTest, SetsAsideOnlyTheDownloadsOfRemovedDataset) {
+  for (const auto& [path, file_id] : {std::pair("old/a", 7), std::pair("new/b", 9)}) {
+    const auto file = *directory_.create_file(path);
+    file->record_source({"/a/p/scan 1", static_cast<std::uint64_t>(file_id), 1});
+    ASSERT_TRUE(file->publish_file({}).is_ok());
+  }
+  EXPECT_FALSE(*set_aside_removed_files(directory_, "", "/a/p/scan 1", 8));
+  EXPECT_EQ(*directory_.list_names(""), std::vector<std::string>{"new"});
+  EXPECT_TRUE(has_text(".paldera-superseded/1/old/a", ""));
+  ASSERT_TRUE(write_file("new/notes", "text").is_ok());
+  EXPECT_TRUE(*set_aside_removed_files(directory_, "", "/a/p/scan 1", 8));
+  EXPECT_TRUE(has_text("new/notes", "text"));
 }
 
 TEST_F(OutputDirectoryTest, DropsSetUserIdBit) {

@@ -18,6 +18,7 @@ std::string RenameLog::get_final_path(std::string path, std::uint64_t sequence) 
       if (next == renames_.end() || candidate->first.second < next->first.second) next = candidate;
     }
     if (next == renames_.end()) break;
+    if (next->second.empty()) return {};
     path = next->second + path.substr(next->first.first.size());
     sequence = next->first.second;
   }

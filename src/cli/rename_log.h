@@ -6,11 +6,12 @@
 
 namespace paldera {
 
-// The renames of one dataset, by normalized store paths.
+// The renames and deletions of one dataset, by normalized store paths.
 class RenameLog {
  public:
+  // `new_path` is empty for a deletion.
   void add_rename(std::uint64_t sequence, std::string old_path, std::string new_path);
-  // Returns where the renames after `sequence` moved the entry that then had `path`.
+  // Returns where the renames after `sequence` moved the entry that then had `path`; empty if it was deleted.
   std::string get_final_path(std::string path, std::uint64_t sequence) const;
 
  private:

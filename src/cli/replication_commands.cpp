@@ -29,11 +29,8 @@ Task<Result<typename Method::Response>> call_board(Session& session, typename Me
 
 Task<void> start_export(Session& session, TransferPool& pool, OutputDirectory directory, std::string dataset_path,
                         pb::Entry entry) {
-  DownloadItem item{std::move(dataset_path),
-                    entry.sequence(),
-                    {entry.size(), entry.checksum()},
-                    entry.path(),
-                    entry.path().substr(1)};
+  DownloadItem item{std::move(dataset_path), entry.sequence(),        {entry.size(), entry.checksum()}, entry.path(),
+                    entry.path().substr(1),  entry.creation_unix_ns()};
   co_await pool.start_transfer(entry.size(), download_missing_file(session, pool, directory, std::move(item)));
 }
 

@@ -11,7 +11,7 @@
 #include "cli/exit_status.h"
 #include "cli/local_file.h"
 #include "client/client_config.h"
-#include "s3/gateway_client.h"
+#include "client/dataset_copy.h"
 #include "server/host_files.h"
 
 namespace paldera {
@@ -79,6 +79,11 @@ Task<Status> Session::wait_for_reader() {
     if (is_first_attempt) print_error(add_context(status.get_error(), "waiting until the site is reachable"));
     co_await get_clock().sleep_for(kReconnectDelay);
   }
+}
+
+Task<Result<pb::CheckDatasetCopy::Response>> Session::check_dataset_copy(pb::CheckDatasetCopy::Request request) {
+  if (gateway_client_) return gateway_client_->check_dataset_copy(std::move(request));
+  return paldera::check_dataset_copy(*client_, std::move(request));
 }
 
 Task<void> Session::print_line(std::string line) {

@@ -9,6 +9,7 @@
 #include "cli/json_object.h"
 #include "client/client.h"
 #include "io/event_loop.h"
+#include "s3/gateway_client.h"
 
 namespace paldera {
 
@@ -31,7 +32,11 @@ class Session {
   // Repeats connect_reader() while the site is unreachable, and says so once on standard error.
   Task<Status> wait_for_reader();
   // Requires connect_reader() or connect_client().
-  StoreReader& get_reader() { return gateway_client_ ? *gateway_client_ : *client_; }
+  StoreReader& get_reader() { return gateway_client_ ? static_cast<StoreReader&>(*gateway_client_) : *client_; }
+  // The same.
+  Task<Result<pb::CheckDatasetCopy::Response>> check_dataset_copy(pb::CheckDatasetCopy::Request request);
+  // False for a gateway.
+  bool has_client() const { return client_ != nullptr; }
 
   // Queues a line for standard output, and waits only while the queue is full.
   Task<void> print_line(std::string line);
@@ -56,7 +61,7 @@ class Session {
   EventLoop& loop_;
   GlobalOptions options_;
   std::unique_ptr<Client> client_;
-  std::unique_ptr<StoreReader> gateway_client_;
+  std::unique_ptr<s3::GatewayClient> gateway_client_;
   std::string queued_output_;
   bool is_writing_output_ = false;
   Condition output_changed_;

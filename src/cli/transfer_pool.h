@@ -21,6 +21,7 @@ class TransferPool {
   void count_skipped_file() { ++skipped_file_count_; }
   JsonObject get_summary() const;
   std::uint64_t get_file_count() const { return file_count_; }
+  std::uint64_t get_skipped_file_count() const { return skipped_file_count_; }
   std::uint64_t get_byte_count() const { return byte_count_; }
   std::uint64_t get_error_count() const { return error_count_; }
 

@@ -142,5 +142,7 @@ def test_manifest_verifies_a_copy_without_the_cluster(create_cluster, tmp_path):
     (copy / "check").write_bytes(b"123456780")
     (copy / "empty").unlink()
     result = run_paldera("manifest", "verify", manifest, copy, "--json", expected_status=1)
-    assert parse_json_lines(result.stdout) == [{"file_count": 1, "byte_count": 5_000_000, "error_count": 2}]
+    datasets = [{"path": "/tomo/p1/scan", "dataset_state": "open", "complete": True}]
+    expected = {"file_count": 1, "byte_count": 5_000_000, "error_count": 2, "datasets": datasets}
+    assert parse_json_lines(result.stdout) == [expected]
     assert b"check has 9 bytes and checksum" in result.stderr and b"empty is missing" in result.stderr

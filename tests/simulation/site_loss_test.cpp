@@ -1,5 +1,9 @@
 #include <gmock/gmock.h>
 
+#include "client/dataset_copy.h"
+#include "client/deleted_files.h"
+#include "replication/surviving_datasets.h"
+#include "rpc/conversions.h"
 #include "simulation/replication_fixture.h"
 
 namespace paldera {
@@ -7,6 +11,43 @@ namespace {
 
 class SiteLossTest : public ReplicationFixture {
  protected:
+  static constexpr Duration kRetention = 30s;
+
+  explicit SiteLossTest(std::uint64_t seed = 1)
+      : ReplicationFixture(
+            {.seed = seed, .wan_bytes_per_second = 2'000'000, .adjust_settings = [](pb::SiteSettings& settings) {
+               settings.set_retention_ns(kRetention.count());
+             }}) {}
+
+  // Returns the datasets of the operator's report.
+  std::map<std::string, pb::Dataset> promote_north() {
+    const auto response = require_value(run_task(north_->call_site<pb::DeclarePrimaryLost>({})));
+    world_.run_for(2s);
+    return require_value(run_task(list_surviving_datasets(*north_, response.map_version())));
+  }
+
+  Status check_copy_at_north(const std::string& dataset_path) {
+    pb::CheckDatasetCopy::Request request;
+    request.set_dataset_path(dataset_path);
+    ASSIGN_OR_RETURN(const auto response, run_task(check_dataset_copy(*north_, request)));
+    return from_proto(response.incompleteness());
+  }
+
+  std::set<std::string> list_deleted_paths_at_north() {
+    std::set<std::string> paths;
+    EXPECT_TRUE(is_ok(run_task(visit_deleted_files(*north_, "/", [&](pb::DeletedFile file) -> Task<Status> {
+      paths.insert(file.entry().path());
+      co_return Status{};
+    }))));
+    return paths;
+  }
+
+  Status restore_at_north(const std::string& path) {
+    pb::Mutation mutation;
+    mutation.mutable_restore_file()->set_path(path);
+    return to_status(run_task(north_->apply_mutation(mutation)));
+  }
+
   // Leaves /a/p/open/unreplicated at the primary only.
   void lose_primary() {
     put_file("/a/p/open/safe", 300'000);
@@ -15,8 +56,7 @@ class SiteLossTest : public ReplicationFixture {
     wait_until_remote_safe("/a");
     cluster_.set_wan_cut(true);
     put_file("/a/p/open/unreplicated", 1000);
-    ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::DeclarePrimaryLost>({}))));
-    world_.run_for(2s);
+    promote_north();
   }
 };
 
@@ -36,6 +76,112 @@ TEST_F(SiteLossTest, NorthServesAloneAndAcceptsOnlyNewDatasets) {
   ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/a/p/open", true))));
   EXPECT_TRUE(has_error(run_task(north_->look_up_entry("/a/p/open/unreplicated")), ErrorCode::kNotFound));
 }
+
+TEST_F(SiteLossTest, NorthCallsOnlyAWholeDatasetComplete) {
+  for (const char* path : {"/a/p/open/a", "/a/p/finished/a", "/a/p/restorable/a"}) put_file(path, 1000);
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/a/p/restorable/a"))));
+  for (const char* path : {"/a/p", "/a/p/finished", "/a/p/restorable"}) {
+    ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset(path, false))));
+  }
+  wait_until_remote_safe("/");
+  for (const char* path : {"/", "/a/p", "/a/p/open", "/a/p/restorable"}) EXPECT_TRUE(is_ok(check_copy_at_north(path)));
+  put_file("/a/p/open/b", 8'000'000);
+  EXPECT_TRUE(has_error(check_copy_at_north("/a/p/open"), ErrorCode::kNotReplicated));
+
+  cluster_.set_wan_cut(true);
+  for (const char* path : {"/a/p", "/a/p/open", "/a/p/restorable"}) {
+    EXPECT_TRUE(has_error(check_copy_at_north(path), ErrorCode::kPrimaryUnreachable)) << path;
+  }
+  EXPECT_TRUE(is_ok(check_copy_at_north("/a/p/finished")));
+
+  promote_north();
+  EXPECT_TRUE(has_error(check_copy_at_north("/a/p/open"), ErrorCode::kPrimaryUnreachable));
+  EXPECT_TRUE(is_ok(check_copy_at_north("/a/p/finished")));
+  put_file("/a/p/new/a", 1000, north_.get());
+  EXPECT_TRUE(is_ok(check_copy_at_north("/a/p/new")));
+}
+
+TEST_F(SiteLossTest, DatasetOfWhichNorthHasOnlyTheEntryIsReportedAndUnknown) {
+  put_file("/a/p/retaken/a", 1000);
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/a/p/retaken/a"))));
+  ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/a/p/retaken"))));
+  const std::array<std::string, 2> paths{"/a/p/retaken", "/a/p/scan"};
+  for (const std::string& path : paths) ASSERT_TRUE(is_ok(run_task(primary_->make_directory(path, false))));
+  ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/a/p", false))));
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  for (const std::string& path : paths) put_file(path + "/frame", 1000);
+  const std::map<std::string, pb::Dataset> datasets = promote_north();
+  for (const std::string& path : paths) {
+    ASSERT_TRUE(datasets.contains(path)) << path;
+    EXPECT_EQ(datasets.at(path).state(), pb::DATASET_STATE_OPEN) << path;
+    EXPECT_TRUE(has_error(check_copy_at_north(path), ErrorCode::kPrimaryUnreachable)) << path;
+    EXPECT_TRUE(has_error(run_task(north_->look_up_entry(path + "/frame")), ErrorCode::kPrimaryUnreachable)) << path;
+  }
+}
+
+TEST_F(SiteLossTest, NamesOfNewDatasetAreFreeAfterPromotion) {
+  lose_primary();
+  const Result<NameState> directory = run_task(north_->look_up_name("/a/p/new"));
+  ASSERT_TRUE(is_ok(directory));
+  EXPECT_FALSE(directory->entry);
+  ASSERT_TRUE(is_ok(run_task(north_->make_directory("/a/p/new", false))));
+  const Result<NameState> file = run_task(north_->look_up_name("/a/p/new/frame"));
+  ASSERT_TRUE(is_ok(file));
+  EXPECT_TRUE(is_ok(file->creation_status));
+  EXPECT_TRUE(has_error(run_task(north_->look_up_name("/a/p/open/unreplicated")), ErrorCode::kPrimaryUnreachable));
+}
+
+TEST_F(SiteLossTest, PurgesAreSuspendedUntilTheOperatorResumesThem) {
+  put_file("/a/p/d/deleted", 1000);
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/a/p/d/deleted"))));
+  wait_until_remote_safe("/");
+  EXPECT_TRUE(has_error(run_task(north_->call_site<pb::ResumePurges>({})), ErrorCode::kConflict));
+  cluster_.set_wan_cut(true);
+  promote_north();
+  world_.run_for(2 * kRetention);
+  restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
+  world_.run_for(2 * kRetention);
+  EXPECT_THAT(list_deleted_paths_at_north(), testing::ElementsAre("/a/p/d/deleted"));
+  ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::ResumePurges>({}))));
+  world_.run_for(5s);
+  EXPECT_THAT(list_deleted_paths_at_north(), testing::IsEmpty());
+}
+
+class SiteLossDuringMovesTest : public SiteLossTest, public testing::WithParamInterface<std::uint64_t> {
+ protected:
+  SiteLossDuringMovesTest() : SiteLossTest(GetParam()) {}
+};
+
+// Each move is a copy and a deletion, as mv makes them. The primary is lost at a random time during their replication.
+TEST_P(SiteLossDuringMovesTest, EveryFileIsReadableOrReportedAndRestorable) {
+  constexpr int kMoveCount = 6;
+  const auto get_source_path = [](int index) { return fmt::format("/a/p/source{}/f{}", index / 2, index); };
+  const auto get_target_path = [](int index) { return fmt::format("/a/p/target{}/f{}", index % 2, index); };
+  for (int index = 0; index < kMoveCount; ++index) put_file(get_source_path(index), 1000);
+  wait_until_remote_safe("/");
+  put_file("/a/p/target0/backlog", 1 + world_.get_random().generate_below(8'000'000));
+  for (int index = 0; index < kMoveCount; ++index) {
+    put_file(get_target_path(index), 1000);
+    ASSERT_TRUE(is_ok(run_task(primary_->delete_file(get_source_path(index)))));
+  }
+  ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/a/p/source0"))));
+  world_.run_for(std::chrono::milliseconds(world_.get_random().generate_below(1500)));
+  cluster_.get_primary().kill_processes();
+  const std::map<std::string, pb::Dataset> datasets = promote_north();
+  world_.run_for(2 * kRetention);
+
+  const std::set<std::string> deleted_paths = list_deleted_paths_at_north();
+  for (int index = 0; index < kMoveCount; ++index) {
+    if (check_file(*north_, get_target_path(index)).is_ok()) continue;
+    const auto target = datasets.find(fmt::format("/a/p/target{}", index % 2));
+    EXPECT_EQ((target != datasets.end() ? target->second : datasets.at("/a/p")).state(), pb::DATASET_STATE_OPEN);
+    if (deleted_paths.contains(get_source_path(index))) EXPECT_TRUE(is_ok(restore_at_north(get_source_path(index))));
+    EXPECT_TRUE(is_ok(check_file(*north_, get_source_path(index)))) << index;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SiteLossDuringMovesTest, testing::Range<std::uint64_t>(1, 9));
 
 TEST_F(SiteLossTest, ReturningPrimaryIsFencedAndMergesNothing) {
   lose_primary();

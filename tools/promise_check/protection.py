@@ -25,7 +25,9 @@ def wait_until_protected(cluster: LocalCluster) -> None:
     deadline = time.monotonic() + RECOVERY_TIMEOUT_S
     for site in SITES:
         while True:
-            result = cluster.run_command("verify", "/", "--json", site=site, expected_status=None)
+            result = cluster.run_command(
+                "verify", "/", "--json", "--replicated-prefix", site=site, expected_status=None
+            )
             cluster.wait_for_status(is_protected, f"{site} is protected", site, deadline - time.monotonic())
             if result.returncode == 0 and b'"damaged_cell_count": 0' in result.stdout:
                 break

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "cli/dataset_copy.h"
+#include "cli/session.h"
+
+namespace paldera {
+
+// Adds --replicated-prefix.
+void add_prefix_flag(Command command, bool& accepts_prefix);
+// Makes the exit status that of `error`, unless `accepts_prefix`. Prints it in either case.
+void report_incompleteness(Session& session, Error error, bool accepts_prefix);
+
+// Walks a tree for a command whose success says that it has seen all of it. Each dataset is checked before it is
+// listed, so that the listing of a complete one has everything that was saved when the walk began.
+class CompleteWalk {
+ public:
+  using DatasetVisitor = std::function<Task<Status>(DatasetCopy)>;
+
+  CompleteWalk(Session& session, bool accepts_prefix) : session_(session), accepts_prefix_(accepts_prefix) {}
+
+  // As StoreReader::walk_tree(). `dataset_visitor` gets each dataset before its entries.
+  Task<Status> walk_tree(std::string path, StoreReader::EntryVisitor visitor, DatasetVisitor dataset_visitor = {});
+  bool is_complete() const { return is_complete_; }
+  // Adds the fields "complete" and "aborted_dataset_count".
+  JsonObject extend_summary(JsonObject summary) const;
+
+ private:
+  Task<Status> check_dataset(std::string dataset_path, const DatasetVisitor& dataset_visitor);
+
+  Session& session_;
+  bool accepts_prefix_;
+  bool is_complete_ = true;
+  bool is_primary_unreachable_ = false;
+  std::uint64_t aborted_dataset_count_ = 0;
+};
+
+}  // namespace paldera
