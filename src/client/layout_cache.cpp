@@ -70,4 +70,45 @@ Task<Result<std::shared_ptr<const LayoutPage>>> LayoutCache::get_page(std::uint6
   co_return add_page(offset, std::move(*response.mutable_layout()));
 }
 
+bool LayoutCache::is_proven_hole(std::uint64_t begin_offset, std::uint64_t end_offset) const {
+  const auto hole = std::ranges::lower_bound(proven_holes_, end_offset, {}, &Hole::end_offset);
+  return hole != proven_holes_.end() && hole->begin_offset <= begin_offset;
+}
+
+Task<Result<std::vector<LayoutCache::Hole>>> LayoutCache::list_holes() {
+  std::vector<Hole> holes;
+  Checksum checksum = 0;
+  std::uint64_t covered_bytes = 0;
+  const auto add_hole = [&](std::uint64_t end_offset) {
+    if (end_offset <= covered_bytes) return;
+    holes.push_back({covered_bytes, end_offset});
+    checksum = extend_checksum_with_zeros(checksum, end_offset - covered_bytes);
+  };
+  for (std::uint64_t offset = 0; offset < file_size_;) {
+    CO_ASSIGN_OR_RETURN(const auto page, co_await get_page(offset));
+    for (const pb::Extent* extent : page->find_extents(covered_bytes)) {
+      add_hole(extent->file_offset());
+      checksum = combine_checksums(checksum, extent->data_checksum(), extent->length());
+      covered_bytes = extent->file_offset() + extent->length();
+    }
+    offset = page->end_offset;
+  }
+  add_hole(file_size_);
+  if (checksum == file_checksum_) co_return holes;
+  invalidate_pages();
+  co_return make_error(ErrorCode::kChecksumMismatch,
+                       "the layout is incomplete: its extents and holes have the checksum {}; expected {}",
+                       format_checksum(checksum), format_checksum(file_checksum_));
+}
+
+Task<Status> LayoutCache::prove_hole(std::uint64_t begin_offset, std::uint64_t end_offset) {
+  const Semaphore::Permit lock = co_await proof_mutex_.acquire_permit();
+  if (!is_draft() && !is_proven_hole(begin_offset, end_offset)) {
+    CO_ASSIGN_OR_RETURN(proven_holes_, co_await list_holes());
+  }
+  if (is_proven_hole(begin_offset, end_offset)) co_return Status{};
+  co_return make_error(ErrorCode::kChecksumMismatch, "the layout is incomplete: it has no extent at offset {}",
+                       begin_offset);
+}
+
 }  // namespace paldera

@@ -3,7 +3,9 @@
 #include <deque>
 #include <map>
 #include <span>
+#include <vector>
 
+#include "base/checksum.h"
 #include "base/semaphore.h"
 #include "client/site_connection.h"
 
@@ -25,8 +27,8 @@ struct LayoutPage {
 class LayoutCache {
  public:
   // `request` names the file or the draft.
-  LayoutCache(SiteConnection& site, pb::GetLayout::Request request, std::uint64_t file_size)
-      : site_(site), request_(std::move(request)), file_size_(file_size) {}
+  LayoutCache(SiteConnection& site, pb::GetLayout::Request request, std::uint64_t file_size, Checksum file_checksum)
+      : site_(site), request_(std::move(request)), file_size_(file_size), file_checksum_(file_checksum) {}
 
   const std::string& get_dataset_path() const { return request_.dataset_path(); }
   bool is_draft() const { return request_.draft_id() != 0; }
@@ -34,17 +36,31 @@ class LayoutCache {
   Result<std::shared_ptr<const LayoutPage>> add_page(std::uint64_t begin_offset, pb::Layout layout);
   // `offset` must be less than the file's size.
   Task<Result<std::shared_ptr<const LayoutPage>>> get_page(std::uint64_t offset);
+  // Succeeds only if the file's checksum proves that the range has no extent. A reader of a draft expects no hole.
+  Task<Status> prove_hole(std::uint64_t begin_offset, std::uint64_t end_offset);
   void invalidate_page(const std::shared_ptr<const LayoutPage>& page) { std::erase(pages_, page); }
   void invalidate_pages() { pages_.clear(); }
 
  private:
+  struct Hole {
+    std::uint64_t begin_offset;
+    std::uint64_t end_offset;
+  };
+
   std::shared_ptr<const LayoutPage> find_page(std::uint64_t offset) const;
+  bool is_proven_hole(std::uint64_t begin_offset, std::uint64_t end_offset) const;
+  // Reads the whole layout. Fails unless its extents, with zeros between them, have the file's checksum.
+  Task<Result<std::vector<Hole>>> list_holes();
 
   SiteConnection& site_;
   pb::GetLayout::Request request_;
   std::uint64_t file_size_;
+  Checksum file_checksum_;
   std::deque<std::shared_ptr<const LayoutPage>> pages_;  // Newest first.
   Semaphore fetch_mutex_{1};
+  // They outlive the pages, because a page that is fetched again may come from a replica that has lost an extent.
+  std::vector<Hole> proven_holes_;
+  Semaphore proof_mutex_{1};
 };
 
 }  // namespace paldera

@@ -36,7 +36,9 @@ std::unique_ptr<StoredFileReader> StoredFileReader::open_draft(ReadContext& cont
 }
 
 StoredFileReader::StoredFileReader(ReadContext& context, pb::GetLayout::Request request, pb::Entry entry)
-    : context_(context), entry_(std::move(entry)), layout_(context.site, std::move(request), entry_.size()) {}
+    : context_(context),
+      entry_(std::move(entry)),
+      layout_(context.site, std::move(request), entry_.size(), entry_.checksum()) {}
 
 StoredFileReader::Span StoredFileReader::find_span(const LayoutPage& page, std::uint64_t begin_offset,
                                                    std::uint64_t end_offset, std::uint64_t max_bytes) {
@@ -74,6 +76,7 @@ Task<Result<FetchedRange>> StoredFileReader::fetch_span(const LayoutPage& page, 
                                                         FetchMode mode) {
   const std::uint64_t size = span.end_offset - begin_offset;
   if (span.extents.empty()) {
+    CO_RETURN_IF_ERROR(co_await layout_.prove_hole(begin_offset, span.end_offset));
     co_return FetchedRange{{Buffer::allocate_zeroed(size)}, extend_checksum_with_zeros(0, size)};
   }
   if (context_.uses_wan_window) co_await context_.wan_window.acquire_bytes(size);

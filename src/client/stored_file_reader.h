@@ -12,7 +12,7 @@ class StoredFileReader final : public FileReader {
   // `first_page` may be empty.
   static std::unique_ptr<StoredFileReader> open_file(ReadContext& context, std::string dataset_path, pb::Entry entry,
                                                      pb::Layout first_page);
-  // For the draft's writer, which reads only ranges that it knows to be committed.
+  // For the draft's writer, which reads only ranges that it knows to be committed. A hole is an error.
   static std::unique_ptr<StoredFileReader> open_draft(ReadContext& context, std::string dataset_path, std::string path,
                                                       std::uint64_t draft_id);
   StoredFileReader(ReadContext& context, pb::GetLayout::Request request, pb::Entry entry);
