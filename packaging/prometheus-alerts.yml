@@ -44,6 +44,20 @@ groups:
         annotations:
           summary: "No server of {{ $labels.site }} can take rebuilt chunks"
           runbook: docs/runbooks.md#dead-server
+      - alert: PalderaStateDirectoryFull
+        expr: max by (site) (paldera_full_state_directories) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} state directories of {{ $labels.site }} are full"
+          runbook: docs/runbooks.md#full-tier
+      - alert: PalderaChunksQuarantined
+        expr: max by (site) (paldera_quarantined_chunks) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} chunks of {{ $labels.site }} have no record in their shard"
+          runbook: docs/repair.md#quarantine
       - alert: PalderaEvacuationBlocked
         expr: max by (site) (paldera_evacuation_blocked_chunks) > 0
         for: 1h

@@ -16,7 +16,7 @@ constexpr std::uint64_t kCreationHeadroomDivisor = 64;
 // The reserve is a tenth of a flash volume, but at least this much or a quarter of the volume.
 constexpr std::uint64_t kMinFlashReserveBytes = 256 * kMiB;
 
-// The bytes of `volume` that may be in use after an allocation. Repair may use a third of the flash reserve.
+// The bytes of `volume` that may be in use after an allocation. Relocation may use a third of the flash reserve.
 std::uint64_t get_limit_bytes(const Volume& volume, SpaceClass space_class) {
   const std::uint64_t total_bytes = volume.get_total_bytes();
   if (!volume.is_flash() || space_class == SpaceClass::kLog) return total_bytes;
@@ -46,13 +46,16 @@ SpacePolicy::CapacityUsage SpacePolicy::get_capacity_usage() const {
   return usage;
 }
 
-// Neither ingest nor repair may take the disk space that the chunks on flash will need.
-Status SpacePolicy::check_capacity(SpaceClass space_class, std::uint64_t chunk_bytes) const {
+// Neither ingest nor repair may take the disk space that the chunks on flash will need. Relocation is bounded by
+// flash alone: its chunks wait there until the segments that they replace have left the disks, so it also works after
+// repair has used the whole reserve (I12).
+Status SpacePolicy::check_capacity(const Volume& volume, SpaceClass space_class, std::uint64_t chunk_bytes) const {
   if (space_class == SpaceClass::kLog || devices_.get_configured_count(pb::TIER_CAPACITY) == 0) return {};
   const CapacityUsage usage = get_capacity_usage();
   if (usage.total_bytes == 0) {
     return make_error(ErrorCode::kFull, "the capacity tier of server {} has no working disk", context_.server_id);
   }
+  if (space_class == SpaceClass::kRepair && volume.is_flash()) return {};
   const std::uint64_t limit_bytes = space_class == SpaceClass::kRepair ? usage.total_bytes : usage.limit_bytes;
   if (usage.used_bytes + usage.promised_bytes + chunk_bytes <= limit_bytes) return {};
   return make_error(ErrorCode::kFull, "the capacity tier of server {} is full: {} used and {} undrained of {}",
@@ -62,7 +65,7 @@ Status SpacePolicy::check_capacity(SpaceClass space_class, std::uint64_t chunk_b
 
 Status SpacePolicy::admit_bytes(Volume& volume, SpaceClass space_class, std::uint64_t chunk_bytes,
                                 std::uint64_t growth_bytes) {
-  RETURN_IF_ERROR(check_capacity(space_class, chunk_bytes));
+  RETURN_IF_ERROR(check_capacity(volume, space_class, chunk_bytes));
   if (growth_bytes == 0) return {};
   const std::uint64_t total_bytes = volume.get_total_bytes();
   const std::uint64_t limit_bytes = get_limit_bytes(volume, space_class);
@@ -111,6 +114,12 @@ Result<VolumePointer> SpacePolicy::choose_volume(pb::Tier tier, DeviceId device_
   return status.get_error();
 }
 
+bool SpacePolicy::has_repair_space(const Volume& disk, const CapacityUsage& usage) const {
+  const std::uint64_t stored_bytes = DiskCopy::get_stored_size(get_chunk_size());
+  return disk.get_free_copy_count() > 0 && disk.get_free_bytes() >= stored_bytes &&
+         usage.used_bytes + usage.promised_bytes + stored_bytes <= usage.total_bytes;
+}
+
 pb::ServerLoad SpacePolicy::get_load() const {
   std::uint64_t flash_total_bytes = 0;
   std::uint64_t flash_used_bytes = 0;
@@ -130,6 +139,9 @@ pb::ServerLoad SpacePolicy::get_load() const {
   load.set_open_chunk_count(table_.get_open_count());
   load.set_undrained_bytes(table_.get_undrained_bytes());
   load.set_open_bytes(table_.get_open_bytes());
+  for (const VolumePointer& disk : devices_.get_volumes(pb::TIER_CAPACITY)) {
+    if (!has_repair_space(*disk, usage)) load.add_full_device_ids(to_integer(disk->get_device_id()));
+  }
   return load;
 }
 

@@ -4,7 +4,7 @@
 
 namespace paldera {
 
-// Who asks for space, which decides how much of the reserves is available (I11).
+// Who asks for space, which decides how much of the reserves is available (I11). kRepair on flash is relocation.
 enum class SpaceClass { kIngest, kRepair, kLog };
 
 // Chooses devices for new chunks, keeps the reserves, and evicts cached chunks to free space.
@@ -29,7 +29,8 @@ class SpacePolicy {
 
   CapacityUsage get_capacity_usage() const;
   std::uint64_t get_chunk_size() const { return context_.view.get_settings().chunk_size_bytes(); }
-  Status check_capacity(SpaceClass space_class, std::uint64_t chunk_bytes) const;
+  Status check_capacity(const Volume& volume, SpaceClass space_class, std::uint64_t chunk_bytes) const;
+  bool has_repair_space(const Volume& disk, const CapacityUsage& usage) const;
   Status admit_chunk(Volume& volume, SpaceClass space_class);
 
   ServerContext context_;

@@ -1,6 +1,7 @@
 #include "base/log.h"
 #include "base/path.h"
 #include "cli/commands.h"
+#include "cli/quarantine_commands.h"
 #include "cli/session.h"
 #include "proto/repair.pb.h"
 #include "replication/dataset_positions.h"
@@ -100,6 +101,7 @@ void add_admin_commands(Command admin) {
 
   admin.add_command("lost-files", "List the files in segments that have too few chunks to be read")
       .set_client_action(list_lost_files);
+  add_quarantine_commands(admin);
 }
 
 }  // namespace paldera

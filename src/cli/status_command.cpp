@@ -6,6 +6,7 @@
 #include "cli/site_operator.h"
 #include "status/forecast.h"
 #include "status/planned_changes.h"
+#include "status/space_alerts.h"
 #include "topology/purge_suspension.h"
 
 namespace paldera {
@@ -118,6 +119,7 @@ JsonObject describe_server(const pb::ServerStatus& server) {
   json.add_string("name", server.name())
       .add_string("state", get_state_name(server))
       .add_string("mode", get_mode_name(server.mode()))
+      .add_boolean("state_directory_full", server.load().is_state_directory_full())
       .add_number("led_shard_count", server.led_shard_count())
       .add_number("failed_device_count", server.failed_device_count());
   if (!server.devices().empty()) json.add_array("devices", describe_each(server.devices(), describe_device));
@@ -125,6 +127,7 @@ JsonObject describe_server(const pb::ServerStatus& server) {
 }
 
 JsonObject describe_status(const pb::SiteStatus& status) {
+  const SpaceAlerts alerts = collect_space_alerts(status);
   JsonObject margins;
   for (const auto& [margin, count] : sort_margins(status)) margins.add_number(std::to_string(margin), count);
   return JsonObject()
@@ -140,6 +143,9 @@ JsonObject describe_status(const pb::SiteStatus& status) {
       .add_number("slow_device_count", status.slow_device_count())
       .add_object("segments_by_margin", margins)
       .add_number("degraded_segment_count", status.degraded_segment_count())
+      .add_number("quarantined_chunk_count", alerts.quarantined_chunk_count)
+      .add_number("quarantined_bytes", alerts.quarantined_bytes)
+      .add_number("full_state_directory_count", alerts.full_server_names.size())
       .add_number("flash_used_fraction", status.flash_used_fraction())
       .add_number("capacity_used_fraction", status.capacity_used_fraction())
       .add_number("undrained_bytes", get_shard_total(status, status.undrained_bytes()))
@@ -208,6 +214,15 @@ void append_usage(std::string& text, const pb::SiteStatus& status) {
   append_report_line(text, "Capacity tier",
                      fmt::format("{:.1f}% used, {} dead", 100 * status.capacity_used_fraction(),
                                  format_shard_total(status, status.dead_bytes())));
+  const SpaceAlerts alerts = collect_space_alerts(status);
+  for (const std::string& name : alerts.full_server_names) {
+    append_report_line(text, "ALERT", fmt::format("the state directory of {} is full", name));
+  }
+  if (alerts.quarantined_chunk_count > 0) {
+    append_report_line(text, "ALERT",
+                       fmt::format("{} chunks ({}) are quarantined; see `paldera admin quarantine list`",
+                                   alerts.quarantined_chunk_count, format_size(alerts.quarantined_bytes)));
+  }
   std::string backlog = fmt::format("{}, replicating at {}", format_shard_total(status, status.backlog_bytes()),
                                     format_rate(status.replication_bytes_per_second()));
   if (status.seconds_until_backlog_cleared() > 0) {

@@ -103,6 +103,8 @@ class ChunkCheck {
         location.repair_server_id() == server_.server_id() && location.repair_generation() == chunk_id.generation;
     if (get_segment_serial(chunk_id.segment_id) >= response.next_serial()) {
       co_await report_chunk(Severity::kError, chunk_id, "belongs to a segment that its shard has never created");
+    } else if (response.segments().empty() && response.removed_segment_ids().empty()) {
+      co_await report_chunk(Severity::kWarning, chunk_id, "is quarantined: its shard has no record of its segment");
     } else if (!is_referenced(location, chunk_id) && !is_under_repair) {
       co_await report_chunk(Severity::kWarning, chunk_id, "is unreferenced and awaits deletion");
     }

@@ -6,6 +6,7 @@
 #include "manager/device_counters.h"
 #include "topology/connection_allowance.h"
 #include "topology/datasets.h"
+#include "topology/server_loads.h"
 
 namespace paldera {
 namespace {
@@ -230,6 +231,7 @@ SiteUsage SiteState::compute_usage() const {
   }
   const pb::SiteSettings& settings = view_.get_settings();
   SiteUsage usage{compute_site_usage(flash_spaces, settings), compute_site_usage(capacity_spaces, settings)};
+  usage.has_too_many_full_state_directories = has_too_many_full_state_directories(view_);
   for (const pb::BeamlineSettings& beamline : settings.beamlines()) {
     if (beamline.quota_bytes() != 0) usage.quota_used_bytes[beamline.name()] = 0;
   }

@@ -93,7 +93,9 @@ Deadline Compactor::get_call_deadline() const { return context_.runtime.clock.ge
 bool Compactor::may_compact(ShardId shard_id) const {
   return metadata_service_.get_shard_host().find_leader(shard_id).is_ok() &&
          context_.view.get_map().role() != pb::SITE_ROLE_FENCED &&
-         get_site_usage(context_.view, get_flash_space).level < kMaxFlashLevel;
+         // Flash cannot drain to full disks, so waiting for it would never end.
+         (get_site_usage(context_.view, get_flash_space).level < kMaxFlashLevel ||
+          get_site_usage(context_.view, get_capacity_space).level >= kCapacityPolicy.setpoint);
 }
 
 Task<Compactor::Candidates> Compactor::list_candidates() {

@@ -1,7 +1,5 @@
 #include "repair/chunk_comparison.h"
 
-#include <algorithm>
-
 #include "rpc/conversions.h"
 
 namespace paldera {
@@ -48,15 +46,26 @@ ChunkVerdict compare_referenced_chunk(const ChunkFacts& facts, const pb::ChunkLo
   return verdict;
 }
 
+// It was replaced, or it is that of a repair attempt which was superseded or aborted.
+bool is_generation_retired(const pb::ChunkLocation& location, std::uint32_t generation) {
+  if (generation <= location.generation()) return generation < location.generation();
+  return generation < location.repair_generation() ||
+         (generation == location.repair_generation() && location.repair_server_id() == 0);
+}
+
+ChunkVerdict compare_unreferenced_chunk(const ChunkFacts& facts, bool is_retired) {
+  if (!facts.local_chunk) return {};
+  return {is_retired ? ChunkAction::kDelete : ChunkAction::kQuarantine};
+}
+
 }  // namespace
 
 ChunkVerdict compare_chunk(const ChunkFacts& facts) {
   const ChunkId& chunk_id = facts.chunk_id;
-  if (facts.segment == nullptr) {
-    const bool was_removed = get_segment_serial(chunk_id.segment_id) < facts.next_segment_serial;
-    return {facts.local_chunk && was_removed ? ChunkAction::kDelete : ChunkAction::kNone};
+  if (facts.segment == nullptr) return compare_unreferenced_chunk(facts, facts.is_segment_removed);
+  if (chunk_id.index >= static_cast<std::uint32_t>(facts.segment->chunks_size())) {
+    return compare_unreferenced_chunk(facts, false);
   }
-  if (chunk_id.index >= static_cast<std::uint32_t>(facts.segment->chunks_size())) return {};
 
   const pb::ChunkLocation& location = facts.segment->chunks(static_cast<int>(chunk_id.index));
   const std::uint32_t server_id = to_integer(facts.server_id);
@@ -66,9 +75,7 @@ ChunkVerdict compare_chunk(const ChunkFacts& facts) {
   if (location.repair_generation() == chunk_id.generation && location.repair_server_id() == server_id) {
     return {facts.is_under_repair ? ChunkAction::kRecheckLater : ChunkAction::kAbortRepair};
   }
-  if (!facts.local_chunk) return {};
-  const bool was_issued = chunk_id.generation <= std::max(location.generation(), location.repair_generation());
-  return {was_issued ? ChunkAction::kDelete : ChunkAction::kRecheckLater};
+  return compare_unreferenced_chunk(facts, is_generation_retired(location, chunk_id.generation));
 }
 
 }  // namespace paldera

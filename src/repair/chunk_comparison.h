@@ -12,7 +12,7 @@ struct ChunkFacts {
   ServerId server_id{};
   ChunkId chunk_id;
   const pb::Segment* segment = nullptr;  // Null if the shard has no such segment.
-  std::uint64_t next_segment_serial = 0;
+  bool is_segment_removed = false;       // The shard has a record of its removal.
   std::optional<LocalChunk> local_chunk;
   bool is_under_repair = false;    // This server is rebuilding a chunk of the segment.
   bool was_absent_before = false;  // An earlier comparison, at least one recheck interval ago, found no local chunk.
@@ -24,6 +24,7 @@ enum class ChunkAction {
   kSeal,
   kDelete,
   kAbortRepair,
+  kQuarantine,  // No record of the shard explains the local chunk.
 };
 
 struct ChunkVerdict {
@@ -31,8 +32,8 @@ struct ChunkVerdict {
   std::optional<pb::ReportChunks::Report> report;
 };
 
-// Decides how to bring the segment table and the local chunk into agreement. It returns kDelete only for a chunk that
-// no later state of the shard can reference (I5), even if `facts.segment` is out of date.
+// Decides how to bring the segment table and the local chunk into agreement. It returns kDelete only if a record of
+// the shard says that no later state can reference the chunk (I5), even if `facts.segment` is out of date.
 ChunkVerdict compare_chunk(const ChunkFacts& facts);
 
 }  // namespace paldera

@@ -17,10 +17,8 @@ class ChunkComparison : public testing::Test {
     location_.set_server_id(kServer);
     location_.set_generation(2);
     location_.set_device_id(kDevice);
-    facts_ = {.server_id = ServerId{kServer},
-              .chunk_id = {make_data_segment_id(ShardId{1}, 5), 0, 2},
-              .segment = &segment_,
-              .next_segment_serial = 6};
+    facts_ = {
+        .server_id = ServerId{kServer}, .chunk_id = {make_data_segment_id(ShardId{1}, 5), 0, 2}, .segment = &segment_};
   }
 
   ChunkVerdict compute_verdict() {
@@ -105,18 +103,27 @@ TEST_F(ChunkComparison, IgnoresAnAbsentChunkOfAnEmptySealedSegment) {
   EXPECT_FALSE(has_report());
 }
 
-TEST_F(ChunkComparison, DeletesChunksOfRemovedSegmentsButNotOfFutureOnes) {
+TEST_F(ChunkComparison, DeletesAChunkOfAnAbsentSegmentOnlyOnARecordOfItsRemoval) {
   facts_.segment = nullptr;
+  EXPECT_EQ(get_action(), ChunkAction::kQuarantine);
+  facts_.is_segment_removed = true;
   EXPECT_EQ(get_action(), ChunkAction::kDelete);
-  facts_.next_segment_serial = 5;
-  EXPECT_EQ(get_action(), ChunkAction::kNone);
+}
+
+TEST_F(ChunkComparison, QuarantinesAChunkWhoseGenerationWasIssuedToAnotherServer) {
+  location_.set_server_id(kServer + 1);
+  EXPECT_EQ(get_action(), ChunkAction::kQuarantine);
+  location_.set_generation(1);
+  location_.set_repair_generation(2);
+  location_.set_repair_server_id(kServer + 2);
+  EXPECT_EQ(get_action(), ChunkAction::kQuarantine);
 }
 
 TEST_F(ChunkComparison, DeletesOlderGenerationsButNotUnissuedOnes) {
   location_.set_generation(3);
   EXPECT_EQ(get_action(), ChunkAction::kDelete);
   location_.set_generation(1);
-  EXPECT_EQ(get_action(), ChunkAction::kRecheckLater);
+  EXPECT_EQ(get_action(), ChunkAction::kQuarantine);
 }
 
 TEST_F(ChunkComparison, DeletesAnAbandonedRepairOnlyAfterItsAbort) {

@@ -41,6 +41,20 @@ bool Reconciler::is_reconciled() const {
          std::ranges::all_of(shards_, &ShardReconciler::is_reconciled);
 }
 
+Task<Result<std::uint64_t>> Reconciler::release_quarantined_chunks(std::vector<ChunkId> chunk_ids) {
+  std::map<std::uint32_t, std::vector<ChunkId>> ids_by_shard;
+  for (const ChunkId& chunk_id : chunk_ids) {
+    if (!context_.quarantine.get_chunk_lengths().contains(chunk_id)) continue;
+    ids_by_shard[to_integer(get_segment_shard(chunk_id.segment_id))].push_back(chunk_id);
+  }
+  std::uint64_t released_count = 0;
+  for (auto& [shard, ids] : ids_by_shard) {
+    CO_ASSIGN_OR_RETURN(const std::uint64_t count, co_await shards_[shard].release_quarantined_chunks(std::move(ids)));
+    released_count += count;
+  }
+  co_return released_count;
+}
+
 Task<void> Reconciler::forward_changed_chunks() {
   while (true) {
     const std::vector<ChunkId> chunk_ids = co_await context_.chunk_store.take_changed_chunks();

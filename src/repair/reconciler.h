@@ -16,6 +16,8 @@ class Reconciler {
   // Compares one chunk with its segment soon.
   void add_changed_chunk(ChunkId chunk_id);
   bool is_reconciled() const;
+  // Deletes those of the chunks that are quarantined and still unexplained, and returns their number.
+  Task<Result<std::uint64_t>> release_quarantined_chunks(std::vector<ChunkId> chunk_ids);
 
  private:
   static constexpr std::uint64_t kMaxComparisonCount = 32;

@@ -129,6 +129,7 @@ std::vector<ServerHealth> RepairCoordinator::get_server_health() const {
     ServerHealth& server = servers.emplace_back(
         ServerHealth{server_id, info.state(), clock_.get_time() - manager_.get_down_duration(server_id)});
     server.mode = info.mode();
+    const pb::ServerLoad* const load = context_.view.find_load(server_id);
     for (const pb::DeviceInfo& device : info.devices()) {
       const auto position = statistics.find(DeviceId{device.device_id()});
       const std::uint64_t used_bytes = position == statistics.end() ? 0 : position->second.used_bytes;
@@ -138,6 +139,7 @@ std::vector<ServerHealth> RepairCoordinator::get_server_health() const {
            .is_failed = device.is_failed(),
            .is_slow = device.is_slow(),
            .has_space = used_bytes + chunk_size_bytes <= device.size_bytes() &&
+                        (load == nullptr || std::ranges::count(load->full_device_ids(), device.device_id()) == 0) &&
                         !context_.view.is_device_evacuating(server_id, DeviceId{device.device_id()})});
     }
   }

@@ -75,7 +75,10 @@ void RepairScheduler::add_to_counters(const Entry& entry, std::int64_t count) {
   if ((counters_.segments_by_margin[assessment.margin] += count) == 0) {
     counters_.segments_by_margin.erase(assessment.margin);
   }
-  if (assessment.condition == SegmentCondition::kBlocked) counters_.blocked_segment_count += count;
+  if (assessment.condition == SegmentCondition::kBlocked ||
+      (assessment.condition == SegmentCondition::kRepairable && entry.was_refused)) {
+    counters_.blocked_segment_count += count;
+  }
   if (assessment.condition == SegmentCondition::kLost) counters_.lost_segment_count += count;
   counters_.remaining_bytes += count * assessment.missing_count * entry.segment.length;
 }
@@ -228,7 +231,12 @@ void RepairScheduler::finish_task(std::uint64_t task_id, const pb::RepairChunk::
   if (position == entries_.end()) return;
   Entry& entry = position->second;
   const bool is_current = entry.task_id == task_id;
-  if (is_current) entry.task_id = 0;
+  if (is_current) {
+    entry.task_id = 0;
+    add_to_counters(entry, -1);
+    entry.was_refused = from_proto(response.status()).has_error(ErrorCode::kFull);
+    add_to_counters(entry, 1);
+  }
 
   if (response.has_location()) {
     merge_location(entry.segment.chunks[task.chunk_index], response.location());

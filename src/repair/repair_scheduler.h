@@ -63,6 +63,7 @@ class RepairScheduler {
     SegmentAssessment assessment;
     std::uint8_t failure_count = 0;
     bool is_backing_off = false;
+    bool was_refused = false;   // The destination of the last attempt was full.
     std::uint64_t task_id = 0;  // 0: none is running.
     TrackedSegment segment;
   };

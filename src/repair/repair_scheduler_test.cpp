@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "io/random.h"
+#include "rpc/conversions.h"
 
 namespace paldera {
 namespace {
@@ -92,6 +93,18 @@ class Scheduler : public testing::Test {
   std::map<std::uint64_t, pb::Segment> segments_;
   std::unique_ptr<RepairScheduler> scheduler_;
 };
+
+TEST_F(Scheduler, CountsASegmentAsBlockedWhileItsDestinationsRefuseIt) {
+  create_site(9);
+  add_segment(1, 1);
+  pb::RepairChunk::Response refusal;
+  *refusal.mutable_status() = to_proto(Status(Error{ErrorCode::kFull, "the disk is full"}));
+  scheduler_->finish_task(start_only_task().task_id, refusal, now_);
+  EXPECT_EQ(get_counters().blocked_segment_count, 1);
+  now_ += 1min;
+  commit_task(start_only_task());
+  EXPECT_EQ(get_counters().blocked_segment_count, 0);
+}
 
 TEST_F(Scheduler, RepairsOneChunkAtATimeInMarginOrder) {
   create_site(9, 100);

@@ -2,6 +2,7 @@
 
 #include "repair/chunk_listing.h"
 #include "repair/lost_files.h"
+#include "repair/quarantine_methods.h"
 #include "repair/reconciler.h"
 #include "repair/repair_coordinator.h"
 #include "repair/repair_worker.h"
@@ -16,8 +17,9 @@ class RepairServiceImpl final : public RepairService {
                     ManagerService& manager_service)
       : worker_(context, chunk_store, router, [this](ChunkId chunk_id) { reconciler_.add_changed_chunk(chunk_id); }),
         reconciler_({context, chunk_store, router,
-                     [this](SegmentId segment_id) { return worker_.is_under_repair(segment_id); }}) {
+                     [this](SegmentId segment_id) { return worker_.is_under_repair(segment_id); }, quarantine_}) {
     register_chunk_listing_method(context.rpc_server, chunk_store);
+    register_quarantine_methods(context.rpc_server, quarantine_, reconciler_);
     register_lost_files_method(context, router);
     register_wrong_cell_method(context, chunk_store, router);
     manager_service.add_manager_task([context, &router](ActiveManager& manager) {
@@ -26,8 +28,13 @@ class RepairServiceImpl final : public RepairService {
   }
 
   bool is_reconciled() const override { return reconciler_.is_reconciled(); }
+  void fill_quarantine_usage(pb::ServerLoad& load) const override {
+    load.set_quarantined_chunk_count(quarantine_.get_chunk_lengths().size());
+    load.set_quarantined_bytes(quarantine_.get_size_bytes());
+  }
 
  private:
+  Quarantine quarantine_;
   RepairWorker worker_;
   Reconciler reconciler_;
 };

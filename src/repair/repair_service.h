@@ -16,6 +16,7 @@ class RepairService {
   virtual ~RepairService() = default;
 
   virtual bool is_reconciled() const = 0;
+  virtual void fill_quarantine_usage(pb::ServerLoad& load) const = 0;
 };
 
 }  // namespace paldera

@@ -21,7 +21,8 @@ Task<Result<SegmentQueries::Lookup>> SegmentQueries::get_segments(std::vector<Se
   pb::GetSegments::Request request;
   for (const SegmentId segment_id : segment_ids) request.add_segment_ids(to_integer(segment_id));
   CO_ASSIGN_OR_RETURN(auto response, co_await call_leader<pb::GetSegments>(std::move(request)));
-  Lookup lookup{.next_serial = response.next_serial()};
+  Lookup lookup;
+  for (const std::uint64_t id : response.removed_segment_ids()) lookup.removed_segment_ids.insert(SegmentId{id});
   for (pb::Segment& segment : *response.mutable_segments()) {
     const SegmentId segment_id{segment.segment_id()};
     lookup.segments[segment_id] = std::move(segment);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "proto/segments.pb.h"
@@ -14,7 +15,7 @@ class SegmentQueries {
  public:
   struct Lookup {
     std::map<SegmentId, pb::Segment> segments;
-    std::uint64_t next_serial = 0;
+    std::set<SegmentId> removed_segment_ids;
 
     const pb::Segment* find_segment(SegmentId segment_id) const;
   };

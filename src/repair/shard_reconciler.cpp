@@ -130,18 +130,46 @@ Task<Status> ShardReconciler::examine_changed_chunks() {
   co_return status;
 }
 
-Task<Status> ShardReconciler::examine_chunks(const std::vector<ChunkId>& chunk_ids) {
+Task<Result<std::vector<ShardReconciler::Finding>>> ShardReconciler::evaluate_chunks(
+    const std::vector<ChunkId>& chunk_ids) {
   std::vector<SegmentId> segment_ids;
+  std::set<ChunkId> absent_ids;
   segment_ids.reserve(chunk_ids.size());
-  for (const ChunkId& chunk_id : chunk_ids) segment_ids.push_back(chunk_id.segment_id);
+  for (const ChunkId& chunk_id : chunk_ids) {
+    segment_ids.push_back(chunk_id.segment_id);
+    if (!context_.chunk_store.find_chunk(chunk_id)) absent_ids.insert(chunk_id);
+  }
   CO_ASSIGN_OR_RETURN(const auto lookup, co_await queries_.get_segments(std::move(segment_ids)));
 
   std::vector<Finding> findings;
   findings.reserve(chunk_ids.size());
   for (const ChunkId& chunk_id : chunk_ids) {
-    findings.push_back(evaluate_chunk(chunk_id, lookup.find_segment(chunk_id.segment_id), lookup.next_serial));
+    findings.push_back(evaluate_chunk(chunk_id, lookup.find_segment(chunk_id.segment_id),
+                                      lookup.removed_segment_ids.contains(chunk_id.segment_id)));
+    // A chunk that was created during the lookup may be newer than the shard's answer.
+    ChunkAction& action = findings.back().verdict.action;
+    if (action == ChunkAction::kQuarantine && absent_ids.contains(chunk_id)) action = ChunkAction::kRecheckLater;
   }
+  co_return findings;
+}
+
+Task<Status> ShardReconciler::examine_chunks(const std::vector<ChunkId>& chunk_ids) {
+  CO_ASSIGN_OR_RETURN(std::vector<Finding> findings, co_await evaluate_chunks(chunk_ids));
   co_return co_await apply_findings(std::move(findings));
+}
+
+Task<Result<std::uint64_t>> ShardReconciler::release_quarantined_chunks(std::vector<ChunkId> chunk_ids) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Finding> findings, co_await evaluate_chunks(chunk_ids));
+  std::uint64_t released_count = 0;
+  for (const Finding& finding : findings) {
+    const ChunkAction action = finding.verdict.action;
+    if (action == ChunkAction::kQuarantine || action == ChunkAction::kDelete) {
+      CO_RETURN_IF_ERROR(co_await context_.chunk_store.delete_chunk(finding.chunk_id));
+      ++released_count;
+    }
+    context_.quarantine.remove_chunk(finding.chunk_id);
+  }
+  co_return released_count;
 }
 
 Task<Status> ShardReconciler::compare_next_page() {
@@ -156,7 +184,7 @@ Task<Status> ShardReconciler::compare_next_page() {
       if (ServerId{location.server_id()} != context_.server.server_id) continue;
       const ChunkId chunk_id{SegmentId{segment.segment_id()}, static_cast<std::uint32_t>(index), location.generation()};
       listed_chunks.insert(chunk_id);
-      findings.push_back(evaluate_chunk(chunk_id, &segment, 0));
+      findings.push_back(evaluate_chunk(chunk_id, &segment, false));
     }
   }
   CO_RETURN_IF_ERROR(co_await apply_findings(std::move(findings)));
@@ -193,6 +221,7 @@ Task<Status> ShardReconciler::examine_unlisted_chunks(SegmentId first_id, Segmen
 }
 
 void ShardReconciler::finish_comparison() {
+  context_.quarantine.remove_absent_chunks(shard_id_, context_.chunk_store);
   comparison_cursor_.reset();
   comparison_permit_ = {};
   const bool was_requested_again = comparison_time_ != kNoDeadline;
@@ -206,11 +235,11 @@ void ShardReconciler::finish_comparison() {
 }
 
 ShardReconciler::Finding ShardReconciler::evaluate_chunk(ChunkId chunk_id, const pb::Segment* segment,
-                                                         std::uint64_t next_segment_serial) {
+                                                         bool is_segment_removed) {
   const ChunkFacts facts{.server_id = context_.server.server_id,
                          .chunk_id = chunk_id,
                          .segment = segment,
-                         .next_segment_serial = next_segment_serial,
+                         .is_segment_removed = is_segment_removed,
                          .local_chunk = context_.chunk_store.find_chunk(chunk_id),
                          .is_under_repair = context_.is_under_repair(chunk_id.segment_id),
                          .was_absent_before = absent_chunks_.contains(chunk_id)};
@@ -220,6 +249,7 @@ ShardReconciler::Finding ShardReconciler::evaluate_chunk(ChunkId chunk_id, const
 Task<Status> ShardReconciler::apply_findings(std::vector<Finding> findings) {
   pb::ReportChunks::Request request;
   for (const Finding& finding : findings) {
+    update_quarantine(finding);
     if (finding.verdict.report) *request.add_reports() = *finding.verdict.report;
   }
   if (!request.reports().empty()) CO_RETURN_IF_ERROR(co_await send_reports(std::move(request)));
@@ -230,7 +260,7 @@ Task<Status> ShardReconciler::apply_findings(std::vector<Finding> findings) {
       add_changed_chunk(finding.chunk_id);
     } else if (finding.verdict.action == ChunkAction::kRecheckLater) {
       recheck_later(finding.chunk_id);
-    } else if (finding.verdict.action != ChunkAction::kNone) {
+    } else if (finding.verdict.action != ChunkAction::kNone && finding.verdict.action != ChunkAction::kQuarantine) {
       actions.push_back(apply_action(std::move(finding)));
     }
   }
@@ -269,6 +299,17 @@ Task<Status> ShardReconciler::send_reports(pb::ReportChunks::Request request) {
   }
   has_unresolved_report_ = false;
   co_return Status{};
+}
+
+void ShardReconciler::update_quarantine(const Finding& finding) {
+  const std::optional<LocalChunk> chunk = finding.verdict.action == ChunkAction::kQuarantine
+                                              ? context_.chunk_store.find_chunk(finding.chunk_id)
+                                              : std::nullopt;
+  if (chunk) {
+    context_.quarantine.add_chunk(*chunk);
+  } else {
+    context_.quarantine.remove_chunk(finding.chunk_id);
+  }
 }
 
 void ShardReconciler::recheck_later(ChunkId chunk_id) {

@@ -7,6 +7,7 @@
 
 #include "base/semaphore.h"
 #include "repair/chunk_comparison.h"
+#include "repair/quarantine.h"
 #include "repair/segment_queries.h"
 
 namespace paldera {
@@ -16,6 +17,7 @@ struct ReconcilerContext {
   ChunkStore& chunk_store;
   ShardRouter& router;
   std::function<bool(SegmentId)> is_under_repair;
+  Quarantine& quarantine;
 };
 
 // Keeps one server's data chunks of one shard in agreement with that shard's segment table. It has at most one report
@@ -32,6 +34,8 @@ class ShardReconciler {
   // Also makes is_reconciled() false until the chunks that were lost with a device are reported.
   void handle_device_change();
   bool is_reconciled() const { return !needs_comparison_ && flushed_change_count_ == device_change_count_; }
+  // Deletes those of the chunks that the shard still does not explain, and returns their number.
+  Task<Result<std::uint64_t>> release_quarantined_chunks(std::vector<ChunkId> chunk_ids);
 
  private:
   struct Finding {
@@ -49,10 +53,12 @@ class ShardReconciler {
   Task<Status> compare_next_page();
   Task<Status> examine_unlisted_chunks(SegmentId first_id, SegmentId last_id, const std::set<ChunkId>& listed_chunks);
   void finish_comparison();
-  Finding evaluate_chunk(ChunkId chunk_id, const pb::Segment* segment, std::uint64_t next_segment_serial);
+  Finding evaluate_chunk(ChunkId chunk_id, const pb::Segment* segment, bool is_segment_removed);
+  Task<Result<std::vector<Finding>>> evaluate_chunks(const std::vector<ChunkId>& chunk_ids);
   Task<Status> apply_findings(std::vector<Finding> findings);
   Task<Status> apply_action(Finding finding);
   Task<Status> send_reports(pb::ReportChunks::Request request);
+  void update_quarantine(const Finding& finding);
   void recheck_later(ChunkId chunk_id);
 
   const ReconcilerContext& context_;

@@ -34,8 +34,9 @@ TEST(ShardReconciler, DoesNotReuseReportSerialOfPreviousProcess) {
   ChunkStoreHarness harness;
   ASSERT_TRUE(harness.start_server().is_ok());
   ShardWithDelayedReport shard;
-  const ReconcilerContext context{harness.server->get_context(), *harness.store, shard,
-                                  [](SegmentId) { return false; }};
+  Quarantine quarantine;
+  const ReconcilerContext context{harness.server->get_context(), *harness.store, shard, [](SegmentId) { return false; },
+                                  quarantine};
   Semaphore comparison_permits{1};
   ShardReconciler reconciler(context, ShardId{0}, comparison_permits);
   TaskGroup tasks;

@@ -36,8 +36,13 @@ void rotate_full_file(const std::filesystem::path& path, AuditLogLimits limits) 
 bool append_durably(const std::filesystem::path& path, std::string_view text) {
   const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   const FileDescriptor directory(::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return ::write(file.get(), text.data(), text.size()) == std::ssize(text) && ::fdatasync(file.get()) == 0 &&
-         ::fsync(directory.get()) == 0;
+  const off_t old_size = ::lseek(file.get(), 0, SEEK_END);
+  if (::write(file.get(), text.data(), text.size()) != std::ssize(text)) {
+    // A full file system accepts a part of a line, which would corrupt the next record.
+    std::ignore = ::ftruncate(file.get(), old_size);
+    return false;
+  }
+  return ::fdatasync(file.get()) == 0 && ::fsync(directory.get()) == 0;
 }
 
 void log_records(std::string_view lines) {

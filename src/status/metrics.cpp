@@ -10,6 +10,7 @@
 
 #include "http/message.h"
 #include "status/forecast.h"
+#include "status/space_alerts.h"
 
 namespace paldera {
 namespace {
@@ -60,6 +61,12 @@ void add_health_metrics(MetricSet& metrics, const pb::SiteStatus& status, const 
   }
   metrics.add_gauge("held_back_datasets", "Datasets whose replication keeps failing.",
                     status.held_back_datasets_size());
+  const SpaceAlerts alerts = collect_space_alerts(status);
+  metrics.add_gauge("quarantined_chunks", "Chunks that no record of their shard explains.",
+                    alerts.quarantined_chunk_count);
+  metrics.add_gauge("quarantined_bytes", "Raw bytes of the quarantined chunks.", alerts.quarantined_bytes);
+  metrics.add_gauge("full_state_directories", "Servers whose state directory is full.",
+                    alerts.full_server_names.size());
   const pb::RepairProgress& repair = status.repair();
   metrics.add_gauge("lost_segments", "Segments with fewer than k available chunks.", repair.lost_segment_count());
   metrics.add_gauge("repair_blocked_segments", "Segments for whose rebuilt chunk no server has space.",

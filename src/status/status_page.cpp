@@ -8,6 +8,7 @@
 #include "status/html.h"
 #include "status/page_style.h"
 #include "status/planned_changes.h"
+#include "status/space_alerts.h"
 #include "topology/map_entries.h"
 
 namespace paldera {
@@ -60,6 +61,9 @@ Html render_health(const pb::SiteStatus& status) {
   add_count("critical", "Unreadable segments", status.repair().lost_segment_count());
   add_count("critical", "Unavailable shards", status.shards_total() - status.shards_available());
   add_count("critical", "Segments that cannot be rebuilt for lack of space", status.repair().blocked_segment_count());
+  const SpaceAlerts alerts = collect_space_alerts(status);
+  add_count("critical", "Full state directories", alerts.full_server_names.size());
+  add_count("warning", "Quarantined chunks", alerts.quarantined_chunk_count);
   add_count("warning", "Datasets whose replication is held back", status.held_back_datasets().size());
   add_count("warning", "Servers down", status.servers_total() - status.servers_up());
   add_count("warning", "Servers reconciling", status.servers_reconciling());

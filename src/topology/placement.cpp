@@ -52,7 +52,7 @@ Result<std::vector<ServerId>> choose_servers(const ClusterView& view, const Plac
     const double flash_free = load ? get_free_fraction(load->flash_used_bytes(), load->flash_total_bytes()) : 1;
     const double capacity_free =
         load ? get_free_fraction(load->capacity_used_bytes(), load->capacity_total_bytes()) : 1;
-    if (flash_free == 0 || capacity_free == 0) {
+    if ((flash_free == 0 || capacity_free == 0) && !request.accepts_full_servers) {
       ++(capacity_free == 0 ? capacity_full_count : flash_full_count);
       continue;
     }

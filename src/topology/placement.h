@@ -13,6 +13,8 @@ struct PlacementRequest {
   std::size_t server_count = 0;
   // Log segments and shard replicas use reserved flash, so a full server is eligible for them.
   bool uses_reserve = false;
+  // Relocation frees more than it writes, so a full server is eligible for it, with a low weight.
+  bool accepts_full_servers = false;
   std::set<ServerId> excluded_servers;
   // Chosen only if there are too few others. Servers that the map calls down are treated alike.
   std::set<ServerId> avoided_servers;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "topology/cluster_view.h"
@@ -14,6 +15,13 @@ inline std::vector<const pb::ServerLoad*> list_live_server_loads(const ClusterVi
     if (load != nullptr && server.state() != pb::SERVER_STATE_DOWN) loads.push_back(load);
   }
   return loads;
+}
+
+// The site then refuses writes. Fewer than m full directories leave every shard two replicas from which it seeds
+// others, and leave etcd its majority.
+inline bool has_too_many_full_state_directories(const ClusterView& view) {
+  const auto full_count = std::ranges::count_if(list_live_server_loads(view), &pb::ServerLoad::is_state_directory_full);
+  return full_count > 0 && full_count >= view.get_settings().parity_chunk_count();
 }
 
 }  // namespace paldera

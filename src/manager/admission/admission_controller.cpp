@@ -17,6 +17,7 @@ constexpr double kMinForecastRate = 1e3;
 constexpr double kPollsPerCapacityHeadroom = 8;
 // Files in progress stop at this level of flash or capacity, shortly before chunk stores refuse new chunks.
 constexpr double kHardLevel = 0.97;
+constexpr const char* kStateRefusal = "the state directories of several servers are full; free their file systems";
 
 // Files in progress may overshoot the backlog limit or a quota up to this size.
 double compute_hard_limit(double limit_bytes) { return 1.25 * limit_bytes + kGiB; }
@@ -86,6 +87,8 @@ void AdmissionController::update_decisions(const SiteUsage& usage, const pb::Clu
   allocator_.update_shares(find_limiting_governor().get_limit(now), map.settings(), now);
 
   common_shares_.Clear();
+  is_refusing_for_state_ = usage.has_too_many_full_state_directories;
+  if (is_refusing_for_state_) add_refusal("", kStateRefusal, true);
   double headroom_bytes = kUnlimitedRate;
   for (const TierGovernor* governor : list_governors()) {
     const TierUsage& tier = governor->get_usage();
@@ -161,6 +164,11 @@ void AdmissionController::fill_status(pb::SiteStatus& status, TimePoint now) con
     status.set_admission_cause(std::string(governor->get_policy().cause));
     status.set_admission_message(describe_refusal(*governor));
     break;
+  }
+  if (is_refusing_for_state_) {
+    status.set_admission(pb::ADMISSION_STATE_REFUSING);
+    status.set_admission_cause("state");
+    status.set_admission_message(kStateRefusal);
   }
   for (pb::BeamlineStatus& beamline : *status.mutable_beamlines()) allocator_.fill_status(beamline, now);
   fill_forecasts(status, now);

@@ -16,6 +16,7 @@ struct SiteUsage {
   TierUsage capacity;
   std::uint64_t backlog_bytes = 0;
   std::map<std::string, std::uint64_t> quota_used_bytes;  // Of the beamlines that have a quota.
+  bool has_too_many_full_state_directories = false;
 };
 
 // 0: none. Only a primary has a backlog limit.
@@ -63,6 +64,7 @@ class AdmissionController {
   RateEstimator unpublished_rate_;  // Admitted less published.
   double unpolled_bytes_ = 0;
   FairAllocator allocator_;
+  bool is_refusing_for_state_ = false;
   pb::AdmissionShares common_shares_;  // What all gates receive.
 };
 

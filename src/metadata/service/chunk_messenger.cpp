@@ -26,23 +26,25 @@ std::set<ServerId> list_unusable_servers(const ClusterView& view) {
   return server_ids;
 }
 
-Task<Status> ChunkMessenger::create_chunks(pb::Segment segment) {
+Task<Status> ChunkMessenger::create_chunks(pb::Segment segment, bool uses_reserve) {
   const Promise<Status> outcome;
   const auto remaining_count = std::make_shared<int>(segment.chunks_size());
   for (int index = 0; index < segment.chunks_size(); ++index) {
     const ServerId server_id{segment.chunks(index).server_id()};
-    creations_.spawn_task(create_chunk(server_id, get_chunk_id(segment, index), outcome, remaining_count));
+    creations_.spawn_task(
+        create_chunk(server_id, get_chunk_id(segment, index), uses_reserve, outcome, remaining_count));
   }
   co_return co_await outcome.take_value();
 }
 
 // Outlives create_chunks(), so that a silent server is suspected even if another one failed first.
-Task<void> ChunkMessenger::create_chunk(ServerId server_id, ChunkId chunk_id, Promise<Status> outcome,
-                                        std::shared_ptr<int> remaining_count) {
+Task<void> ChunkMessenger::create_chunk(ServerId server_id, ChunkId chunk_id, bool uses_reserve,
+                                        Promise<Status> outcome, std::shared_ptr<int> remaining_count) {
   Clock& clock = context_.runtime.clock;
   const Duration failure_timeout = context_.view.get_failure_timeout();
   pb::CreateChunk::Request request;
   *request.mutable_chunk_id() = to_proto(chunk_id);
+  request.set_is_repair(uses_reserve);
   const auto response = co_await context_.rpc_client.call_method<pb::CreateChunk>(server_id, request,
                                                                                   clock.get_deadline(failure_timeout));
   if (response.is_ok()) {

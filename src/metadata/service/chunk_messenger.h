@@ -17,7 +17,7 @@ class ChunkMessenger {
   explicit ChunkMessenger(ServerContext context) : context_(context) {}
 
   // Creates all chunks in parallel. It returns at the first failure, and within a failure timeout.
-  Task<Status> create_chunks(pb::Segment segment);
+  Task<Status> create_chunks(pb::Segment segment, bool uses_reserve);
   // Sends SealChunk and DeleteChunk once, in the background. The servers' reconcilers make up for lost calls.
   void push_effects(const CommandEffects& effects, const std::shared_ptr<ShardLeader>& leader);
   // The servers that failed to create a chunk recently, and those of list_unusable_servers().
@@ -27,7 +27,7 @@ class ChunkMessenger {
   template <typename Method>
   void push_request(ServerId server_id, const typename Method::Request& request,
                     const std::shared_ptr<ShardLeader>& leader);
-  Task<void> create_chunk(ServerId server_id, ChunkId chunk_id, Promise<Status> outcome,
+  Task<void> create_chunk(ServerId server_id, ChunkId chunk_id, bool uses_reserve, Promise<Status> outcome,
                           std::shared_ptr<int> remaining_count);
 
   ServerContext context_;

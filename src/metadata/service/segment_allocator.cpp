@@ -102,6 +102,18 @@ std::string describe_open_failure(const ShardSession& session, const Error& erro
   return fmt::format("a write needs {} servers, but only {} are up and accept chunks", needed_count, up_count);
 }
 
+// Each leadership starts at a serial number that follows the wall clock. A shard that has lost or rolled back its state
+// would otherwise issue the ids of existing chunks again, and delete those chunks with its new segments (I5).
+std::uint64_t get_minimum_segment_serial(ShardSession& session) {
+  constexpr int kSerialBitsPerSecond = 14;
+  constexpr std::int64_t kMaxSeconds = std::int64_t{1} << (kSegmentSerialBits - 1 - kSerialBitsPerSecond);
+  if (!session.minimum_segment_serial) {
+    const std::int64_t seconds = to_unix_nanoseconds(session.get_clock().get_wall_time()) / 1'000'000'000;
+    session.minimum_segment_serial = std::clamp<std::int64_t>(seconds, 0, kMaxSeconds) << kSerialBitsPerSecond;
+  }
+  return *session.minimum_segment_serial;
+}
+
 pb::Operation make_seal_operation(std::uint64_t segment_id) {
   pb::Operation operation;
   operation.set_seal_segment_id(segment_id);
@@ -184,6 +196,7 @@ Result<std::vector<ServerId>> SegmentAllocator::choose_segment_servers(const Sha
   const ServerContext& context = session.get_context();
   PlacementRequest placement;
   placement.server_count = session.get_settings().data_chunk_count() + session.get_settings().parity_chunk_count();
+  placement.accepts_full_servers = request.is_relocation();
   placement.excluded_servers = list_suspected_servers(session, messenger_);
   for (const std::uint32_t id : request.excluded_server_ids()) placement.avoided_servers.insert(ServerId{id});
   Result<std::vector<ServerId>> server_ids = choose_servers(context.view, placement, context.runtime.random);
@@ -201,6 +214,7 @@ Task<Result<pb::Segment>> SegmentAllocator::assign_segment(ShardSession& session
   assignment.set_client_id(request.client_id());
   assignment.set_request_serial(request.request_serial());
   assignment.set_minimum_length(request.minimum_length());
+  assignment.set_minimum_serial(get_minimum_segment_serial(session));
   assignment.set_chunk_size_bytes(session.get_settings().chunk_size_bytes());
   const std::optional<std::uint64_t> idle_id = find_idle_segment(session, request, key_id);
   const ScopeExit end_claim([&] {
@@ -221,7 +235,9 @@ Task<Result<pb::Segment>> SegmentAllocator::assign_segment(ShardSession& session
                       co_await session.submit_operation(operation, CommandPriority::kIngest, call.deadline, key_id));
   // The commit may have waited for the timeout of one of the segment's servers.
   Status creation = check_no_new_suspect(outcome.segment(), old_suspects, list_suspected_servers(session, messenger_));
-  if (creation.is_ok() && !idle_id) creation = co_await messenger_.create_chunks(outcome.segment());
+  if (creation.is_ok() && !idle_id) {
+    creation = co_await messenger_.create_chunks(outcome.segment(), request.is_relocation());
+  }
   if (creation.is_ok()) co_return outcome.segment();
   CO_RETURN_IF_ERROR(co_await session.submit_operation(make_seal_operation(outcome.segment().segment_id()),
                                                        CommandPriority::kMaintenance, call.deadline));
@@ -237,6 +253,7 @@ Task<Result<pb::OpenSegment::Response>> SegmentAllocator::open_segment(ShardSess
                          request.minimum_length(), chunk_size);
   }
   CO_RETURN_IF_ERROR(co_await check_write_access(session, call, request.dataset_path()));
+  request.set_is_relocation(request.is_relocation() && call.principal->is_server());
   const std::string charged_path = get_charged_path(call, request.is_relocation(), request.dataset_path());
   const LengthRequest length_request{charged_path, request.minimum_length(), request.requested_length(), chunk_size,
                                      !request.continues_file()};

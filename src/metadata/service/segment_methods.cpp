@@ -3,6 +3,7 @@
 #include "metadata/service/read_methods.h"
 #include "metadata/state/dataset_reader.h"
 #include "metadata/state/limits.h"
+#include "metadata/state/removed_segments.h"
 #include "metadata/state/segment_operations.h"
 
 namespace paldera::metadata {
@@ -76,7 +77,6 @@ Task<Result<pb::GetSegments::Response>> serve_get_segments(ShardSession& session
                                                            pb::GetSegments::Request request) {
   CO_RETURN_IF_ERROR(check_item_count(request.segment_ids_size()));
   for (const std::uint64_t id : request.segment_ids()) {
-    // Absence means removal, so a misrouted id must not be reported as absent.
     if (is_log_segment(SegmentId{id}) || get_segment_shard(SegmentId{id}) != session.get_shard_id()) {
       co_return make_error(ErrorCode::kInvalidArgument, "segment {} is not a data segment of shard {}", SegmentId{id},
                            session.get_shard_id());
@@ -85,7 +85,11 @@ Task<Result<pb::GetSegments::Response>> serve_get_segments(ShardSession& session
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
   pb::GetSegments::Response response;
   for (const std::uint64_t id : request.segment_ids()) {
-    if (auto record = session.read_segment(id)) *response.add_segments() = std::move(*record->mutable_segment());
+    if (auto record = session.read_segment(id)) {
+      *response.add_segments() = std::move(*record->mutable_segment());
+    } else if (is_segment_removed(session.get_state(), SegmentId{id})) {
+      response.add_removed_segment_ids(id);
+    }
   }
   response.set_next_serial(session.read_shard().last_segment_serial() + 1);
   co_return response;

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "metadata/service/draft_leases.h"
+#include "metadata/service/removal_backfill.h"
 #include "metadata/state/dataset_trimming.h"
 #include "metadata/state/limits.h"
 #include "topology/purge_suspension.h"
@@ -117,7 +118,8 @@ class ShardMaintenance {
     return visit_table(Table::kDiscardedList, &ShardMaintenance::collect_lists, discard_cursor_);
   }
   Task<Status> remove_dead_segments() {
-    return visit_whole_table(Table::kDeadSegment, &ShardMaintenance::remove_segments);
+    CO_RETURN_IF_ERROR(co_await visit_whole_table(Table::kDeadSegment, &ShardMaintenance::remove_segments));
+    co_return co_await backfill_segment_removals(session_, get_deadline());
   }
 
   // An idle shard would otherwise lose the time since its last command at every change of leader.

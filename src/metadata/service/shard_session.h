@@ -72,6 +72,7 @@ class ShardSession {
   void end_session();
 
   std::map<std::uint64_t, OpenSegmentState> open_segments;
+  std::optional<std::uint64_t> minimum_segment_serial;  // Chosen at the first creation of a segment.
   std::set<std::string> datasets_in_creation;
   std::map<std::uint64_t, TimePoint> draft_renewal_times;
 

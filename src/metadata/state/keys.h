@@ -39,6 +39,7 @@ enum class Table : char {
   kSparseSegment = 's',     // live percentage, segment id, if it is sealed, has extents and is partly dead
   kRemovedDataset = 'r',    // dataset path, if it is removed and its last event is not a trimmed one
   kRetiredDataset = 'g',    // dataset id before a trim -> the last of its keys that was erased
+  kRemovedSegments = 'k',   // last serial number -> SegmentRange
   kReportSerial = 'J',      // server id -> ReportChunks.Response
   kRequest = 'Q',           // client id xor key id, request serial / 16 -> RequestGroup
   kExpiry = 'T',            // shard clock, serial -> ExpiryRecord

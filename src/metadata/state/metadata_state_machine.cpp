@@ -10,6 +10,7 @@
 #include "metadata/state/drafts.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/mutations.h"
+#include "metadata/state/removed_segments.h"
 #include "metadata/state/segment_operations.h"
 #include "metadata/state/site_role_checks.h"
 #include "rpc/conversions.h"
@@ -92,6 +93,12 @@ Status apply_operation(ShardUpdate& update, const pb::Operation& operation, pb::
       break;
     case pb::Operation::kRemoveSegmentId:
       remove_dead_segment(update, operation.remove_segment_id());
+      break;
+    case pb::Operation::kRecordSegmentRemovals:
+      for (const pb::SegmentRange& range : operation.record_segment_removals().ranges()) {
+        record_removed_segments(update, range);
+      }
+      if (operation.record_segment_removals().is_last()) update.mark_segment_removals_complete();
       break;
     case pb::Operation::kReportChunks:
       *outcome.mutable_report() = report_chunks(update, operation.report_chunks());

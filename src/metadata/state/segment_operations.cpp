@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "metadata/state/removed_segments.h"
+
 namespace paldera::metadata {
 namespace {
 
@@ -35,7 +37,7 @@ Result<pb::SegmentRecord*> create_segment(ShardUpdate& update, const pb::Operati
   if (distinct_ids.size() != chunk_count || operation.server_ids_size() != static_cast<int>(chunk_count)) {
     return make_error(ErrorCode::kInvalidArgument, "a segment needs {} different servers", chunk_count);
   }
-  pb::SegmentRecord& record = update.add_segment();
+  pb::SegmentRecord& record = update.add_segment(operation.minimum_serial());
   for (const std::uint32_t server_id : operation.server_ids()) {
     record.mutable_segment()->add_chunks()->set_server_id(server_id);
   }
@@ -94,9 +96,10 @@ void seal_segment(ShardUpdate& update, std::uint64_t segment_id) {
 
 void remove_dead_segment(ShardUpdate& update, std::uint64_t segment_id) {
   const pb::SegmentRecord* record = update.find_segment(segment_id);
-  if (record != nullptr && record->segment().is_sealed() && record->extent_count() == 0) {
-    update.remove_segment(segment_id);
-  }
+  if (record == nullptr || !record->segment().is_sealed() || record->extent_count() != 0) return;
+  update.remove_segment(segment_id);
+  const std::uint64_t serial = get_segment_serial(SegmentId{segment_id});
+  if (update.get_format_version() >= 2) record_removed_segments(update, make_segment_range(serial, serial));
 }
 
 pb::ReportChunks::Response report_chunks(ShardUpdate& update, const pb::ReportChunks::Request& request) {

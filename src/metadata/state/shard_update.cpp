@@ -107,7 +107,12 @@ pb::SegmentRecord* ShardUpdate::find_segment(std::uint64_t segment_id) {
   return load_record(segments_, make_key(Table::kSegment, segment_id));
 }
 
-pb::SegmentRecord& ShardUpdate::add_segment() {
+pb::SegmentRecord& ShardUpdate::add_segment(std::uint64_t minimum_serial) {
+  if (get_format_version() >= 2 && shard_.last_segment_serial() == 0) mark_segment_removals_complete();
+  // Until then every unused serial number below the last one must be that of a removed segment.
+  if (shard_.has_all_segment_removals() && minimum_serial > shard_.last_segment_serial()) {
+    shard_.set_last_segment_serial(minimum_serial - 1);
+  }
   shard_.set_last_segment_serial(shard_.last_segment_serial() + 1);
   const std::uint64_t segment_id = to_integer(make_data_segment_id(shard_id_, shard_.last_segment_serial()));
   pb::SegmentRecord& record = segments_[make_key(Table::kSegment, segment_id)].record.emplace();

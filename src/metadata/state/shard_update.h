@@ -74,7 +74,9 @@ class ShardUpdate {
   // Requires an earlier find_dataset() of the same path.
   pb::DatasetRecord& put_dataset(pb::DatasetRecord record);
   pb::SegmentRecord* find_segment(std::uint64_t segment_id);
-  pb::SegmentRecord& add_segment();
+  // Its serial number is at least `minimum_serial` if the shard has all segment removals.
+  pb::SegmentRecord& add_segment(std::uint64_t minimum_serial);
+  void mark_segment_removals_complete() { shard_.set_has_all_segment_removals(true); }
   void remove_segment(std::uint64_t segment_id);
 
   void put_draft(std::uint64_t draft_id, const pb::DraftRecord& draft);
