@@ -29,7 +29,7 @@ The search cannot see a descriptor that was sent over a socket to an older proce
 
 A process that dies closes its descriptors after it has released its memory, so a FLUSH from a thread without `Vm` lines in `/proc/PID/status` is an exit, and `/proc/PID/stat` has the signal.
 
-"Any killed holder spoils the file" is wrong: `multiprocessing.Pool` forks workers that inherit the descriptor, and ends them with SIGTERM. "Only the last holder counts" is wrong too: a parent that redirects a child's output closes normally after the child was killed. The rule is that the killed process opened or wrote the file, or was the last holder of a file that nobody has written.
+"Any killed holder spoils the file" is wrong: `multiprocessing.Pool` forks workers that inherit the descriptor, and ends them with SIGTERM. "Only the last holder counts" is wrong too: a parent that redirects a child's output closes normally after the child was killed. The first rule was that the killed process opened or wrote the file, or was the last holder of a file that nobody has written. It unpublished the outputs of pools whose workers write; [saving-open-files.md](saving-open-files.md) has its successor.
 
 A writer with a mapping and no descriptor dies without a FLUSH. The mount keeps a pidfd of it and reads its exit status at RELEASE.
 

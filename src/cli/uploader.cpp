@@ -171,7 +171,7 @@ Task<Status> Uploader::write_file(const UploadItem& item, const std::optional<Cl
   EventLoop& loop = session_.get_loop();
   CO_ASSIGN_OR_RETURN(OpenedSource source,
                       co_await loop.run_blocking([path = item.local_path] { return open_source(path); }));
-  CreateOptions options;
+  CreateOptions options{.recovers_after_finish = !S_ISREG(source.file->get_status().st_mode)};
   if (S_ISREG(source.file->get_status().st_mode)) options.attributes = make_attributes(source.file->get_status());
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<FileWriter> writer,
                       co_await client_.create_file(item.store_path, std::move(options)));

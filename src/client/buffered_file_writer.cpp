@@ -8,6 +8,9 @@ namespace paldera {
 namespace {
 
 constexpr std::uint64_t kBookkeepingBytes = 2 * kKiB;  // Of a row.
+// A file that is closed, or a row that is filled, within this time is stored only once.
+constexpr Duration kSaveDelay = 700ms;
+constexpr Duration kSaveRetryDelay = 20ms;
 
 }  // namespace
 
@@ -51,6 +54,8 @@ Task<Status> BufferedFileWriter::write_row(std::uint64_t row_index, std::size_t 
   if (replaces_row) row->buffer.truncate_data(0);
   row->buffer.write_data(offset, data);
   context_.dirty_bytes += row->buffer.get_memory_bytes();
+  row->fragments.record_write({offset, offset + data.size()});
+  schedule_save(row->save_time);
   row->is_overwritten = !replaces_row && (row->is_overwritten || offset != old_length);
   size_ = std::max(size_, row_index * context_.row_bytes + offset + data.size());
 
@@ -105,6 +110,7 @@ Task<Result<BufferedFileWriter::DirtyRow*>> BufferedFileWriter::load_row(std::ui
   }
   DirtyRow& row = dirty_rows_[row_index];
   row.shared_permit = std::move(permit);
+  row.fragments = RowFragments(kept_size);
   for (const Buffer& piece : pieces) row.buffer.write_data(row.buffer.get_size(), piece);
   row.eviction_position = eviction_order.insert(eviction_order.end(), {this, row_index});
   context_.dirty_bytes += row.buffer.get_memory_bytes();
@@ -124,8 +130,12 @@ std::uint64_t BufferedFileWriter::get_shared_bytes(std::uint64_t row_length) con
 
 // The returned task does not refer to this writer, which may be destroyed while another one waits to evict its row.
 Task<Semaphore::Permit> BufferedFileWriter::acquire_row_memory(std::uint64_t row_index) {
+  return acquire_encoding_memory(get_row_length(row_index));
+}
+
+Task<Semaphore::Permit> BufferedFileWriter::acquire_encoding_memory(std::uint64_t length) {
   const ErasureCode& code = context_.site.get_code();
-  const std::uint64_t cell_size = divide_rounding_up(get_row_length(row_index), code.get_data_count());
+  const std::uint64_t cell_size = divide_rounding_up(length, code.get_data_count());
   return context_.pending_memory.acquire_permit(cell_size * code.get_total_count() + kBookkeepingBytes);
 }
 
@@ -189,6 +199,8 @@ Task<Status> BufferedFileWriter::truncate_file(std::uint64_t size) {
     context_.dirty_bytes -= row->buffer.get_memory_bytes();
     row->buffer.truncate_data(kept_size);
     context_.dirty_bytes += row->buffer.get_memory_bytes();
+    row->fragments = RowFragments();
+    schedule_save(row->save_time);
     committer_.abandon_rows_from(last_row_index * context_.row_bytes);
   }
   const std::uint64_t row_count = divide_rounding_up(size, context_.row_bytes);
@@ -196,6 +208,7 @@ Task<Status> BufferedFileWriter::truncate_file(std::uint64_t size) {
     erase_dirty_row(std::prev(dirty_rows_.end()));
   summaries_.erase(summaries_.lower_bound(row_count), summaries_.end());
   committer_.abandon_rows_from(size);
+  if (size > size_) schedule_save(size_save_time_);
   size_ = size;
   // Extents past the new size must leave the draft now, or they would reappear if the file grew again.
   if (committer_.get_draft_size() > size) {
@@ -229,6 +242,7 @@ Checksum BufferedFileWriter::compute_file_checksum() const {
 Task<Result<pb::Entry>> BufferedFileWriter::commit_file(pb::DraftKind kind, bool publishes) {
   CO_RETURN_IF_ERROR(check_open());
   while (!dirty_rows_.empty()) co_await flush_row(dirty_rows_.begin()->first);
+  size_save_time_ = kNoDeadline;
   pb::WriteFile write;
   write.set_size(size_);
   write.set_draft_kind(kind);
@@ -239,6 +253,7 @@ Task<Result<pb::Entry>> BufferedFileWriter::commit_file(pb::DraftKind kind, bool
     write.set_checksum(compute_file_checksum());
     write.set_accepts_identical(options_.accepts_identical);
     write.set_relocated_file_id(options_.relocated_file_id);
+    write.set_inode_number(options_.inode_number);
   }
   co_return co_await committer_.commit_rows(std::move(write));
 }
@@ -249,8 +264,89 @@ Task<Result<SavedDraft>> BufferedFileWriter::save_draft(pb::DraftKind kind) {
   co_return SavedDraft{committer_.get_draft_id(), size_, compute_file_checksum()};
 }
 
+void BufferedFileWriter::keep_draft_current(std::function<void()> before_commit) {
+  keeps_draft_current_ = true;
+  committer_.keep_draft(pb::DRAFT_KIND_ACKNOWLEDGED);
+  committer_.set_draft_describer([this, prepare = std::move(before_commit)](pb::WriteFile& write) {
+    prepare();
+    *write.mutable_attributes() = options_.attributes;
+  });
+}
+
+void BufferedFileWriter::schedule_save(Deadline& save_time) {
+  if (!keeps_draft_current_ || save_time != kNoDeadline) return;
+  save_time = context_.site.get_clock().get_deadline(kSaveDelay);
+  if (save_tasks_.get_task_count() == 0) save_tasks_.spawn_task(run_saves());
+}
+
+// Runs beside the caller's operations, so it keeps no reference to a row while it waits.
+Task<void> BufferedFileWriter::run_saves() {
+  Clock& clock = context_.site.get_clock();
+  while (check_open().is_ok()) {
+    if (size_save_time_ <= clock.get_time()) {
+      size_save_time_ = kNoDeadline;
+      committer_.request_commit(size_);
+    }
+    Deadline next_time = size_save_time_;
+    std::vector<std::uint64_t> due_indexes;
+    for (const auto& [row_index, row] : dirty_rows_) {
+      next_time = std::min(next_time, row.save_time);
+      if (row.save_time <= clock.get_time()) due_indexes.push_back(row_index);
+    }
+    if (next_time == kNoDeadline) break;
+    for (const std::uint64_t row_index : due_indexes) co_await save_fragments(row_index);
+    co_await clock.sleep_until(std::max(next_time, clock.get_deadline(kSaveRetryDelay)));
+  }
+}
+
+Task<void> BufferedFileWriter::save_fragments(std::uint64_t row_index) {
+  const std::uint64_t row_offset = row_index * context_.row_bytes;
+  auto dirty = dirty_rows_.find(row_index);
+  const auto can_save = [&] { return dirty != dirty_rows_.end() && !committer_.has_pending_change(row_offset); };
+  if (!can_save()) co_return;
+  std::uint64_t expected_bytes = 0;
+  for (const RowFragments::Range& range :
+       RowFragments(dirty->second.fragments).plan_save(get_row_length(row_index), context_.row_bytes)) {
+    expected_bytes += range.get_size();
+  }
+  Semaphore::Permit permit = co_await acquire_encoding_memory(expected_bytes);
+  dirty = dirty_rows_.find(row_index);
+  if (!can_save()) co_return;
+  DirtyRow& row = dirty->second;
+  row.save_time = kNoDeadline;
+  const BufferList pieces = row.buffer.get_pieces();
+  RowList fragments;
+  for (const RowFragments::Range& range : row.fragments.plan_save(row.buffer.get_size(), context_.row_bytes)) {
+    // The cells must not share memory with the row, which may change while they are sent.
+    BufferList copies = slice_buffers(pieces, range.begin, range.get_size());
+    for (Buffer& copy : copies) copy = Buffer::copy_from(copy);
+    const auto& fragment = fragments.emplace_back(std::make_shared<PendingRow>());
+    fragment->encoded = encode_row(context_.site.get_code(), copies);
+    fragment->file_offset = row_offset + range.begin;
+  }
+  if (!fragments.empty()) fragments.front()->memory_permit = std::move(permit);
+  committer_.add_fragments(row_offset, std::move(fragments), [this, row_index] {
+    if (const auto failed = dirty_rows_.find(row_index); failed != dirty_rows_.end()) {
+      failed->second.fragments = RowFragments();
+      schedule_save(failed->second.save_time);
+    }
+  });
+}
+
+Task<Error> BufferedFileWriter::recover_after_finish(Error error) {
+  if (!(co_await save_draft(pb::DRAFT_KIND_ACKNOWLEDGED)).is_ok()) co_return error;
+  // After a failure, the draft is recovered at the end of its lease.
+  static_cast<void>(co_await end_draft_lease());
+  error.message += fmt::format("; the bytes of {} are kept under .recovered", committer_.get_path());
+  co_return error;
+}
+
 Task<Result<pb::Entry>> BufferedFileWriter::close_file() {
   Result<pb::Entry> entry = co_await commit_file(committer_.get_draft_kind(), true);
+  if (entry.has_error(ErrorCode::kDatasetFinished) && options_.recovers_after_finish &&
+      committer_.was_open_at_finish()) {
+    co_return co_await recover_after_finish(entry.get_error());
+  }
   if (entry.has_error(ErrorCode::kAlreadyExists) && options_.accepts_identical) {
     std::uint64_t offset = 0;
     entry = co_await confirm_repeated_write(context_.site, committer_.get_path(), size_, compute_file_checksum(), [&] {

@@ -5,12 +5,14 @@
 
 #include "client/row_buffer.h"
 #include "client/row_committer.h"
+#include "client/row_fragments.h"
 #include "client/stored_file_reader.h"
 
 namespace paldera {
 
 // Cuts a file into rows on a fixed grid. The newest version of a row is dirty (in memory and writable), pending
 // (encoded and owned by the committer) or committed to the draft. Changing a row that is not dirty loads it first.
+// After keep_draft_current(), the changes of a row that stays dirty are also committed, as fragments.
 class BufferedFileWriter final : public FileWriter {
  public:
   BufferedFileWriter(WriteContext& context, ReadContext& read_context, std::string path, CreateOptions options);
@@ -23,6 +25,7 @@ class BufferedFileWriter final : public FileWriter {
   void set_attributes(pb::Attributes attributes) override { options_.attributes = std::move(attributes); }
   Status set_path(std::string path) override;
   Task<Result<SavedDraft>> save_draft(pb::DraftKind kind) override;
+  void keep_draft_current(std::function<void()> before_commit) override;
   Task<Result<pb::Entry>> close_file() override;
   Task<Status> end_draft_lease() override;
   Task<Status> discard_file() override;
@@ -33,6 +36,8 @@ class BufferedFileWriter final : public FileWriter {
     bool is_overwritten = false;  // It is likely to change again, so it is not sent as soon as it is full.
     std::list<WriteContext::DirtyRowKey>::iterator eviction_position;
     FairBudget::Permit shared_permit;
+    RowFragments fragments;
+    Deadline save_time = kNoDeadline;  // Of its oldest change that is not in a fragment.
   };
   struct RowSummary {
     std::uint32_t length = 0;
@@ -50,6 +55,7 @@ class BufferedFileWriter final : public FileWriter {
   void erase_dirty_row(DirtyRowMap::iterator row);
   // The data of a row and its cells, which may refer to the data.
   std::uint64_t get_shared_bytes(std::uint64_t row_length) const;
+  Task<Semaphore::Permit> acquire_encoding_memory(std::uint64_t length);
   Task<Semaphore::Permit> acquire_row_memory(std::uint64_t row_index);
   void submit_row(std::uint64_t row_index, Semaphore::Permit permit);
   Task<void> flush_row(std::uint64_t row_index);
@@ -57,6 +63,12 @@ class BufferedFileWriter final : public FileWriter {
   // Flushes every dirty row, and commits them with the file's size and attributes.
   Task<Result<pb::Entry>> commit_file(pb::DraftKind kind, bool publishes);
   Checksum compute_file_checksum() const;
+  Task<Error> recover_after_finish(Error error);
+
+  // Sets `save_time` unless it is set already or drafts are not kept current.
+  void schedule_save(Deadline& save_time);
+  Task<void> run_saves();
+  Task<void> save_fragments(std::uint64_t row_index);
 
   WriteContext& context_;
   ReadContext& read_context_;
@@ -69,6 +81,9 @@ class BufferedFileWriter final : public FileWriter {
   RowCommitter committer_;
   std::unique_ptr<FileReader> draft_reader_;
   std::uint64_t draft_reader_commit_count_ = 0;
+  bool keeps_draft_current_ = false;
+  Deadline size_save_time_ = kNoDeadline;  // Set by a truncation.
+  TaskGroup save_tasks_;
 };
 
 }  // namespace paldera

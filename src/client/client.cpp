@@ -23,6 +23,7 @@ Task<Result<std::unique_ptr<Client>>> Client::connect(Runtime runtime, ClientOpt
 }
 
 Task<Result<pb::Entry>> Client::put_file(std::string path, Buffer data, CreateOptions options) {
+  options.recovers_after_finish = false;
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<FileWriter> writer,
                       co_await create_file(std::move(path), std::move(options)));
   CO_RETURN_IF_ERROR(co_await writer->append_data(std::move(data)));

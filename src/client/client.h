@@ -43,6 +43,10 @@ struct CreateOptions {
   std::uint64_t relocated_file_id = 0;
   // Called whenever bytes of the file have become durable on k+m servers, with their count.
   std::function<void(std::uint64_t)> on_progress;
+  // If the dataset is finished while the file is open, the failing close saves its bytes under `.recovered/`. A caller
+  // that still has the bytes can turn this off.
+  bool recovers_after_finish = true;
+  std::uint64_t inode_number = 0;  // Stored for the mount.
 };
 
 struct NameState {

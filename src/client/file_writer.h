@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "base/buffer.h"
@@ -38,6 +39,9 @@ class FileWriter {
 
   // Makes everything written so far durable and leaves it invisible. The writer stays usable, and renews the lease.
   virtual Task<Result<SavedDraft>> save_draft(pb::DraftKind kind) = 0;
+  // From now on, written bytes reach an acknowledged draft within about a second, in the background. `before_commit`
+  // precedes each such commit, and may call set_attributes() and set_path().
+  virtual void keep_draft_current(std::function<void()> before_commit) = 0;
   // Publishes the file. Success means that it is saved.
   virtual Task<Result<pb::Entry>> close_file() = 0;
   // Closes the writer without publishing, and lets its saved draft expire now instead of at the end of its lease.

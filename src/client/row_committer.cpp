@@ -31,7 +31,8 @@ RowCommitter::RowCommitter(WriteContext& context, std::string path, std::functio
       open_file_position_(context.open_files.insert(context.open_files.end(), this)),
       path_(std::move(path)),
       dataset_path_(get_entry_dataset(context.site.get_settings(), path_)),
-      on_progress_(std::move(on_progress)) {}
+      on_progress_(std::move(on_progress)),
+      open_time_(context.site.get_clock().get_time()) {}
 
 RowCommitter::~RowCommitter() {
   context_.open_files.erase(open_file_position_);
@@ -43,10 +44,25 @@ void RowCommitter::add_row(std::shared_ptr<PendingRow> row) {
   if (!status_.is_ok()) return;
   row->on_change = [this](PendingRow& changed_row) { handle_row_change(changed_row); };
   row->continues_file = has_stored_row_;
+  fragments_.erase(row->file_offset);
   std::shared_ptr<PendingRow>& slot = rows_[row->file_offset];
   if (slot) row->unreported_bytes += std::exchange(slot->unreported_bytes, 0);
   slot = std::move(row);
   context_.row_store.store_row(dataset_path_, slot);
+  start_commits();
+}
+
+void RowCommitter::add_fragments(std::uint64_t row_offset, RowList fragments, std::function<void()> on_failure) {
+  if (!status_.is_ok() || fragments.empty()) return;
+  for (const std::shared_ptr<PendingRow>& fragment : fragments) {
+    fragment->continues_file = true;
+    fragment->on_change = [this, row_offset, on_failure](PendingRow& changed) {
+      rows_changed_.notify_all();
+      if (!changed.status.is_ok() && fragments_.erase(row_offset) > 0) on_failure();
+    };
+    context_.row_store.store_row(dataset_path_, fragment);
+  }
+  fragments_[row_offset] = std::move(fragments);
   start_commits();
 }
 
@@ -57,6 +73,8 @@ const PendingRow* RowCommitter::find_row(std::uint64_t file_offset) const {
 
 void RowCommitter::abandon_rows_from(std::uint64_t file_offset) {
   rows_.erase(rows_.lower_bound(file_offset), rows_.end());
+  fragments_.erase(fragments_.lower_bound(file_offset), fragments_.end());
+  requested_size_ = std::min(requested_size_, file_offset);
   rows_changed_.notify_all();
 }
 
@@ -92,7 +110,12 @@ Task<Result<pb::Entry>> RowCommitter::commit_rows(pb::WriteFile write) {
 }
 
 void RowCommitter::request_draft() {
-  if (commit_count_ > 0 || !status_.is_ok()) return;
+  if (commit_count_ == 0) request_commit(0);
+}
+
+void RowCommitter::request_commit(std::uint64_t size) {
+  if (!status_.is_ok()) return;
+  requested_size_ = std::max(requested_size_, size);
   needs_draft_ = true;
   start_commits();
   rows_changed_.notify_all();
@@ -104,6 +127,10 @@ void RowCommitter::start_commits() {
 
 RowList RowCommitter::list_stored_rows() const {
   RowList rows;
+  for (const auto& [row_offset, fragments] : fragments_) {
+    if (request_ || rows.size() + fragments.size() > kMaxCommitRowCount) break;
+    if (std::ranges::all_of(fragments, &PendingRow::is_stored)) std::ranges::copy(fragments, std::back_inserter(rows));
+  }
   for (const auto& [file_offset, row] : rows_) {
     if (row->is_stored() && rows.size() < kMaxCommitRowCount) rows.push_back(row);
   }
@@ -115,14 +142,15 @@ Deadline RowCommitter::get_commit_time(const RowList& stored_rows) const {
   const bool is_memory_low = context_.pending_memory.get_available_count() < 2 * context_.row_bytes ||
                              (shared != nullptr && shared->writes.has_waiters());
   const bool is_due = stored_rows.size() >= kCommitRowCount || (is_memory_low && !request_);
-  Deadline time = needs_draft_ ? TimePoint::min() : kNoDeadline;
+  Deadline time = needs_draft_ || requested_size_ > draft_size_ ? TimePoint::min() : kNoDeadline;
   for (const auto& row : stored_rows) time = std::min(time, row->store_time + (is_due ? 0ms : kCommitDelay));
   return time;
 }
 
 Task<void> RowCommitter::run_commits() {
   Clock& clock = context_.site.get_clock();
-  while (status_.is_ok() && (request_ || needs_draft_ || !rows_.empty())) {
+  while (status_.is_ok() &&
+         (request_ || needs_draft_ || requested_size_ > draft_size_ || !rows_.empty() || !fragments_.empty())) {
     RowList rows = list_stored_rows();
     if (request_ && rows.size() == rows_.size()) {
       if (auto result = co_await send_commit(request_->write, std::move(rows))) {
@@ -135,7 +163,9 @@ Task<void> RowCommitter::run_commits() {
     } else {
       pb::WriteFile write;
       write.set_draft_kind(draft_kind_);
-      write.set_size(std::max(draft_size_, rows.empty() ? 0 : rows.back()->file_offset + rows.back()->encoded.length));
+      write.set_size(std::max(draft_size_, requested_size_));
+      for (const auto& row : rows) write.set_size(std::max(write.size(), row->file_offset + row->encoded.length));
+      if (describe_draft_) describe_draft_(write);
       const auto result = co_await send_commit(std::move(write), std::move(rows));
       if (result && !result->is_ok()) fail_file(result->get_error());
     }
@@ -145,8 +175,29 @@ Task<void> RowCommitter::run_commits() {
   commit_ended_.notify_all();
 }
 
+std::vector<std::uint64_t> RowCommitter::list_replaced_fragments(const PendingRow& row) const {
+  return {fragment_offsets_.upper_bound(row.file_offset),
+          fragment_offsets_.lower_bound(row.file_offset + row.encoded.length)};
+}
+
+void RowCommitter::record_committed_rows(const RowList& rows, std::uint64_t size) {
+  for (const std::shared_ptr<PendingRow>& row : rows) {
+    for (const std::uint64_t offset : list_replaced_fragments(*row)) fragment_offsets_.erase(offset);
+    const std::uint64_t row_offset = row->file_offset / context_.row_bytes * context_.row_bytes;
+    if (row->file_offset != row_offset) fragment_offsets_.insert(row->file_offset);
+    if (find_row(row->file_offset) == row.get()) rows_.erase(row->file_offset);
+    const auto pending = fragments_.find(row_offset);
+    if (pending != fragments_.end() && pending->second.back() == row) fragments_.erase(pending);
+  }
+  fragment_offsets_.erase(fragment_offsets_.lower_bound(size), fragment_offsets_.end());
+}
+
 pb::Mutation RowCommitter::make_commit(pb::WriteFile write, const RowList& rows) {
   write.set_path(path_);
+  for (const std::shared_ptr<PendingRow>& row : rows) {
+    // An extent of length 0 removes the stored one. Of two extents with one offset, the later applies.
+    for (const std::uint64_t offset : list_replaced_fragments(*row)) write.add_extents()->set_file_offset(offset);
+  }
   for (const std::shared_ptr<PendingRow>& row : rows) add_extent(*row, write);
   if (!write.publishes()) {
     if (draft_id_ == 0) {
@@ -180,10 +231,11 @@ Task<std::optional<Result<pb::Entry>>> RowCommitter::send_commit(pb::WriteFile w
     }
     co_return std::nullopt;
   }
-  CO_RETURN_IF_ERROR(outcome);
-  for (const std::shared_ptr<PendingRow>& row : rows) {
-    if (find_row(row->file_offset) == row.get()) rows_.erase(row->file_offset);
+  if (result->has_finished_duration_ns()) {
+    was_open_at_finish_ = context_.site.get_clock().get_time() - open_time_ >= Duration(result->finished_duration_ns());
   }
+  CO_RETURN_IF_ERROR(outcome);
+  record_committed_rows(rows, size);
   ++commit_count_;
   needs_draft_ = false;
   has_draft_ = true;

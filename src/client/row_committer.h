@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "client/write_context.h"
 
@@ -28,6 +29,13 @@ class RowCommitter {
 
   // Replaces any uncommitted row at the same offset.
   void add_row(std::shared_ptr<PendingRow> row);
+  // Parts of the row at `row_offset`, which enter the draft together. A later add_row() of that row supersedes them. If
+  // they cannot be stored, they are dropped and `on_failure` is called; the file does not fail.
+  void add_fragments(std::uint64_t row_offset, RowList fragments, std::function<void()> on_failure);
+  // Whether the row at this offset, or fragments of it, are not committed yet.
+  bool has_pending_change(std::uint64_t row_offset) const {
+    return rows_.contains(row_offset) || fragments_.contains(row_offset);
+  }
   const PendingRow* find_row(std::uint64_t file_offset) const;
   void abandon_rows_from(std::uint64_t file_offset);
   // Limits one file's share of the client's memory.
@@ -37,6 +45,14 @@ class RowCommitter {
   Task<Result<pb::Entry>> commit_rows(pb::WriteFile write);
   // Creates the file's draft in the background, if it has none.
   void request_draft();
+  // Commits in the background, and extends the draft to at least `size`.
+  void request_commit(std::uint64_t size);
+  // `describe_draft` completes every background commit.
+  void set_draft_describer(std::function<void(pb::WriteFile&)> describe_draft) {
+    describe_draft_ = std::move(describe_draft);
+  }
+  // After a close that failed with kDatasetFinished: whether the dataset may have ended after this file was created.
+  bool was_open_at_finish() const { return was_open_at_finish_; }
   Task<Status> discard_draft();
   Task<Status> end_draft_lease();
   // Keeps the draft when this object is destroyed.
@@ -57,6 +73,9 @@ class RowCommitter {
   // Returns nothing if rows had to be rewritten, so that the commit must be repeated.
   Task<std::optional<Result<pb::Entry>>> send_commit(pb::WriteFile write, RowList rows);
   pb::Mutation make_commit(pb::WriteFile write, const RowList& rows);
+  // The stored fragments that `row` replaces, apart from one at its own offset.
+  std::vector<std::uint64_t> list_replaced_fragments(const PendingRow& row) const;
+  void record_committed_rows(const RowList& rows, std::uint64_t size);
   pb::Mutation make_discard() const;
   void forget_draft();
 
@@ -66,6 +85,12 @@ class RowCommitter {
   std::string dataset_path_;
   std::function<void(std::uint64_t)> on_progress_;
   std::map<std::uint64_t, std::shared_ptr<PendingRow>> rows_;  // By file offset.
+  std::map<std::uint64_t, RowList> fragments_;                 // By the file offset of their row.
+  std::set<std::uint64_t> fragment_offsets_;                   // Of the draft's extents that do not start a row.
+  std::function<void(pb::WriteFile&)> describe_draft_;
+  TimePoint open_time_;
+  bool was_open_at_finish_ = false;
+  std::uint64_t requested_size_ = 0;
   std::optional<Request> request_;
   std::uint64_t draft_id_ = 0;
   bool has_draft_ = false;

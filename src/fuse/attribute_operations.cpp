@@ -97,7 +97,7 @@ struct statvfs compute_usage(const pb::SiteStatus& status, const pb::SiteSetting
 
 void FileSystem::get_attributes(Request request, NodeId id) {
   const NodeState cached = nodes_.get_node(id);
-  const Duration age = cached.fetch_time == TimePoint::max() ? Duration{} : get_monotonic_time() - cached.fetch_time;
+  const Duration age = get_monotonic_time() - cached.fetch_time;
   if (cached.file || cached.is_detached) return reply_attributes(request, cached);
   if (age < kAttributeLifetime) {
     const struct stat status = to_file_status(cached.attributes);
@@ -106,7 +106,11 @@ void FileSystem::get_attributes(Request request, NodeId id) {
   }
   post_node_operation(id, [this, request](Worker& worker, NodeState node) -> Task<void> {
     // A file that has lost its name keeps its attributes for those who have it open.
-    static_cast<void>(co_await fetch_entry(worker, node));
+    if (node.id == kRootNodeId) {
+      co_await refresh_root(worker);
+    } else {
+      static_cast<void>(co_await fetch_entry(worker, node));
+    }
     reply_attributes(request, nodes_.get_node(node.id));
   });
 }
@@ -116,6 +120,12 @@ Task<Status> FileSystem::change_attributes(Worker& worker, const NodeState& node
   if (change.ByteSizeLong() == 0) co_return Status{};
   if (node.is_detached) co_return Error{ErrorCode::kExpired, "the entry no longer has this name"};
   if (node.id == kRootNodeId) co_return Error{ErrorCode::kPermissionDenied, "the root has no stored attributes"};
+  // A new owner or mode applies exactly, so the entry stops following its directory.
+  if (node.attributes.inherits_any() && (change.has_mode() || change.has_user_id() || change.has_group_id())) {
+    if (!change.has_mode()) change.set_mode(node.attributes.mode & ALLPERMS);
+    if (!change.has_user_id()) change.set_user_id(node.attributes.owner.user_id);
+    if (!change.has_group_id()) change.set_group_id(node.attributes.owner.group_id);
+  }
   CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await worker.get_client().set_attributes(node.path, std::move(change)));
   nodes_.refresh_node(node.id, convert_entry(worker, entry), get_monotonic_time());
   co_return Status{};

@@ -68,8 +68,10 @@ void FileSystem::read_directory(Request request, NodeId id, const fuse_file_info
       const std::string name(get_base_name(entry->path()));
       if (!reply.has_room(name)) break;
       const NodeAttributes attributes = convert_entry(worker, *entry);
-      const std::optional<NodeState> child =
-          includes_attributes ? nodes_.bind_listed_child(id, name, attributes, handle.removal_count) : std::nullopt;
+      // A listing lacks the times of a dataset's root, so the kernel must look it up.
+      const std::optional<NodeState> child = includes_attributes && !is_dataset_root(worker, *entry)
+                                                 ? nodes_.bind_listed_child(id, name, attributes, handle.removal_count)
+                                                 : std::nullopt;
       reply.add_entry(name, child ? make_entry_reply(*child) : fuse_entry_param{.attr = to_file_status(attributes)},
                       ++offset);
     }

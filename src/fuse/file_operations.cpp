@@ -94,11 +94,14 @@ void FileSystem::create_file(Request request, NodeId parent_id, std::string name
     if (status.has_error(ErrorCode::kAlreadyExists))
       co_return request.reply_error_number(is_exclusive ? EEXIST : ESTALE);
     if (!status.is_ok()) co_return request.reply_status(status, path);
-    auto writer = co_await worker.get_client().create_file(path, {.accepts_identical = false});
+    const std::uint64_t inode_number = next_inode_number_++;
+    // WritableFile recovers the bytes after every failed close.
+    auto writer = co_await worker.get_client().create_file(
+        path, {.accepts_identical = false, .recovers_after_finish = false, .inode_number = inode_number});
     if (!writer.is_ok()) co_return request.reply_status(writer.get_error(), path);
 
     NodeAttributes attributes = make_new_attributes(request, parent_id, mode);
-    attributes.inode_number = worker.get_client().get_runtime().random.generate_uint64() >> 1;
+    attributes.inode_number = inode_number;
     const std::optional<NodeState> node = nodes_.add_open_file(parent_id, name, attributes, [&](NodeId id) {
       return std::make_shared<WritableFile>(nodes_, worker, id, FileIdentity{device_, attributes.inode_number},
                                             *std::move(writer));

@@ -1,15 +1,22 @@
 #include "fuse/file_system.h"
 
+#include <random>
+
 #include "base/path.h"
+#include "topology/datasets.h"
 
 namespace paldera::mount {
 namespace {
 
 NodeAttributes make_root_attributes(Ownership owner) {
-  pb::Entry root;
-  root.set_type(pb::ENTRY_TYPE_DIRECTORY);
-  root.set_creation_unix_ns(get_current_unix_ns());
-  return make_node_attributes(root, "/", owner);
+  const std::uint64_t key = compute_entry_key("/", 0);
+  return {.mode = S_IFDIR | 0755, .owner = owner, .inode_number = key, .entry_key = key};
+}
+
+// Entry keys start below 2^62. The numbers of one mount are consecutive, so that only whole ranges could collide.
+std::uint64_t choose_first_inode_number() {
+  std::random_device random;
+  return std::uniform_int_distribution<std::uint64_t>(9ULL << 59, 15ULL << 59)(random);
 }
 
 }  // namespace
@@ -24,8 +31,8 @@ fuse_entry_param make_entry_reply(const NodeState& node) {
 }
 
 FileSystem::FileSystem(std::vector<std::unique_ptr<Worker>> workers, const FileSystemOptions& options)
-    : default_owner_(options.default_owner),
-      nodes_(make_root_attributes(options.default_owner), options.node_limit),
+    : next_inode_number_(choose_first_inode_number()),
+      nodes_(make_root_attributes(options.root_owner), options.node_limit, options.inheritance),
       workers_(std::move(workers)),
       read_path_(workers_, options.max_read_ahead_bytes) {}
 
@@ -64,8 +71,37 @@ bool FileSystem::has_open_file(NodeId parent_id, std::string_view name) const {
   return child && child->file;
 }
 
-NodeAttributes FileSystem::convert_entry(const Worker& worker, const pb::Entry& entry) const {
-  return make_node_attributes(entry, worker.get_dataset_path(entry.path()), default_owner_);
+NodeAttributes convert_entry(const Worker& worker, const pb::Entry& entry) {
+  return make_node_attributes(entry, worker.get_dataset_path(entry.path()));
+}
+
+bool is_dataset_root(Worker& worker, const pb::Entry& entry) {
+  return entry.type() == pb::ENTRY_TYPE_DIRECTORY &&
+         get_directory_dataset(worker.get_client().get_settings(), entry.path()) == entry.path();
+}
+
+Task<Status> fetch_content_change_time(Worker& worker, pb::Entry& entry) {
+  if (!is_dataset_root(worker, entry)) co_return Status{};
+  pb::ReadEvents::Request request;
+  request.set_dataset_path(entry.path());
+  const Result<pb::ReadEvents::Response> response = co_await worker.get_client().read_local_events(std::move(request));
+  // A key sees the directories that lead to its grants, but not their changes.
+  if (response.has_error(ErrorCode::kPermissionDenied)) co_return Status{};
+  CO_RETURN_IF_ERROR(response);
+  entry.set_content_change_unix_ns(response->dataset().content_change_unix_ns());
+  co_return Status{};
+}
+
+// The mount point must stay accessible during an outage, for example to unmount it.
+Task<void> FileSystem::refresh_root(Worker& worker) {
+  pb::Entry entry;
+  entry.set_path("/");
+  entry.set_type(pb::ENTRY_TYPE_DIRECTORY);
+  const Deadline deadline = worker.get_clock().get_deadline(kAttributeLifetime);
+  static_cast<void>(co_await run_with_deadline(worker.get_clock(), deadline, fetch_content_change_time(worker, entry)));
+  NodeAttributes attributes = nodes_.get_node(kRootNodeId).attributes;
+  attributes.content_change_unix_ns = entry.content_change_unix_ns();
+  nodes_.refresh_node(kRootNodeId, attributes, get_monotonic_time());
 }
 
 NodeAttributes FileSystem::make_new_attributes(const Request& request, NodeId parent_id, mode_t mode) const {
@@ -85,6 +121,8 @@ NodeAttributes FileSystem::make_new_attributes(const Request& request, NodeId pa
 Task<Result<pb::Entry>> FileSystem::fetch_entry(Worker& worker, const NodeState& node) {
   const TimePoint time = get_monotonic_time();
   CO_ASSIGN_OR_RETURN(pb::Entry entry, co_await worker.get_client().look_up_local_entry(node.path));
+  if (node.id == kRootNodeId) co_return entry;
+  CO_RETURN_IF_ERROR(co_await fetch_content_change_time(worker, entry));
   const NodeAttributes attributes = convert_entry(worker, entry);
   if (attributes.entry_key != node.attributes.entry_key) {
     co_return Error{ErrorCode::kExpired, "the name now belongs to another entry"};

@@ -14,7 +14,8 @@ namespace paldera::mount {
 inline constexpr Duration kAttributeLifetime = 1s;
 
 struct FileSystemOptions {
-  Ownership default_owner;
+  Ownership root_owner;
+  InheritanceOptions inheritance;
   std::size_t node_limit = 0;
   std::uint64_t max_read_ahead_bytes = 0;
 };
@@ -82,10 +83,10 @@ class FileSystem {
   void post_child_operation(Request request, NodeId parent_id, std::string_view name, NodeOperation operation);
   std::string get_child_path(NodeId parent_id, std::string_view name) const;
   bool has_open_file(NodeId parent_id, std::string_view name) const;
-  NodeAttributes convert_entry(const Worker& worker, const pb::Entry& entry) const;
   NodeAttributes make_new_attributes(const Request& request, NodeId parent_id, mode_t mode) const;
   // The present entry of a node that is not an open file. kExpired if its name now belongs to another entry.
   Task<Result<pb::Entry>> fetch_entry(Worker& worker, const NodeState& node);
+  Task<void> refresh_root(Worker& worker);
   Task<Status> change_attributes(Worker& worker, const NodeState& node, pb::Attributes change);
   Task<Result<pb::Attributes>> fetch_extended_attributes(Worker& worker, const NodeState& node);
   Task<Result<std::optional<std::string>>> fetch_extended_value(Worker& worker, const NodeState& node,
@@ -94,6 +95,8 @@ class FileSystem {
   Task<void> look_up_at_site(Worker& worker, Request request, NodeId parent_id, std::string name);
   void make_entry(Request request, NodeId parent_id, std::string name,
                   std::function<Task<Result<pb::Entry>>(Client&, std::string path)> make);
+  Task<Status> rename_stored_entry(Worker& worker, const NodeState& node, NodeId parent_id, NodeId new_parent_id,
+                                   std::string new_path);
   Task<Status> rename_open_file(Worker& worker, const NodeState& node, std::string new_path);
 
   void record_free_name(const std::string& path, TimePoint time);
@@ -105,7 +108,7 @@ class FileSystem {
   Task<void> open_writable_file(Request request, NodeState node, fuse_file_info info);
   Task<void> open_closed_file(Worker& worker, Request request, NodeState node, fuse_file_info info);
 
-  const Ownership default_owner_;
+  std::atomic<std::uint64_t> next_inode_number_;  // Of a file that is created here.
   dev_t device_ = 0;
   std::atomic<bool> has_coherent_direct_writes_ = false;
   NodeTable nodes_;
@@ -120,5 +123,9 @@ class FileSystem {
 };
 
 fuse_entry_param make_entry_reply(const NodeState& node);
+NodeAttributes convert_entry(const Worker& worker, const pb::Entry& entry);
+bool is_dataset_root(Worker& worker, const pb::Entry& entry);
+// The entry of a dataset's root lies in the parent dataset, which does not know when the root's names have changed.
+Task<Status> fetch_content_change_time(Worker& worker, pb::Entry& entry);
 
 }  // namespace paldera::mount

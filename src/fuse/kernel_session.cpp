@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "base/log.h"
+#include "fuse/kernel_reply.h"
 #include "fuse/operation_table.h"
 
 namespace paldera::mount {
@@ -51,6 +52,20 @@ fuse_session* create_session(FileSystem& file_system, const std::vector<std::str
   return session;
 }
 
+// Every reply of libfuse then passes through write_kernel_message().
+Status install_message_writer(fuse_session* session) {
+  const fuse_custom_io functions{.writev =
+                                     [](int descriptor, iovec* pieces, int count, void* /*user_data*/) {
+                                       return write_kernel_message(descriptor,
+                                                                   {pieces, static_cast<std::size_t>(count)});
+                                     },
+                                 .read = [](int descriptor, void* data, std::size_t size,
+                                            void* /*user_data*/) { return read(descriptor, data, size); }};
+  const int result = fuse_session_custom_io(session, &functions, fuse_session_fd(session));
+  if (result == 0) return {};
+  return make_error(ErrorCode::kIoError, "fuse_session_custom_io failed: {}", std::strerror(-result));
+}
+
 }  // namespace
 
 Result<std::unique_ptr<KernelSession>> KernelSession::start(std::unique_ptr<FileSystem> file_system,
@@ -64,6 +79,7 @@ Result<std::unique_ptr<KernelSession>> KernelSession::start(std::unique_ptr<File
   if (fuse_session_mount(self->session_, mount_point.c_str()) != 0) {
     return make_error(ErrorCode::kIoError, "cannot mount on {}", mount_point.string());
   }
+  RETURN_IF_ERROR(install_message_writer(self->session_));
   const std::optional<FileIdentity> root = read_file_identity(AT_FDCWD, mount_point.c_str());
   if (!root) return make_error(ErrorCode::kIoError, "cannot stat {}: {}", mount_point.string(), std::strerror(errno));
   self->file_system_->set_device(root->device);

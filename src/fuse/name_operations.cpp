@@ -31,9 +31,11 @@ void FileSystem::look_up_name(Request request, NodeId parent_id, std::string nam
 Task<void> FileSystem::look_up_at_site(Worker& worker, Request request, NodeId parent_id, std::string name) {
   const std::string path = get_child_path(parent_id, name);
   const TimePoint time = get_monotonic_time();
-  const Result<NameState> state = co_await worker.get_client().look_up_name(path);
+  Result<NameState> state = co_await worker.get_client().look_up_name(path);
   if (!state.is_ok()) co_return request.reply_status(state.get_error(), path);
   if (state->entry) {
+    const Status status = co_await fetch_content_change_time(worker, *state->entry);
+    if (!status.is_ok()) co_return request.reply_status(status, path);
     co_return reply_entry(request, nodes_.bind_child(parent_id, name, convert_entry(worker, *state->entry), time));
   }
   nodes_.record_missing_child(parent_id, name, time);
@@ -50,6 +52,7 @@ void FileSystem::make_entry(Request request, NodeId parent_id, std::string name,
     const Result<pb::Entry> entry = co_await make(worker.get_client(), path);
     if (entry.has_error(ErrorCode::kAlreadyExists)) co_return request.reply_error_number(EEXIST);
     if (!entry.is_ok()) co_return request.reply_status(entry.get_error(), path);
+    nodes_.record_content_change(parent_id, entry->creation_unix_ns());
     reply_entry(request, nodes_.bind_child(parent_id, name, convert_entry(worker, *entry), get_monotonic_time()));
   });
 }
@@ -80,6 +83,7 @@ void FileSystem::remove_file(Request request, NodeId parent_id, std::string name
   post_child_operation(request, parent_id, name, [=, this](Worker& worker, NodeState node) -> Task<void> {
     // An open file without a name is discarded at its last close.
     const Status status = node.file ? Status{} : co_await worker.get_client().delete_file(node.path);
+    if (!node.file) nodes_.expire_attributes(parent_id, get_monotonic_time());
     if (status.is_ok()) nodes_.remove_child(parent_id, name);
     request.reply_status(status, node.path);
   });
@@ -89,6 +93,7 @@ void FileSystem::remove_directory(Request request, NodeId parent_id, std::string
   post_child_operation(request, parent_id, name, [=, this](Worker& worker, NodeState node) -> Task<void> {
     if (node.open_child_count > 0) co_return request.refuse_operation(ENOTEMPTY, node.path, "it has open files");
     const Status status = co_await worker.get_client().remove_directory(node.path);
+    nodes_.expire_attributes(parent_id, get_monotonic_time());
     if (status.is_ok()) nodes_.remove_child(parent_id, name);
     request.reply_status(status, node.path);
   });
@@ -104,7 +109,7 @@ void FileSystem::rename_entry(Request request, NodeId parent_id, std::string nam
   if (has_open_file(new_parent_id, new_name)) return request.refuse_operation(EBUSY, new_path, "it is being written");
   post_child_operation(request, parent_id, name, [=, this](Worker& worker, NodeState node) -> Task<void> {
     const Status status = node.file ? co_await rename_open_file(worker, node, new_path)
-                                    : to_status(co_await worker.get_client().rename_entry(node.path, new_path));
+                                    : co_await rename_stored_entry(worker, node, parent_id, new_parent_id, new_path);
     if (status.has_error(ErrorCode::kAlreadyExists)) {
       co_return request.refuse_operation(flags == RENAME_NOREPLACE ? EEXIST : EPERM, new_path,
                                          fmt::format("renaming {} cannot replace an existing entry", node.path));
@@ -112,6 +117,22 @@ void FileSystem::rename_entry(Request request, NodeId parent_id, std::string nam
     if (status.is_ok()) nodes_.move_child(parent_id, name, new_parent_id, new_name);
     request.reply_status(status, node.path);
   });
+}
+
+Task<Status> FileSystem::rename_stored_entry(Worker& worker, const NodeState& node, NodeId parent_id,
+                                             NodeId new_parent_id, std::string new_path) {
+  // Following the new directory could give the caller an entry that it may not read.
+  const bool changes_directory =
+      parent_id != new_parent_id && worker.get_dataset_path(node.path) == worker.get_dataset_path(new_path);
+  if (node.attributes.inherits_any() && changes_directory) {
+    pb::Attributes change;
+    change.set_user_id(node.attributes.owner.user_id);
+    CO_RETURN_IF_ERROR(co_await change_attributes(worker, node, std::move(change)));
+  }
+  CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await worker.get_client().rename_entry(node.path, std::move(new_path)));
+  nodes_.refresh_node(node.id, convert_entry(worker, entry), get_monotonic_time());
+  for (const NodeId id : {parent_id, new_parent_id}) nodes_.record_content_change(id, entry.change_unix_ns());
+  co_return Status{};
 }
 
 // The site learns the new name with the file's next commit.

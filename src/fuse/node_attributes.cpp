@@ -31,21 +31,38 @@ std::uint64_t compute_entry_key(std::string_view dataset_path, std::uint64_t seq
   return (SeededRandom(compute_checksum(as_byte_span(dataset_path))).generate_uint64() >> 2) + sequence;
 }
 
-NodeAttributes make_node_attributes(const pb::Entry& entry, std::string_view dataset_path, Ownership default_owner) {
+NodeAttributes make_node_attributes(const pb::Entry& entry, std::string_view dataset_path) {
   const std::uint64_t key = compute_entry_key(dataset_path, entry.sequence());
   NodeAttributes attributes{
       .mode = get_default_mode(entry.type()),
-      .owner = default_owner,
-      .inode_number = key,
+      .inode_number = entry.inode_number() != 0 ? entry.inode_number() : key,
       .entry_key = key,
       .sequence = entry.sequence(),
       .size = entry.type() == pb::ENTRY_TYPE_SYMLINK ? entry.symlink_target().size() : entry.size(),
       .checksum = entry.checksum(),
       .access_unix_ns = entry.creation_unix_ns(),
       .modification_unix_ns = entry.creation_unix_ns(),
-      .change_unix_ns = entry.creation_unix_ns()};
+      .change_unix_ns = std::max(entry.creation_unix_ns(), entry.change_unix_ns()),
+      .modification_set_unix_ns = std::max(entry.creation_unix_ns(), entry.modification_set_unix_ns()),
+      .content_change_unix_ns = entry.content_change_unix_ns(),
+      .inherits_user = !entry.attributes().has_user_id(),
+      .inherits_group = !entry.attributes().has_group_id(),
+      .inherits_mode = !entry.attributes().has_mode()};
   apply_attribute_change(attributes, entry.attributes());
   return attributes;
+}
+
+void inherit_attributes(NodeAttributes& attributes, const NodeAttributes& directory,
+                        const InheritanceOptions& options) {
+  if (attributes.inherits_user) attributes.owner.user_id = options.user_id.value_or(directory.owner.user_id);
+  if (attributes.inherits_group) attributes.owner.group_id = options.group_id.value_or(directory.owner.group_id);
+  if (S_ISLNK(attributes.mode)) return;
+  const bool is_directory = S_ISDIR(attributes.mode);
+  if (attributes.inherits_mode) {
+    attributes.mode = (attributes.mode & S_IFMT) | (directory.mode & (is_directory ? ALLPERMS : DEFFILEMODE));
+  }
+  if (is_directory && attributes.inherits_group) attributes.mode |= directory.mode & S_ISGID;
+  if (attributes.inherits_user || attributes.inherits_mode) attributes.mode &= ~options.umask;
 }
 
 void apply_attribute_change(NodeAttributes& attributes, const pb::Attributes& change) {
@@ -77,8 +94,10 @@ struct stat to_file_status(const NodeAttributes& attributes) {
   status.st_blksize = S_ISDIR(attributes.mode) ? kDirectoryIoBytes : kPreferredIoBytes;
   status.st_blocks = static_cast<blkcnt_t>(divide_rounding_up(attributes.size, S_BLKSIZE));
   status.st_atim = to_timespec(attributes.access_unix_ns);
-  status.st_mtim = to_timespec(attributes.modification_unix_ns);
-  status.st_ctim = to_timespec(attributes.change_unix_ns);
+  const std::int64_t content_unix_ns = attributes.content_change_unix_ns;
+  status.st_mtim = to_timespec(content_unix_ns > attributes.modification_set_unix_ns ? content_unix_ns
+                                                                                     : attributes.modification_unix_ns);
+  status.st_ctim = to_timespec(std::max(attributes.change_unix_ns, content_unix_ns));
   return status;
 }
 

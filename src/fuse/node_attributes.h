@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "base/checksum.h"
@@ -10,10 +11,17 @@
 
 namespace paldera::mount {
 
-// The owner of entries that were stored without one.
 struct Ownership {
   uid_t user_id = 0;
   gid_t group_id = 0;
+};
+
+// For entries that were stored without owner or mode.
+struct InheritanceOptions {
+  // If set, these apply instead of the directory's.
+  std::optional<uid_t> user_id;
+  std::optional<gid_t> group_id;
+  mode_t umask = 0006;
 };
 
 struct NodeAttributes {
@@ -27,11 +35,22 @@ struct NodeAttributes {
   std::int64_t access_unix_ns = 0;
   std::int64_t modification_unix_ns = 0;
   std::int64_t change_unix_ns = 0;
+  // A directory's times are those of the last change of its names, unless they were set afterwards.
+  std::int64_t modification_set_unix_ns = 0;
+  std::int64_t content_change_unix_ns = 0;
+  // Set for what the entry was stored without. See inherit_attributes().
+  bool inherits_user = false;
+  bool inherits_group = false;
+  bool inherits_mode = false;
+
+  bool inherits_any() const { return inherits_user || inherits_group || inherits_mode; }
 };
 
 // A hash that identifies an entry on every host, and is consecutive within a dataset.
 std::uint64_t compute_entry_key(std::string_view dataset_path, std::uint64_t sequence);
-NodeAttributes make_node_attributes(const pb::Entry& entry, std::string_view dataset_path, Ownership default_owner);
+NodeAttributes make_node_attributes(const pb::Entry& entry, std::string_view dataset_path);
+// Takes from `directory` what the entry was stored without.
+void inherit_attributes(NodeAttributes& attributes, const NodeAttributes& directory, const InheritanceOptions& options);
 void apply_attribute_change(NodeAttributes& attributes, const pb::Attributes& change);
 pb::Attributes to_stored_attributes(const NodeAttributes& attributes);
 struct stat to_file_status(const NodeAttributes& attributes);

@@ -1,9 +1,27 @@
 #include "fuse/node_table.h"
 
-namespace paldera::mount {
+#include <algorithm>
 
-NodeTable::NodeTable(const NodeAttributes& root_attributes, std::size_t node_limit) : node_limit_(node_limit) {
-  nodes_[kRootNodeId] = {.attributes = root_attributes, .fetch_time = TimePoint::max(), .lookup_count = 1};
+namespace paldera::mount {
+namespace {
+
+void advance_content_time(NodeAttributes& directory, std::int64_t change_unix_ns) {
+  directory.content_change_unix_ns = std::max(directory.content_change_unix_ns, change_unix_ns);
+}
+
+}  // namespace
+
+NodeTable::NodeTable(const NodeAttributes& root_attributes, std::size_t node_limit,
+                     const InheritanceOptions& inheritance)
+    : node_limit_(node_limit), inheritance_(inheritance) {
+  nodes_[kRootNodeId] = {.attributes = root_attributes, .lookup_count = 1};
+}
+
+NodeAttributes NodeTable::resolve_attributes(const Node& node) const {
+  NodeAttributes attributes = node.attributes;
+  if (attributes.inherits_any())
+    inherit_attributes(attributes, resolve_attributes(nodes_.at(node.parent_id)), inheritance_);
+  return attributes;
 }
 
 NodeState NodeTable::make_state(NodeId id) const {
@@ -14,8 +32,14 @@ NodeState NodeTable::make_state(NodeId id) const {
   }
   std::string path = names.empty() ? "/" : "";
   for (auto name = names.rbegin(); name != names.rend(); ++name) path.append("/").append(**name);
-  return {id,        std::move(path),       node.attributes,   node.fetch_time, node.is_detached,
-          node.file, node.open_child_count, node.removal_count};
+  return {id,
+          std::move(path),
+          resolve_attributes(node),
+          node.is_expired ? TimePoint{} : node.fetch_time,
+          node.is_detached,
+          node.file,
+          node.open_child_count,
+          node.removal_count};
 }
 
 NodeState NodeTable::get_node(NodeId id) const {
@@ -83,11 +107,15 @@ void NodeTable::erase_if_unused(NodeId id) {
 
 void NodeTable::update_node(Node& node, const NodeAttributes& attributes, TimePoint time) {
   if (time < node.fetch_time) return;
-  // A file that was written here keeps the number that it had while it was open.
+  const std::int64_t content_unix_ns =
+      std::max(node.attributes.content_change_unix_ns, attributes.content_change_unix_ns);
+  // A site of format 1 does not store the number that a file had while it was open.
   const std::uint64_t inode_number = node.attributes.inode_number;
   node.attributes = attributes;
   node.attributes.inode_number = inode_number;
+  node.attributes.content_change_unix_ns = content_unix_ns;
   node.fetch_time = time;
+  node.is_expired = false;
 }
 
 NodeState NodeTable::bind_child(NodeId parent_id, std::string_view name, const NodeAttributes& attributes,
@@ -160,6 +188,17 @@ NodeAttributes NodeTable::change_attributes(NodeId id, const std::function<void(
   return attributes;
 }
 
+void NodeTable::record_content_change(NodeId id, std::int64_t change_unix_ns) {
+  change_attributes(id, [&](NodeAttributes& attributes) { advance_content_time(attributes, change_unix_ns); });
+}
+
+void NodeTable::expire_attributes(NodeId id, TimePoint time) {
+  const std::lock_guard lock(mutex_);
+  Node& node = nodes_.at(id);
+  node.fetch_time = std::max(node.fetch_time, time);
+  node.is_expired = true;
+}
+
 bool NodeTable::take_written_flag(NodeId id) {
   const std::lock_guard lock(mutex_);
   return std::exchange(nodes_.at(id).is_written, false);
@@ -173,6 +212,7 @@ void NodeTable::complete_file(NodeId id, const std::optional<NodeAttributes>& pu
   node.file = nullptr;
   node.is_written = true;
   if (published) update_node(node, *published, time);
+  if (published) advance_content_time(nodes_.at(node.parent_id).attributes, published->change_unix_ns);
   if (keeps_name) attach_node(id);
   erase_if_unused(id);
 }

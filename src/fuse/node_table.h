@@ -22,7 +22,7 @@ inline constexpr NodeId kRootNodeId = 1;
 struct NodeState {
   NodeId id = 0;
   std::string path;
-  NodeAttributes attributes;
+  NodeAttributes attributes;           // With what it inherits from its directory.
   TimePoint fetch_time;                // The attributes were current at this time.
   bool is_detached = false;            // `path` no longer names this node.
   std::shared_ptr<WritableFile> file;  // Set until the file is published or abandoned.
@@ -44,9 +44,9 @@ struct NodeName {
 class NodeTable {
  public:
   // Each node takes about this much memory.
-  static constexpr std::size_t kNodeBytes = 400;
+  static constexpr std::size_t kNodeBytes = 420;
 
-  NodeTable(const NodeAttributes& root_attributes, std::size_t node_limit);
+  NodeTable(const NodeAttributes& root_attributes, std::size_t node_limit, const InheritanceOptions& inheritance = {});
 
   NodeState get_node(NodeId id) const;
   std::shared_ptr<WritableFile> find_file(NodeId id) const;
@@ -68,6 +68,9 @@ class NodeTable {
   // No effect if the attributes are those of another entry, or are outdated.
   NodeState refresh_node(NodeId id, const NodeAttributes& attributes, TimePoint time);
   NodeAttributes change_attributes(NodeId id, const std::function<void(NodeAttributes&)>& change);
+  // This mount has changed a name in the directory: at the site's time `change_unix_ns`, or at one that is unknown.
+  void record_content_change(NodeId id, std::int64_t change_unix_ns);
+  void expire_attributes(NodeId id, TimePoint time);
   // True once after a file was written here. The kernel may have cached pages that direct writes have outdated.
   bool take_written_flag(NodeId id);
   // Ends the writing of a file. Without `published`, it also loses its name.
@@ -89,6 +92,7 @@ class NodeTable {
     TimePoint fetch_time;
     bool is_detached = false;
     bool is_written = false;
+    bool is_expired = false;  // The attributes changed at fetch_time.
     std::shared_ptr<WritableFile> file;
     std::uint64_t lookup_count = 0;
     std::uint64_t removal_count = 0;
@@ -98,6 +102,7 @@ class NodeTable {
   // The view refers to Node::name.
   using NameKey = std::pair<NodeId, std::string_view>;
 
+  NodeAttributes resolve_attributes(const Node& node) const;
   NodeState make_state(NodeId id) const;
   NodeId find_child_id(NodeId parent_id, std::string_view name) const;
   NodeId add_node(NodeId parent_id, std::string_view name, const NodeAttributes& attributes, TimePoint time);
@@ -107,6 +112,7 @@ class NodeTable {
   static void update_node(Node& node, const NodeAttributes& attributes, TimePoint time);
 
   const std::size_t node_limit_;
+  const InheritanceOptions inheritance_;
   mutable std::mutex mutex_;
   std::map<NodeId, Node> nodes_;
   std::map<NameKey, NodeId> children_;

@@ -33,6 +33,12 @@ Result<std::uint32_t> parse_option_number(std::string_view name, std::string_vie
   return make_error(ErrorCode::kInvalidArgument, "{}={}: expected an integer of at least {}", name, text, minimum);
 }
 
+Result<std::uint32_t> parse_umask(std::string_view text) {
+  const auto value = parse_exact_number<std::uint32_t>(text, 8);
+  if (value && *value <= ACCESSPERMS) return *value;
+  return make_error(ErrorCode::kInvalidArgument, "umask={}: expected an octal number of at most 777", text);
+}
+
 Status parse_mount_option(std::string_view option, MountOptions& options) {
   const std::string_view name = option.substr(0, option.find('='));
   const std::string_view value = option.substr(std::min(name.size() + 1, option.size()));
@@ -44,6 +50,8 @@ Status parse_mount_option(std::string_view option, MountOptions& options) {
     ASSIGN_OR_RETURN(options.user_id, parse_option_number(name, value, 0));
   } else if (name == "gid") {
     ASSIGN_OR_RETURN(options.group_id, parse_option_number(name, value, 0));
+  } else if (name == "umask") {
+    ASSIGN_OR_RETURN(options.umask, parse_umask(value));
   } else if (option == "private") {
     options.is_private = true;
   } else if (option == "allow_other" && geteuid() != 0) {
@@ -61,6 +69,12 @@ std::size_t choose_thread_count(std::uint64_t memory_bytes) {
   const std::size_t core_count = sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
   return std::clamp<std::size_t>(std::min(core_count / 2, memory_bytes / kDefaultWorkerBytes), 1,
                                  kMaxDefaultThreadCount);
+}
+
+mount::InheritanceOptions make_inheritance_options(const MountOptions& options) {
+  if (geteuid() == 0) return {options.user_id, options.group_id, options.umask};
+  // Nobody else can use this mount, and its user must be able to read what the key grants.
+  return {options.user_id.value_or(geteuid()), options.group_id.value_or(getegid()), options.umask};
 }
 
 Result<std::unique_ptr<mount::FileSystem>> create_file_system(const ClientOptions& client_options,
@@ -81,7 +95,8 @@ Result<std::unique_ptr<mount::FileSystem>> create_file_system(const ClientOption
   return std::make_unique<mount::FileSystem>(
       std::move(workers),
       mount::FileSystemOptions{
-          .default_owner = {options.user_id.value_or(geteuid()), options.group_id.value_or(getegid())},
+          .root_owner = {options.user_id.value_or(geteuid()), options.group_id.value_or(getegid())},
+          .inheritance = make_inheritance_options(options),
           .node_limit = share_bytes * thread_count / mount::NodeTable::kNodeBytes,
           .max_read_ahead_bytes = std::min(kMaxReadAheadBytes, budget.cache_bytes * thread_count / 2)});
 }

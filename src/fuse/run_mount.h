@@ -11,10 +11,11 @@ struct MountOptions {
   std::string source_name = "paldera";        // The first column of /proc/mounts.
   std::optional<std::uint64_t> memory_bytes;  // Default: the client's memory budget.
   std::optional<std::size_t> thread_count;    // Default: from the memory and the number of cores.
-  // The owner of entries that were stored without one. Default: the user who mounts.
+  // The owner of the root and of entries that were stored without one. Default: see docs/mount.md.
   std::optional<std::uint32_t> user_id;
   std::optional<std::uint32_t> group_id;
-  bool is_private = false;  // Root's mount is otherwise open to every user, within the entries' permissions.
+  std::uint32_t umask = 0006;  // Of entries that were stored without owner or mode.
+  bool is_private = false;     // Root's mount is otherwise open to every user, within the entries' permissions.
   std::vector<std::string> kernel_options;
 };
 

@@ -26,13 +26,20 @@ WritableFile::WritableFile(NodeTable& nodes, Worker& worker, NodeId node_id, Fil
       worker_(worker),
       node_id_(node_id),
       shared_{.users = {.file = identity, .creation_epoch = ProcessEpoch::get_current()}},
-      writer_(std::move(writer)) {}
+      writer_(std::move(writer)) {
+  // An error is that of the file, and reaches its next call.
+  writer_->keep_draft_current([this] { static_cast<void>(prepare_commit()); });
+}
 
-void WritableFile::add_writer(pid_t thread_id) {
-  if (thread_id == 0 || std::exchange(shared_.last_writing_thread_id, thread_id) == thread_id) return;
+pid_t WritableFile::add_writer(pid_t thread_id) {
+  if (thread_id == 0) return 0;
+  if (std::exchange(shared_.last_writing_thread_id, thread_id) == thread_id) return shared_.last_writing_process_id;
   std::set<pid_t>& writer_ids = shared_.users.writer_ids;
   if (writer_ids.size() >= kMaxWriterCount) std::erase_if(writer_ids, [](pid_t id) { return !read_thread_status(id); });
-  if (const std::optional<ThreadStatus> status = read_thread_status(thread_id)) writer_ids.insert(status->process_id);
+  const std::optional<ThreadStatus> status = read_thread_status(thread_id);
+  if (status) writer_ids.insert(status->process_id);
+  shared_.last_writing_process_id = status ? status->process_id : 0;
+  return shared_.last_writing_process_id;
 }
 
 FileUsers WritableFile::get_users() {
@@ -46,7 +53,7 @@ bool WritableFile::add_handle(pid_t thread_id, int open_flags) {
   ++shared_.handle_count;
   ++shared_.change_count;
   shared_.users.may_be_mapped |= (open_flags & O_ACCMODE) == O_RDWR;
-  add_writer(thread_id);
+  shared_.history.record_open(add_writer(thread_id));
   return true;
 }
 
@@ -72,7 +79,7 @@ void WritableFile::write_data(Request request, pid_t thread_id, std::uint64_t of
     lock.unlock();
     return request.reply_status(make_closed_error(), nodes_.get_node(node_id_).path);
   }
-  add_writer(thread_id);
+  shared_.history.record_write(add_writer(thread_id));
   ++shared_.pending_write_count;
   // Like the page cache, the queue lets write() return at once. When it is full, the reply is what throttles.
   const bool is_queued = !shared_.has_failed && worker_.reserve_write_queue(charged_bytes);
@@ -112,6 +119,7 @@ void WritableFile::flush_file(Request request) {
   const pid_t thread_id = request.get_caller().pid;
   const std::optional<ThreadStatus> closer = read_thread_status(thread_id);
   const std::lock_guard lock(mutex_);
+  if (closer) shared_.history.record_close(closer->process_id);
   worker_.post_task([=, self = shared_from_this(), change_count = ++shared_.change_count]() -> Task<void> {
     const Status status = co_await self->handle_flush(thread_id, closer, change_count);
     request.reply_status(status, status.is_ok() ? "" : self->nodes_.get_node(self->node_id_).path);
@@ -145,11 +153,12 @@ void WritableFile::record_verdict(const CloseVerdict& verdict, pid_t closer_proc
     const auto is_same = [&](const auto& watch) { return watch->get_process_id() == id; };
     if (std::ranges::none_of(watches_, is_same)) watches_.push_back(std::make_shared<ProcessWatch>(id));
   }
-  if (verdict.closer_state != ExitState::kKilled) return;
-  // A helper that only inherited the descriptor may be killed, unless it was the only one left to write.
-  if (get_users().writer_ids.contains(closer_process_id) || (verdict.is_last && !is_written_)) {
-    abandonment_reason_ = fmt::format("its writer, process {}, was killed", closer_process_id);
-  }
+  if (verdict.closer_state == ExitState::kKilled) record_kill(closer_process_id);
+}
+
+void WritableFile::record_kill(pid_t process_id) {
+  const std::lock_guard lock(mutex_);
+  shared_.history.record_kill(process_id);
 }
 
 bool WritableFile::begin_closing(std::uint64_t change_count) {
@@ -163,16 +172,18 @@ Task<void> WritableFile::check_watched_processes() {
   for (const std::shared_ptr<const ProcessWatch>& watch : std::exchange(watches_, {})) {
     const ExitState state =
         co_await worker_.get_loop().run_blocking([watch] { return watch->wait_for_exit_state(kExitCodeTimeout); });
-    if (state == ExitState::kRunning || state == ExitState::kExited) continue;
-    abandonment_reason_ = fmt::format("its writer, process {}, {}", watch->get_process_id(),
-                                      state == ExitState::kKilled ? "was killed" : "ended in an unknown way");
+    if (state == ExitState::kKilled || state == ExitState::kUnknown) record_kill(watch->get_process_id());
   }
 }
 
 Task<Status> WritableFile::close_file() {
   co_await check_watched_processes();
-  if (!abandonment_reason_.empty() || nodes_.get_node(node_id_).is_detached) {
-    co_await recover_file(abandonment_reason_);
+  const std::optional<pid_t> killed_id = [this] {
+    const std::lock_guard lock(mutex_);
+    return shared_.history.find_killed_writer();
+  }();
+  if (killed_id || nodes_.get_node(node_id_).is_detached) {
+    co_await recover_file(fmt::format("its writer, process {}, did not exit normally", killed_id.value_or(0)));
     co_return final_status_;
   }
   const Status status = co_await publish_file();
@@ -202,8 +213,7 @@ Task<Status> WritableFile::save_draft() {
 Task<Status> WritableFile::publish_file() {
   CO_RETURN_IF_ERROR(prepare_commit());
   CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await writer_->close_file());
-  const Ownership owner = nodes_.get_node(node_id_).attributes.owner;
-  complete_file(make_node_attributes(entry, worker_.get_dataset_path(entry.path()), owner));
+  complete_file(make_node_attributes(entry, worker_.get_dataset_path(entry.path())));
   co_return Status{};
 }
 
@@ -216,7 +226,7 @@ Task<void> WritableFile::abandon_file(std::string reason) {
 Task<void> WritableFile::recover_file(std::string reason) {
   const NodeState node = nodes_.get_node(node_id_);
   if (!node.is_detached && is_written_) final_status_ = co_await save_draft();
-  if (node.is_detached || !has_draft_) {
+  if (node.is_detached || (!has_draft_ && !is_written_)) {
     if (!node.is_detached) log_warning("{} is not published, and nothing of it was saved: {}", node.path, reason);
     static_cast<void>(co_await writer_->discard_file());
   } else {
@@ -274,7 +284,10 @@ Status WritableFile::change_attributes(const pb::Attributes& change) {
                       merged.ByteSizeLong(), kMaxExtendedAttributeBytes);
   }
   extended_attributes_ = std::move(merged);
-  nodes_.change_attributes(node_id_, [&](NodeAttributes& attributes) { apply_attribute_change(attributes, change); });
+  nodes_.change_attributes(node_id_, [&](NodeAttributes& attributes) {
+    apply_attribute_change(attributes, change);
+    attributes.change_unix_ns = get_current_unix_ns();
+  });
   is_saved_ = false;
   return {};
 }

@@ -7,6 +7,7 @@
 #include "fuse/node_table.h"
 #include "fuse/request.h"
 #include "fuse/worker.h"
+#include "fuse/writer_history.h"
 
 namespace paldera::mount {
 
@@ -45,7 +46,9 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   // Shared with the threads that receive requests.
   struct SharedState {
     FileUsers users;
+    WriterHistory history;
     pid_t last_writing_thread_id = 0;
+    pid_t last_writing_process_id = 0;
     std::size_t handle_count = 0;
     std::size_t pending_write_count = 0;
     std::uint64_t change_count = 0;  // Of opens and closes, each of which outdates a running inspection.
@@ -53,12 +56,13 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
     bool has_failed = false;
   };
 
-  // Requires mutex_.
-  void add_writer(pid_t thread_id);
+  // Requires mutex_. Returns the process of the thread, or 0.
+  pid_t add_writer(pid_t thread_id);
   FileUsers get_users();
   Task<Status> apply_write(std::uint64_t offset, Buffer data);
   Task<Status> handle_flush(pid_t thread_id, std::optional<ThreadStatus> closer, std::uint64_t change_count);
   void record_verdict(const CloseVerdict& verdict, pid_t closer_process_id);
+  void record_kill(pid_t process_id);
   bool begin_closing(std::uint64_t change_count);
   Task<Status> close_file();
   Task<void> check_watched_processes();
@@ -80,7 +84,6 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   bool is_written_ = false;
   bool is_saved_ = false;  // The draft has every change.
   bool has_draft_ = false;
-  std::string abandonment_reason_;  // Once it is set, the file cannot be published.
   std::vector<std::shared_ptr<const ProcessWatch>> watches_;
   Status final_status_;  // What FLUSH returns once the file is no longer open.
 };

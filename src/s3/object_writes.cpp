@@ -14,8 +14,10 @@ namespace {
 constexpr std::size_t kMaxDeleteCount = 1000;
 
 Task<Result<std::unique_ptr<FileWriter>>> create_object(Call& call, const pb::Attributes& metadata) {
-  return call.get_client().create_file(
-      call.get_path(), {.attributes = metadata, .accepts_identical = !call.get_fields().has_field("if-none-match")});
+  return call.get_client().create_file(call.get_path(),
+                                       {.attributes = metadata,
+                                        .accepts_identical = !call.get_fields().has_field("if-none-match"),
+                                        .recovers_after_finish = false});
 }
 
 Task<Status> put_directory_marker(Call& call) {

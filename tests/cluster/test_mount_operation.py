@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -39,6 +40,7 @@ def test_invalid_arguments_fail_without_mounting(shared_cluster):
             ([root / "missing"], 1, b"No such file"),
             ([root / "missing", "--background"], 1, b"No such file"),
             ([root, "-o", "threads=0"], 2, b"threads=0"),
+            ([root, "-o", "umask=8"], 2, b"umask=8"),
             ([root, "-o", "threads=4,memory_budget=20MiB"], None, b"less than 16MiB"),
             ([root, "-o", "unknown"], None, b"unknown"),
         ]:
@@ -65,11 +67,20 @@ def test_fstab_entry_mounts_in_the_background(shared_cluster, tmp_path):
         subprocess.run(["umount", root], check=True)
 
 
-def test_killed_mount_loses_nothing_acknowledged(shared_cluster):
+def test_killed_mount_loses_nothing_acknowledged_or_written_earlier(shared_cluster):
     content = generate_bytes(3_000_000)
     with open_mount(shared_cluster) as mount, open_mount(shared_cluster) as other:
         dataset = mount.create_dataset()
         (dataset / "closed").write_bytes(content)
+        # As HDF5 does, this writer updates a header after each frame and never calls fsync().
+        frames, written_descriptor = generate_bytes(800_000), os.open(
+            dataset / "written", os.O_RDWR | os.O_CREAT, 0o600
+        )
+        for offset in range(0, len(frames), 20_000):
+            os.pwrite(written_descriptor, frames[offset : offset + 20_000], 8 + offset)
+            os.pwrite(written_descriptor, b"%08d" % (offset + 20_000), 0)
+            time.sleep(0.05)
+        time.sleep(6)  # The draft is invisible. The simulation tests check the exact delay.
         descriptors = [os.open(dataset / name, os.O_WRONLY | os.O_CREAT) for name in ("synchronized", "flushed")]
         for descriptor in descriptors:
             os.write(descriptor, content)
@@ -77,13 +88,15 @@ def test_killed_mount_loses_nothing_acknowledged(shared_cluster):
         os.close(os.dup(descriptors[1]))
         mount.process.kill()
         mount.process.wait()
-        for descriptor in descriptors:
+        for descriptor in [*descriptors, written_descriptor]:
             with expect_error(errno.ENOTCONN):
                 os.close(descriptor)
         dataset = other.get_path(mount.get_store_path(dataset))
         for name in ("closed", ".recovered/synchronized", ".recovered/flushed"):
             assert wait_for_file(dataset / name) == content
         assert sorted(os.listdir(dataset)) == [".recovered", "closed"]
+        assert (dataset / ".recovered/written").read_bytes() == b"00800000" + frames
+        assert (dataset / ".recovered/written").stat().st_mode & 0o777 == 0o600
 
 
 def test_north_shows_the_replicated_prefix_and_says_what_it_cannot_know(cluster):

@@ -236,10 +236,14 @@ def test_killed_writers_publish_only_under_recovered(mounts):
         assert (views[1] / "out").read_bytes() == b"second attempt"
 
 
-def test_killed_child_that_wrote_keeps_the_opener_from_publishing(mounts):
+def test_killed_sole_writer_publishes_nothing_after_the_creator_has_closed(mounts):
     written, other, _ = create_dataset(mounts)
     with open(written / "out", "wb") as file:
-        assert subprocess.run(["sh", "-c", "echo partial; kill -9 $$"], stdout=file).returncode == -signal.SIGKILL
+        child = subprocess.Popen(
+            ["sh", "-c", "read line; echo partial; kill -9 $$"], stdin=subprocess.PIPE, stdout=file
+        )
+    child.communicate(b"\n")
+    assert child.returncode == -signal.SIGKILL
     assert wait_for_file(other / ".recovered/out") == b"partial\n"
     assert not (other / "out").exists()
 

@@ -81,6 +81,10 @@ Task<Status> DraftLeases::expire_drafts(Deadline deadline) {
   for (const auto& [draft_id, renewal_time] : session_.draft_renewal_times) {
     if (now - renewal_time >= kDraftLease) due_ids.push_back(draft_id);
   }
+  co_return co_await expire_due_drafts(std::move(due_ids), deadline);
+}
+
+Task<Status> DraftLeases::expire_due_drafts(std::vector<std::uint64_t> due_ids, Deadline deadline) {
   std::vector<pb::Operation> operations;
   for (std::size_t index = 0; index < due_ids.size(); ++index) {
     if (auto operation = co_await prepare_expiry(due_ids[index])) operations.push_back(std::move(*operation));
@@ -101,13 +105,16 @@ Task<Result<pb::RenewDrafts::Response>> serve_renew_drafts(ShardSession& session
   }
   // A renewal at a deposed leader would let the lease run out at its successor.
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
+  std::vector<std::uint64_t> ended_ids;
   for (const std::uint64_t draft_id : request.draft_ids()) {
-    const auto renewal = session.draft_renewal_times.find(draft_id);
-    if (renewal == session.draft_renewal_times.end()) continue;
     const auto draft = read_record<pb::DraftRecord>(session.get_state(), make_key(Table::kDraft, draft_id));
     if (!draft || draft->key_id() != get_key_id(*call.principal)) continue;
-    renewal->second = session.get_clock().get_time() - (request.ends_leases() ? kDraftLease : Duration{});
+    session.draft_renewal_times[draft_id] =
+        session.get_clock().get_time() - (request.ends_leases() ? kDraftLease : Duration{});
+    if (request.ends_leases()) ended_ids.push_back(draft_id);
   }
+  // Before the response, so that a wait for the replica site that follows a failed close covers the recovered file.
+  CO_RETURN_IF_ERROR(co_await DraftLeases(session).expire_due_drafts(std::move(ended_ids), call.deadline));
   co_return pb::RenewDrafts::Response{};
 }
 

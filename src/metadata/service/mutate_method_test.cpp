@@ -166,7 +166,11 @@ TEST_F(NamespaceTest, AbandonedAcknowledgedDraftIsRecoveredWithItsChecksum) {
   admin_.require_mutations({make_draft_write("/b/p/d/a/f", 1, pb::DRAFT_KIND_ACKNOWLEDGED, 400, {extent}),
                             make_draft_write("/b/p/shallow", 2, pb::DRAFT_KIND_ACKNOWLEDGED, 0),
                             make_draft_write("/b/p/d/upload", 3, pb::DRAFT_KIND_UPLOAD, 9),
-                            make_draft_write("/b/p/d/part", 4, pb::DRAFT_KIND_MULTIPART, 9), make_finish(kDataset)});
+                            make_draft_write("/b/p/d/part", 4, pb::DRAFT_KIND_MULTIPART, 9)});
+  pb::Mutation finish = make_finish(kDataset);
+  EXPECT_TRUE(has_error(admin_.apply_mutation(finish), ErrorCode::kNotEmpty));
+  finish.mutable_finish_dataset()->set_is_aborted(true);
+  admin_.require_mutations({finish});
   EXPECT_TRUE(has_error(admin_.apply_mutation(make_rmdir(kDataset)), ErrorCode::kNotEmpty));
   world_.run_for(kDraftLease + 15s);
 

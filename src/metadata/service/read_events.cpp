@@ -19,6 +19,9 @@ Deadline get_wait_deadline(const ShardSession& session, const CallContext& call,
 // The stored acknowledgement state is kept at every site, and means something only where there is a replica.
 pb::Dataset describe_dataset(const pb::DatasetRecord& record, pb::SiteRole role) {
   pb::Dataset dataset = record.dataset();
+  dataset.clear_recent_directory_ids();
+  dataset.clear_recent_directory_unix_ns();
+  dataset.clear_end_clock_ns();
   if (has_replica_site(role)) return dataset;
   dataset.set_remote_safe_sequence(role == pb::SITE_ROLE_REPLICA ? dataset.last_sequence() : 0);
   dataset.clear_backlog_bytes();

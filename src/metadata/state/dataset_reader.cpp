@@ -3,22 +3,23 @@
 #include <algorithm>
 
 #include "base/path.h"
+#include "metadata/state/directory_times.h"
 #include "metadata/state/shard_update.h"
 #include "topology/datasets.h"
 
 namespace paldera::metadata {
 namespace {
 
-std::string_view get_inode_name(const pb::EventRecord& creation) {
-  const std::string& name = creation.inode().name();
-  return name.empty() ? get_base_name(creation.event().path()) : name;
-}
-
 Error make_not_found_error(std::string_view path) {
   return make_error(ErrorCode::kNotFound, "'{}' does not exist", path);
 }
 
 }  // namespace
+
+std::string_view get_inode_name(const pb::EventRecord& creation) {
+  const std::string& name = creation.inode().name();
+  return name.empty() ? get_base_name(creation.event().path()) : name;
+}
 
 std::string make_sort_key(std::string_view name, pb::EntryType type) {
   return std::string(name).append(type == pb::ENTRY_TYPE_DIRECTORY ? "/" : "");
@@ -257,6 +258,7 @@ pb::Entry DatasetReader::make_entry(pb::EntryRecord record, std::string_view pat
   pb::Entry entry = std::move(*record.mutable_entry());
   entry.set_path(std::string(path));
   entry.set_is_remote_safe(is_remote_safe);
+  entry.set_content_change_unix_ns(get_content_change_time(record_.dataset(), entry));
   return entry;
 }
 

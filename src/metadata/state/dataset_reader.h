@@ -40,6 +40,7 @@ struct DirectoryCache {
 };
 
 inline std::uint64_t get_directory_bit(std::uint64_t directory_id) { return std::uint64_t{1} << (directory_id % 64); }
+std::string_view get_inode_name(const pb::EventRecord& creation);
 std::string make_sort_key(std::string_view name, pb::EntryType type);
 // True if the dataset holds only its direct entries, so that its directories are datasets.
 bool is_shallow_dataset(const pb::SiteSettings& settings, std::string_view dataset_path);

@@ -56,6 +56,7 @@ void replace_history(ShardUpdate& update, pb::DatasetRecord& record, const pb::E
   dataset.set_last_sequence(event.sequence());
   dataset.set_last_digest(event.digest());
   dataset.clear_backlog_bytes();
+  dataset.clear_content_change_unix_ns();
   dataset.clear_file_count();
   dataset.clear_size_bytes();
   dataset.clear_has_unreplicated_loss();

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/path.h"
+#include "metadata/state/directory_times.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
 
@@ -76,7 +77,8 @@ std::int64_t DatasetWriter::append_event(pb::Event event, std::optional<pb::Inod
   stored.set_published_bytes(record_.published_bytes());
   if (inode) *stored.mutable_inode() = std::move(*inode);
   store_inode(stored);
-  return stored.event().time_unix_ns();
+  last_event_unix_ns_ = stored.event().time_unix_ns();
+  return last_event_unix_ns_;
 }
 
 void DatasetWriter::update_name_seal(const pb::Event& event) {
@@ -105,6 +107,19 @@ void DatasetWriter::store_inode(const pb::EventRecord& creation) {
 std::string DatasetWriter::make_entry_key(std::uint64_t directory_id, std::string_view path,
                                           const pb::EntryRecord& record) const {
   return make_key(Table::kEntry, get_id(), directory_id, make_sort_key(get_base_name(path), record.entry().type()));
+}
+
+void DatasetWriter::record_name_change(std::uint64_t directory_id) {
+  record_content_change(update_, record_, directory_id, last_event_unix_ns_);
+}
+
+void DatasetWriter::record_status_change(pb::EntryRecord& record, bool sets_modification_time) {
+  if (update_.get_format_version() < 2) return;
+  pb::Entry& entry = *record.mutable_entry();
+  std::int64_t time_unix_ns = std::max({last_event_unix_ns_, entry.creation_unix_ns(), entry.change_unix_ns() + 1});
+  time_unix_ns = std::max(time_unix_ns, get_content_change_time(record_.dataset(), entry));
+  entry.set_change_unix_ns(time_unix_ns);
+  if (sets_modification_time) entry.set_modification_set_unix_ns(time_unix_ns);
 }
 
 void DatasetWriter::bind_name(std::uint64_t directory_id, std::string_view path, pb::EntryRecord& record) {
@@ -179,6 +194,7 @@ pb::EntryRecord DatasetWriter::create_entry(pb::Event event, const PathLocation&
     if (event.sequence() == 0) event.set_has_versioned_tag(entry.type() == pb::ENTRY_TYPE_FILE);
     entry.set_has_versioned_tag(event.has_versioned_tag());
     entry.set_is_implicit(is_implicit);
+    entry.set_inode_number(event.inode_number());
   }
 
   pb::Inode inode;
@@ -191,6 +207,7 @@ pb::EntryRecord DatasetWriter::create_entry(pb::Event event, const PathLocation&
   event.set_file_id(entry.sequence());
   entry.set_creation_unix_ns(append_event(std::move(event), std::move(inode)));
   bind_name(directory_id, path, record);
+  record_name_change(directory_id);
   update_usage(entry, 1);
   return record;
 }
@@ -204,12 +221,15 @@ pb::EntryRecord DatasetWriter::rename_entry(pb::Event event, const PathLocation&
   record_vacated_name(event.old_path(), record.entry(), is_directory);
   record.clear_binding_sequence();
   record.mutable_entry()->clear_is_implicit();
+  record_status_change(record);
   bind_name(destination.directory_id, event.path(), record);
   if (std::optional<pb::EventRecord> creation = read_event(record.entry().sequence())) {
     set_inode_location(*creation, destination.directory_id, event.path());
     store_inode(*creation);
     if (is_directory) extend_subtree_bounds(destination.directory_id, event.path(), creation->inode());
   }
+  record_name_change(source.directory_id);
+  record_name_change(destination.directory_id);
   return record;
 }
 
@@ -220,6 +240,7 @@ pb::EntryRecord DatasetWriter::set_attributes(pb::Event event, const PathLocatio
   merge_attributes(*record.mutable_entry()->mutable_attributes(), event.attributes());
   if (update_.get_format_version() >= 2) record.set_binding_sequence(get_binding_sequence(record));
   record.mutable_entry()->clear_is_implicit();
+  record_status_change(record, event.attributes().has_modification_unix_ns());
   bind_name(location.directory_id, event.path(), record);
   return record;
 }
@@ -229,6 +250,7 @@ void DatasetWriter::remove_directory(pb::Event event, const PathLocation& locati
   append_entry_event(event, entry);
   unbind_name(location.directory_id, event.path(), *location.record);
   record_vacated_name(event.path(), entry, false);
+  record_name_change(location.directory_id);
   if (std::optional<pb::EventRecord> creation = read_event(entry.sequence())) free_inode(std::move(*creation));
 }
 
@@ -253,6 +275,7 @@ void DatasetWriter::delete_file(pb::Event event, const PathLocation& location) {
   const std::int64_t time_unix_ns = append_entry_event(event, entry);
   unbind_name(location.directory_id, event.path(), *location.record);
   record_vacated_name(event.path(), entry, false);
+  record_name_change(location.directory_id);
   update_usage(entry, -1);
   std::optional<pb::EventRecord> creation = read_event(entry.sequence());
   if (!creation) return;
@@ -274,7 +297,9 @@ pb::EntryRecord DatasetWriter::restore_file(pb::Event event, LocatedFile file, c
   set_inode_location(file.creation, directory_id, file.path);
   store_inode(file.creation);
   file.record.clear_binding_sequence();
+  record_status_change(file.record);
   bind_name(directory_id, file.path, file.record);
+  record_name_change(directory_id);
   update_usage(file.record.entry(), 1);
   return std::move(file.record);
 }
@@ -368,6 +393,9 @@ void DatasetWriter::change_state(pb::Event event) {
   if (event.type() == pb::EVENT_TYPE_FINISHED) state = pb::DATASET_STATE_FINISHED;
   if (event.type() == pb::EVENT_TYPE_ABORTED) state = pb::DATASET_STATE_ABORTED;
   append_event(std::move(event));
+  if (update_.get_format_version() >= 2 && record_.dataset().state() != state) {
+    record_.mutable_dataset()->set_end_clock_ns(update_.get_clock_ns());
+  }
   record_.mutable_dataset()->set_state(state);
   // Also at a replica, which may be promoted before the parent's event arrives.
   if (state == pb::DATASET_STATE_REMOVED) record_.set_pending_removal_sequence(get_last_sequence());

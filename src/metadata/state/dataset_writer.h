@@ -58,6 +58,9 @@ class DatasetWriter : public DatasetReader {
   std::uint64_t get_last_sequence() const { return record_.dataset().last_sequence(); }
   std::uint64_t create_missing_directories(std::string_view path, const PathLocation& location);
   std::string make_entry_key(std::uint64_t directory_id, std::string_view path, const pb::EntryRecord& record) const;
+  // These two record the time of the last event. `record` is that of a renamed, restored or changed entry.
+  void record_name_change(std::uint64_t directory_id);
+  void record_status_change(pb::EntryRecord& record, bool sets_modification_time = false);
   // These begin and end a version at the last event.
   void bind_name(std::uint64_t directory_id, std::string_view path, pb::EntryRecord& record);
   void unbind_name(std::uint64_t directory_id, std::string_view path, const pb::EntryRecord& record);
@@ -73,6 +76,7 @@ class DatasetWriter : public DatasetReader {
 
   ShardUpdate& update_;
   pb::DatasetRecord& record_;
+  std::int64_t last_event_unix_ns_ = 0;
 };
 
 }  // namespace paldera::metadata

@@ -164,6 +164,14 @@ Status delete_file(DatasetWriter& writer, const std::string& path) {
   return {};
 }
 
+Status check_files_closed(const pb::DatasetRecord& record) {
+  if (record.acknowledged_draft_count() == 0) return {};
+  return make_error(ErrorCode::kNotEmpty,
+                    "dataset '{}' has {} files that are still open; close them, wait {} s if their host has failed, or "
+                    "abort the dataset, which keeps them under .recovered",
+                    record.dataset().path(), record.acknowledged_draft_count(), to_seconds(kDraftLease));
+}
+
 // A repetition succeeds, and seals the names if they are not sealed. The other outcome does not succeed, because
 // followers have already been told the first.
 Status finish_dataset(const MutationContext& context, DatasetWriter& writer, const pb::DatasetRecord& record,
@@ -171,6 +179,7 @@ Status finish_dataset(const MutationContext& context, DatasetWriter& writer, con
   const bool seals_names = supports_name_seal(context) && !record.has_sealed_names();
   if (record.dataset().state() != (is_aborted ? pb::DATASET_STATE_ABORTED : pb::DATASET_STATE_FINISHED)) {
     RETURN_IF_ERROR(check_dataset_open(record));
+    if (!is_aborted && context.get_update().get_format_version() >= 2) RETURN_IF_ERROR(check_files_closed(record));
   } else if (!seals_names) {
     return {};
   }

@@ -86,7 +86,8 @@ class FileWrite {
     pb::DatasetRecord* acknowledging_dataset = nullptr;
     if (write_.draft_kind() == pb::DRAFT_KIND_ACKNOWLEDGED && draft_.kind() != pb::DRAFT_KIND_ACKNOWLEDGED) {
       ASSIGN_OR_RETURN(acknowledging_dataset, context_.find_live_dataset());
-      RETURN_IF_ERROR(check_dataset_open(*acknowledging_dataset));
+      // A file that was open when its dataset ended can still be saved, and is then recovered.
+      if (update_.get_format_version() < 2) RETURN_IF_ERROR(check_dataset_open(*acknowledging_dataset));
     }
     RETURN_IF_ERROR(check_extents());
     if (acknowledging_dataset != nullptr) {
@@ -141,6 +142,7 @@ class FileWrite {
     pb::Event event = make_event(pb::EVENT_TYPE_FILE, write_.path());
     event.set_size(size_);
     event.set_checksum(write_.checksum());
+    if (update_.get_format_version() >= 2) event.set_inode_number(write_.inode_number());
     if (write_.has_attributes() || draft_.has_attributes()) {
       *event.mutable_attributes() = write_.has_attributes() ? write_.attributes() : draft_.attributes();
     }
@@ -152,6 +154,9 @@ class FileWrite {
     DatasetWriter writer(update_, *dataset);
     ASSIGN_OR_RETURN(const PathLocation location, writer.resolve_path(write_.path()));
     if (location.record) return publish_over_entry(writer, dataset->dataset(), location);
+    if (update_.get_format_version() >= 2 && dataset->dataset().state() != pb::DATASET_STATE_OPEN) {
+      context_.get_result().set_finished_duration_ns(update_.get_clock_ns() - dataset->dataset().end_clock_ns());
+    }
     RETURN_IF_ERROR(check_dataset_open(*dataset));
     pb::Entry entry;
     entry.set_size(size_);

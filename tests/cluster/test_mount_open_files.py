@@ -1,0 +1,94 @@
+"""The bytes of an open file survive `finish` and signalled children."""
+
+import errno
+import os
+import subprocess
+import time
+
+import pytest
+
+from local_cluster import PALDERA, make_environment
+from local_mount import open_mount
+from mount_helpers import expect_error, generate_bytes, make_python_command, requires_fuse
+
+pytestmark = requires_fuse
+
+POOL_WRITER = """
+import multiprocessing, os, time
+descriptor = os.open("out", os.O_WRONLY | os.O_CREAT, 0o644)
+def write_record(index):
+    os.pwrite(descriptor, b"record", 6 * index)
+    written.release()
+    time.sleep(600)
+context = multiprocessing.get_context("fork")
+written = context.Semaphore(0)
+with context.Pool({0}) as pool:
+    pool.map_async(write_record, range({0}), chunksize=1)
+    for _ in range({0}):
+        written.acquire()
+os.close(descriptor)
+"""
+
+
+@pytest.fixture(scope="module")
+def mounts(shared_cluster):
+    with open_mount(shared_cluster) as primary, open_mount(shared_cluster, site="north") as north:
+        yield primary, north
+
+
+def test_finish_is_refused_until_a_saved_file_is_closed(shared_cluster, mounts):
+    dataset = mounts[0].create_dataset()
+    store_path = mounts[0].get_store_path(dataset)
+    with open(dataset / "out", "wb", buffering=0) as file:
+        file.write(b"first")
+        os.fsync(file.fileno())
+        assert b"still open" in shared_cluster.run_command("finish", store_path, expected_status=1).stderr
+        file.write(b"second")
+    shared_cluster.run_command("finish", store_path)
+    assert (dataset / "out").read_bytes() == b"firstsecond"
+
+
+def test_file_without_a_draft_at_finish_is_recovered_before_its_close_returns(shared_cluster, mounts):
+    primary, north = mounts
+    dataset = primary.create_dataset()
+    store_path = primary.get_store_path(dataset)
+    content = generate_bytes(3_000_000)
+    # It starts first, because a later child would close its copy of the descriptor, which saves a draft.
+    command = [
+        "sh",
+        "-c",
+        'read line; exec "$0" --config "$1" finish "$2"',
+        PALDERA,
+        shared_cluster.get_client_config(),
+    ]
+    finish = subprocess.Popen([*command, store_path], stdin=subprocess.PIPE, env=make_environment(None))
+    with expect_error(errno.EPERM), open(dataset / "out", "wb", buffering=0) as file:
+        finish.communicate(b"\n")
+        file.write(content)
+    assert finish.returncode == 0
+    shared_cluster.run_command("wait", store_path, "--remote-safe")
+    assert north.get_path(f"{store_path}/.recovered/out").read_bytes() == content
+
+
+def test_stream_that_is_open_at_finish_is_recovered_and_a_later_one_is_not(shared_cluster, mounts):
+    dataset = mounts[0].create_dataset()
+    store_path = mounts[0].get_store_path(dataset)
+    content = generate_bytes(20_000_000)
+    with shared_cluster.start_command("put", "-", f"{store_path}/out", stdin=subprocess.PIPE) as put:
+        put.stdin.write(content)
+        put.stdin.flush()
+        shared_cluster.run_command("finish", store_path)
+        put.communicate()
+    assert put.returncode == 1
+    assert (dataset / ".recovered/out").read_bytes() == content
+    time.sleep(3)  # A file that is created within one round trip after the end counts as open.
+    shared_cluster.put_bytes(f"{store_path}/late", b"late", expected_status=1)
+    assert os.listdir(dataset / ".recovered") == ["out"]
+
+
+@pytest.mark.parametrize("worker_count", [1, 4])
+def test_creator_publishes_what_terminated_pool_workers_wrote(mounts, worker_count):
+    dataset = mounts[0].create_dataset()
+    subprocess.run(make_python_command(POOL_WRITER.format(worker_count)), cwd=dataset, check=True)
+    assert os.listdir(dataset) == ["out"]
+    assert (dataset / "out").read_bytes() == b"record" * worker_count
