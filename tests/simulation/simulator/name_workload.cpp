@@ -54,8 +54,15 @@ Task<void> NameWorkload::run_operation() {
   if (!path.is_ok() && is_transient(path.get_error().code)) model_.require_success(path, "change", chosen_path);
   if (!path.is_ok()) co_return;
   if (random_.generate_below(2) == 0) co_await check_answer_at_north(*path);
-  const std::string entry_path = random_.generate_below(2) == 0 ? *path : join_path(*path, "0");
-  co_await check_remote_safety(std::string(get_path_prefix(entry_path, 1 + random_.generate_below(7))));
+  // The changed path, an ancestor of it, or something below it.
+  const std::string entry_path = co_await choose_entry(*path);
+  co_await check_remote_safety(std::string(get_path_prefix(entry_path, 1 + random_.generate_below(8))));
+}
+
+Task<std::string> NameWorkload::choose_entry(std::string path) {
+  const Result<Tree> tree = co_await read_tree(primary_, path);
+  if (!tree.is_ok() || tree->empty()) co_return path;
+  co_return std::next(tree->begin(), static_cast<std::ptrdiff_t>(random_.generate_below(tree->size())))->first;
 }
 
 Task<Result<std::string>> NameWorkload::change_name(std::string path) {
@@ -73,10 +80,11 @@ Task<Result<std::string>> NameWorkload::change_name(std::string path) {
     mutation.mutable_restore_file()->set_path(path);
     CO_RETURN_IF_ERROR(co_await primary_.apply_mutation(std::move(mutation)));
   } else if (percentile < 80) {
-    CO_RETURN_IF_ERROR(co_await primary_.rename_entry(choose_path(), path));
-  } else if (percentile < 95) {
+    const std::string old_path = co_await choose_entry(std::string(kDatasetPath));
+    CO_RETURN_IF_ERROR(co_await primary_.rename_entry(old_path, path));
+  } else if (percentile < 92) {
     co_return co_await replace_entry(std::move(path));
-  } else if (percentile < 98) {
+  } else if (percentile < 96) {
     CO_RETURN_IF_ERROR(co_await primary_.finish_dataset(std::string(kDatasetPath), false));
   } else {
     CO_RETURN_IF_ERROR(co_await remove_dataset());

@@ -22,6 +22,8 @@ class NameWorkload {
   using Tree = std::map<std::string, std::string>;
 
   std::string choose_path();
+  // An existing entry at or below `path`, if there is one.
+  Task<std::string> choose_entry(std::string path);
   Buffer choose_bytes();
   // Return the path that was changed.
   Task<Result<std::string>> change_name(std::string path);

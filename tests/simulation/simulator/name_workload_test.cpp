@@ -13,7 +13,7 @@ class NameWorkloadTest : public ReplicationFixture, public testing::WithParamInt
 TEST_P(NameWorkloadTest, NorthNeverContradictsThePrimary) {
   HistoryModel model;
   NameWorkload workload(*primary_, *north_, model, GetParam());
-  for (int step = 0; step < 600 && model.get_violations().empty(); ++step) {
+  for (int step = 0; step < 1500 && model.get_violations().empty(); ++step) {
     if (step % 20 == 10) {
       wait_until_remote_safe("/");
       cluster_.set_wan_cut(true);
