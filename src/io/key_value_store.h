@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "base/task.h"
@@ -23,6 +24,13 @@ class KeyValueReader {
   virtual std::optional<std::string> get_value(std::string_view key) const = 0;
   // Visits the keys in [begin, end) in bytewise order.
   virtual void scan_range(std::string_view begin, std::string_view end, const KeyValueVisitor& visitor) const = 0;
+};
+
+// The files of a store that was damaged. A read that fails does not affect later ones.
+class SetAsideStore : public KeyValueReader {
+ public:
+  // Fails if a read has failed since the previous call.
+  virtual Status take_read_status() = 0;
 };
 
 // New values by key; nullopt deletes the key.
@@ -43,9 +51,19 @@ class KeyValueStore : public KeyValueReader {
   virtual Status get_status() const = 0;
   // Like get_status(), and also fails the store if its files were removed or replaced while it was open.
   virtual Task<Status> check_medium() = 0;
-  // Clears the failure. The store then has the contents of its last flush or later ones, or none if it was damaged.
-  // Fails, and keeps the files, while a cause such as a full file system or a wrong owner lasts.
+  // Fails the store as damaged, because a read returned wrong contents. Ignored if the store has already failed.
+  virtual void report_damage(const Error& cause) = 0;
+  // Verifies the checksums of the next file on the medium, and returns its size. 0 ends a pass over all files.
+  virtual Task<std::uint64_t> scrub_next_file() = 0;
+  // Clears the failure. The store then has the contents of its last flush or later ones. A damaged store is set aside
+  // and replaced by an empty one. Fails, and keeps the files, while a cause such as a wrong owner lasts.
   virtual Task<Status> recover_store() = 0;
+  // Oldest first. They outlast restarts.
+  virtual std::vector<std::shared_ptr<SetAsideStore>> list_set_aside_stores() const = 0;
+  virtual Task<Status> erase_set_aside_stores() = 0;
+
+  // The part of the store's memory limit that it leaves to the caches of its user.
+  virtual std::uint64_t get_user_cache_bytes() const = 0;
 };
 
 }  // namespace paldera

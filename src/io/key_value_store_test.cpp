@@ -39,6 +39,19 @@ Task<void> check_store_contract(KeyValueStore& store) {
   EXPECT_TRUE(is_ok(co_await store.recover_store()));
   EXPECT_TRUE(is_ok(co_await store.check_medium()));
   EXPECT_THAT(list_pairs(store, "", "\xff"), ElementsAre("\xf0=4"));
+
+  store.report_damage({ErrorCode::kDataLoss, "wrong contents"});
+  store.apply_changes({{"d", "6"}});
+  EXPECT_TRUE(has_error(store.get_status(), ErrorCode::kIoError));
+  EXPECT_TRUE(is_ok(co_await store.recover_store()));
+  EXPECT_THAT(list_pairs(store, "", "\xff"), ElementsAre());
+  EXPECT_EQ(store.list_set_aside_stores().size(), 1);
+  for (const auto& set_aside_store : store.list_set_aside_stores()) {
+    EXPECT_THAT(list_pairs(*set_aside_store, "", "\xff"), ElementsAre("\xf0=4"));
+    EXPECT_TRUE(is_ok(set_aside_store->take_read_status()));
+  }
+  EXPECT_TRUE(is_ok(co_await store.erase_set_aside_stores()));
+  EXPECT_THAT(store.list_set_aside_stores(), ElementsAre());
 }
 
 TEST(SimulatedStore, KeepsTheContract) {
@@ -72,7 +85,7 @@ TEST_F(RocksDbStoreTest, FailsWhenItsDirectoryIsEmptiedAndWorksAfterRecovery) {
   EXPECT_THAT(list_pairs(*require_value(open_store()), "", "z"), ElementsAre("b=2"));
 }
 
-TEST_F(RocksDbStoreTest, CorruptStoreOpensAsFailedAndIsErased) {
+TEST_F(RocksDbStoreTest, CorruptStoreOpensAsFailedAndIsSetAside) {
   store_->apply_changes({{"a", "1"}});
   store_.reset();
   std::ofstream(store_path_ / "CURRENT") << "garbage";
@@ -80,9 +93,16 @@ TEST_F(RocksDbStoreTest, CorruptStoreOpensAsFailedAndIsErased) {
   EXPECT_TRUE(has_error(store_->get_status(), ErrorCode::kIoError));
   ASSERT_TRUE(is_ok(loop_->run_task(store_->recover_store())));
   EXPECT_THAT(list_pairs(*store_, "", "z"), ElementsAre());
+  store_.reset();
+  store_ = require_value(open_store());
+  ASSERT_EQ(store_->list_set_aside_stores().size(), 1);
+  EXPECT_TRUE(has_error(store_->list_set_aside_stores()[0]->take_read_status(), ErrorCode::kIoError));
+  EXPECT_TRUE(std::filesystem::exists(directory_.get_path() / "store.damaged-1" / "CURRENT"));
+  ASSERT_TRUE(is_ok(loop_->run_task(store_->erase_set_aside_stores())));
+  EXPECT_FALSE(std::filesystem::exists(directory_.get_path() / "store.damaged-1"));
 }
 
-TEST_F(RocksDbStoreTest, StoreWithoutItsManifestIsErased) {
+TEST_F(RocksDbStoreTest, StoreWithoutItsManifestIsReplaced) {
   store_.reset();
   std::ofstream(store_path_ / "CURRENT") << "MANIFEST-000999\n";
   store_ = require_value(open_store());

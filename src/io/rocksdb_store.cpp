@@ -1,8 +1,10 @@
 #include "io/rocksdb_store.h"
 
+#include <fcntl.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/sst_file_reader.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <sys/stat.h>
@@ -13,12 +15,16 @@
 #include <set>
 #include <shared_mutex>
 
+#include "base/file_descriptor.h"
 #include "base/log.h"
+#include "base/semaphore.h"
 
 namespace paldera {
 namespace {
 
-// Only damage permits erasing a store. A full file system, a wrong owner or an exhausted limit can affect all replicas
+constexpr std::uint64_t kUserCacheDivisor = 8;
+
+// Only damage permits replacing a store. A full file system, a wrong owner or an exhausted limit can affect all replicas
 // of a shard at once. RocksDB reports most of these only in its message, and some as corruption.
 bool is_damage(const rocksdb::Status& outcome) {
   const auto has_cause = [message = outcome.ToString()](int error_number) {
@@ -28,11 +34,20 @@ bool is_damage(const rocksdb::Status& outcome) {
   return (outcome.IsCorruption() || has_cause(EIO)) && std::ranges::none_of(kHostErrors, has_cause);
 }
 
+bool may_tables_have_range_tombstones(rocksdb::DB& handle) {
+  rocksdb::TablePropertiesCollection tables;
+  return !handle.GetPropertiesOfAllTables(&tables).ok() ||
+         std::ranges::any_of(tables, [](const auto& table) { return table.second->num_range_deletions > 0; });
+}
+
 // An open database and its first error. Snapshots and worker threads share it.
 struct Database {
   std::unique_ptr<rocksdb::DB> handle;
   Status status;
   bool is_damaged = false;
+  bool is_set_aside = false;
+  bool may_have_range_tombstones = false;
+  std::uint64_t erased_range_count = 0;
   std::shared_mutex handle_mutex;  // Worker threads hold it while they use the handle.
   std::set<const rocksdb::Snapshot*> snapshots;
 
@@ -48,7 +63,7 @@ struct Database {
     if (outcome.ok() || outcome.IsNotFound() || !status.is_ok()) return;
     status = make_error(ErrorCode::kIoError, "metadata store failed: {}", outcome.ToString());
     is_damaged = is_damage(outcome);
-    log_error("{}", status.get_error().message);
+    if (!is_set_aside) log_error("{}", status.get_error().message);
   }
 
   std::optional<std::string> get_value(std::string_view key, const rocksdb::Snapshot* snapshot) {
@@ -61,12 +76,28 @@ struct Database {
     return outcome.ok() ? std::optional(std::move(value)) : std::nullopt;
   }
 
+  // Before release 8.5.2, an iterator that processes range tombstones discards the error of a table file's first block
+  // and skips the rest of the level. One that ignores them reports it, so it repeats a scan that needs the first kind.
   void scan_range(std::string_view begin, std::string_view end, const KeyValueVisitor& visitor,
                   const rocksdb::Snapshot* snapshot) {
-    if (!is_usable()) return;
-    const rocksdb::Slice upper_bound(end);
     rocksdb::ReadOptions options;
     options.snapshot = snapshot;
+    options.ignore_range_deletions = !may_have_range_tombstones;
+    if (options.ignore_range_deletions) return iterate_range(options, begin, end, visitor);
+    std::string visited_end(end);
+    iterate_range(options, begin, end, [&](std::string_view key, std::string_view value) {
+      if (visitor(key, value)) return true;
+      visited_end.assign(key).push_back('\0');
+      return false;
+    });
+    options.ignore_range_deletions = true;
+    iterate_range(options, begin, visited_end, [](std::string_view, std::string_view) { return true; });
+  }
+
+  void iterate_range(rocksdb::ReadOptions options, std::string_view begin, std::string_view end,
+                     const KeyValueVisitor& visitor) {
+    if (!is_usable()) return;
+    const rocksdb::Slice upper_bound(end);
     options.iterate_upper_bound = &upper_bound;
     const std::unique_ptr<rocksdb::Iterator> iterator(handle->NewIterator(options));
     iterator->Seek(begin);
@@ -105,9 +136,75 @@ class Snapshot final : public KeyValueReader {
   const rocksdb::Snapshot* snapshot_;
 };
 
+class ReadOnlyStore final : public SetAsideStore {
+ public:
+  ReadOnlyStore(rocksdb::Options options, std::filesystem::path directory) : directory_(std::move(directory)) {
+    options.create_if_missing = false;
+    options.paranoid_checks = false;  // A table file that cannot be opened fails only the reads that need it.
+    rocksdb::DB* handle = nullptr;
+    const rocksdb::Status outcome = rocksdb::DB::OpenForReadOnly(options, directory_, &handle);
+    if (!outcome.ok()) log_error("cannot read the damaged store {}: {}", directory_.string(), outcome.ToString());
+    database_.handle.reset(handle);
+    database_.is_set_aside = true;
+    database_.may_have_range_tombstones = handle != nullptr && may_tables_have_range_tombstones(*handle);
+  }
+
+  std::optional<std::string> get_value(std::string_view key) const override {
+    return database_.get_value(key, nullptr);
+  }
+  void scan_range(std::string_view begin, std::string_view end, const KeyValueVisitor& visitor) const override {
+    database_.scan_range(begin, end, visitor, nullptr);
+  }
+  Status take_read_status() override {
+    if (!database_.handle) return make_error(ErrorCode::kIoError, "the store {} is not open", directory_.string());
+    return std::exchange(database_.status, {});
+  }
+
+  const std::filesystem::path& get_directory() const { return directory_; }
+  void close_store() { database_.close_handle(); }
+
+ private:
+  std::filesystem::path directory_;
+  mutable Database database_;
+};
+
+// Has table files with range tombstones compacted at once, which frees the erased ranges and ends the repeated scans.
+class RangeTombstoneMarker final : public rocksdb::TablePropertiesCollector {
+ public:
+  struct Factory final : rocksdb::TablePropertiesCollectorFactory {
+    rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context /*context*/) override {
+      return new RangeTombstoneMarker;
+    }
+    const char* Name() const override { return "RangeTombstoneMarker"; }
+  };
+
+  rocksdb::Status AddUserKey(const rocksdb::Slice& /*key*/, const rocksdb::Slice& /*value*/, rocksdb::EntryType type,
+                             rocksdb::SequenceNumber /*sequence*/, std::uint64_t /*file_size*/) override {
+    has_range_tombstone_ |= type == rocksdb::kEntryRangeDeletion;
+    return {};
+  }
+  rocksdb::Status Finish(rocksdb::UserCollectedProperties* /*properties*/) override { return {}; }
+  rocksdb::UserCollectedProperties GetReadableProperties() const override { return {}; }
+  const char* Name() const override { return "RangeTombstoneMarker"; }
+  bool NeedCompact() const override { return has_range_tombstone_; }
+
+ private:
+  bool has_range_tombstone_ = false;
+};
+
+// Reads from the medium, and not from the page cache or the block cache. A compaction may have deleted the file.
+rocksdb::Status verify_table_file(const std::filesystem::path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open()) return {};
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  rocksdb::SstFileReader reader{rocksdb::Options()};
+  const rocksdb::Status outcome = reader.Open(path);
+  return outcome.ok() ? reader.VerifyChecksum() : outcome;
+}
+
 rocksdb::Options make_options(std::uint64_t memory_bytes) {
   rocksdb::BlockBasedTableOptions table_options;
-  table_options.block_cache = rocksdb::NewLRUCache(memory_bytes / 2);
+  table_options.block_cache = rocksdb::NewLRUCache(memory_bytes / 2 - memory_bytes / kUserCacheDivisor);
   table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   // Partitioned indexes and filters live in the cache, so memory does not grow with the number of files.
   table_options.cache_index_and_filter_blocks = true;
@@ -127,6 +224,7 @@ rocksdb::Options make_options(std::uint64_t memory_bytes) {
   options.level_compaction_dynamic_level_bytes = true;
   // Scans step over tombstones on the event loop, so files that hold many are compacted early.
   options.table_properties_collector_factories.push_back(rocksdb::NewCompactOnDeletionCollectorFactory(4096, 2048));
+  options.table_properties_collector_factories.push_back(std::make_shared<RangeTombstoneMarker::Factory>());
   // A write stall would block the server's event loop.
   options.level0_slowdown_writes_trigger = 200;
   options.level0_stop_writes_trigger = 400;
@@ -155,7 +253,14 @@ std::optional<std::pair<ino_t, std::int64_t>> get_directory_identity(const std::
 class RocksDbStore final : public KeyValueStore {
  public:
   RocksDbStore(EventLoop& loop, std::filesystem::path directory, std::uint64_t memory_bytes)
-      : loop_(loop), directory_(std::move(directory)), options_(make_options(memory_bytes)) {}
+      : loop_(loop),
+        directory_(std::move(directory)),
+        memory_bytes_(memory_bytes),
+        options_(make_options(memory_bytes)) {
+    for (std::error_code ignored; std::filesystem::exists(get_next_set_aside_directory(), ignored);) {
+      set_aside_stores_.push_back(std::make_shared<ReadOnlyStore>(options_, get_next_set_aside_directory()));
+    }
+  }
 
   rocksdb::Status open_database() {
     std::error_code ignored;  // Open() reports the same failure.
@@ -164,6 +269,7 @@ class RocksDbStore final : public KeyValueStore {
     rocksdb::Status outcome = rocksdb::DB::Open(options_, directory_, &handle);
     database_ = std::make_shared<Database>();
     database_->handle.reset(handle);
+    database_->may_have_range_tombstones = handle != nullptr && may_tables_have_range_tombstones(*handle);
     const bool is_file_missing = outcome.IsNotFound() || outcome.IsPathNotFound();
     database_->record_status(is_file_missing ? rocksdb::Status::Corruption(outcome.ToString()) : outcome);
     identity_ = get_directory_identity(directory_);
@@ -187,12 +293,15 @@ class RocksDbStore final : public KeyValueStore {
   void erase_range(std::string_view begin, std::string_view end) override {
     rocksdb::WriteBatch batch;
     database_->record_status(batch.DeleteRange(begin, end));
+    database_->may_have_range_tombstones = true;
+    ++database_->erased_range_count;
     database_->write_batch(batch);
   }
 
   Task<Status> flush_changes() override {
     if (!database_->is_usable()) co_return get_status();
     const std::shared_ptr<Database> database = database_;
+    const std::uint64_t erased_range_count = database->erased_range_count;
     const rocksdb::Status outcome = co_await loop_.run_blocking([database] {
       const std::shared_lock lock(database->handle_mutex);
       rocksdb::FlushOptions options;
@@ -200,6 +309,14 @@ class RocksDbStore final : public KeyValueStore {
       return database->handle ? database->handle->Flush(options) : rocksdb::Status::ShutdownInProgress();
     });
     database->record_status(outcome);
+    if (outcome.ok() && database->may_have_range_tombstones) {
+      const bool has_flushed_tombstones = co_await loop_.run_blocking([database] {
+        const std::shared_lock lock(database->handle_mutex);
+        return !database->handle || may_tables_have_range_tombstones(*database->handle);
+      });
+      database->may_have_range_tombstones =
+          has_flushed_tombstones || database->erased_range_count != erased_range_count;
+    }
     co_return database == database_ ? co_await check_medium() : database->status;
   }
 
@@ -213,23 +330,81 @@ class RocksDbStore final : public KeyValueStore {
     co_return get_status();
   }
 
+  void report_damage(const Error& cause) override {
+    database_->record_status(rocksdb::Status::Corruption(cause.message));
+  }
+
+  Task<std::uint64_t> scrub_next_file() override {
+    const std::shared_ptr<Database> database = database_;
+    std::vector<rocksdb::LiveFileMetaData> files;
+    if (database->is_usable()) database->handle->GetLiveFilesMetaData(&files);
+    std::erase_if(files, [&](const auto& file) { return file.file_number <= scrubbed_file_number_; });
+    const auto file = std::ranges::min_element(files, {}, &rocksdb::LiveFileMetaData::file_number);
+    scrubbed_file_number_ = file == files.end() ? 0 : file->file_number;
+    if (file == files.end()) co_return 0;
+    const rocksdb::Status outcome =
+        co_await loop_.run_blocking([path = directory_ / file->relative_filename] { return verify_table_file(path); });
+    if (is_damage(outcome)) database->record_status(outcome);
+    co_return file->size;
+  }
+
   Task<Status> recover_store() override {
+    const Semaphore::Permit permit = co_await directory_lock_.acquire_permit();
     database_->record_status(rocksdb::Status::Aborted("the store was closed"));
     database_->close_handle();
     if (!database_->is_damaged && (open_database().ok() || !database_->is_damaged)) co_return get_status();
-    log_error("the damaged metadata store {} is erased", directory_.string());
+    const std::filesystem::path target = get_next_set_aside_directory();
     std::error_code error;
-    std::filesystem::remove_all(directory_, error);
-    if (error) co_return make_error(ErrorCode::kIoError, "cannot erase {}: {}", directory_.string(), error.message());
+    std::filesystem::rename(directory_, target, error);
+    if (!error) {
+      log_error("the damaged metadata store {} is set aside as {}", directory_.string(), target.string());
+      set_aside_stores_.push_back(std::make_shared<ReadOnlyStore>(options_, target));
+    } else if (error != std::errc::no_such_file_or_directory) {
+      co_return make_error(ErrorCode::kIoError, "cannot rename {} to {}: {}", directory_.string(), target.string(),
+                           error.message());
+    }
+    scrubbed_file_number_ = 0;
     open_database();
     co_return get_status();
   }
 
+  std::vector<std::shared_ptr<SetAsideStore>> list_set_aside_stores() const override {
+    return {set_aside_stores_.begin(), set_aside_stores_.end()};
+  }
+
+  // Newest first, so that the numbers of the remaining directories have no gap.
+  Task<Status> erase_set_aside_stores() override {
+    const Semaphore::Permit permit = directory_lock_.try_acquire_permit();
+    if (!permit) co_return Error{ErrorCode::kUnavailable, "the metadata store is being recovered"};
+    while (!set_aside_stores_.empty()) {
+      set_aside_stores_.back()->close_store();
+      const std::filesystem::path directory = set_aside_stores_.back()->get_directory();
+      const std::error_code error = co_await loop_.run_blocking([directory] {
+        std::error_code removal_error;
+        std::filesystem::remove_all(directory, removal_error);
+        return removal_error;
+      });
+      if (error) co_return make_error(ErrorCode::kIoError, "cannot erase {}: {}", directory.string(), error.message());
+      set_aside_stores_.pop_back();
+    }
+    co_return Status{};
+  }
+
+  std::uint64_t get_user_cache_bytes() const override { return memory_bytes_ / kUserCacheDivisor; }
+
  private:
+  std::filesystem::path get_next_set_aside_directory() const {
+    return fmt::format("{}.damaged-{}", directory_.string(), set_aside_stores_.size() + 1);
+  }
+
   EventLoop& loop_;
   std::filesystem::path directory_;
+  std::uint64_t memory_bytes_;
   rocksdb::Options options_;
   std::shared_ptr<Database> database_;
+  std::vector<std::shared_ptr<ReadOnlyStore>> set_aside_stores_;
+  Semaphore directory_lock_{1};  // A store that is damaged during an erasure is set aside after it.
+  std::uint64_t scrubbed_file_number_ = 0;
   std::optional<std::pair<ino_t, std::int64_t>> identity_;
 };
 

@@ -9,7 +9,8 @@
 namespace paldera {
 
 // Opens or creates the store in `directory`. A corrupt store opens as failed; one that another process has open is
-// kConflict. Its caches and write buffers use about `memory_bytes`.
+// kConflict. Its caches and write buffers use about `memory_bytes`. Damaged stores are set aside as
+// `directory`.damaged-1, -2 and so on.
 Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(EventLoop& loop, const std::filesystem::path& directory,
                                                           std::uint64_t memory_bytes);
 

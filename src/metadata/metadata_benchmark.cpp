@@ -79,7 +79,8 @@ class BenchmarkShard {
   std::unique_ptr<KeyValueStore> store_ = *open_rocksdb_store(*loop_, directory_.get_path(), 256 * kMiB);
   ClusterView view_{make_test_cluster_map(16, 10, 4)};
   MetadataStateMachine machine_{view_, [](ShardId, const CommandEffects&) {}};
-  shardlog::ReplicaStore replica_{*store_, machine_, ShardId{0}};
+  shardlog::BucketCache cache_{store_->get_user_cache_bytes()};
+  shardlog::ReplicaStore replica_{*store_, cache_, machine_, ShardId{0}};
   SeededRandom random_{1};
   std::array<std::uint64_t, 8> last_serials_{};
   std::uint64_t file_count_ = 0;

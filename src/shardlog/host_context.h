@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/semaphore.h"
+#include "shardlog/bucket_cache.h"
 #include "shardlog/peer_monitor.h"
 #include "shardlog/shard_host.h"
 #include "shardlog/shard_layout.h"
@@ -52,6 +53,7 @@ struct HostContext {
   StateMachine& state_machine;
   Clock& clock = server.runtime.clock;
   PeerMonitor peers{clock, server.view};
+  BucketCache bucket_cache{store.get_user_cache_bytes()};
   LogLimits log_limits;
   std::vector<std::function<Task<void>(std::shared_ptr<ShardLeader>)>> leader_functions;
   Trigger heartbeat_trigger;
@@ -61,6 +63,7 @@ struct HostContext {
   CoordinatorTimeout etcd_timeout{0.25};
   Semaphore optional_read_permits{2};  // For reads of etcd that no takeover depends on.
   bool is_store_recovering = false;
+  std::uint64_t damage_count = 0;
   std::optional<TimePoint> flush_start_time;  // Of the flush in progress.
 };
 

@@ -85,15 +85,24 @@ TEST(ReplicaStoreTest, ScansSeeEarlierWritesOfTheBatchAndNoOtherShard) {
   SimulatedWorld world;
   SimulatedStore& store = world.get_host("host").get_store();
   ScanningStateMachine state_machine;
+  BucketCache cache(kMiB);
+  const auto load_replica = [&](ShardId shard_id) {
+    auto replica = std::make_unique<ReplicaStore>(store, cache, state_machine, shard_id);
+    require_value(replica->load_replica());
+    return replica;
+  };
   const auto apply_commands = [&](ShardId shard_id, const std::vector<std::string_view>& commands) {
-    return require_value(ReplicaStore(store, state_machine, shard_id).apply_commands(commands, 1));
+    const auto replica = load_replica(shard_id);
+    auto outcomes = require_value(replica->apply_commands(commands, replica->get_applied_position() + 1));
+    replica->write_buffered_changes();
+    return outcomes;
   };
   apply_commands(ShardId{256}, {"+m"});
   apply_commands(ShardId{255}, {"+a", "+c", "+e", "+g", "+y"});
   EXPECT_THAT(apply_commands(ShardId{255}, {"+b", "+c", "-e", "+f", "+x", "+z", "?9", "?1", "?2", "?3"}),
               ElementsAre("", "", "", "", "", "", "bcfgx", "b", "bc", "bcf"));
   EXPECT_THAT(apply_commands(ShardId{255}, {"?9"}), ElementsAre("bcfgx"));
-  ReplicaStore(store, state_machine, ShardId{255}).discard_state();
+  load_replica(ShardId{255})->discard_state();
   EXPECT_THAT(apply_commands(ShardId{255}, {"?9"}), ElementsAre(""));
   EXPECT_THAT(apply_commands(ShardId{256}, {"?9"}), ElementsAre("m"));
 }
@@ -110,7 +119,8 @@ TEST(ReplicaStoreTest, BoundsBatchesByWrittenKeysAndNotByBytes) {
   SimulatedWorld world;
   SimulatedStore& store = world.get_host("host").get_store();
   ErasingStateMachine state_machine;
-  ReplicaStore replica(store, state_machine, kShardId);
+  BucketCache cache(kMiB);
+  ReplicaStore replica(store, cache, state_machine, kShardId);
   std::string bytes;
   for (const char* command : {"a", "b", "c", "d", "e"}) bytes += encode_entry(bytes.size(), {command});
   const std::size_t entry_size = bytes.size() / 5;

@@ -4,8 +4,8 @@
 
 #include "base/log.h"
 #include "base/scope_exit.h"
+#include "shardlog/replica_comparison.h"
 #include "shardlog/shard_record.h"
-#include "shardlog/snapshot_transfer.h"
 
 namespace paldera::shardlog {
 
@@ -56,6 +56,40 @@ pb::ReplicaStatus Replica::get_status(std::int64_t known_revision) {
   return status;
 }
 
+pb::ReplicaStatus Replica::get_probe_status(std::int64_t known_revision) {
+  pb::ReplicaStatus status = get_status(known_revision);
+  for (const std::shared_ptr<SetAsideStore>& store : host_.store.list_set_aside_stores()) {
+    status.add_set_aside_positions(load_set_aside_position(*store, state_.get_shard_id()).applied_position());
+  }
+  if (status.applied_position() == 0) return status;
+  for (const auto& [position, digest] : state_.get_store().get_checkpoints()) {
+    pb::StateCheckpoint& checkpoint = *status.add_checkpoints();
+    checkpoint.set_applied_position(position);
+    *checkpoint.mutable_digest() = make_digest_message(digest);
+  }
+  return status;
+}
+
+Task<void> Replica::compare_digests() {
+  const Statuses statuses = co_await probe_servers(get_replicas(state_.get_record()), host_.get_failure_timeout());
+  if (!is_running_ || !host_.has_working_store()) co_return;
+  const std::size_t replica_count =
+      std::max<std::size_t>(state_.get_record().replica_ids_size(), host_.get_copy_count());
+  const DigestComparison comparison = compare_checkpoints(state_.get_store().get_checkpoints(), statuses, replica_count);
+  if (comparison.mismatch_position && !has_digest_mismatch_) {
+    log_error("the state of shard {} on server {} differs from that of another replica at position {}",
+              state_.get_shard_id(), host_.server.server_id, *comparison.mismatch_position);
+  }
+  has_digest_mismatch_ = comparison.mismatch_position.has_value();
+  if (!comparison.is_outvoted) co_return;
+  log_error("server {} discards its replica of shard {}, because a majority of the replicas has another digest",
+            host_.server.server_id, state_.get_shard_id());
+  ++host_.damage_count;
+  stop_replica();
+  state_.get_store().discard_state();
+  start_replica();
+}
+
 Task<void> Replica::refresh_stale_record(Duration max_age) {
   if (leader_role_ || host_.clock.get_time() - std::max(heartbeat_time_, state_.get_refresh_time()) < max_age)
     co_return;
@@ -65,6 +99,7 @@ Task<void> Replica::refresh_stale_record(Duration max_age) {
 }
 
 void Replica::check_health() {
+  if (is_running_) state_.get_store().write_buffered_changes();
   if (leader_role_) {
     leader_role_->check_health();
   } else if (state_.is_replica() && get_election_time() <= host_.clock.get_deadline(host_.peers.get_tick_interval())) {
@@ -140,23 +175,16 @@ Task<void> Replica::follow_log() {
 
 Task<Status> Replica::reseed_state() {
   const Semaphore::Permit permit = co_await host_.seed_permits.acquire_permit();
-  const Statuses statuses = co_await probe_servers(get_replicas(state_.get_record()), host_.peers.get_tick_interval());
+  Statuses statuses = co_await probe_servers(get_replicas(state_.get_record()), host_.peers.get_tick_interval());
   if (!state_.is_replica()) co_return Status{};
+  statuses[host_.server.server_id] = get_probe_status(state_.get_record().revision());
   const LogPosition min_position =
       std::max(get_trim_position(state_.get_record()), state_.get_store().get_applied_position() + 1);
-  std::vector<ServerId> source_ids;
-  for (const auto& [server_id, status] : statuses) {
-    if (status.applied_position() >= min_position) source_ids.push_back(server_id);
-  }
-  if (source_ids.empty()) {
-    co_return make_error(ErrorCode::kUnavailable, "no reachable replica has applied the log up to position {}",
-                         min_position);
-  }
-  if (source_ids.size() > 1) std::erase(source_ids, state_.get_leader_id());
-  const ServerId source_id = source_ids[host_.server.runtime.random.generate_below(source_ids.size())];
-  CO_RETURN_IF_ERROR(co_await import_snapshot(host_, state_, source_id));
-  log_info("server {} has seeded its replica of shard {} from server {}", host_.server.server_id, state_.get_shard_id(),
-           source_id);
+  CO_ASSIGN_OR_RETURN(const SeedPlan plan,
+                      plan_seeding(statuses, min_position, state_.get_leader_id(), host_.server.runtime.random));
+  CO_RETURN_IF_ERROR(co_await import_snapshot(host_, state_, plan.source, plan.substitutes));
+  log_info("server {} has seeded its replica of shard {} from {}server {}", host_.server.server_id,
+           state_.get_shard_id(), plan.source.set_aside_index ? "a set-aside store of " : "", plan.source.server_id);
   host_.flush_trigger.request_work();
   co_return Status{};
 }

@@ -25,6 +25,10 @@ class Replica {
   }
   // Includes the record if it is newer than `known_revision`.
   pb::ReplicaStatus get_status(std::int64_t known_revision);
+  // With the fields that only the response to a probe has.
+  pb::ReplicaStatus get_probe_status(std::int64_t known_revision);
+  // Discards the state, which is then seeded again, if a majority of the replicas agree on another digest.
+  Task<void> compare_digests();
   // Reads the record from the coordinator if neither it nor the leader has confirmed the record for `max_age`. Does
   // nothing while the server has several such reads outstanding.
   Task<void> refresh_stale_record(Duration max_age);
@@ -54,6 +58,7 @@ class Replica {
   HostContext& host_;
   ShardState state_;
   bool is_running_ = false;
+  bool has_digest_mismatch_ = false;  // At the last comparison.
 
   ServerId tracked_leader_id_{};
   TimePoint contact_time_{};    // The last heartbeat, or when tracked_leader_id_ was set.

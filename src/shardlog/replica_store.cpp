@@ -1,168 +1,80 @@
 #include "shardlog/replica_store.h"
 
 #include "base/scheduler.h"
-#include "rpc/method.h"
-#include "shardlog/shard_record.h"
 
 namespace paldera::shardlog {
 
 namespace {
 
-constexpr std::uint32_t kStoreFormatVersion = 1;
 constexpr std::size_t kBatchKeyCount = 1024;
-
-enum class KeyType : char { kState = 'd', kPosition = 'p', kRecord = 'r' };
-
-std::string make_key(KeyType type, ShardId shard_id) {
-  return {static_cast<char>(type), static_cast<char>(to_integer(shard_id) >> 8), static_cast<char>(shard_id)};
-}
-
-std::string get_state_end_key(ShardId shard_id) { return make_key(KeyType::kState, ShardId{to_integer(shard_id) + 1}); }
-
-std::string join_key(const std::string& prefix, std::string_view key) {
-  std::string joined;
-  joined.reserve(prefix.size() + key.size());
-  joined.append(prefix).append(key);
-  return joined;
-}
-
-// Collects the changes of a batch of commands, and overlays them on the stored state.
-class BatchTransaction final : public ShardTransaction {
- public:
-  explicit BatchTransaction(const KeyValueReader& state) : state_(state) {}
-
-  std::optional<std::string> get_value(std::string_view key) const override {
-    const auto found = changes_.find(key);
-    return found == changes_.end() ? state_.get_value(key) : found->second;
-  }
-
-  void scan_range(std::string_view begin, std::string_view end, const KeyValueVisitor& visitor) const override {
-    auto change = changes_.lower_bound(begin);
-    bool continues = true;
-    const auto visit_changes_before = [&](std::string_view limit) {
-      for (; continues && change != changes_.end() && change->first < limit; ++change) {
-        if (change->second) continues = visitor(change->first, *change->second);
-      }
-    };
-    state_.scan_range(begin, end, [&](std::string_view key, std::string_view value) {
-      visit_changes_before(key);
-      const bool is_overwritten = change != changes_.end() && change->first == key;
-      if (continues && !is_overwritten) continues = visitor(key, value);
-      return continues;
-    });
-    visit_changes_before(end);
-  }
-
-  void put_value(std::string_view key, std::string value) override {
-    ++write_count_;
-    changes_.insert_or_assign(std::string(key), std::move(value));
-  }
-  void erase_value(std::string_view key) override {
-    ++write_count_;
-    changes_.insert_or_assign(std::string(key), std::nullopt);
-  }
-  std::size_t get_write_count() const { return write_count_; }
-
-  KeyValueChanges take_changes(const std::string& prefix) {
-    KeyValueChanges prefixed_changes;
-    while (!changes_.empty()) {
-      auto node = changes_.extract(changes_.begin());
-      node.key().insert(0, prefix);
-      prefixed_changes.insert(prefixed_changes.end(), std::move(node));
-    }
-    return prefixed_changes;
-  }
-
- private:
-  const KeyValueReader& state_;
-  KeyValueChanges changes_;
-  std::size_t write_count_ = 0;
-};
+constexpr std::size_t kMaxBufferedKeyCount = 256;
+// Every replica records its digest after each entry that crosses a multiple of this many bytes of the log.
+constexpr LogPosition kCheckpointIntervalBytes = 256 * kKiB;
+constexpr std::size_t kMaxCheckpointCount = 16;
+constexpr std::uint64_t kScrubCacheBytes = 256 * kKiB;
 
 }  // namespace
 
-ShardStateReader::ShardStateReader(const KeyValueReader& store, ShardId shard_id)
-    : store_(store), prefix_(make_key(KeyType::kState, shard_id)), prefix_end_(get_state_end_key(shard_id)) {}
+ReplicaStore::ReplicaStore(KeyValueStore& store, BucketCache& cache, StateMachine& state_machine, ShardId shard_id)
+    : store_(store),
+      state_machine_(state_machine),
+      shard_id_(shard_id),
+      tree_(store, shard_id, cache, std::bind_front(&KeyValueStore::report_damage, &store)) {}
 
-std::optional<std::string> ShardStateReader::get_value(std::string_view key) const {
-  return store_.get_value(join_key(prefix_, key));
-}
-
-void ShardStateReader::scan_range(std::string_view begin, std::string_view end, const KeyValueVisitor& visitor) const {
-  scan_stored_range(begin, join_key(prefix_, end), visitor);
-}
-
-void ShardStateReader::scan_from(std::string_view begin, const KeyValueVisitor& visitor) const {
-  scan_stored_range(begin, prefix_end_, visitor);
-}
-
-void ShardStateReader::scan_stored_range(std::string_view begin, std::string_view stored_end,
-                                         const KeyValueVisitor& visitor) const {
-  store_.scan_range(join_key(prefix_, begin), stored_end, [&](std::string_view key, std::string_view value) {
-    return visitor(key.substr(prefix_.size()), value);
-  });
+void ReplicaStore::reset_state(const pb::ReplicaPosition& position) {
+  tree_.load_root(position);
+  transaction_.take_changes();
+  checkpoints_.clear();
+  applied_position_ = written_position_ = position.applied_position();
+  flushing_position_ = flushed_position_ = 0;
 }
 
 Result<std::optional<pb::ShardLogRecord>> ReplicaStore::load_replica() {
-  applied_position_ = flushing_position_ = flushed_position_ = 0;
-  if (const auto bytes = store_.get_value(make_key(KeyType::kPosition, shard_id_))) {
-    ASSIGN_OR_RETURN(const auto position, parse_message<pb::ReplicaPosition>(as_byte_span(*bytes)));
-    if (position.format_version() != kStoreFormatVersion) {
-      return make_error(ErrorCode::kUnsupportedVersion, "the stored replica has format version {}, expected {}",
-                        position.format_version(), kStoreFormatVersion);
-    }
-    applied_position_ = position.applied_position();
-  } else {
-    bool has_state = false;
-    state_.scan_from("", [&](std::string_view /*key*/, std::string_view /*value*/) { return !(has_state = true); });
-    if (has_state) discard_state();
+  const Result<pb::ReplicaPosition> position = load_stored_position(store_, shard_id_);
+  reset_state(position.is_ok() ? *position : pb::ReplicaPosition());
+  if (position.has_error(ErrorCode::kDataLoss)) {
+    store_.report_damage(add_context(position.get_error(), fmt::format("in shard {}", shard_id_)));
   }
+  RETURN_IF_ERROR(position);
+  has_stored_position_ = position->ByteSizeLong() > 0;
+  if (position->is_incomplete()) discard_state();
   return load_stored_record(store_, shard_id_);
 }
 
-Result<std::optional<pb::ShardLogRecord>> load_stored_record(const KeyValueReader& store, ShardId shard_id) {
-  const auto bytes = store.get_value(make_key(KeyType::kRecord, shard_id));
-  if (!bytes) return std::nullopt;
-  ASSIGN_OR_RETURN(pb::ShardLogRecord record, parse_record(*bytes));
-  return record;
-}
-
 void ReplicaStore::save_record(const pb::ShardLogRecord& record) {
-  store_.apply_changes({{make_key(KeyType::kRecord, shard_id_), record.SerializeAsString()}});
+  store_.apply_changes({{make_store_key(KeyType::kRecord, shard_id_), serialize_with_checksum(record)}});
 }
 
 Result<std::vector<std::string>> ReplicaStore::apply_commands(std::span<const std::string_view> commands,
                                                               LogPosition end_position) {
   RETURN_IF_ERROR(store_.get_status());
-  BatchTransaction transaction(state_);
   std::vector<std::string> outcomes;
   outcomes.reserve(commands.size());
   for (const std::string_view command : commands) {
-    outcomes.push_back(state_machine_.apply_command(shard_id_, command, transaction));
+    outcomes.push_back(state_machine_.apply_command(shard_id_, command, transaction_));
     // After a failed read the outcome is wrong.
     RETURN_IF_ERROR(store_.get_status());
   }
-  RETURN_IF_ERROR(write_changes(transaction.take_changes(make_key(KeyType::kState, shard_id_)), end_position));
+  const bool is_checkpoint = applied_position_ / kCheckpointIntervalBytes != end_position / kCheckpointIntervalBytes;
+  applied_position_ = end_position;
+  if (is_checkpoint || transaction_.get_changed_key_count() >= kMaxBufferedKeyCount) write_buffered_changes();
+  RETURN_IF_ERROR(store_.get_status());
+  if (const std::optional<Digest> digest = tree_.get_digest(); is_checkpoint && digest) {
+    checkpoints_[end_position] = *digest;
+    if (checkpoints_.size() > kMaxCheckpointCount) checkpoints_.erase(checkpoints_.begin());
+  }
   return outcomes;
 }
 
 Result<std::size_t> ReplicaStore::apply_batch(std::string_view bytes, std::size_t key_count) {
-  RETURN_IF_ERROR(store_.get_status());
-  BatchTransaction transaction(state_);
   std::size_t size = 0;
-  while (transaction.get_write_count() < key_count) {
-    ASSIGN_OR_RETURN(const DecodedLog entry,
-                     decode_log_entries(shard_id_, applied_position_ + size, bytes.substr(size), 1));
+  for (const std::size_t end_count = transaction_.get_write_count() + key_count;
+       transaction_.get_write_count() < end_count;) {
+    ASSIGN_OR_RETURN(const DecodedLog entry, decode_log_entries(shard_id_, applied_position_, bytes.substr(size), 1));
     if (entry.size_bytes == 0) break;
-    for (const std::string_view command : entry.commands) {
-      state_machine_.apply_command(shard_id_, command, transaction);
-      RETURN_IF_ERROR(store_.get_status());
-    }
+    RETURN_IF_ERROR(apply_commands(entry.commands, applied_position_ + entry.size_bytes));
     size += entry.size_bytes;
   }
-  if (size == 0) return size;
-  RETURN_IF_ERROR(
-      write_changes(transaction.take_changes(make_key(KeyType::kState, shard_id_)), applied_position_ + size));
   return size;
 }
 
@@ -185,32 +97,99 @@ Task<Status> ReplicaStore::apply_in_turns(Buffer bytes, std::size_t batch_key_co
   co_return Status{};
 }
 
+void ReplicaStore::write_buffered_changes() {
+  if (std::exchange(written_position_, applied_position_) == applied_position_) return;
+  KeyValueChanges changes = tree_.prepare_changes(transaction_.take_changes());
+  write_position(get_written_position(), std::move(changes));
+}
+
+pb::ReplicaPosition ReplicaStore::get_written_position() const {
+  pb::ReplicaPosition position;
+  position.set_format_version(kStoreFormatVersion);
+  position.set_applied_position(written_position_);
+  tree_.save_root(position);
+  return position;
+}
+
+// A store that has failed, also during the preparation of `changes`, ignores them.
+void ReplicaStore::write_position(const pb::ReplicaPosition& position, KeyValueChanges changes) {
+  changes.emplace(make_store_key(KeyType::kPosition, shard_id_), serialize_with_checksum(position));
+  store_.apply_changes(changes);
+  has_stored_position_ = true;
+}
+
+std::map<LogPosition, Digest> ReplicaStore::get_checkpoints() const {
+  std::map<LogPosition, Digest> checkpoints = checkpoints_;
+  if (const auto digest = tree_.get_digest(); digest && written_position_ > 0) checkpoints[written_position_] = *digest;
+  return checkpoints;
+}
+
+void ReplicaStore::migrate_keys(std::size_t key_count) {
+  KeyValueChanges changes = tree_.prepare_migration(key_count);
+  write_position(get_written_position(), std::move(changes));
+}
+
+std::optional<std::string> ReplicaStore::scrub_keys(std::string_view first_key, std::size_t key_count) {
+  if (written_position_ == 0) return std::nullopt;
+  const pb::ReplicaPosition position = get_written_position();
+  if (first_key.empty() && !needs_migration() &&
+      store_.get_value(make_store_key(KeyType::kPosition, shard_id_)) != serialize_with_checksum(position)) {
+    store_.report_damage(make_error(ErrorCode::kDataLoss, "the stored position of shard {} has changed", shard_id_));
+  }
+  BucketCache cache(kScrubCacheBytes);
+  DigestTree tree(store_, shard_id_, cache, std::bind_front(&KeyValueStore::report_damage, &store_));
+  tree.load_root(position);
+  std::optional<std::string> next_key;
+  tree.scan_from(first_key, [&](std::string_view key, std::string_view /*value*/) {
+    if (key_count-- == 0) next_key = key;
+    return !next_key;
+  });
+  return next_key;
+}
+
+void ReplicaStore::begin_import() {
+  const bool has_keys = has_stored_position_;
+  pb::ReplicaPosition position;
+  position.set_format_version(kStoreFormatVersion);
+  position.set_is_incomplete(true);
+  write_position(position);
+  reset_state(position);
+  if (!has_keys) return;
+  for (const KeyType type : {KeyType::kBucket, KeyType::kState}) {
+    store_.erase_range(make_store_key(type, shard_id_), make_store_end_key(type, shard_id_));
+  }
+}
+
 void ReplicaStore::discard_state() {
-  store_.apply_changes({{make_key(KeyType::kPosition, shard_id_), std::nullopt}});
-  store_.erase_range(make_key(KeyType::kState, shard_id_), get_state_end_key(shard_id_));
-  applied_position_ = flushing_position_ = flushed_position_ = 0;
+  begin_import();
+  store_.apply_changes({{make_store_key(KeyType::kPosition, shard_id_), std::nullopt}});
+  has_stored_position_ = false;
 }
 
 void ReplicaStore::import_page(const pb::ReadShardSnapshot::Response& page) {
-  const std::string prefix = make_key(KeyType::kState, shard_id_);
   KeyValueChanges changes;
   for (int index = 0; index < page.keys_size(); ++index) {
-    changes.emplace_hint(changes.end(), join_key(prefix, page.keys(index)), page.values(index));
+    changes.emplace_hint(changes.end(), page.keys(index), page.values(index));
   }
-  store_.apply_changes(changes);
+  store_.apply_changes(tree_.prepare_changes(std::move(changes)));
 }
 
-Status ReplicaStore::complete_import(LogPosition applied_position) { return write_changes({}, applied_position); }
-
-Status ReplicaStore::write_changes(KeyValueChanges changes, LogPosition applied_position) {
-  pb::ReplicaPosition position;
-  position.set_format_version(kStoreFormatVersion);
-  position.set_applied_position(applied_position);
-  changes.emplace(make_key(KeyType::kPosition, shard_id_), position.SerializeAsString());
-  store_.apply_changes(changes);
+Status ReplicaStore::complete_import(LogPosition applied_position, std::optional<Digest> expected_digest) {
   RETURN_IF_ERROR(store_.get_status());
+  const Digest digest = tree_.get_digest().value_or(Digest{});
+  if (expected_digest && digest != *expected_digest) {
+    return make_error(ErrorCode::kChecksumMismatch,
+                      "the snapshot has key_count={} and hash_sum={:016x}, expected {} and {:016x}", digest.key_count,
+                      digest.hash_sum, expected_digest->key_count, expected_digest->hash_sum);
+  }
   applied_position_ = applied_position;
-  return {};
+  write_buffered_changes();
+  return store_.get_status();
+}
+
+void ReplicaStore::begin_flush() {
+  write_buffered_changes();
+  flushing_position_ = applied_position_;
 }
 
 }  // namespace paldera::shardlog

@@ -6,6 +6,7 @@
 #include "shardlog/heartbeat_exchange.h"
 #include "shardlog/shard_record.h"
 #include "shardlog/snapshot_transfer.h"
+#include "shardlog/store_scrubber.h"
 
 namespace paldera {
 
@@ -45,7 +46,11 @@ class ReplicaHost final : public ShardHost {
     }
     tasks_.spawn_task(run_ticks());
     tasks_.spawn_task(maintain_store());
+    tasks_.spawn_task(erase_replaced_stores());
     tasks_.spawn_task(collect_garbage());
+    tasks_.spawn_task(migrate_and_scrub_keys(host_, replicas_));
+    tasks_.spawn_task(scrub_files(host_));
+    tasks_.spawn_task(compare_replicas(host_, replicas_));
   }
 
   void stop_replicas() override {
@@ -69,6 +74,10 @@ class ReplicaHost final : public ShardHost {
       if (std::shared_ptr<ShardLeader> leader = get_active_leader(replica)) leaders.push_back(std::move(leader));
     }
     return leaders;
+  }
+
+  StoreHealth get_store_health() const override {
+    return {host_.damage_count, host_.store.list_set_aside_stores().size()};
   }
 
  private:
@@ -116,7 +125,7 @@ class ReplicaHost final : public ShardHost {
   Task<Result<pb::ProbeReplica::Response>> handle_probe(pb::ProbeReplica::Request request) {
     CO_ASSIGN_OR_RETURN(Replica* const replica, find_replica(request.shard_id()));
     pb::ProbeReplica::Response response;
-    *response.mutable_status() = replica->get_status(request.revision());
+    *response.mutable_status() = replica->get_probe_status(request.revision());
     co_return response;
   }
 
@@ -190,10 +199,12 @@ class ReplicaHost final : public ShardHost {
               host_.server.server_id, host_.store.get_status().get_error().message);
     host_.is_store_recovering = true;
     stop_store_users();
+    const std::size_t set_aside_store_count = get_store_health().set_aside_store_count;
     while (!(co_await host_.store.recover_store()).is_ok()) {
       co_await host_.clock.sleep_for(kMediumCheckInterval * host_.get_failure_timeout());
     }
     host_.is_store_recovering = false;
+    host_.damage_count += get_store_health().set_aside_store_count - set_aside_store_count;
     for (Replica& replica : replicas_) replica.start_replica();
   }
 
@@ -205,6 +216,36 @@ class ReplicaHost final : public ShardHost {
     if (!status.is_ok()) co_return;
     for (Replica& replica : replicas_) replica.get_state().complete_flush();
     host_.flush_trigger.request_work();
+  }
+
+  // Whether the store holds every state that this server must have, according to etcd.
+  Task<bool> confirm_complete_replicas() {
+    const auto is_complete = [](Replica& replica) {
+      ShardState& state = replica.get_state();
+      return !state.get_halt_error() && (!state.is_replica() || state.get_store().get_applied_position() >=
+                                                                    get_open_position(state.get_record()));
+    };
+    if (!std::ranges::all_of(replicas_, is_complete)) co_return false;
+    for (Replica& replica : replicas_) {
+      if (!(co_await replica.get_state().refresh_record()).is_ok() || !is_complete(replica)) co_return false;
+    }
+    co_return true;
+  }
+
+  Task<void> erase_replaced_stores() {
+    while (true) {
+      co_await host_.clock.sleep_for(kMediumCheckInterval * host_.get_failure_timeout());
+      const std::uint64_t damage_count = host_.damage_count;
+      if (get_store_health().set_aside_store_count == 0 || !co_await confirm_complete_replicas()) continue;
+      for (Replica& replica : replicas_) replica.get_state().get_store().write_buffered_changes();
+      const Status flush_status = co_await host_.store.flush_changes();
+      if (!flush_status.is_ok() || !host_.has_working_store() || host_.damage_count != damage_count) continue;
+      if (const Status status = co_await host_.store.erase_set_aside_stores(); !status.is_ok()) {
+        log_warning("{}", status.get_error().message);
+        continue;
+      }
+      log_info("server {} has replaced its damaged metadata store", host_.server.server_id);
+    }
   }
 
   Task<void> maintain_store() {

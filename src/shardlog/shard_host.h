@@ -38,6 +38,13 @@ class ShardLeader {
   virtual std::set<ServerId> list_suspected_peers() const = 0;
 };
 
+struct StoreHealth {
+  // Damaged stores and diverged replicas that this process has found.
+  std::uint64_t damage_count = 0;
+  // Damaged stores whose replacement is not complete.
+  std::size_t set_aside_store_count = 0;
+};
+
 // The shard replicas of one server: it follows, takes over, trims, re-seeds and replaces lost replicas and log chunks.
 class ShardHost {
  public:
@@ -56,6 +63,7 @@ class ShardHost {
   // kNotLeader unless this server leads the shard.
   virtual Result<std::shared_ptr<ShardLeader>> find_leader(ShardId shard_id) = 0;
   virtual std::vector<std::shared_ptr<ShardLeader>> list_leaders() = 0;
+  virtual StoreHealth get_store_health() const = 0;
 };
 
 }  // namespace paldera

@@ -33,7 +33,7 @@ bool is_older(const pb::ShardLogRecord& record, const pb::ShardLogRecord& other)
 
 ShardState::ShardState(HostContext& host, ShardId shard_id)
     : host_(host),
-      store_(host.store, host.state_machine, shard_id),
+      store_(host.store, host.bucket_cache, host.state_machine, shard_id),
       record_(make_initial_record(host.server.view.get_map(), shard_id)) {}
 
 bool ShardState::is_replica() const { return has_replica(record_, host_.server.server_id); }
@@ -49,11 +49,11 @@ void ShardState::load_state() {
   if (!stored_record.is_ok()) {
     load_error_ = add_context(stored_record.get_error(), fmt::format("shard {} is halted", get_shard_id()));
     log_error("{}", load_error_->message);
-  } else if (*stored_record && (*stored_record)->revision() > record_.revision()) {
-    record_ = **stored_record;
-  } else if (record_.revision() > 0) {
-    store_.save_record(record_);
+    return;
   }
+  if (*stored_record && (*stored_record)->revision() > record_.revision()) record_ = **stored_record;
+  // It may come from memory or from a set-aside store.
+  if (record_.revision() > 0) store_.save_record(record_);
 }
 
 void ShardState::observe_record(const pb::ShardLogRecord& record) {

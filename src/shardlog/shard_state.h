@@ -28,7 +28,7 @@ class ShardState {
   // Requested when the record or the commit position changes.
   Trigger& get_change_trigger() { return changed_; }
 
-  // At the start, and after the store was erased.
+  // At the start, and after the store was reopened.
   void load_state();
   // Ignores a record that is not newer.
   void observe_record(const pb::ShardLogRecord& record);

@@ -20,12 +20,14 @@ std::string read_stored_count(const KeyValueReader& state) { return state.get_va
 
 Task<Result<std::string>> read_leader_count(std::shared_ptr<ShardLeader> leader, Deadline deadline) {
   CO_RETURN_IF_ERROR(co_await leader->confirm_leadership(deadline));
-  co_return read_stored_count(leader->get_state());
+  const std::string count = read_stored_count(leader->get_state());
+  if (!leader->is_active()) co_return Error{ErrorCode::kNotLeader, "the store has failed"};
+  co_return count;
 }
 
 std::map<std::string, std::string> read_state(const KeyValueReader& store, ShardId shard_id) {
   std::map<std::string, std::string> state;
-  ShardStateReader(store, shard_id).scan_from("", [&](std::string_view key, std::string_view value) {
+  ShardKeyReader(store, KeyType::kState, shard_id).scan_from("", [&](std::string_view key, std::string_view value) {
     return state.emplace(key, value).second;
   });
   return state;

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <span>
 
 #include "shardlog/shard_state.h"
 
@@ -18,18 +19,30 @@ class SnapshotServer {
 
  private:
   struct Snapshot {
-    std::unique_ptr<KeyValueReader> reader;
+    std::shared_ptr<KeyValueReader> reader;
+    SetAsideStore* set_aside_store = nullptr;  // `reader`, if it is one.
     ShardId shard_id{};
-    LogPosition applied_position = 0;
+    pb::ReplicaPosition position;
     Deadline expiry;
   };
+
+  Result<Snapshot> create_snapshot(ShardState& state, const pb::ReadShardSnapshot::Request& request);
 
   HostContext& host_;
   std::map<std::uint64_t, Snapshot> snapshots_;
 };
 
-// Replaces the local state by that of the replica on `source_id`, if that is newer. After an error the local state is
-// either unchanged or empty.
-Task<Status> import_snapshot(HostContext& host, ShardState& state, ServerId source_id);
+// A copy of a shard's state: a server's replica, or that in one of its set-aside stores.
+struct SnapshotSource {
+  ServerId server_id{};
+  std::optional<std::uint32_t> set_aside_index;
+  LogPosition applied_position = 0;  // As last reported.
+};
+
+// Replaces the local state by that of `source`, if that is newer. Pages that are damaged there come from the first of
+// `substitutes` that can read them, and the digest of `source` proves that they were equal. After an error the local
+// state is either unchanged or empty.
+Task<Status> import_snapshot(HostContext& host, ShardState& state, SnapshotSource source,
+                             std::vector<SnapshotSource> substitutes);
 
 }  // namespace paldera::shardlog

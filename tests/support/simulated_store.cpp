@@ -1,6 +1,23 @@
 #include "support/simulated_store.h"
 
 namespace paldera {
+namespace {
+
+class SimulatedSetAsideStore final : public SetAsideStore {
+ public:
+  explicit SimulatedSetAsideStore(std::unique_ptr<KeyValueReader> contents) : contents_(std::move(contents)) {}
+
+  std::optional<std::string> get_value(std::string_view key) const override { return contents_->get_value(key); }
+  void scan_range(std::string_view begin, std::string_view end, const KeyValueVisitor& visitor) const override {
+    contents_->scan_range(begin, end, visitor);
+  }
+  Status take_read_status() override { return {}; }
+
+ private:
+  std::unique_ptr<KeyValueReader> contents_;
+};
+
+}  // namespace
 
 std::optional<std::string> SimulatedStore::get_value(std::string_view key) const {
   const auto found = contents_.find(key);
@@ -10,6 +27,7 @@ std::optional<std::string> SimulatedStore::get_value(std::string_view key) const
 
 void SimulatedStore::scan_range(std::string_view begin, std::string_view end, const KeyValueVisitor& visitor) const {
   for (auto entry = contents_.lower_bound(begin); entry != contents_.end() && entry->first < end; ++entry) {
+    if (hidden_range_.first <= entry->first && entry->first < hidden_range_.second) continue;
     if (!visitor(entry->first, entry->second)) return;
   }
 }
@@ -20,10 +38,9 @@ void SimulatedStore::apply_changes(const KeyValueChanges& changes) {
 
 void SimulatedStore::erase_range(std::string_view begin, std::string_view end) {
   KeyValueChanges changes;
-  scan_range(begin, end, [&](std::string_view key, std::string_view /*value*/) {
-    changes.emplace(key, std::nullopt);
-    return true;
-  });
+  for (auto entry = contents_.lower_bound(begin); entry != contents_.end() && entry->first < end; ++entry) {
+    changes.emplace(entry->first, std::nullopt);
+  }
   apply_changes(changes);
 }
 
@@ -38,13 +55,40 @@ Task<Status> SimulatedStore::flush_changes() {
 std::unique_ptr<KeyValueReader> SimulatedStore::create_snapshot() {
   auto snapshot = std::make_unique<SimulatedStore>(clock_, random_);
   snapshot->replace_contents(contents_);
+  snapshot->hidden_range_ = hidden_range_;
   return snapshot;
+}
+
+void SimulatedStore::report_damage(const Error& cause) {
+  if (!status_.is_ok()) return;
+  status_ = Error{ErrorCode::kIoError, cause.message};
+  is_damaged_ = true;
 }
 
 Task<Status> SimulatedStore::recover_store() {
   co_await clock_.sleep_for(1ms);
-  if (!status_.is_ok()) replace_contents({});
+  if (status_.is_ok()) co_return Status{};
+  std::vector<std::shared_ptr<SetAsideStore>> set_aside_stores = set_aside_stores_;
+  if (is_damaged_) set_aside_stores.push_back(std::make_shared<SimulatedSetAsideStore>(create_snapshot()));
+  replace_contents({});
+  set_aside_stores_ = std::move(set_aside_stores);
   co_return Status{};
+}
+
+Task<Status> SimulatedStore::erase_set_aside_stores() {
+  set_aside_stores_.clear();
+  co_return Status{};
+}
+
+void SimulatedStore::drop_range(std::string_view begin, std::string_view end) {
+  contents_.erase(contents_.lower_bound(begin), contents_.lower_bound(end));
+}
+
+void SimulatedStore::flip_value_bit(std::string_view key, std::uint64_t bit_index) {
+  std::string& value = contents_.find(key)->second;
+  if (value.empty()) value.push_back('\0');
+  char& byte = value[bit_index / 8 % value.size()];
+  byte = static_cast<char>(byte ^ (1 << bit_index % 8));
 }
 
 void SimulatedStore::lose_power() {
@@ -63,6 +107,9 @@ void SimulatedStore::replace_contents(Contents contents) {
   contents_ = std::move(contents);
   undo_log_.clear();
   status_ = {};
+  is_damaged_ = false;
+  hidden_range_ = {};
+  set_aside_stores_.clear();
 }
 
 KeyValueChanges SimulatedStore::exchange_values(const KeyValueChanges& changes) {

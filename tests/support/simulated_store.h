@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/units.h"
 #include "io/key_value_store.h"
 #include "io/random.h"
 #include "support/virtual_time.h"
@@ -24,11 +25,22 @@ class SimulatedStore final : public KeyValueStore {
   std::unique_ptr<KeyValueReader> create_snapshot() override;
   Status get_status() const override { return status_; }
   Task<Status> check_medium() override { co_return status_; }
+  void report_damage(const Error& cause) override;
+  Task<std::uint64_t> scrub_next_file() override { co_return 0; }
   Task<Status> recover_store() override;
+  std::vector<std::shared_ptr<SetAsideStore>> list_set_aside_stores() const override { return set_aside_stores_; }
+  Task<Status> erase_set_aside_stores() override;
+  // Small, so that simulations evict.
+  std::uint64_t get_user_cache_bytes() const override { return 64 * kKiB; }
 
   // Keeps a random prefix of the unflushed changes.
   void lose_power();
+  // Loses all contents.
   void fail_store();
+  // Silent faults. Scans skip the keys in [begin, end) until the store is replaced; point reads still find them.
+  void hide_range_from_scans(std::string begin, std::string end) { hidden_range_ = {std::move(begin), std::move(end)}; }
+  void drop_range(std::string_view begin, std::string_view end);
+  void flip_value_bit(std::string_view key, std::uint64_t bit_index);
   void set_flush_blocked(bool is_blocked) { is_flush_blocked_ = is_blocked; }
   const Contents& get_contents() const { return contents_; }
   // Empties or rolls back the store. Only while no process uses it.
@@ -43,6 +55,9 @@ class SimulatedStore final : public KeyValueStore {
   std::map<std::uint64_t, KeyValueChanges> undo_log_;  // Of the unflushed changes, by serial number.
   std::uint64_t next_change_serial_ = 0;
   Status status_;
+  bool is_damaged_ = false;
+  std::pair<std::string, std::string> hidden_range_;
+  std::vector<std::shared_ptr<SetAsideStore>> set_aside_stores_;
   bool is_flush_blocked_ = false;
 };
 
