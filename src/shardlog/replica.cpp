@@ -19,6 +19,7 @@ constexpr int kFailedTakeoverBackoff = 2;
 constexpr int kColdStartDelay = 2;
 constexpr int kRefreshInterval = 10;
 constexpr int kUnreadableLogTimeout = 10;
+constexpr int kDamagedSourceBackoff = 2;
 
 }  // namespace
 
@@ -170,7 +171,10 @@ Task<void> Replica::follow_log() {
                 status.get_error().message);
   }
   if (!follow_failure_time_) follow_failure_time_ = host_.clock.get_time();
-  next_follow_time_ = host_.clock.get_deadline(host_.peers.get_tick_interval());
+  const bool is_source_damaged =
+      needs_seed && (status.has_error(ErrorCode::kDataLoss) || status.has_error(ErrorCode::kChecksumMismatch));
+  next_follow_time_ = host_.clock.get_deadline(is_source_damaged ? kDamagedSourceBackoff * host_.get_failure_timeout()
+                                                                 : host_.peers.get_tick_interval());
 }
 
 Task<Status> Replica::reseed_state() {

@@ -7,7 +7,7 @@ namespace paldera::shardlog {
 namespace {
 
 constexpr std::size_t kBatchKeyCount = 1024;
-constexpr std::size_t kMaxBufferedKeyCount = 256;
+constexpr std::size_t kMaxBufferedKeyCount = 512;
 // Every replica records its digest after each entry that crosses a multiple of this many bytes of the log.
 constexpr LogPosition kCheckpointIntervalBytes = 256 * kKiB;
 constexpr std::size_t kMaxCheckpointCount = 16;

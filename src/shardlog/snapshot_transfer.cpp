@@ -28,6 +28,7 @@ class SnapshotClient {
   SnapshotClient(HostContext& host, ShardState& state, SnapshotSource source)
       : host_(host), state_(state), server_id_(source.server_id) {
     request_.set_shard_id(to_integer(state.get_shard_id()));
+    request_.set_requester_id(to_integer(host.server.server_id));
     if (source.set_aside_index) request_.set_set_aside_index(*source.set_aside_index);
   }
 
@@ -99,7 +100,7 @@ Task<Status> import_pages(ReplicaStore& store, SnapshotClient& source, std::span
 
 Result<SnapshotServer::Snapshot> SnapshotServer::create_snapshot(ShardState& state,
                                                                  const pb::ReadShardSnapshot::Request& request) {
-  Snapshot snapshot{.shard_id = state.get_shard_id()};
+  Snapshot snapshot{.shard_id = state.get_shard_id(), .requester_id = request.requester_id()};
   const auto set_aside_stores = host_.store.list_set_aside_stores();
   if (!request.has_set_aside_index()) {
     state.get_store().write_buffered_changes();
@@ -110,6 +111,11 @@ Result<SnapshotServer::Snapshot> SnapshotServer::create_snapshot(ShardState& sta
     snapshot.set_aside_store = set_aside_stores[request.set_aside_index()].get();
     snapshot.position = load_set_aside_position(*snapshot.set_aside_store, snapshot.shard_id);
   }
+  std::erase_if(snapshots_, [&](const auto& entry) {
+    const Snapshot& other = entry.second;
+    return snapshot.requester_id != 0 && other.requester_id == snapshot.requester_id &&
+           other.shard_id == snapshot.shard_id && other.set_aside_store == snapshot.set_aside_store;
+  });
   if (snapshot.position.applied_position() == 0 || snapshots_.size() >= kMaxSnapshotCount ||
       (snapshot.set_aside_store == nullptr && !host_.has_working_store())) {
     return make_error(ErrorCode::kUnavailable, "server {} cannot provide a snapshot of shard {} now",

@@ -22,6 +22,7 @@ class SnapshotServer {
     std::shared_ptr<KeyValueReader> reader;
     SetAsideStore* set_aside_store = nullptr;  // `reader`, if it is one.
     ShardId shard_id{};
+    std::uint32_t requester_id = 0;  // 0 for a server of format 1.
     pb::ReplicaPosition position;
     Deadline expiry;
   };

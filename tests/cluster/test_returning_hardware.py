@@ -158,4 +158,4 @@ def test_changing_the_modes_of_all_state_directories_loses_nothing(create_cluste
     for server in cluster.get_servers():
         wait_until(lambda: "is reopened" in server.read_log(), f"{server.name} has noticed the change")
     assert_files_intact(cluster, {**files, **store_files(cluster, "after")})
-    assert not any("is erased" in server.read_log() for server in cluster.get_servers())
+    assert not any("is set aside" in server.read_log() for server in cluster.get_servers())

@@ -64,6 +64,8 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"flip_bits", 4, true, &FaultInjector::flip_bits},
       {"fail_store", 2, true, &FaultInjector::fail_store},
       {"roll_back_store", 3, true, &FaultInjector::roll_back_store},
+      {"drop_store_range", 6, true, &FaultInjector::drop_store_range},
+      {"alter_store_value", 4, true, &FaultInjector::alter_store_value},
   };
   return kinds;
 }

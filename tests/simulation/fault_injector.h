@@ -85,6 +85,10 @@ class FaultInjector {
   Task<void> split_log(Target target);
   Task<void> force_competing_takeover(Target target);
   Task<void> interrupt_takeovers(Target target);
+  // Mostly the store of a leader. Returns it with some adjacent keys, which are mostly of that shard's state.
+  std::pair<SimulatedStore&, std::vector<std::string>> choose_stored_keys(Target target);
+  Task<void> drop_store_range(Target target);
+  Task<void> alter_store_value(Target target);
 
   SimulatedCluster& cluster_;
   SimulatedNetwork& network_;

@@ -1,6 +1,7 @@
 // The faults of FaultInjector that aim at one shard's leader and log, at the moments when they are most exposed.
 #include "base/log.h"
 #include "shardlog/shard_record.h"
+#include "shardlog/store_layout.h"
 #include "simulation/fault_injector.h"
 
 namespace paldera {
@@ -139,6 +140,39 @@ Task<void> FaultInjector::interrupt_takeovers(Target target) {
     }
   }
   co_await faults.join_tasks();
+}
+
+std::pair<SimulatedStore&, std::vector<std::string>> FaultInjector::choose_stored_keys(Target target) {
+  const ShardId shard_id = choose_shard(target.site);
+  SimulatedServer& server =
+      random_.generate_below(4) == 0 ? target.server : get_leader(target.site, target.site.get_shard_record(shard_id));
+  SimulatedStore& store = server.get_host().get_store();
+  const std::string prefix =
+      random_.generate_below(4) == 0 ? "" : shardlog::make_store_key(shardlog::KeyType::kState, shard_id);
+  std::vector<std::string> keys;
+  for (const auto& [key, value] : store.get_contents()) {
+    if (key.starts_with(prefix)) keys.push_back(key);
+  }
+  keys.erase(keys.begin(), keys.begin() + static_cast<std::ptrdiff_t>(random_.generate_below(keys.size())));
+  keys.resize(std::min(keys.size(), 1 + random_.generate_below(2 << random_.generate_below(10))));
+  log_warning("FAULT damaging {} keys in the store of {}", keys.size(), server.get_host().get_name());
+  return {store, keys};
+}
+
+Task<void> FaultInjector::drop_store_range(Target target) {
+  const auto [store, keys] = choose_stored_keys(target);
+  if (keys.empty()) co_return;
+  if (random_.generate_below(2) == 0) {
+    store.hide_range_from_scans(keys.front(), keys.back() + '\0');
+  } else {
+    store.drop_range(keys.front(), keys.back() + '\0');
+  }
+}
+
+Task<void> FaultInjector::alter_store_value(Target target) {
+  const auto [store, keys] = choose_stored_keys(target);
+  for (const std::string& key : keys) store.flip_value_bit(key, random_.generate_uint64());
+  co_return;
 }
 
 }  // namespace paldera
