@@ -24,8 +24,8 @@ namespace {
 
 constexpr std::uint64_t kUserCacheDivisor = 8;
 
-// Only damage permits replacing a store. A full file system, a wrong owner or an exhausted limit can affect all replicas
-// of a shard at once. RocksDB reports most of these only in its message, and some as corruption.
+// Only damage permits replacing a store. A full file system, a wrong owner or an exhausted limit can affect all
+// replicas of a shard at once. RocksDB reports most of these only in its message, and some as corruption.
 bool is_damage(const rocksdb::Status& outcome) {
   const auto has_cause = [message = outcome.ToString()](int error_number) {
     return message.find(std::generic_category().message(error_number)) != std::string::npos;

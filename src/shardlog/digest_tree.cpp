@@ -117,7 +117,8 @@ std::vector<BucketEntry> DigestTree::read_child_entries(const BucketEntry& paren
                         const std::string_view key = record_key.substr(1);
                         const std::optional<Digest> digest = decode_record(key, value);
                         // A restored record of a removed bucket must not take over part of its neighbor's range.
-                        if (!digest || (entries.empty() ? key != parent_entry.key : digest->key_count == 0)) return false;
+                        if (!digest || (entries.empty() ? key != parent_entry.key : digest->key_count == 0))
+                          return false;
                         entries.push_back({std::string(key), *digest});
                         return (key_count += digest->key_count) < parent_entry.digest.key_count;
                       });

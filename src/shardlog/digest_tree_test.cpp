@@ -58,7 +58,8 @@ class DigestTreeTest : public testing::Test {
     tree_.scan_range(begin, end, [&](std::string_view key, std::string_view value) {
       return scanned.emplace(key, value).second && tree_.get_value(key) == value;
     });
-    return damage_count_ > 0 || scanned == Contents(model_.lower_bound(begin), model_.lower_bound(std::max(begin, end)));
+    return damage_count_ > 0 ||
+           scanned == Contents(model_.lower_bound(begin), model_.lower_bound(std::max(begin, end)));
   }
 
   SimulatedWorld world_;

@@ -76,7 +76,8 @@ Task<void> Replica::compare_digests() {
   if (!is_running_ || !host_.has_working_store()) co_return;
   const std::size_t replica_count =
       std::max<std::size_t>(state_.get_record().replica_ids_size(), host_.get_copy_count());
-  const DigestComparison comparison = compare_checkpoints(state_.get_store().get_checkpoints(), statuses, replica_count);
+  const DigestComparison comparison =
+      compare_checkpoints(state_.get_store().get_checkpoints(), statuses, replica_count);
   if (comparison.mismatch_position && !has_digest_mismatch_) {
     log_error("the state of shard {} on server {} differs from that of another replica at position {}",
               state_.get_shard_id(), host_.server.server_id, *comparison.mismatch_position);

@@ -222,8 +222,8 @@ class ReplicaHost final : public ShardHost {
   Task<bool> confirm_complete_replicas() {
     const auto is_complete = [](Replica& replica) {
       ShardState& state = replica.get_state();
-      return !state.get_halt_error() && (!state.is_replica() || state.get_store().get_applied_position() >=
-                                                                    get_open_position(state.get_record()));
+      return !state.get_halt_error() &&
+             (!state.is_replica() || state.get_store().get_applied_position() >= get_open_position(state.get_record()));
     };
     if (!std::ranges::all_of(replicas_, is_complete)) co_return false;
     for (Replica& replica : replicas_) {

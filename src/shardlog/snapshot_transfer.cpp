@@ -145,7 +145,8 @@ Result<Page> SnapshotServer::read_page(ShardState& state, const pb::ReadShardSna
     if (snapshot.set_aside_store == nullptr) host_.store.report_damage(cause);
   });
   tree.load_root(snapshot.position);
-  const std::size_t page_bytes = request.page_bytes() == 0 ? kMaxPageBytes : std::min(request.page_bytes(), kMaxPageBytes);
+  const std::size_t page_bytes =
+      request.page_bytes() == 0 ? kMaxPageBytes : std::min(request.page_bytes(), kMaxPageBytes);
   std::size_t size_bytes = 0;
   tree.scan_from(request.first_key(), [&](std::string_view key, std::string_view value) {
     page.add_keys(key.data(), key.size());

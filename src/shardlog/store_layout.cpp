@@ -27,7 +27,8 @@ Result<bool> parse_stored_message(std::string_view bytes, Message& message) {
   const bool has_checksum = bytes.substr(body.size()) == make_checksum_field(body);
   const std::string_view message_bytes = has_checksum ? body : bytes;
   if (message.ParseFromArray(message_bytes.data(), static_cast<int>(message_bytes.size())) &&
-      (has_checksum || (message.format_version() == 1 && Message::GetReflection()->GetUnknownFields(message).empty()))) {
+      (has_checksum ||
+       (message.format_version() == 1 && Message::GetReflection()->GetUnknownFields(message).empty()))) {
     return has_checksum;
   }
   return make_error(ErrorCode::kDataLoss, "the stored {} does not match its checksum", message.GetTypeName());
