@@ -1,0 +1,21 @@
+# Entity tags are identities
+
+Files that end in their own CRC have equal checksums, and the ETag was the checksum and the size. A review of each comparison in the gateway found:
+
+| Comparison | Fault | Change |
+|---|---|---|
+| Repeated PUT, copy, or completion over an existing file | None: a server compares the bytes | |
+| `If-Match`, `If-None-Match`, `If-Range` | After a deletion and a retake, ranged downloads mixed two files and caches kept the old one | A version in the ETag |
+| A part that was uploaded twice | The completion took the older one | The newest counts |
+| A completion whose upload is unknown | It succeeded if any file of that size and checksum had the name, even after an abort | The file, or an empty draft, records the upload id |
+
+For the conditions:
+
+| Option | Verdict |
+|---|---|
+| Add the version to all ETags | Changes those of existing objects |
+| Fail `If-Match` for a name that once had the same tag | The shard forgets purged files, and s3fs could never read a file that was put again |
+| Add it if the site's format was 2 when it stored the entry | A replaced replica would give old files other tags than the primary |
+| Add it if the file's event says so | Chosen. The sites differ only for files that North stored before its own upgrade |
+
+An old tag never matches a new file, so only two files of format 1 can still share a tag. Equal bytes under two names no longer have equal ETags; `x-paldera-checksum` and the MD5 serve that comparison.
