@@ -148,7 +148,7 @@ Task<Status> run_ls(Session& session, const ListingOptions& options) {
 }
 
 Task<Status> run_stat(Session& session, const ListingOptions& options) {
-  Client& client = session.get_client();
+  StoreReader& client = session.get_reader();
   CO_ASSIGN_OR_RETURN(pb::Entry entry, co_await client.look_up_entry(options.path));
   entry.set_is_remote_safe(co_await client.compute_remote_safety(entry));
   DatasetStates states(client);
@@ -168,7 +168,8 @@ Task<Status> run_stat(Session& session, const ListingOptions& options) {
     append_report_line(text, "Size", fmt::format("{} bytes ({})", entry.size(), format_size(entry.size())));
     append_report_line(text, "Checksum", format_checksum(entry.checksum()));
   }
-  if (entry.type() == pb::ENTRY_TYPE_FILE && !entry.is_lost()) {
+  // A gateway does not expose the chunks of a file.
+  if (entry.type() == pb::ENTRY_TYPE_FILE && !entry.is_lost() && session.has_client()) {
     CO_ASSIGN_OR_RETURN(const auto reader, co_await client.open_file(options.path, RedirectPolicy::kRefuse));
     CO_ASSIGN_OR_RETURN(const FileHealth health, co_await reader->get_health());
     const std::string tier_name = format_enum_name(pb::Tier_Name(health.tier), "TIER_");
@@ -195,7 +196,7 @@ void add_listing_commands(Command parent) {
 
   Command stat = parent.add_command("stat", "Show one entry, with the tier and margin of a file");
   stat.add_argument("PATH", "Store path", store_parsed(options.path, normalize_path));
-  stat.set_client_action([&options](Session& session) { return run_stat(session, options); });
+  stat.set_reader_action([&options](Session& session) { return run_stat(session, options); });
 }
 
 }  // namespace paldera

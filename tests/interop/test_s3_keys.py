@@ -9,7 +9,7 @@ import stat
 import pytest
 
 from cli_helpers import make_dataset_path, write_files
-from local_cluster import wait_until
+from local_cluster import run_paldera, wait_until
 from s3_helpers import BUCKET, get_object_key
 
 NATIVE = "native"
@@ -198,3 +198,15 @@ def test_audit_log_records_changes_and_no_file_reveals_a_secret(gateway):
             assert not any(
                 secret.encode() in path.read_bytes() for secret in (key.secret_key, gateway.secret_key)
             ), path
+
+
+def test_stat_through_an_endpoint_equals_the_native_one_within_the_grant(gateway):
+    dataset = make_dataset_path()
+    gateway.send_request("PUT", dataset + "/frame", b"data")
+    gateway.cluster.run_command("wait", "--remote-safe", dataset)
+    environment = gateway.create_key("--read", dataset).get_paldera_environment()
+    for path in (dataset, dataset + "/frame"):
+        expected = {**gateway.cluster.run_json_command("stat", path), "tier": None, "margin": None}
+        assert json.loads(run_paldera("stat", "--json", path, environment=environment).stdout) == expected
+    result = run_paldera("stat", dataset + "-other", environment=environment, expected_status=None)
+    assert result.returncode != 0 and not result.stdout
