@@ -18,6 +18,7 @@
 #include "base/file_descriptor.h"
 #include "base/log.h"
 #include "base/semaphore.h"
+#include "io/rocksdb_space.h"
 
 namespace paldera {
 namespace {
@@ -232,9 +233,7 @@ rocksdb::Options make_options(std::uint64_t memory_bytes) {
   options.max_open_files = 2048;
   options.max_file_opening_threads = 2;
   options.allow_fallocate = false;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
-  options.max_log_file_size = kMiB;
+  options.info_log = create_rocksdb_logger();
   options.max_manifest_file_size = kMiB;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
@@ -300,6 +299,7 @@ class RocksDbStore final : public KeyValueStore {
 
   Task<Status> flush_changes() override {
     if (!database_->is_usable()) co_return get_status();
+    CO_RETURN_IF_ERROR(check_flush_space(*database_->handle, directory_));
     const std::shared_ptr<Database> database = database_;
     const std::uint64_t erased_range_count = database->erased_range_count;
     const rocksdb::Status outcome = co_await loop_.run_blocking([database] {

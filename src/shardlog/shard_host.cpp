@@ -7,6 +7,7 @@
 #include "shardlog/shard_record.h"
 #include "shardlog/snapshot_transfer.h"
 #include "shardlog/store_scrubber.h"
+#include "topology/server_loads.h"
 
 namespace paldera {
 
@@ -211,7 +212,12 @@ class ReplicaHost final : public ShardHost {
   Task<void> flush_store() {
     for (Replica& replica : replicas_) replica.get_state().begin_flush();
     host_.flush_start_time = host_.clock.get_time();
-    const Status status = co_await host_.store.flush_changes();
+    Status status = co_await host_.store.flush_changes();
+    // A flush without space counts as stalled, so that the replicas are replaced, unless other servers lack space too.
+    while (status.has_error(ErrorCode::kFull) && !has_too_many_full_state_directories(host_.server.view)) {
+      co_await host_.clock.sleep_for(host_.get_failure_timeout());
+      status = co_await host_.store.flush_changes();
+    }
     host_.flush_start_time.reset();
     if (!status.is_ok()) co_return;
     for (Replica& replica : replicas_) replica.get_state().complete_flush();
