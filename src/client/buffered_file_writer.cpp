@@ -239,7 +239,8 @@ Checksum BufferedFileWriter::compute_file_checksum() const {
   return extend_checksum_with_zeros(checksum, size_ - end_offset);
 }
 
-Task<Result<pb::Entry>> BufferedFileWriter::commit_file(pb::DraftKind kind, bool publishes) {
+Task<Result<pb::Entry>> BufferedFileWriter::commit_file(pb::DraftKind kind, bool publishes,
+                                                        std::uint64_t identical_file_id) {
   CO_RETURN_IF_ERROR(check_open());
   while (!dirty_rows_.empty()) co_await flush_row(dirty_rows_.begin()->first);
   size_save_time_ = kNoDeadline;
@@ -252,6 +253,7 @@ Task<Result<pb::Entry>> BufferedFileWriter::commit_file(pb::DraftKind kind, bool
     write.set_publishes(true);
     write.set_checksum(compute_file_checksum());
     write.set_accepts_identical(options_.accepts_identical);
+    write.set_identical_file_id(identical_file_id);
     write.set_relocated_file_id(options_.relocated_file_id);
     write.set_inode_number(options_.inode_number);
   }
@@ -347,11 +349,18 @@ Task<Result<pb::Entry>> BufferedFileWriter::close_file() {
       committer_.was_open_at_finish()) {
     co_return co_await recover_after_finish(entry.get_error());
   }
+  // Each copy reads from the start of the file.
+  const auto read_block = [this, offset = std::uint64_t{0}]() mutable {
+    return read_data(std::exchange(offset, offset + context_.row_bytes), context_.row_bytes);
+  };
+  if (entry.has_error(ErrorCode::kNameNotReleased) && options_.accepts_identical) {
+    const std::uint64_t file_id = co_await find_identical_deleted_file(context_.site, committer_.get_path(), size_,
+                                                                       compute_file_checksum(), read_block);
+    if (file_id != 0) entry = co_await commit_file(committer_.get_draft_kind(), true, file_id);
+  }
   if (entry.has_error(ErrorCode::kAlreadyExists) && options_.accepts_identical) {
-    std::uint64_t offset = 0;
-    entry = co_await confirm_repeated_write(context_.site, committer_.get_path(), size_, compute_file_checksum(), [&] {
-      return read_data(std::exchange(offset, offset + context_.row_bytes), context_.row_bytes);
-    });
+    entry = co_await confirm_repeated_write(context_.site, committer_.get_path(), size_, compute_file_checksum(),
+                                            read_block);
     // An unused draft expires by itself.
     if (entry.is_ok()) (void)co_await discard_file();
   }

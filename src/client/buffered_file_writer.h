@@ -61,7 +61,7 @@ class BufferedFileWriter final : public FileWriter {
   Task<void> flush_row(std::uint64_t row_index);
   Task<void> evict_dirty_rows();
   // Flushes every dirty row, and commits them with the file's size and attributes.
-  Task<Result<pb::Entry>> commit_file(pb::DraftKind kind, bool publishes);
+  Task<Result<pb::Entry>> commit_file(pb::DraftKind kind, bool publishes, std::uint64_t identical_file_id = 0);
   Checksum compute_file_checksum() const;
   Task<Error> recover_after_finish(Error error);
 

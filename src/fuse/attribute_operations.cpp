@@ -65,7 +65,7 @@ Task<Result<std::optional<std::string>>> fetch_dataset_state(Client& client, std
 Task<Result<std::optional<std::string>>> compute_value(Client& client, const pb::Entry& entry, std::string_view name) {
   const bool is_file = entry.type() == pb::ENTRY_TYPE_FILE;
   if (name == "sequence") co_return std::to_string(entry.sequence());
-  if (name == "remote_safe") co_return fmt::format("{}", entry.is_remote_safe());
+  if (name == "remote_safe") co_return fmt::format("{}", co_await client.compute_remote_safety(entry));
   if (name == "checksum" && is_file) co_return format_checksum(entry.checksum());
   if (name == "incomplete" && is_file) co_return fmt::format("{}", entry.is_incomplete());
   if (name == "dataset_state" && !is_file) co_return co_await fetch_dataset_state(client, entry.path());

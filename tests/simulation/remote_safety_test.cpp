@@ -170,6 +170,8 @@ TEST_F(RemoteSafetyTest, VacatedNameAcceptsEqualBytesButNotAnEqualChecksum) {
   EXPECT_TRUE(has_error(run_task(primary_->put_file("/a/p/d/f", new_bytes_)), ErrorCode::kNameNotReleased));
   EXPECT_TRUE(has_error(run_task(primary_->rename_entry("/a/p/d/g", "/a/p/d/f")), ErrorCode::kNameNotReleased));
   require_task(restore_file("/a/p/d/f"));
+  require_task(primary_->delete_file("/a/p/d/f"));
+  require_task(primary_->put_file("/a/p/d/f", old_bytes_));
 }
 
 TEST_F(RemoteSafetyTest, NothingIsBoundBelowAVacatedLinkOrFile) {
