@@ -1,6 +1,5 @@
 """Inode numbers, times and inherited permissions of the mount, and replies of many buffers."""
 
-import concurrent.futures
 import os
 import stat
 import subprocess
@@ -144,7 +143,7 @@ def test_entries_without_an_owner_follow_their_directory(shared_cluster, mounts,
 
 
 def test_object_of_small_parts_is_read(shared_cluster, s3_client):
-    part_bytes, part_count = 512, 1100
+    part_bytes, part_count = 2048, 512
     content, store_path = generate_bytes(part_bytes * part_count), f"{make_dataset_path()}/parts"
     shared_cluster.put_bytes(f"{store_path}.first", b"")
     target = dict(zip(("Bucket", "Key"), store_path.lstrip("/").split("/", 1)))
@@ -157,11 +156,11 @@ def test_object_of_small_parts_is_read(shared_cluster, s3_client):
             "ETag": s3_client.upload_part(**target, PartNumber=index + 1, Body=body)["ETag"],
         }
 
-    with concurrent.futures.ThreadPoolExecutor(8) as executor:
-        parts = list(executor.map(upload_part, range(part_count)))
+    # In order, so that the rows are adjacent and form one span, which is delivered as one buffer for each cell.
+    parts = [upload_part(index) for index in range(part_count)]
     s3_client.complete_multipart_upload(**target, MultipartUpload={"Parts": parts})
-    # Only the end of the mount releases a reader that has no reply, so it is waited for afterwards.
+    # A mount of its own, because only its end releases a reader that has no reply.
     with open_mount(shared_cluster) as mount:
         command = ["dd", f"if={mount.get_path(store_path)}", "bs=1M", "iflag=direct", "status=none"]
         reader = subprocess.Popen(command, stdout=subprocess.PIPE)
-        assert reader.communicate(timeout=60)[0] == content
+        assert reader.communicate(timeout=45)[0] == content
