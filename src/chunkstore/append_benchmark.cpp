@@ -29,7 +29,7 @@ class BenchmarkVolume {
     std::filesystem::remove(path);
     pb::DeviceSuperblock superblock;
     choose_geometry(superblock, kDeviceSize, kChunkSize);
-    volume_ = std::make_shared<Volume>(loop_->get_runtime(), device, superblock, DiskModel{});
+    volume_ = std::make_shared<Volume>(loop_->get_runtime(), device, superblock);
     CHECK(loop_->run_task(volume_->start_journal()).is_ok());
   }
 

@@ -11,19 +11,10 @@
 
 namespace paldera {
 
-// The service-time model that stands in for a hard disk. All zeros: no delay.
-struct DiskModel {
-  Duration seek_time{};
-  std::uint64_t transfer_bytes_per_second = 0;
-  std::uint64_t drain_bytes_per_second = 0;  // Caps sustained drain writes to one disk, in raw bytes.
-  // The pessimistic reading: writing at the cap takes all of the disk's time.
-  bool is_write_cap_busy_time = false;
-};
-
 struct ChunkStoreOptions {
   std::vector<std::string> flash_paths;
   std::vector<std::string> capacity_paths;
-  DiskModel disk_model;
+  DeviceWrapper wrap_disk;  // If set, the chunk transfers of each disk go through the device that it returns.
   Duration scrub_period = std::chrono::days(14);
   // For reconfigure_devices(): the operator allows the next blank block device at this path to be formatted.
   std::string replaced_path;

@@ -126,7 +126,7 @@ TEST_F(ChunkStoreTest, SealTruncatesLongChunkAndDamagesShortChunk) {
 }
 
 TEST_F(ChunkStoreTest, WritesRepairChunkStraightToDisk) {
-  options.disk_model.drain_bytes_per_second = 1;
+  options.wrap_disk = make_disk_emulator({.drain_bytes_per_second = 1});
   ASSERT_TRUE(is_ok(restart_after_power_loss()));
   const std::string expected = generate_bytes(300'000);
   ASSERT_TRUE(is_ok(create_chunk(chunk_id, pb::TIER_CAPACITY, true)));

@@ -71,7 +71,7 @@ DeviceSet::DeviceSet(ServerContext context, DeviceProvider& provider, const Chun
                      ChunkTable& table)
     : context_(context),
       provider_(provider),
-      disk_model_(options.disk_model),
+      wrap_disk_(options.wrap_disk),
       scrub_period_(options.scrub_period),
       table_(table),
       write_faults_(context.runtime.clock),
@@ -235,7 +235,7 @@ Task<Status> DeviceSet::format_device(Slot& slot) {
 Task<Status> DeviceSet::attach_device(Slot& slot) {
   if (!slot.superblock) CO_RETURN_IF_ERROR(co_await format_device(slot));
   CO_RETURN_IF_ERROR(co_await write_faults_.check_device(DeviceId{slot.superblock->device_id()}, *slot.device));
-  const auto volume = std::make_shared<Volume>(context_.runtime, slot.device, *slot.superblock, disk_model_);
+  const auto volume = std::make_shared<Volume>(context_.runtime, slot.device, *slot.superblock, wrap_disk_);
   CO_ASSIGN_OR_RETURN(const std::vector<CopyPointer> copies, co_await recover_copies(volume));
   co_await table_.add_copies(copies);
   slot.volume = volume;

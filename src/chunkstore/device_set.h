@@ -65,7 +65,7 @@ class DeviceSet {
 
   ServerContext context_;
   DeviceProvider& provider_;
-  DiskModel disk_model_;
+  DeviceWrapper wrap_disk_;
   Duration scrub_period_;
   ChunkTable& table_;
   WriteFaultHistory write_faults_;

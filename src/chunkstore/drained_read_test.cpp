@@ -51,7 +51,7 @@ TEST_F(DrainedReadTest, ReadFallsBackToDiskWhenFlashIsDamaged) {
 }
 
 TEST_F(DrainedReadTest, ReadInProgressSurvivesDeletionAndReuse) {
-  options.disk_model.seek_time = 1s;
+  options.wrap_disk = make_disk_emulator({.seek_time = 1s});
   start_with_drained_chunk();
   fail_flash();
   // Each read waits for the previous one, so the last starts long after the deletion.

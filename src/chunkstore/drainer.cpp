@@ -70,8 +70,7 @@ Task<Status> Drainer::copy_slice(FlashCopy& origin, DiskCopy& destination, std::
 Task<Status> Drainer::copy_data(std::shared_ptr<FlashCopy> origin, DiskCopy& destination, std::uint64_t length) {
   const Volume& disk = destination.get_volume();
   const std::uint64_t slice_size =
-      std::max<std::uint64_t>(1, disk.get_queue().get_drain_slice_bytes() / DiskCopy::kPageSize) *
-      DiskCopy::kPagePayloadSize;
+      std::max<std::uint64_t>(1, disk.get_drain_slice_bytes() / DiskCopy::kPageSize) * DiskCopy::kPagePayloadSize;
   Status status;
   Semaphore slice_limit(kSliceConcurrency);
   TaskGroup slices;

@@ -81,7 +81,7 @@ TEST_F(DrainTest, EvictsUnreplicatedChunksLast) {
 }
 
 TEST_F(DrainTest, FullFlashRefusesIngestButAdmitsRepairAndLogs) {
-  options.disk_model.drain_bytes_per_second = 10'000;
+  options.wrap_disk = make_disk_emulator({.drain_bytes_per_second = 10'000});
   ASSERT_TRUE(is_ok(start_server()));
   std::uint64_t chunk_count = 0;
   const Error error = fill_store(chunk_count, false);
@@ -102,7 +102,7 @@ TEST_P(DrainRateTest, DrainsAtTheSumOfTheDiskCaps) {
   constexpr int kDiskCount = 24;
   constexpr int kChunkCount = 4 * kDiskCount;
   set_devices(1, 128 * kMiB, kDiskCount, 32 * kMiB);
-  options.disk_model = {8ms, 200'000'000, 41'000, GetParam()};
+  options.wrap_disk = make_disk_emulator({8ms, 200'000'000, 41'000, GetParam()});
   ASSERT_TRUE(is_ok(start_server()));
   const TimePoint start_time = world.get_clock().get_time();
   for (int serial = 0; serial < kChunkCount; ++serial) {
@@ -116,7 +116,7 @@ TEST_P(DrainRateTest, DrainsAtTheSumOfTheDiskCaps) {
 TEST_F(DrainTest, TransferTimeCountsTowardsTheCap) {
   constexpr int kChunkCount = 40;
   set_devices(1, 128 * kMiB, 1, 128 * kMiB);
-  options.disk_model = {8ms, 2'000'000, 410'000};
+  options.wrap_disk = make_disk_emulator({8ms, 2'000'000, 410'000});
   ASSERT_TRUE(is_ok(start_server()));
   const TimePoint start_time = world.get_clock().get_time();
   for (int serial = 0; serial < kChunkCount; ++serial) {

@@ -31,13 +31,14 @@ void append_copy_records(const CopyMetadata& copy, std::vector<JournalRecord>& r
 }  // namespace
 
 Volume::Volume(Runtime runtime, std::shared_ptr<MonitoredDevice> device, pb::DeviceSuperblock superblock,
-               DiskModel model)
+               const DeviceWrapper& wrap_disk)
     : device_(std::move(device)),
       superblock_(std::move(superblock)),
+      transfer_device_(wrap_disk && !is_flash() ? wrap_disk(runtime.clock, device_) : device_),
       allocator_(superblock_.unit_count()),
       backing_reserve_(*device_, superblock_, allocator_),
       journal_(*device_, superblock_, runtime.random),
-      queue_(runtime.clock, model) {}
+      queue_(runtime.clock, transfer_device_->get_disk_limits().queue_depth) {}
 
 bool Volume::claim_extents(const CopyMetadata& copy) {
   for (std::size_t index = 0; index < copy.extents.size(); ++index) {
@@ -155,13 +156,14 @@ std::vector<DeviceRange> Volume::map_range(const CopyMetadata& copy, std::uint64
   return ranges;
 }
 
-Task<Status> Volume::schedule_transfer(DiskQueue::Request request, Task<Status> transfer) {
+Task<Status> Volume::schedule_transfer(IoPriority priority, Task<Status> transfer,
+                                       std::optional<TimePoint> ready_time) {
   if (is_flash() || !get_status().is_ok()) return transfer;
-  return queue_.run_request(request, std::move(transfer));
+  return queue_.run_request(priority, std::move(transfer), ready_time);
 }
 
 Task<Status> Volume::read_into(DeviceRange range, Buffer& output) {
-  CO_ASSIGN_OR_RETURN(output, co_await device_->read_blocks(range.offset, range.size));
+  CO_ASSIGN_OR_RETURN(output, co_await transfer_device_->read_blocks(range.offset, range.size));
   co_return Status{};
 }
 
@@ -172,8 +174,7 @@ Task<Result<BufferList>> Volume::read_range(const CopyMetadata& copy, std::uint6
   BufferList buffers(ranges.size());
   std::vector<Task<Status>> transfers;
   for (const DeviceRange range : ranges) {
-    transfers.push_back(
-        schedule_transfer({priority, range.offset, range.size}, read_into(range, buffers[transfers.size()])));
+    transfers.push_back(schedule_transfer(priority, read_into(range, buffers[transfers.size()])));
   }
   CO_RETURN_IF_ERROR(co_await join_transfers(std::move(transfers)));
   if (priority.io_class == pb::IO_CLASS_REPAIR) {
@@ -194,7 +195,7 @@ Task<Result<Volume::RangeSource>> Volume::open_flash_range(const CopyMetadata& c
   const std::vector<DeviceRange> ranges = map_range(copy, position, size);
   std::vector<Task<Result<BlockSource>>> opens;
   opens.reserve(ranges.size());
-  for (const DeviceRange range : ranges) opens.push_back(device_->open_blocks(range.offset, range.size));
+  for (const DeviceRange range : ranges) opens.push_back(transfer_device_->open_blocks(range.offset, range.size));
   const std::vector<Result<BlockSource>> sources = co_await wait_for_all(std::move(opens));
   for (const Result<BlockSource>& source : sources) CO_RETURN_IF_ERROR(source);
   co_return [ranges, sources, position](std::uint64_t part_position, std::size_t part_size) -> Result<BufferList> {
@@ -215,14 +216,14 @@ Task<Result<Volume::RangeSource>> Volume::open_flash_range(const CopyMetadata& c
 Task<Status> Volume::schedule_writes(const std::vector<DeviceRange>& ranges,
                                      const std::function<Task<Status>(DeviceRange)>& create_write,
                                      std::uint64_t chunk_bytes, IoPriority priority) {
-  std::uint64_t drain_bytes = priority.io_class == pb::IO_CLASS_DRAIN ? chunk_bytes : 0;
+  const std::uint64_t drain_bytes = priority.io_class == pb::IO_CLASS_DRAIN ? chunk_bytes : 0;
   statistics_.drain_write_bytes += drain_bytes;
   if (priority.io_class == pb::IO_CLASS_REPAIR) statistics_.repair_write_bytes += chunk_bytes;
   std::vector<Task<Status>> transfers;
   transfers.reserve(ranges.size());
+  std::optional<TimePoint> ready_time = drain_bytes > 0 ? transfer_device_->schedule_copy(drain_bytes) : std::nullopt;
   for (const DeviceRange range : ranges) {
-    transfers.push_back(
-        schedule_transfer({priority, range.offset, range.size, std::exchange(drain_bytes, 0)}, create_write(range)));
+    transfers.push_back(schedule_transfer(priority, create_write(range), std::exchange(ready_time, {})));
   }
   return join_transfers(std::move(transfers));
 }
@@ -240,7 +241,7 @@ Task<Status> Volume::write_range(const CopyMetadata& copy, std::uint64_t positio
   BufferCursor cursor(std::move(buffers));
   const auto create_write = [&](DeviceRange range) {
     if (is_log_segment(copy.chunk_id.segment_id)) return write_log_blocks(range, cursor.take_slices(range.size));
-    return device_->write_blocks(range.offset, cursor.take_slices(range.size));
+    return transfer_device_->write_blocks(range.offset, cursor.take_slices(range.size));
   };
   return schedule_writes(ranges, create_write, chunk_bytes, priority);
 }
@@ -252,8 +253,8 @@ Task<Status> Volume::write_generated_range(
   const std::vector<DeviceRange> ranges = map_range(copy, position, size);
   const auto create_write = [&](DeviceRange range) {
     position += range.size;
-    return device_->write_generated_blocks(range.offset, range.size,
-                                           create_generator(position - range.size, range.size));
+    return transfer_device_->write_generated_blocks(range.offset, range.size,
+                                                    create_generator(position - range.size, range.size));
   };
   return schedule_writes(ranges, create_write, chunk_bytes, priority);
 }

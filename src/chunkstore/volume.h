@@ -25,7 +25,8 @@ class Volume {
     std::uint32_t open_chunk_count = 0;
   };
 
-  Volume(Runtime runtime, std::shared_ptr<MonitoredDevice> device, pb::DeviceSuperblock superblock, DiskModel model);
+  Volume(Runtime runtime, std::shared_ptr<MonitoredDevice> device, pb::DeviceSuperblock superblock,
+         const DeviceWrapper& wrap_disk = {});
 
   // Returns the recorded copies, oldest first, with their units allocated. The caller registers each of them and then
   // calls start_journal().
@@ -56,7 +57,9 @@ class Volume {
     return copies_.size() - usage_.cached_chunks.size() - usage_.unreplicated_chunks.size();
   }
   Usage& get_usage() { return usage_; }
-  const DiskQueue& get_queue() const { return queue_; }
+  std::uint64_t get_drain_slice_bytes() const {
+    return std::min(transfer_device_->get_disk_limits().max_copy_bytes, kDiskSliceBytes);
+  }
   DeviceStatistics get_statistics() const;
   // By nonce.
   const std::map<std::uint64_t, const CopyMetadata*>& get_copies() const { return copies_; }
@@ -108,13 +111,14 @@ class Volume {
   Task<Status> schedule_writes(const std::vector<DeviceRange>& ranges,
                                const std::function<Task<Status>(DeviceRange)>& create_write, std::uint64_t chunk_bytes,
                                IoPriority priority);
-  Task<Status> schedule_transfer(DiskQueue::Request request, Task<Status> transfer);
+  Task<Status> schedule_transfer(IoPriority priority, Task<Status> transfer, std::optional<TimePoint> ready_time = {});
   Task<Status> write_journal_and_sync();
   Task<void> run_commits();
   Task<void> run_discards();
 
   std::shared_ptr<MonitoredDevice> device_;
   pb::DeviceSuperblock superblock_;
+  std::shared_ptr<Device> transfer_device_;  // For chunk bytes: device_, or a wrapper of it.
   UnitAllocator allocator_;
   BackingReserve backing_reserve_;
   bool was_backing_full_ = false;

@@ -3,11 +3,13 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/buffer.h"
 #include "base/result.h"
 #include "base/task.h"
+#include "io/clock.h"
 
 namespace paldera {
 
@@ -18,6 +20,12 @@ using BlockGenerator = std::function<Buffer()>;  // Returns an empty buffer at i
 struct DeviceRange {
   std::uint64_t offset = 0;
   std::uint64_t size = 0;
+};
+
+// How a scheduler feeds a disk.
+struct DiskLimits {
+  std::uint32_t queue_depth = 2;              // A drive gets its next request before it has finished the current one.
+  std::uint64_t max_copy_bytes = UINT64_MAX;  // Of one write_generated_blocks().
 };
 
 BufferList collect_blocks(const BlockGenerator& generate_blocks);
@@ -38,6 +46,9 @@ class Device {
   virtual Task<Result<BlockSource>> open_blocks(std::uint64_t offset, std::size_t size);
   virtual Task<Status> write_generated_blocks(std::uint64_t offset, std::size_t max_size,
                                               BlockGenerator generate_blocks);
+  virtual DiskLimits get_disk_limits() const { return {}; }
+  // A device that limits the rate of write_generated_blocks() returns when the next `size` bytes may be queued.
+  virtual std::optional<TimePoint> schedule_copy(std::uint64_t /*size*/) { return std::nullopt; }
   // Makes every write that completed before the call durable.
   virtual Task<Status> sync_writes() = 0;
   // Releases the backing space. The range then holds its old contents or zeros.
@@ -51,6 +62,8 @@ class Device {
   // Fails if the path no longer names the medium that was opened, or if the medium has shrunk.
   virtual Task<Status> check_medium() = 0;
 };
+
+using DeviceWrapper = std::function<std::shared_ptr<Device>(Clock& clock, std::shared_ptr<Device> device)>;
 
 class DeviceProvider {
  public:

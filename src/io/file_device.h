@@ -7,7 +7,7 @@
 
 namespace paldera {
 
-// Sparse files and raw block devices through io_uring, with O_DIRECT where the file system supports it.
+// Opens sparse files and raw block devices as ring devices with O_DIRECT, and files on tmpfs as memory file devices.
 // The provider must outlive its devices.
 Result<std::unique_ptr<DeviceProvider>> create_file_device_provider(EventLoop& loop);
 

@@ -68,7 +68,7 @@ NodeOptions make_node_options(const ServerInputs& inputs) {
                       .wan_tls = inputs.secrets.cluster_tls,
                       .chunk_store = {.flash_paths = server.flash_devices,
                                       .capacity_paths = server.capacity_devices,
-                                      .disk_model = inputs.site.disk_model,
+                                      .wrap_disk = make_disk_emulator(inputs.site.disk_model),
                                       .scrub_period = inputs.site.scrub_period}};
   options.rpc_limits = inputs.site.rpc_limits;
   // Clients must leave descriptors for servers, devices and the metadata store.

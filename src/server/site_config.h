@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "chunkstore/chunk_store.h"
+#include "io/emulated_disk.h"
 #include "proto/topology.pb.h"
 #include "rpc/rpc_server.h"
 #include "s3/gateway_limits.h"

@@ -37,12 +37,29 @@ struct ModelFile {
   std::optional<Promise<bool>> previous_piece;
 };
 
+// A disk's queue and service times, without bytes.
+class QueuedDisk {
+ public:
+  explicit QueuedDisk(Clock& clock) : timer_(clock, kModelDisk), queue_(clock, timer_.get_disk_limits().queue_depth) {}
+
+  Task<Status> run_request(pb::IoClass io_class, DeviceRange range) {
+    const bool is_drain = io_class == pb::IO_CLASS_DRAIN;
+    return queue_.run_request({io_class}, timer_.delay_transfer(range, is_drain, skip_transfer()),
+                              is_drain ? timer_.schedule_copy(range.size) : std::nullopt);
+  }
+  double get_busy_fraction() const { return queue_.get_busy_fraction(); }
+
+ private:
+  DiskTimer timer_;
+  DiskQueue queue_;
+};
+
 class BacklogModel {
  public:
   explicit BacklogModel(const BacklogOptions& options) : options_(options), world_(options.seed) {
     for (std::uint32_t index = 0; index < kModelServerCount; ++index) caches_.emplace_back(clock_);
     for (std::uint32_t index = 0; index < kModelDiskCount; ++index) {
-      DiskQueue& disk = disks_.emplace_back(clock_, kModelDisk);
+      QueuedDisk& disk = disks_.emplace_back(clock_);
       if (options.has_drain) tasks_.spawn_task(run_drain(disk));
       if (options.client_time_fraction > 0) tasks_.spawn_task(run_client_reads(disk));
     }
@@ -62,7 +79,7 @@ class BacklogModel {
     world_.run_for(options_.duration);
     const double seconds = to_seconds(options_.duration);
     double busy_fraction = 0;
-    for (const DiskQueue& disk : disks_) busy_fraction += disk.get_busy_fraction() / kModelDiskCount;
+    for (const QueuedDisk& disk : disks_) busy_fraction += disk.get_busy_fraction() / kModelDiskCount;
     return {replicated_bytes_ / seconds,
             disk_read_bytes_ / replicated_bytes_,
             disk_read_bytes_ / disk_read_count_,
@@ -77,25 +94,25 @@ class BacklogModel {
   std::uint64_t allocate_chunk_offset() { return next_chunk_serial_++ * kModelChunkBytes; }
 
   // As the Drainer: sequential slices, two at a time.
-  Task<void> run_drain(DiskQueue& disk) {
+  Task<void> run_drain(QueuedDisk& disk) {
     Semaphore write_limit(2);
     TaskGroup writes;
     for (std::uint64_t offset = allocate_chunk_offset();; offset += kDiskSliceBytes) {
       writes.spawn_task([&, offset, permit = co_await write_limit.acquire_permit()]() -> Task<void> {
-        const DiskQueue::Request request{{pb::IO_CLASS_DRAIN}, offset, kDiskSliceBytes, kDiskSliceBytes};
-        if ((co_await disk.run_request(request, skip_transfer())).is_ok()) drained_bytes_ += kDiskSliceBytes;
+        const Status status = co_await disk.run_request(pb::IO_CLASS_DRAIN, {offset, kDiskSliceBytes});
+        if (status.is_ok()) drained_bytes_ += kDiskSliceBytes;
       });
     }
   }
 
-  Task<void> run_client_reads(DiskQueue& disk) {
+  Task<void> run_client_reads(QueuedDisk& disk) {
     const double service_seconds =
         to_seconds(kModelDisk.seek_time) + static_cast<double>(kMiB) / kModelDisk.transfer_bytes_per_second;
     for (TimePoint arrival_time = clock_.get_time();;) {
       arrival_time +=
           from_seconds(-std::log1p(-random_.generate_fraction()) * service_seconds / options_.client_time_fraction);
       co_await clock_.sleep_until(arrival_time);
-      std::ignore = co_await disk.run_request({{}, allocate_chunk_offset(), kMiB}, skip_transfer());
+      std::ignore = co_await disk.run_request(pb::IO_CLASS_CLIENT, {allocate_chunk_offset(), kMiB});
     }
   }
 
@@ -111,11 +128,11 @@ class BacklogModel {
   }
 
   // As Volume::read_range(): all slices are queued together.
-  Task<Result<BufferList>> read_disk(DiskQueue& disk, std::uint64_t offset, std::uint64_t length) {
+  Task<Result<BufferList>> read_disk(QueuedDisk& disk, std::uint64_t offset, std::uint64_t length) {
     std::vector<Task<Status>> slices;
     for (std::uint64_t position = 0; position < length; position += kDiskSliceBytes) {
       const std::uint64_t size = std::min(kDiskSliceBytes, length - position);
-      slices.push_back(disk.run_request({{pb::IO_CLASS_REPLICATION}, offset + position, size}, skip_transfer()));
+      slices.push_back(disk.run_request(pb::IO_CLASS_REPLICATION, {offset + position, size}));
     }
     for (const Status& status : co_await wait_for_all(std::move(slices))) CHECK(status.is_ok());
     disk_read_bytes_ += static_cast<double>(length);
@@ -204,7 +221,7 @@ class BacklogModel {
   Clock& clock_ = world_.get_clock();
   Random& random_ = world_.get_random();
   Buffer unused_bytes_ = Buffer::allocate(kModelChunkBytes);
-  std::deque<DiskQueue> disks_;
+  std::deque<QueuedDisk> disks_;
   std::deque<ReadAheadCache> caches_;
   std::array<TransferLimits, kModelServerCount> north_servers_;
   std::deque<TransferScheduler> schedulers_;

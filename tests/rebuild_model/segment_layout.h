@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/units.h"
-#include "chunkstore/chunk_store.h"
+#include "io/emulated_disk.h"
 
 // The campus site: 40 servers with 24 disks of 16 TB, 80% full, at 10+4. Disk d is on the server with index d / 24.
 namespace paldera {

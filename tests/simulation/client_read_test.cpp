@@ -180,7 +180,8 @@ class ClientReadFromDisk : public ClientFixture {
     for (std::size_t index = 0; index < site.get_server_count(); ++index) {
       SimulatedServer& server = site.get_server(index);
       server.kill_process();
-      server.get_options().chunk_store.disk_model.transfer_bytes_per_second = transfer_bytes_per_second;
+      server.get_options().chunk_store.wrap_disk =
+          make_disk_emulator({.transfer_bytes_per_second = transfer_bytes_per_second});
       server.start_process();
     }
     ASSERT_TRUE(cluster_.wait_until_ready(site));

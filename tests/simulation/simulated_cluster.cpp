@@ -98,7 +98,7 @@ SimulatedSite::SimulatedSite(SimulatedWorld& world, const SimulatedClusterOption
         .chunk_store = {
             .flash_paths = create_media(host, "flash", options.flash_device_count, options.flash_size_bytes),
             .capacity_paths = create_media(host, "disk", options.disk_count, options.disk_size_bytes),
-            .disk_model = options.disk_model,
+            .wrap_disk = make_disk_emulator(options.disk_model),
             .scrub_period = options.scrub_period}};
     servers_.emplace_back(std::make_unique<SimulatedServer>(world, etcd_, std::move(node_options)))->start_process();
   }

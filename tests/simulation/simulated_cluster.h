@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/client.h"
+#include "io/emulated_disk.h"
 #include "proto/admin.pb.h"
 #include "proto/shardlog.pb.h"
 #include "server/node.h"

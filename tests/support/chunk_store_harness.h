@@ -1,6 +1,7 @@
 #pragma once
 
 #include "chunkstore/chunk_store.h"
+#include "io/emulated_disk.h"
 #include "rpc/conversions.h"
 #include "support/matchers.h"
 #include "support/server_fixture.h"

@@ -1,0 +1,103 @@
+#include "io/memory_file_device.h"
+
+#include <linux/magic.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include "io/forwarding_device.h"
+
+namespace paldera {
+namespace {
+
+// Only a write of this size is worth a worker thread. It is above the largest append, and below a slice of repair.
+constexpr std::size_t kLargeWriteBytes = 512 * kKiB;
+
+Status run_blocking_transfer(const DeviceFile& file, FileTransfer transfer) {
+  while (transfer.get_vector_count() > 0) {
+    const ssize_t result = (transfer.is_write() ? pwritev : preadv)(file.descriptor.get(), transfer.get_vectors(),
+                                                                    transfer.get_vector_count(),
+                                                                    static_cast<off_t>(transfer.get_offset()));
+    RETURN_IF_ERROR(transfer.record_result(file, result < 0 ? -errno : result));
+  }
+  return {};
+}
+
+Result<Buffer> read_range(const DeviceFile& file, std::uint64_t offset, std::size_t size) {
+  RETURN_IF_ERROR(file.check_range(offset, size));
+  Buffer buffer = Buffer::allocate(size);
+  RETURN_IF_ERROR(run_blocking_transfer(file, {offset, {buffer}, false}));
+  return buffer;
+}
+
+class MemoryFileDevice final : public ForwardingDevice {
+ public:
+  MemoryFileDevice(EventLoop& loop, FileDeviceRing& ring, HugePagePrefetcher::WorkerThread& prefetch_thread,
+                   const std::shared_ptr<DeviceFile>& file)
+      : ForwardingDevice(create_ring_device(loop, ring, file)),
+        loop_(loop),
+        file_(file),
+        prefetcher_(std::make_shared<HugePagePrefetcher>(
+            prefetch_thread, std::shared_ptr<const FileDescriptor>(file, &file->descriptor), file->size_bytes)) {}
+
+  Task<Result<Buffer>> read_blocks(std::uint64_t offset, std::size_t size) override {
+    co_return read_range(*file_, offset, size);
+  }
+
+  Task<Status> write_blocks(std::uint64_t offset, BufferList buffers) override {
+    const std::uint64_t size = get_total_size(buffers);
+    CO_RETURN_IF_ERROR(file_->check_write(offset, size));
+    prefetcher_->record_write(offset, size, std::chrono::steady_clock::now());
+    if (size >= kLargeWriteBytes) co_return co_await get_device().write_blocks(offset, std::move(buffers));
+    co_return run_blocking_transfer(*file_, {offset, std::move(buffers), true});
+  }
+
+  Task<Result<BlockSource>> open_blocks(std::uint64_t offset, std::size_t size) override {
+    CO_RETURN_IF_ERROR(file_->check_range(offset, size));
+    // The source must not keep the file locked.
+    co_return [weak_file = std::weak_ptr(file_)](std::uint64_t part_offset, std::size_t part_size) -> Result<Buffer> {
+      const std::shared_ptr<DeviceFile> file = weak_file.lock();
+      if (!file) return Error{ErrorCode::kIoError, "the device was closed"};
+      return read_range(*file, part_offset, part_size);
+    };
+  }
+
+  Task<Status> write_generated_blocks(std::uint64_t offset, std::size_t max_size,
+                                      BlockGenerator generate_blocks) override {
+    CO_RETURN_IF_ERROR(file_->check_write(offset, max_size));
+    // No huge pages: off the event loop, clearing them costs more than allocating small ones.
+    const auto write_pieces = [file = file_, offset, owned = std::move(generate_blocks)]() -> Status {
+      for (std::uint64_t position = offset;;) {
+        const Buffer blocks = owned();
+        if (blocks.empty()) return {};
+        RETURN_IF_ERROR(run_blocking_transfer(*file, {position, {blocks}, true}));
+        position += blocks.size();
+      }
+    };
+    co_return co_await loop_.run_blocking(write_pieces, EventLoop::WorkerPool::kDeviceCopies);
+  }
+
+  Task<Status> sync_writes() override {
+    co_return file_->check_sync(fdatasync(file_->descriptor.get()) == 0 ? 0 : -errno);
+  }
+
+ private:
+  EventLoop& loop_;
+  std::shared_ptr<DeviceFile> file_;
+  std::shared_ptr<HugePagePrefetcher> prefetcher_;
+};
+
+}  // namespace
+
+bool is_memory_file(const DeviceFile& file) {
+  struct statfs file_system{};
+  return !file.is_block_device() && fstatfs(file.descriptor.get(), &file_system) == 0 &&
+         file_system.f_type == TMPFS_MAGIC;
+}
+
+std::unique_ptr<Device> create_memory_file_device(EventLoop& loop, FileDeviceRing& ring,
+                                                  HugePagePrefetcher::WorkerThread& prefetch_thread,
+                                                  const std::shared_ptr<DeviceFile>& file) {
+  return std::make_unique<MemoryFileDevice>(loop, ring, prefetch_thread, file);
+}
+
+}  // namespace paldera
