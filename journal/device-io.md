@@ -6,7 +6,7 @@ Flash appends are the hot path, and the local cluster and the benchmarks often k
 
 ## Options
 
-Both were built; the second differs only in `is_in_memory` of `io/file_device.cpp`. Figures are from `append_benchmark` on tmpfs: three runs of one variant, then three of the other, on a shared 32-core virtual machine with a load average of about 12.
+Both were built; they are now `io/ring_device.cpp` and `io/memory_file_device.cpp`. Figures are from `append_benchmark` on tmpfs: three runs of one variant, then three of the other, on a shared 32-core virtual machine with a load average of about 12.
 
 | Work | io_uring | `pwritev` and `preadv` on the event loop |
 |---|---|---|
@@ -40,6 +40,14 @@ A bare `pwrite` loop on tmpfs costs 0.46 to 0.50 CPU s/GB for new pages and 0.18
 The first version collapsed a few pages ahead of each write, and doubled the servers' CPU time. On a busy host one call takes 10 to 20 ms, so the
 writes overtook it, and it then copied written pages under the LRU lock. Now a background thread picks its range when it starts, takes only a hole, and
 covers what the device received in the last 400 ms, from 12 to 64 MiB. [Tuning the write path](write-path-tuning.md#second-round) has the gain.
+
+## Separate devices
+
+The tmpfs calls and the disk model were branches in the production device and in the disk queue. Both are now wrappers of another `Device`.
+
+The emulated disk lies above the health monitor and carries only chunk transfers. Below it, a slice that the campus profile delays for 5 s would count as a slow or hung drive, and the journal would be delayed too. Its drain cap must delay a write before the write takes its turn in the queue, or a capped drain would block reads, so `Device::schedule_copy` gives the queue that time. The wrapper no longer knows when a request entered the queue; it treats one that starts within 1 ms of the previous one as having waited.
+
+`backlog_benchmark --seconds 20 --client-load 0.1` gives the same figures before and after. `append_benchmark` on tmpfs showed no difference beyond the noise of a machine with a load average near 100: the median of eleven alternating drains was 337 ms of CPU time after and 361 ms before, with single runs from 189 to 838 ms.
 
 ## Truncation
 

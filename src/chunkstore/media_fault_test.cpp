@@ -88,12 +88,19 @@ TEST_F(MediaFaultTest, SlowUnreadableDataSectorDamagesOnlyItsChunk) {
   options.scrub_period = 10s;
   start_with_open_chunk();
   const std::uint64_t version = store->get_device_set_version();
-  // This block is also the one that the rollback check reads.
   get_flash().unreadable_blocks = {get_unit_offset(get_flash_superblock(), 0) / kBlockSize};
   get_flash().read_error_latency = 14s;
   world.run_for(2min);
   EXPECT_TRUE(store->find_chunk(chunk_id)->is_damaged);
   EXPECT_EQ(store->get_device_set_version(), version);
+}
+
+TEST_F(MediaFaultTest, UnreadableRecentBlockIsNoRollback) {
+  start_with_open_chunk();
+  for (const auto& [index, block] : get_flash().contents) {
+    if (index >= get_first_journal_block()) get_flash().unreadable_blocks.insert(index);
+  }
+  EXPECT_FALSE(world.run_until([&] { return count_failed_devices() > 0; }, 10s));
 }
 
 TEST_F(MediaFaultTest, DeviceWithUnwritableSectorStaysFailedUntilReplaced) {
@@ -143,24 +150,32 @@ TEST_F(MediaFaultTest, FullFileSystemRefusesDataButAcceptsLogsAcrossRestart) {
   EXPECT_TRUE(is_ok(write_sealed_chunk(make_data_chunk_id(3), bytes)));
 }
 
-TEST_F(MediaFaultTest, SnapshotThatFindsNoSpaceLeavesTheJournalIntact) {
+// The parameter is the number of free blocks: none, or one for the snapshot but not for its header.
+class FailedSnapshotTest : public MediaFaultTest, public testing::WithParamInterface<std::uint64_t> {};
+
+TEST_P(FailedSnapshotTest, NeverOverwritesTheCurrentRegion) {
   options.scrub_period = 10s;
   start_with_drained_chunk();
   fail_flash();
   SimulatedMedium& disk = devices.get_medium("disk0");
+  const auto superblock = require_value(decode_superblock(concatenate_buffers(BufferList(2, disk.contents[0]))));
+  const std::uint64_t current_index = get_journal_region_offset(superblock, 1) / kBlockSize;
+  const Buffer current_block = disk.contents.at(current_index);
   disk.is_full = true;
-  // With space for one block the snapshot is written, but not its header.
-  for (const std::uint64_t spare_block_count : {0, 1, 1, 1}) {
-    disk.spare_block_count = spare_block_count;
-    ASSERT_TRUE(is_ok(restart_after_power_loss()));
-    EXPECT_TRUE(has_contents(chunk_id, bytes));
-    world.run_for(options.scrub_period);
-  }
+  disk.spare_block_count = GetParam();
+  ASSERT_TRUE(is_ok(restart_after_power_loss()));
+  // Scrub asks for further snapshots.
+  world.run_for(3 * options.scrub_period);
+  EXPECT_EQ(disk.contents.at(current_index).data(), current_block.data());
+  EXPECT_TRUE(has_contents(chunk_id, bytes));
   disk.is_full = false;
   world.run_for(10s);
+  EXPECT_TRUE(disk.contents.contains(get_journal_header_offset(0) / kBlockSize));
   ASSERT_TRUE(is_ok(restart_after_power_loss()));
   EXPECT_TRUE(has_contents(chunk_id, bytes));
 }
+
+INSTANTIATE_TEST_SUITE_P(SpareBlockCounts, FailedSnapshotTest, testing::Values(0, 1));
 
 }  // namespace
 }  // namespace paldera
