@@ -98,6 +98,7 @@ def test_promoted_north_reports_and_restores_the_source_of_a_lost_move(create_cl
         client.put_object(Bucket=bucket, Key=key, Body=content)
     files |= {f"{PROPOSAL}/marked/f": b"s3", "/saxs/p3/s/f": b"s3"}
     cluster.run_command("mkdir", f"{PROPOSAL}/made", site="north")
+    assert client.list_objects_v2(Bucket="mx1", Prefix="p1/made/sub/")["KeyCount"] == 0
     files |= put_files(cluster, [f"{PROPOSAL}/made/f", f"{PROPOSAL}/put/f"], size=10, site="north")
 
     assert cluster.get_status("north")["purges_suspended"]

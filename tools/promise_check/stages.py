@@ -57,8 +57,8 @@ def audit_north(recorder: Recorder) -> None:
     read_every_name(recorder, NORTH, unknown_datasets)
     finished_datasets = {item.path for item in recorder.history.select_operations("audit")}
     for dataset in recorder.history.list_datasets():
-        if dataset in finished_datasets or dataset in unknown_datasets:
+        if dataset in finished_datasets:
             continue
-        probe_read(recorder, "primary_unreachable", NORTH, f"{dataset}/absent")
+        probe_read(recorder, "primary_unreachable", NORTH, f"{dataset}/absent", skips_mount=dataset in unknown_datasets)
         if recorder.record_command("finish_at_north", NORTH, dataset, "finish", dataset).exit_status == 0:
             read_whole_feed(recorder, NORTH, dataset)
