@@ -99,6 +99,7 @@ Task<Status> Exchange::send_response(Response response, std::string_view body) {
 void Exchange::start_response(Response response, std::optional<std::uint64_t> body_size) {
   CHECK(!has_sent_header_);
   keeps_connection_ = !request_.method.empty() && connection_.is_persistent() && connection_.is_body_complete();
+  for (const auto& [name, value] : response_fields_) response.fields.add_field(name, value);
   // S3 clients correct their clock skew by it.
   response.fields.add_field("Date", fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(std::time(nullptr))));
   if (!keeps_connection_) response.fields.add_field("Connection", "close");

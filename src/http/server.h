@@ -25,6 +25,10 @@ class Exchange {
   // The next piece of the request's body; empty at its end. The first call answers "Expect: 100-continue".
   Task<Result<Buffer>> read_body();
 
+  // Adds a field to whichever response is sent.
+  void add_response_field(std::string name, std::string value) {
+    response_fields_.add_field(std::move(name), std::move(value));
+  }
   // Sends a whole response; to a HEAD request, without `body`.
   Task<Status> send_response(Response response, std::string_view body = {});
   // Sets the header, which is sent with the first write. Without `body_size` the body is chunked. Until that write,
@@ -42,6 +46,7 @@ class Exchange {
   Connection& connection_;
   Request request_;
   std::function<void()> prevent_eviction_;
+  Fields response_fields_;
   Buffer unsent_header_;
   std::optional<std::uint64_t> remaining_body_bytes_;
   bool has_read_body_ = false;

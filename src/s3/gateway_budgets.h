@@ -23,7 +23,7 @@ struct KeyClassBudgets {
 // Divides the limits of a gateway. Keys without a write grant have budgets of their own, so they cannot stall ingest.
 // An eighth of the connections remains for admin keys and for requests that are not authenticated yet.
 struct GatewayBudgets {
-  explicit GatewayBudgets(GatewayLimits limits)
+  explicit GatewayBudgets(const GatewayLimits& limits)
       : read_only_keys(limits.connection_count / 2, limits.memory_bytes / 8),
         writing_keys(limits.connection_count / 8 * 3, limits.memory_bytes / 8),
         feed_tails(limits.memory_bytes / 16),

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include "base/units.h"
 
 namespace paldera::s3 {
@@ -11,6 +14,7 @@ struct GatewayLimits {
 
   std::uint64_t memory_bytes = 2 * kGiB;
   std::uint64_t connection_count = 8192;
+  std::vector<std::string> cors_origins;  // Only their pages may read responses in a browser.
 };
 
 }  // namespace paldera::s3

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "base/log.h"
+#include "s3/cors.h"
 #include "s3/operations.h"
 #include "security/key_ring.h"
 
@@ -25,6 +26,7 @@ Result<http::Target> parse_request_target(std::string_view text) {
 
 RequestHandler::RequestHandler(EventLoop& loop, HandlerOptions options, KeyLookup look_up_key)
     : cluster_secrets_(std::move(options.cluster_secrets)),
+      cors_origins_(options.limits.cors_origins),
       budgets_(options.limits),
       sessions_(loop.get_runtime(), budgets_, std::move(options.seed_addresses), std::move(look_up_key)),
       read_pacer_(loop.get_runtime().clock, static_cast<double>(options.read_bytes_per_second),
@@ -52,6 +54,8 @@ Task<void> RequestHandler::handle_request(http::Exchange& exchange) {
 
 Task<Status> RequestHandler::run_request(http::Exchange& exchange) {
   const http::Request& request = exchange.get_request();
+  add_cors_fields(exchange, cors_origins_);
+  if (request.method == "OPTIONS") co_return co_await answer_preflight(exchange, cors_origins_);
   CO_ASSIGN_OR_RETURN(const http::Target target, parse_request_target(request.target));
   const UnixSeconds now = to_unix_seconds(to_unix_nanoseconds(context_.clock.get_wall_time()));
   CO_ASSIGN_OR_RETURN(const Authorization authorization, parse_authorization(request, target, now));

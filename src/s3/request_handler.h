@@ -25,6 +25,7 @@ class RequestHandler {
   Task<Status> run_request(http::Exchange& exchange);
 
   ClusterSecrets cluster_secrets_;
+  std::vector<std::string> cors_origins_;
   GatewayBudgets budgets_;
   KeySessions sessions_;
   FeedTails feed_tails_;

@@ -7,6 +7,7 @@
 #include "io/host_and_port.h"
 #include "metadata/state/limits.h"
 #include "rpc/rpc_client.h"
+#include "s3/cors.h"
 #include "server/host_files.h"
 #include "topology/map_entries.h"
 
@@ -107,6 +108,11 @@ void read_site_table(const TomlReader& site, SiteConfig& config) {
   config.s3_read_bytes_per_second = site.read_rate("s3_read_rate").value_or(config.s3_read_bytes_per_second);
   read_limits(site, "rpc_memory", "max_connections", config.rpc_limits);
   read_limits(site, "s3_memory", "s3_max_connections", config.s3_limits);
+  config.s3_limits.cors_origins = site.read_strings("s3_cors_origins");
+  for (const std::string& origin : config.s3_limits.cors_origins) {
+    if (s3::is_valid_origin(origin)) continue;
+    site.report_error("s3_cors_origins", fmt::format("'{}' is not an origin such as https://viewer.example", origin));
+  }
   config.metadata_memory_bytes = site.read_size("metadata_memory").value_or(config.metadata_memory_bytes);
 }
 

@@ -30,6 +30,7 @@ void write_site_table(const SiteConfig& config, TomlWriter& writer) {
   writer.write_literal("max_connections", config.rpc_limits.connection_count);
   writer.write_size("s3_memory", config.s3_limits.memory_bytes);
   writer.write_literal("s3_max_connections", config.s3_limits.connection_count);
+  if (!config.s3_limits.cors_origins.empty()) writer.write_strings("s3_cors_origins", config.s3_limits.cors_origins);
 }
 
 void write_security_table(const SecurityConfig& security, TomlWriter& writer) {
