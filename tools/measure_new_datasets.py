@@ -14,7 +14,7 @@ from pathlib import Path
 
 from local_cluster import LocalCluster, open_temporary_cluster
 
-DEFAULT_CLUSTER_OPTIONS = {"--servers": "7", "--code": "4+3", "--flash-size": "4GiB", "--disk-size": "4GiB"}
+DEFAULT_CLUSTER_OPTIONS = {"--servers": "7", "--code": "4+3", "--flash-size": "4GiB", "--disk-size": "128GiB"}
 TIMEOUT_S = 3600
 
 

@@ -26,6 +26,7 @@ void add_device_change_commands(Command admin);
 void add_restart_commands(Command admin);
 void add_rotation_commands(Command admin);
 void add_fsck_command(Command admin);
+void add_reconcile_commands(Command admin);
 void add_replication_commands(Command admin);
 void add_site_loss_commands(Command admin);
 void add_server_command(Command parent);

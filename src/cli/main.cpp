@@ -40,6 +40,7 @@ int main(int argc, char** argv) {
   add_restart_commands(admin);
   add_rotation_commands(admin);
   add_fsck_command(admin);
+  add_reconcile_commands(admin);
   add_replication_commands(admin);
   add_site_loss_commands(admin);
   add_server_command(root);

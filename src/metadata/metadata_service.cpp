@@ -2,6 +2,7 @@
 
 #include "base/scope_exit.h"
 #include "metadata/service/draft_leases.h"
+#include "metadata/service/history_checks.h"
 #include "metadata/service/list_deleted_files.h"
 #include "metadata/service/mutate_method.h"
 #include "metadata/service/pending_events.h"
@@ -40,6 +41,7 @@ class MetadataServiceImpl final : public MetadataService {
   }
 
   void set_read_observer(ReadObserver observer) override { read_observer_ = std::move(observer); }
+  void set_read_gate(ReadGate gate) override { read_gate_ = std::move(gate); }
 
  private:
   void register_methods() {
@@ -47,12 +49,12 @@ class MetadataServiceImpl final : public MetadataService {
       return serve_mutate(session, lifecycle_, allocator_.get_admission_gate(), call, std::move(request));
     });
     register_method<pb::RenewDrafts>(Access::kAnyKey, serve_renew_drafts);
-    register_method<pb::LookUp>(Access::kAnyKey, serve_look_up);
+    register_read_method<pb::LookUp>(serve_look_up);
     register_method<pb::ListDrafts>(Access::kAnyKey, serve_list_drafts);
-    register_method<pb::GetLayout>(Access::kAnyKey, serve_get_layout);
-    register_method<pb::ListDirectory>(Access::kAnyKey, serve_list_directory);
+    register_read_method<pb::GetLayout>(serve_get_layout);
+    register_read_method<pb::ListDirectory>(serve_list_directory);
     register_method<pb::ListDeletedFiles>(Access::kAnyKey, serve_list_deleted_files);
-    register_method<pb::ReadEvents>(Access::kAnyKey, serve_read_events);
+    register_read_method<pb::ReadEvents>(serve_read_events);
     register_method<pb::GetPendingEvents>(Access::kAnyKey,
                                           std::bind_front(&PendingEventFinder::serve_request, &pending_event_finder_));
     register_method<pb::ListDatasets>(Access::kAdmin, serve_list_datasets);
@@ -72,6 +74,11 @@ class MetadataServiceImpl final : public MetadataService {
     register_method<pb::GetShardSummary>(Access::kAdmin, serve_get_shard_summary);
     register_method<pb::ListSparseSegments>(Access::kServer, serve_list_sparse_segments);
     register_method<pb::ListSegmentExtents>(Access::kServer, serve_list_segment_extents);
+  }
+
+  template <typename Method, typename Handler>
+  void register_read_method(Handler handler) {
+    register_method<Method>(Access::kAnyKey, add_history_checks<Method>(read_gate_, handler));
   }
 
   template <typename Method, typename Handler>
@@ -120,6 +127,7 @@ class MetadataServiceImpl final : public MetadataService {
 
   ServerContext context_;
   ReadObserver read_observer_;
+  ReadGate read_gate_;
   DatasetLifecycle lifecycle_;
   PendingEventFinder pending_event_finder_;
   ChunkMessenger messenger_;

@@ -26,6 +26,8 @@ class MetadataService {
   virtual std::vector<pb::ShardSummary> get_shard_summaries() = 0;
   // `observer` is called for each authorized lookup, listing, and read of a layout or of events, except by servers.
   virtual void set_read_observer(std::function<void(std::string_view dataset_path)> observer) = 0;
+  // At a replica site, each such read first awaits `gate`, and fails with its error.
+  virtual void set_read_gate(std::function<Task<Status>(ShardId, Deadline)> gate) = 0;
 };
 
 }  // namespace paldera

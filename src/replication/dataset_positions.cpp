@@ -103,16 +103,4 @@ Task<Status> visit_site_datasets(Client& client, pb::ListDatasets::Request reque
   co_return Status{};
 }
 
-Task<Status> withdraw_foreign_acknowledgements(Client& local_client, Client& primary_client, ShardId shard_id) {
-  pb::ListDatasets::Request request;
-  request.set_shard_id(to_integer(shard_id));
-  co_return co_await visit_datasets(primary_client, request, [&](const pb::Dataset& remote) -> Task<Status> {
-    if (remote.remote_safe_sequence() == 0) co_return Status{};
-    CO_ASSIGN_OR_RETURN(const pb::Dataset local, co_await read_dataset(local_client, remote.path()));
-    if (local.last_sequence() >= remote.remote_safe_sequence()) co_return Status{};
-    co_return co_await acknowledge_position(primary_client, remote.path(), local.last_sequence(), local.last_digest(),
-                                            true);
-  });
-}
-
 }  // namespace paldera

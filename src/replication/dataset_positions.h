@@ -33,8 +33,4 @@ Task<Status> visit_datasets(Client& client, pb::ListDatasets::Request request,
 Task<Status> visit_site_datasets(Client& client, pb::ListDatasets::Request request,
                                  std::function<Task<Status>(const pb::Dataset&)> visitor);
 
-// Lowers every acknowledgement in the primary's shard that this replica does not hold, because it was replaced, emptied
-// or rolled back, so that those events become backlog again.
-Task<Status> withdraw_foreign_acknowledgements(Client& local_client, Client& primary_client, ShardId shard_id);
-
 }  // namespace paldera

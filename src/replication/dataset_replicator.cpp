@@ -1,6 +1,7 @@
 #include "replication/dataset_replicator.h"
 
 #include "base/scope_exit.h"
+#include "metadata/state/site_role_checks.h"
 #include "replication/dataset_positions.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
@@ -53,6 +54,7 @@ void DatasetReplicator::spawn_stage(Task<Status> stage) {
 
 Task<Status> DatasetReplicator::load_published_position() {
   CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(resources_.local_client, dataset_path_));
+  if (dataset.is_diverged()) co_return metadata::make_diverged_dataset_error(ErrorCode::kReadOnlySite, dataset_path_);
   published_sequence_ = dataset.last_sequence();
   published_digest_ = dataset.last_digest();
   co_return Status{};
@@ -124,8 +126,7 @@ void DatasetReplicator::complete_copy(PendingEvent& pending, Result<CopiedFile> 
 // failure ends this attempt, after the events that precede the file have been published and acknowledged.
 Task<Status> DatasetReplicator::handle_failed_copy(PendingEvent& pending, Error error) {
   const auto current = co_await resources_.peer_client.open_file_by_id(dataset_path_, pending.event.sequence());
-  const bool is_lost = current.is_ok() && (*current)->get_entry().is_lost();
-  if (current.has_error(ErrorCode::kNotFound) || is_lost) {
+  if (current.has_error(ErrorCode::kNotFound) || (current.is_ok() && (*current)->get_entry().is_lost())) {
     pending.is_ready = true;
     co_return Status{};
   }

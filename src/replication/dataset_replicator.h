@@ -27,6 +27,7 @@ class DatasetReplicator {
   // another dataset that is not published, returns after the events in progress.
   Task<Status> replicate_dataset(SlotPolicy policy);
   const std::optional<Dependency>& get_dependency() const { return dependency_; }
+  bool has_unacknowledged_events() const { return acknowledged_sequence_ < published_sequence_; }
   std::uint64_t get_next_sequence() const { return published_sequence_ + 1; }
 
  private:

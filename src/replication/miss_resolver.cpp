@@ -82,7 +82,8 @@ Task<Result<pb::GetPendingEventsAtPrimary::Response>> MissResolver::serve_pendin
     auto targets = std::exchange(*result.mutable_targets(), {});
     for (pb::PendingEvents::Target& target : targets) {
       CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(*client, target.dataset_path()));
-      if (dataset.last_sequence() < target.sequence()) *result.add_targets() = std::move(target);
+      if (dataset.is_diverged() || dataset.last_sequence() < target.sequence())
+        *result.add_targets() = std::move(target);
     }
   }
   co_return response;

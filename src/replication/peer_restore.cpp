@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "replication/dataset_positions.h"
 
 namespace paldera {
 namespace {
@@ -14,6 +15,12 @@ constexpr std::uint32_t kSegmentsPerPage = 1000;
 Task<Status> restore_file(Client& local_client, Client& peer_client, std::string dataset_path,
                           pb::ListSegmentFiles::File file) {
   CO_ASSIGN_OR_RETURN(const auto reader, co_await peer_client.open_file_by_id(dataset_path, file.file_id()));
+  CO_ASSIGN_OR_RETURN(const bool is_same_file,
+                      co_await is_common_event(local_client, peer_client, dataset_path, file.file_id()));
+  if (!is_same_file) {
+    co_return make_error(ErrorCode::kConflict, "file {} of dataset {} is another file at the peer site", file.file_id(),
+                         dataset_path);
+  }
   CO_ASSIGN_OR_RETURN(const auto writer,
                       co_await local_client.create_file(file.path(), {.relocated_file_id = file.file_id()}));
   CO_RETURN_IF_ERROR(co_await reader->stream_range(0, reader->get_entry().size(),

@@ -3,15 +3,15 @@
 #include "base/log.h"
 #include "base/scope_exit.h"
 #include "replication/copy_check.h"
-#include "replication/dataset_positions.h"
 #include "replication/peer_restore.h"
-#include "replication/shard_replicator.h"
 #include "replication/site_loss.h"
+#include "rpc/audited_method.h"
 
 namespace paldera {
 namespace {
 
 constexpr Duration kConnectRetryDelay = 500ms;
+constexpr Duration kFirstContactTimeout = 5s;
 constexpr Duration kMismatchLogInterval = 10min;
 constexpr Duration kKeyCopyInterval = 2s;
 constexpr Duration kKeyCopyTimeout = 10s;
@@ -36,15 +36,8 @@ ReplicationService::ReplicationService(ServerContext context, ShardRouter& route
       miss_resolver_(context, clients_) {
   register_site_loss_methods(context, manager_service);
   register_copy_check_method(context, clients_);
-  context_.rpc_server.register_method<pb::ExpediteDataset>(
-      Access::kServer,
-      [this](CallContext&, pb::ExpediteDataset::Request request) -> Task<Result<pb::ExpediteDataset::Response>> {
-        CO_RETURN_IF_ERROR(metadata_service_.get_shard_host().find_leader(ShardId{request.shard_id()}));
-        const auto replicator = replicators_.find(ShardId{request.shard_id()});
-        if (replicator != replicators_.end())
-          replicator->second->expedite_dataset(request.dataset_path(), request.sequence());
-        co_return pb::ExpediteDataset::Response{};
-      });
+  register_shard_methods();
+  metadata_service.set_read_gate(std::bind_front(&ReplicationService::wait_for_first_comparison, this));
   metadata_service.set_read_observer(std::bind_front(&LinkShares::record_read, &link_shares_));
   metadata_service.get_shard_host().add_leader_task([this](const std::shared_ptr<ShardLeader>& leader) {
     return run_in_role(pb::SITE_ROLE_REPLICA,
@@ -73,9 +66,62 @@ Task<void> ReplicationService::run_in_role(pb::SiteRole role, std::function<Task
   }
 }
 
+void ReplicationService::register_shard_methods() {
+  context_.rpc_server.register_method<pb::ExpediteDataset>(
+      Access::kServer,
+      [this](CallContext&, pb::ExpediteDataset::Request request) -> Task<Result<pb::ExpediteDataset::Response>> {
+        CO_ASSIGN_OR_RETURN(ReplicaShard* const shard, find_replica_shard(ShardId{request.shard_id()}));
+        shard->get_replicator().expedite_dataset(request.dataset_path(), request.sequence());
+        co_return pb::ExpediteDataset::Response{};
+      });
+  const auto poll = [this](CallContext&,
+                           pb::ReconcileDataset::Request request) -> Task<Result<pb::ReconcileDataset::Response>> {
+    CO_ASSIGN_OR_RETURN(ReplicaShard* const shard, find_replica_shard(ShardId{request.shard_id()}));
+    co_return shard->poll_reconciliation(request.dataset_path());
+  };
+  context_.rpc_server.register_method<pb::ReconcileDataset>(
+      Access::kAdmin, [poll, audited = make_audited_handler<pb::ReconcileDataset>(poll)](
+                          CallContext& call, pb::ReconcileDataset::Request request) {
+        return request.is_repetition() ? poll(call, std::move(request)) : audited(call, std::move(request));
+      });
+}
+
+Result<ReplicaShard*> ReplicationService::find_replica_shard(ShardId shard_id) {
+  RETURN_IF_ERROR(metadata_service_.get_shard_host().find_leader(shard_id));
+  const auto shard = replica_shards_.find(shard_id);
+  if (shard != replica_shards_.end() && readable_shards_.contains(shard_id)) return shard->second;
+  return make_error(ErrorCode::kUnavailable, "shard {} is not connected to a primary site", shard_id);
+}
+
+Task<Status> ReplicationService::wait_for_first_comparison(ShardId shard_id, Deadline deadline) {
+  Clock& clock = context_.runtime.clock;
+  deadline = std::min(deadline, clock.get_deadline(context_.view.get_failure_timeout()));
+  while (!readable_shards_.contains(shard_id)) {
+    if (!co_await clock.wait_for_notification(shard_became_readable_, deadline)) {
+      co_return make_error(ErrorCode::kUnavailable, "shard {} is being compared with the primary site", shard_id);
+    }
+  }
+  co_return Status{};
+}
+
+void ReplicationService::admit_reads(ShardId shard_id) {
+  readable_shards_.insert(shard_id);
+  shard_became_readable_.notify_all();
+}
+
 Task<void> ReplicationService::replicate_shard(ShardId shard_id) {
+  const ScopeExit end_reads([&] { readable_shards_.erase(shard_id); });
+  bool has_timed_out = false;
+  TaskGroup contact_timer;
+  contact_timer.spawn_task([&]() -> Task<void> {
+    co_await context_.runtime.clock.sleep_for(kFirstContactTimeout);
+    has_timed_out = true;
+    const auto shard = replica_shards_.find(shard_id);
+    if (shard == replica_shards_.end() || !shard->second->get_comparer().has_reached_primary()) admit_reads(shard_id);
+  });
   while (true) {
     const Status status = co_await prepare_and_replicate_shard(shard_id);
+    if (has_timed_out) admit_reads(shard_id);
     log_debug("replication of shard {} cannot start: {}", shard_id, status.get_error().message);
     co_await context_.runtime.clock.sleep_for(kConnectRetryDelay);
   }
@@ -93,12 +139,13 @@ Task<Status> ReplicationService::prepare_and_replicate_shard(ShardId shard_id) {
     }
     co_return Error{ErrorCode::kConflict, "the shard counts differ"};
   }
+  ReplicaShard shard({context_, *local_client, *peer_client, transfer_limits_, link_shares_}, shard_id);
+  replica_shards_[shard_id] = &shard;
+  const ScopeExit unregister([&] { replica_shards_.erase(shard_id); });
   // This site may have been emptied or rolled back since it last led the shard, and nothing in it would show that.
-  CO_RETURN_IF_ERROR(co_await withdraw_foreign_acknowledgements(*local_client, *peer_client, shard_id));
-  ShardReplicator replicator({context_, *local_client, *peer_client, transfer_limits_, link_shares_}, shard_id);
-  replicators_[shard_id] = &replicator;
-  const ScopeExit unregister([&] { replicators_.erase(shard_id); });
-  co_await replicator.replicate_shard();
+  CO_RETURN_IF_ERROR(co_await shard.get_comparer().compare_shard());
+  admit_reads(shard_id);
+  co_await shard.run_replication();
   co_return Error{ErrorCode::kInternal, "the shard replicator ended"};
 }
 

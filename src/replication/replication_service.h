@@ -1,13 +1,16 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "manager/manager_service.h"
 #include "metadata/metadata_service.h"
 #include "replication/copy_worker.h"
 #include "replication/file_copier.h"
 #include "replication/link_shares.h"
 #include "replication/miss_resolver.h"
+#include "replication/replica_shard.h"
 #include "replication/replication_board.h"
-#include "replication/shard_replicator.h"
 #include "replication/site_clients.h"
 
 namespace paldera {
@@ -23,6 +26,12 @@ class ReplicationService {
  private:
   // Runs the task that `create_task` returns whenever the site has `role`.
   Task<void> run_in_role(pb::SiteRole role, std::function<Task<void>()> create_task);
+  void register_shard_methods();
+  Result<ReplicaShard*> find_replica_shard(ShardId shard_id);
+  // Delays users' reads at a replica, which may have been rolled back, until it has compared the shard with the
+  // primary's or has found the primary unreachable.
+  Task<Status> wait_for_first_comparison(ShardId shard_id, Deadline deadline);
+  void admit_reads(ShardId shard_id);
   Task<void> replicate_shard(ShardId shard_id);
   Task<Status> prepare_and_replicate_shard(ShardId shard_id);
   Task<void> restore_lost_segments();
@@ -41,7 +50,9 @@ class ReplicationService {
   LinkShares link_shares_;
   ReplicationBoard board_;
   MissResolver miss_resolver_;
-  std::map<ShardId, ShardReplicator*> replicators_;
+  std::map<ShardId, ReplicaShard*> replica_shards_;
+  std::set<ShardId> readable_shards_;
+  Condition shard_became_readable_;
   TimePoint next_mismatch_log_time_{};
   TaskGroup tasks_;
 };

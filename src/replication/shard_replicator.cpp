@@ -20,8 +20,11 @@ constexpr Duration kRotationDelay = 100ms;
 
 }  // namespace
 
-ShardReplicator::ShardReplicator(ReplicationResources resources, ShardId shard_id)
-    : resources_(resources), clock_(resources.local_client.get_runtime().clock), shard_id_(shard_id) {}
+ShardReplicator::ShardReplicator(ReplicationResources resources, ShardId shard_id, HistoryComparer& comparer)
+    : resources_(resources),
+      clock_(resources.local_client.get_runtime().clock),
+      shard_id_(shard_id),
+      comparer_(comparer) {}
 
 Task<void> ShardReplicator::replicate_shard() {
   bool may_wait = false;
@@ -46,6 +49,8 @@ Task<void> ShardReplicator::replicate_shard() {
       continue;
     }
     const pb::ListDatasets::Response& response = **page;
+    leadership_id_ = response.leadership_id();
+    comparer_.observe_primary_leadership(leadership_id_);
     for (const pb::Dataset& dataset : response.datasets()) {
       if (awaited_sequences_.emplace(dataset.path(), 0).second) queued_paths_.push_back(dataset.path());
     }
@@ -62,6 +67,7 @@ Task<Result<pb::ListDatasets::Response>> ShardReplicator::list_backlog(bool may_
   request.set_limit(kDatasetsPerPage);
   request.set_is_backlogged_only(true);
   request.set_wait_ns(may_wait ? kDiscoveryWait.count() : 0);
+  request.set_known_leadership_id(leadership_id_);
   for (const auto& [path, awaited_sequence] : awaited_sequences_) request.add_ignored_paths(path);
   co_return co_await resources_.peer_client.get_router().call_leader<pb::ListDatasets>(
       request, clock_.get_deadline(2 * kDiscoveryWait));
@@ -122,6 +128,8 @@ Task<Result<std::optional<Dependency>>> ShardReplicator::attempt_replication(std
     shares.record_success(dataset_path);
     co_return replicator.get_dependency();
   }
+  // Only an acknowledgement proves that the primary still has the events that this site has published.
+  if (replicator.has_unacknowledged_events() || status.has_error(ErrorCode::kConflict)) comparer_.request_comparison();
   if (shares.record_failure(dataset_path, replicator.get_next_sequence(), status.get_error())) {
     log_error("replication of dataset {} is held back at sequence {}: {}", dataset_path, replicator.get_next_sequence(),
               status.get_error().message);

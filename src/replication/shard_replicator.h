@@ -5,6 +5,7 @@
 #include <string>
 
 #include "replication/dataset_replicator.h"
+#include "replication/history_comparer.h"
 
 namespace paldera {
 
@@ -12,7 +13,7 @@ namespace paldera {
 // them at a time, in rotation. A dataset that waits for another one holds no slot, because that one may need it.
 class ShardReplicator {
  public:
-  ShardReplicator(ReplicationResources resources, ShardId shard_id);
+  ShardReplicator(ReplicationResources resources, ShardId shard_id, HistoryComparer& comparer);
 
   // Runs until it is cancelled.
   Task<void> replicate_shard();
@@ -32,6 +33,7 @@ class ShardReplicator {
   ReplicationResources resources_;
   Clock& clock_;
   ShardId shard_id_;
+  HistoryComparer& comparer_;
   // The queued, active and suspended datasets, each with the last of its events that another dataset waits for.
   std::map<std::string, std::uint64_t> awaited_sequences_;
   std::deque<std::string> queued_paths_;
@@ -39,6 +41,7 @@ class ShardReplicator {
   std::size_t suspended_count_ = 0;
   std::uint64_t ended_count_ = 0;
   std::string cursor_;
+  std::uint64_t leadership_id_ = 0;
   DependencyWatcher watcher_;
   Condition queue_emptied_;
   Condition poll_ended_;

@@ -3,6 +3,7 @@
 #include "proto/replication.pb.h"
 #include "replication/dataset_positions.h"
 #include "simulation/simulated_cluster.h"
+#include "simulation/site_rollback.h"
 #include "support/matchers.h"
 #include "support/server_fixture.h"
 
@@ -82,28 +83,11 @@ class ReplicationFixture : public testing::Test {
 
   // Returns a function that stops the site, puts its devices, stores and etcd back as they are now, and starts it.
   std::function<void()> take_snapshot(SimulatedSite& site) {
-    const auto kill_servers = [this, &site] {
-      site.kill_processes();
-      world_.run_for(1s);
-    };
-    kill_servers();
-    std::vector<std::function<void()>> restorations{[&site, etcd = site.get_etcd()] { site.get_etcd() = etcd; }};
-    const auto save_medium = [&](SimulatedMedium& medium) {
-      restorations.emplace_back([&medium, contents = medium.contents] { medium.contents = contents; });
-    };
-    for (std::size_t index = 0; index < site.get_server_count(); ++index) {
-      SimulatedServer& server = site.get_server(index);
-      SimulatedStore& store = server.get_host().get_store();
-      restorations.emplace_back([&store, contents = store.get_contents()] { store.replace_contents(contents); });
-      const ChunkStoreOptions& options = server.get_options().chunk_store;
-      for (std::size_t flash = 0; flash < options.flash_paths.size(); ++flash) save_medium(server.get_flash(flash));
-      for (std::size_t disk = 0; disk < options.capacity_paths.size(); ++disk) save_medium(server.get_disk(disk));
-    }
-    restart_site(site, site.get_configured_map().role(), false);
-    return [this, &site, kill_servers, restorations] {
-      kill_servers();
-      for (const std::function<void()>& restore : restorations) restore();
-      restart_site(site, site.get_configured_map().role(), false);
+    const std::function<void()> roll_back_site = snapshot_site(world_, site);
+    EXPECT_TRUE(cluster_.wait_until_ready(site));
+    return [this, &site, roll_back_site] {
+      roll_back_site();
+      ASSERT_TRUE(cluster_.wait_until_ready(site));
       (&site == &cluster_.get_primary() ? primary_ : north_) = cluster_.connect_client(site);
     };
   }

@@ -95,6 +95,9 @@ class MutateCall {
   Status check_mutation(pb::Mutation& mutation) const {
     RETURN_IF_ERROR(session_.check_dataset_path(mutation.dataset_path()));
     RETURN_IF_ERROR(normalize_mutation(session_.get_settings(), mutation));
+    if (mutation.has_mark_history() && session_.get_context().view.get_format_version() < 2) {
+      return Error{ErrorCode::kUnsupportedVersion, "a history mark needs format 2 on every server of the site"};
+    }
     return authorize_mutation(principal_, mutation);
   }
 

@@ -22,7 +22,12 @@ pb::Dataset describe_dataset(const pb::DatasetRecord& record, pb::SiteRole role)
   dataset.clear_recent_directory_ids();
   dataset.clear_recent_directory_unix_ns();
   dataset.clear_end_clock_ns();
-  if (has_replica_site(role)) return dataset;
+  if (has_replica_site(role)) {
+    dataset.set_released_name_sequence(
+        std::min(std::max(record.last_vacating_sequence(), record.unsealing_sequence()),
+                 std::max(dataset.remote_safe_sequence(), dataset.withdrawn_sequence())));
+    return dataset;
+  }
   dataset.set_remote_safe_sequence(role == pb::SITE_ROLE_REPLICA ? dataset.last_sequence() : 0);
   dataset.clear_backlog_bytes();
   return dataset;
@@ -120,6 +125,7 @@ pb::ListDatasets::Response read_dataset_page(const ShardSession& session, const 
   const Table table = request.is_backlogged_only() ? Table::kBacklog : Table::kDataset;
   const int limit = get_page_item_count(request.limit());
   pb::ListDatasets::Response response;
+  response.set_leadership_id(session.get_leadership_id());
   std::size_t size_bytes = 0;
   scan_prefix(session.get_state(), make_key(table), make_key(table, request.start_after(), kKeyTerminator),
               [&](std::string_view path, std::string_view) {
@@ -181,8 +187,11 @@ Task<Result<pb::ListDatasets::Response>> serve_list_datasets(ShardSession& sessi
   std::set<std::string_view> ignored_paths;
   if (request.is_backlogged_only()) {
     ignored_paths.insert(request.ignored_paths().begin(), request.ignored_paths().end());
+    const bool is_new_leader =
+        request.known_leadership_id() != 0 && request.known_leadership_id() != session.get_leadership_id();
     const Deadline wait_deadline = get_wait_deadline(session, call, request.wait_ns());
-    while (read_dataset_page(session, request, ignored_paths).datasets().empty() &&
+    while (request.wait_ns() > 0 && !is_new_leader &&
+           read_dataset_page(session, request, ignored_paths).datasets().empty() &&
            co_await session.wait_for_new_backlog(wait_deadline)) {
     }
   }

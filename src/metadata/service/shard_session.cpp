@@ -23,7 +23,8 @@ ShardSession::ShardSession(ServerContext context, std::shared_ptr<ShardLeader> l
       leader_(std::move(leader)),
       read_observer_(read_observer),
       initial_shard_(read_shard()),
-      start_time_(get_clock().get_time()) {
+      start_time_(get_clock().get_time()),
+      leadership_id_(context.runtime.random.generate_uint64() | 1) {
   scan_prefix(get_state(), make_key(Table::kOpenSegment), {}, [&](std::string_view key, std::string_view) {
     const std::uint64_t segment_id = take_key_integer(key);
     if (const std::optional<pb::SegmentRecord> record = read_segment(segment_id)) {
@@ -81,6 +82,7 @@ pb::MetadataCommand ShardSession::make_command(std::uint64_t key_id) const {
   command.set_map_version(context_.view.get_map().version());
   command.set_role(context_.view.get_map().role());
   command.set_key_id(key_id);
+  command.set_leadership_id(leadership_id_);
   command.set_history_retention_ns(get_settings().history_retention_ns());
   return command;
 }

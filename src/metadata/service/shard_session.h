@@ -39,6 +39,8 @@ class ShardSession {
   ShardLeader& get_leader() const { return *leader_; }
   const std::shared_ptr<ShardLeader>& get_leader_pointer() const { return leader_; }
   ShardId get_shard_id() const { return leader_->get_shard_id(); }
+  // Unlike an epoch, it is not used again after a rollback of the site. Never 0.
+  std::uint64_t get_leadership_id() const { return leadership_id_; }
   const KeyValueReader& get_state() const { return leader_->get_state(); }
   // The role that the next command will be applied with.
   pb::SiteRole get_role() const;
@@ -90,6 +92,7 @@ class ShardSession {
   const ReadObserver& read_observer_;
   pb::ShardRecord initial_shard_;
   TimePoint start_time_;
+  std::uint64_t leadership_id_;
   bool has_ended_ = false;
   std::map<std::string, DatasetWaiters, std::less<>> dataset_waiters_;
   Condition backlog_condition_;

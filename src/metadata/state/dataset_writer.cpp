@@ -62,6 +62,10 @@ std::int64_t DatasetWriter::append_event(pb::Event event, std::optional<pb::Inod
     event.set_sequence(dataset.last_sequence() + 1);
     event.set_time_unix_ns(update_.get_time_unix_ns());
     if (record_.has_unpublished_parent_sequence()) event.set_parent_sequence(dataset.parent_sequence());
+    if (update_.get_format_version() >= 2 && record_.leadership_id() != update_.get_leadership_id()) {
+      record_.set_leadership_id(update_.get_leadership_id());
+      event.set_leadership_id(update_.get_leadership_id());
+    }
     event.set_digest(compute_checksum(as_byte_span(event.SerializeAsString()), dataset.last_digest()));
   }
   const std::uint64_t new_bytes = inode ? event.size() : 0;

@@ -50,7 +50,9 @@ void expire_record(ShardUpdate& update, std::string_view record_key) {
   for (const std::string& key : record->old_entry_keys()) update.erase_key(key);
   for (const pb::ExpiryRecord::SnapshotLimit& limit : record->snapshot_limits()) {
     if (pb::DatasetRecord* dataset = update.find_dataset(limit.dataset_path())) {
-      dataset->set_oldest_snapshot_sequence(std::max(dataset->oldest_snapshot_sequence(), limit.sequence()));
+      // The limit may be of a longer history that has been discarded.
+      const std::uint64_t sequence = std::min(limit.sequence(), dataset->dataset().last_sequence());
+      dataset->set_oldest_snapshot_sequence(std::max(dataset->oldest_snapshot_sequence(), sequence));
     }
   }
   update.erase_key(record_key);

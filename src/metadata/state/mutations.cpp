@@ -40,6 +40,8 @@ Status dispatch_mutation(const MutationContext& context, const Mutation& mutatio
       return apply_replicated_event(context, mutation.apply_event());
     case Mutation::kAcknowledgeEvents:
       return acknowledge_events(context, mutation.acknowledge_events());
+    case Mutation::kMarkHistory:
+      return mark_history(context, mutation.mark_history());
     case Mutation::kRemoveDatasetEntry:
       return remove_dataset_entry(context, mutation.remove_dataset_entry());
     default:

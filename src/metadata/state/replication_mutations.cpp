@@ -114,6 +114,29 @@ Status check_published_event(const MutationContext& context, const pb::DatasetRe
   return {};
 }
 
+// A dataset without events. Its first event makes it live; "/" always is.
+pb::DatasetRecord make_empty_dataset(ShardUpdate& update, std::string_view path) {
+  pb::DatasetRecord record = update.make_dataset(path);
+  if (path != "/") record.mutable_dataset()->set_state(pb::DATASET_STATE_REMOVED);
+  record.mutable_dataset()->set_is_replicated_from_peer(update.get_role() == pb::SITE_ROLE_REPLICA);
+  return record;
+}
+
+// The keys and extents of the old dataset id are released in steps, as after a trim.
+Status discard_history(ShardUpdate& update, pb::DatasetRecord& record, std::uint64_t expected_digest) {
+  const pb::Dataset& dataset = record.dataset();
+  if (update.get_role() != pb::SITE_ROLE_REPLICA || !dataset.is_diverged() ||
+      dataset.last_digest() != expected_digest) {
+    return make_error(ErrorCode::kConflict, "dataset '{}' is not a replica's diverged history with digest {:016x}",
+                      dataset.path(), expected_digest);
+  }
+  update.put_marker(make_key(Table::kRetiredDataset, record.dataset_id()));
+  pb::DatasetRecord empty = make_empty_dataset(update, dataset.path());
+  empty.set_published_bytes(record.published_bytes());  // The shard's sum of them never falls.
+  record = std::move(empty);
+  return {};
+}
+
 }  // namespace
 
 Status apply_replicated_event(const MutationContext& context, const pb::ApplyEvent& request) {
@@ -160,10 +183,31 @@ Status acknowledge_events(const MutationContext& context, const pb::Mutation::Ac
     }
     acknowledged_bytes = stored->published_bytes();
   }
+  const bool has_format_2 = context.get_update().get_format_version() >= 2;
   if (request.sequence() <= dataset.remote_safe_sequence() && !request.allows_rewind()) return {};
+  if (has_format_2 && request.sequence() < dataset.remote_safe_sequence()) {
+    dataset.set_withdrawn_sequence(std::max(dataset.withdrawn_sequence(), dataset.remote_safe_sequence()));
+  }
   dataset.set_remote_safe_sequence(request.sequence());
   dataset.set_backlog_bytes(record->published_bytes() - acknowledged_bytes);
   return {};
+}
+
+Status mark_history(const MutationContext& context, const pb::Mutation::MarkHistory& request) {
+  ShardUpdate& update = context.get_update();
+  pb::DatasetRecord* record = update.find_dataset(context.get_dataset_path());
+  if (request.has_discarded_digest()) {
+    RETURN_IF_ERROR(context.find_dataset());
+    RETURN_IF_ERROR(discard_history(update, *record, request.discarded_digest()));
+  }
+  if (record == nullptr) record = &update.put_dataset(make_empty_dataset(update, context.get_dataset_path()));
+  record->mutable_dataset()->set_is_diverged(request.is_diverged());
+  record->mutable_dataset()->set_catch_up_sequence(request.catch_up_sequence());
+  if (!request.is_diverged() || update.get_role() != pb::SITE_ROLE_PRIMARY) return {};
+  // The replica's other events may have renamed or purged any file.
+  pb::Mutation::AcknowledgeEvents withdrawal;
+  withdrawal.set_allows_rewind(true);
+  return acknowledge_events(context, withdrawal);
 }
 
 }  // namespace paldera::metadata

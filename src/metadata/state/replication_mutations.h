@@ -8,5 +8,7 @@ namespace paldera::metadata {
 Status apply_replicated_event(const MutationContext& context, const pb::ApplyEvent& request);
 // At a primary: records how far the replica has published.
 Status acknowledge_events(const MutationContext& context, const pb::Mutation::AcknowledgeEvents& request);
+// At either site: records how the dataset's history compares with the peer's.
+Status mark_history(const MutationContext& context, const pb::Mutation::MarkHistory& request);
 
 }  // namespace paldera::metadata

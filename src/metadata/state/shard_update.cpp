@@ -237,6 +237,7 @@ void ShardUpdate::update_indexes(const pb::DatasetRecord& before, const pb::Data
   const std::uint64_t published_bytes = after.published_bytes() - before.published_bytes();
   const std::uint64_t backlog_change = state.backlog_bytes() - old_state.backlog_bytes();
   summary.set_published_bytes(summary.published_bytes() + published_bytes);
+  summary.set_diverged_dataset_count(summary.diverged_dataset_count() + state.is_diverged() - old_state.is_diverged());
   summary.set_backlog_bytes(summary.backlog_bytes() + backlog_change);
   summary.set_backlog_event_count(summary.backlog_event_count() + get_backlog_event_count(state) -
                                   get_backlog_event_count(old_state));

@@ -55,6 +55,7 @@ class ShardUpdate {
   std::int64_t get_time_unix_ns() const { return command_.time_unix_ns(); }
   std::uint64_t get_clock_ns() const { return shard_.clock_ns(); }
   Duration get_history_retention() const { return decode_history_retention(command_.history_retention_ns()); }
+  std::uint64_t get_leadership_id() const { return command_.leadership_id(); }
   std::uint64_t get_key_id() const { return command_.key_id(); }
   const KeyValueReader& get_store() const { return transaction_; }
 

@@ -23,6 +23,13 @@ Status check_site_accepts_writes(pb::SiteRole role, const pb::DatasetRecord* dat
 
 }  // namespace
 
+Error make_diverged_dataset_error(ErrorCode code, std::string_view dataset_path) {
+  return make_error(code,
+                    "the histories of dataset '{}' at the two sites have diverged, because a site was rolled back; it "
+                    "is refused until an operator runs `paldera admin reconcile` at the replica site",
+                    dataset_path);
+}
+
 Status check_site_accepts_data(pb::SiteRole role, const pb::DatasetRecord* dataset, bool is_server) {
   if (is_server && role != pb::SITE_ROLE_FENCED) return {};
   return check_site_accepts_writes(role, dataset);
@@ -32,7 +39,16 @@ Status check_site_role(const MutationContext& context, const Mutation& mutation)
   ShardUpdate& update = context.get_update();
   const pb::SiteRole role = update.get_role();
   const pb::DatasetRecord* dataset = update.find_dataset(mutation.dataset_path());
+  // Servers write to reconcile the dataset, and to create the datasets below it.
+  const bool is_refused = !context.get_operation().is_server() || mutation.has_apply_event() ||
+                          mutation.acknowledge_events().sequence() != 0;
+  if (is_diverged(role, dataset) && is_refused && !mutation.has_discard_draft()) {
+    return make_diverged_dataset_error(ErrorCode::kReadOnlySite, mutation.dataset_path());
+  }
   switch (mutation.operation_case()) {
+    case Mutation::kMarkHistory:
+      if (enforces_history_marks(role)) return {};
+      return Error{ErrorCode::kReadOnlySite, "this site has no peer site whose history could differ"};
     case Mutation::kApplyEvent:
       if (role == pb::SITE_ROLE_REPLICA) return {};
       return Error{ErrorCode::kReadOnlySite, "this site is not a replica and accepts no replicated events"};

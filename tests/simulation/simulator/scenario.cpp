@@ -7,6 +7,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/simulator/operator_workload.h"
 #include "simulation/simulator/reader_workload.h"
+#include "simulation/simulator/rollback_phase.h"
 #include "simulation/simulator/storage_audit.h"
 #include "simulation/simulator/writer_workload.h"
 
@@ -78,6 +79,7 @@ class Scenario {
       if (has_no_violation()) finish_datasets();
       if (has_no_violation()) wait_for_convergence();
       if (has_no_violation()) verify_files();
+      if (has_no_violation() && options_.has_north && seed_ % 2 == 0) run_rollback_phase(cluster_, model_, random_);
     }
     return {fmt::format("{}+{} on {} x {}{}", options_.data_chunk_count, options_.parity_chunk_count,
                         cluster_.get_sites().size(), options_.server_count, loses_primary_ ? ", primary lost" : ""),

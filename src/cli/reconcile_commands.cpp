@@ -1,0 +1,76 @@
+#include "base/log.h"
+#include "base/path.h"
+#include "cli/commands.h"
+#include "cli/session.h"
+#include "replication/reconciliation_client.h"
+
+namespace paldera {
+namespace {
+
+struct ReconcileOptions {
+  std::string path;
+  bool is_confirmed = false;
+};
+
+Task<Status> print_diverged_datasets(Session& session) {
+  CO_ASSIGN_OR_RETURN(const auto paths, co_await list_diverged_datasets(session.get_client()));
+  for (const std::string& path : paths) {
+    co_await session.print_result(JsonObject().add_string("path", path), escape_control_characters(path));
+  }
+  co_return Status{};
+}
+
+Task<Status> reconcile_dataset(Session& session, std::string dataset_path) {
+  const auto format_progress = [&](const pb::ReconcileDataset::Response& progress) {
+    return fmt::format("{}: {} entries merged, {} set aside", escape_control_characters(dataset_path),
+                       progress.merged_count(), progress.set_aside_count());
+  };
+  const auto outcome = co_await run_reconciliation(session.get_client(), dataset_path, [&](const auto& progress) {
+    session.show_progress(format_progress(progress));
+  });
+  session.show_progress("");
+  CO_RETURN_IF_ERROR(outcome);
+  co_await session.print_result(JsonObject()
+                                    .add_string("path", dataset_path)
+                                    .add_number("merged_count", outcome->merged_count())
+                                    .add_number("set_aside_count", outcome->set_aside_count()),
+                                format_progress(*outcome));
+  co_return Status{};
+}
+
+Task<Status> reconcile_datasets(Session& session, const ReconcileOptions& options) {
+  const pb::ClusterMap& map = session.get_client().get_view().get_map();
+  if (map.role() != pb::SITE_ROLE_REPLICA) {
+    co_return make_error(ErrorCode::kConflict, "site {} is not a replica: run this at the site that pulls",
+                         map.settings().site_name());
+  }
+  CO_ASSIGN_OR_RETURN(auto paths, co_await list_diverged_datasets(session.get_client()));
+  // A dataset replicates only after its ancestors.
+  std::erase_if(paths, [&](const std::string& path) {
+    return !is_path_within(path, options.path) && !is_path_within(options.path, path);
+  });
+  if (paths.empty()) co_return Status{};
+  CO_RETURN_IF_ERROR(co_await session.confirm_action(
+      fmt::format("Copy what only this site has of {} diverged datasets to the primary, and replicate them again?",
+                  paths.size()),
+      options.is_confirmed));
+  for (const std::string& path : paths) session.report_status(co_await reconcile_dataset(session, path));
+  co_return Status{};
+}
+
+}  // namespace
+
+void add_reconcile_commands(Command admin) {
+  auto& options = admin.create_options<ReconcileOptions>();
+
+  admin.add_command("diverged", "List the datasets whose histories differ between the sites")
+      .set_client_action(print_diverged_datasets);
+
+  Command reconcile =
+      admin.add_command("reconcile", "At the replica: merge the diverged datasets at, below and above PATH");
+  reconcile.add_argument("PATH", "Store path", store_parsed(options.path, normalize_path));
+  reconcile.add_flag("-y,--yes", "Do not ask for confirmation", options.is_confirmed);
+  reconcile.set_client_action([&options](Session& session) { return reconcile_datasets(session, options); });
+}
+
+}  // namespace paldera

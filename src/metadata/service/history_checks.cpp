@@ -1,0 +1,32 @@
+#include "metadata/service/history_checks.h"
+
+#include "metadata/state/site_role_checks.h"
+
+namespace paldera::metadata {
+
+Status check_history_marks(const ShardSession& session, const ReadTarget& target, const Status& outcome) {
+  // Any other outcome says nothing about the dataset, and the path may be invalid or outside the key's grants.
+  if (!outcome.is_ok() && !outcome.has_error(ErrorCode::kNotFound) && !outcome.has_error(ErrorCode::kNotDirectory)) {
+    return {};
+  }
+  const pb::SiteSettings& settings = session.get_settings();
+  const std::optional<pb::DatasetRecord> record =
+      session.read_dataset(target.kind == ReadTarget::Kind::kEntry ? get_entry_dataset(settings, target.path)
+                                                                   : get_directory_dataset(settings, target.path));
+  if (!record) return {};
+  const pb::Dataset& dataset = record->dataset();
+  const pb::SiteRole role = session.get_role();
+  if (is_diverged(role, &*record)) return make_diverged_dataset_error(ErrorCode::kPrimaryUnreachable, dataset.path());
+  if (target.kind == ReadTarget::Kind::kHistory) {
+    // Such a record exists only for its marks.
+    if (is_live_dataset(*record) || dataset.last_sequence() != 0) return {};
+    return make_error(ErrorCode::kNotFound, "dataset '{}' does not exist", dataset.path());
+  }
+  if (role != pb::SITE_ROLE_REPLICA || dataset.last_sequence() >= dataset.catch_up_sequence()) return {};
+  return make_error(ErrorCode::kNotReplicated,
+                    "this site has lost events of dataset '{}', so its names may be outdated until it has event {} "
+                    "again; it has {}",
+                    dataset.path(), dataset.catch_up_sequence(), dataset.last_sequence());
+}
+
+}  // namespace paldera::metadata

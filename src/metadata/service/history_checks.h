@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+
+#include "metadata/service/shard_session.h"
+#include "topology/datasets.h"
+
+// Withholds from users the answers that a rollback of either site may have made wrong. Servers get them.
+namespace paldera::metadata {
+
+// Returns once a replica may answer users' reads of the shard.
+using ReadGate = std::function<Task<Status>(ShardId, Deadline)>;
+
+// What a request reads. Which entry a name has can be outdated; an event or a file id cannot.
+struct ReadTarget {
+  std::string path;
+  enum class Kind { kEntry, kDirectory, kHistory } kind;
+};
+
+inline ReadTarget get_read_target(const pb::LookUp::Request& request) {
+  return {request.path(), ReadTarget::Kind::kEntry};
+}
+inline ReadTarget get_read_target(const pb::ListDirectory::Request& request) {
+  return {request.path(), ReadTarget::Kind::kDirectory};
+}
+template <typename Request>
+ReadTarget get_read_target(const Request& request) {
+  return {request.dataset_path(), ReadTarget::Kind::kHistory};
+}
+
+// An error that replaces the `outcome` of a user's read.
+Status check_history_marks(const ShardSession& session, const ReadTarget& target, const Status& outcome);
+
+// Returns a handler that applies `gate`, which must outlive it, and check_history_marks() to the reads of `handler`.
+template <typename Method, typename Handler>
+auto add_history_checks(const ReadGate& gate, Handler handler) {
+  using Response = Result<typename Method::Response>;
+  return [&gate, handler](ShardSession& session, const CallContext& call,
+                          typename Method::Request request) -> Task<Response> {
+    if (call.principal->is_server()) co_return co_await handler(session, call, std::move(request));
+    if (gate && session.get_role() == pb::SITE_ROLE_REPLICA) {
+      CO_RETURN_IF_ERROR(co_await gate(session.get_shard_id(), call.deadline));
+    }
+    const ReadTarget target = get_read_target(request);
+    Response response = co_await handler(session, call, std::move(request));
+    if constexpr (std::is_same_v<Method, pb::LookUp>) {
+      // The datasets below a directory may be unaffected.
+      if (response.is_ok() && response->entry().type() == pb::ENTRY_TYPE_DIRECTORY) co_return response;
+    }
+    CO_RETURN_IF_ERROR(check_history_marks(session, target, to_status(response)));
+    co_return response;
+  };
+}
+
+}  // namespace paldera::metadata

@@ -1,0 +1,152 @@
+#include "replication/history_comparer.h"
+
+#include <map>
+
+#include "base/log.h"
+#include "replication/dataset_positions.h"
+
+namespace paldera {
+namespace {
+
+constexpr Duration kMinComparisonInterval = 1s;
+constexpr std::uint32_t kMarkFormatVersion = 2;
+
+// A site without a record of the dataset has a default value.
+struct DatasetPair {
+  pb::Dataset local;
+  pb::Dataset primary;
+};
+
+// The records need not be of the same time, so false only means that they must be read again in order.
+bool is_in_agreement(const DatasetPair& pair) {
+  const auto& [local, primary] = pair;
+  if (local.is_diverged() || primary.is_diverged()) return false;
+  if (local.last_sequence() == 0) return primary.remote_safe_sequence() == 0 && primary.released_name_sequence() == 0;
+  return local.last_sequence() == primary.last_sequence() && local.last_digest() == primary.last_digest();
+}
+
+// The primary trims only events that have been acknowledged.
+Task<Result<bool>> is_prefix_of_primary(Client& primary_client, pb::Dataset local) {
+  if (local.last_sequence() == 0) co_return true;
+  CO_ASSIGN_OR_RETURN(const auto events,
+                      co_await read_event_page(primary_client, local.path(), local.last_sequence(), 1));
+  co_return !events.empty() &&
+      (events[0].sequence() > local.last_sequence() || events[0].digest() == local.last_digest());
+}
+
+pb::Mutation::MarkHistory make_mark(bool is_diverged, std::uint64_t catch_up_sequence = 0) {
+  pb::Mutation::MarkHistory mark;
+  mark.set_is_diverged(is_diverged);
+  mark.set_catch_up_sequence(catch_up_sequence);
+  return mark;
+}
+
+}  // namespace
+
+void HistoryComparer::request_comparison() {
+  is_requested_ = true;
+  requested_.notify_all();
+}
+
+void HistoryComparer::observe_primary_leadership(std::uint64_t leadership_id) {
+  if (leadership_id != primary_leadership_id_) request_comparison();
+}
+
+Task<void> HistoryComparer::run_requested_comparisons() {
+  while (true) {
+    while (!is_requested_) co_await requested_.wait();
+    is_requested_ = false;
+    if (const Status status = co_await compare_shard(); !status.is_ok()) {
+      log_warning("cannot compare shard {} with the primary site: {}", shard_id_, status.get_error().message);
+      is_requested_ = true;
+    }
+    co_await local_client_.get_runtime().clock.sleep_for(kMinComparisonInterval);
+  }
+}
+
+Task<Status> HistoryComparer::compare_shard() {
+  const Semaphore::Permit lock = co_await mutex_.acquire_permit();
+  std::string start_after;
+  do {
+    CO_ASSIGN_OR_RETURN(start_after, co_await compare_page(start_after));
+  } while (!start_after.empty());
+  co_return Status{};
+}
+
+Task<Result<std::string>> HistoryComparer::compare_page(std::string start_after) {
+  pb::ListDatasets::Request request;
+  request.set_shard_id(to_integer(shard_id_));
+  request.set_start_after(start_after);
+  CO_ASSIGN_OR_RETURN(const auto primary_page, co_await list_dataset_page(primary_client_, request));
+  has_reached_primary_ = true;
+  if (start_after.empty()) primary_leadership_id_ = primary_page.leadership_id();
+  CO_ASSIGN_OR_RETURN(const auto local_page, co_await list_dataset_page(local_client_, request));
+
+  std::map<std::string, DatasetPair> pairs;
+  for (const pb::Dataset& dataset : primary_page.datasets()) pairs[dataset.path()].primary = dataset;
+  for (const pb::Dataset& dataset : local_page.datasets()) pairs[dataset.path()].local = dataset;
+  // Both listings are complete only up to the earlier of their ends.
+  for (const pb::ListDatasets::Response* page : {&primary_page, &local_page}) {
+    if (page->has_more()) pairs.erase(pairs.upper_bound(page->datasets().rbegin()->path()), pairs.end());
+  }
+  std::vector<Task<Status>> comparisons;
+  for (const auto& [path, pair] : pairs) {
+    if (!is_in_agreement(pair)) comparisons.push_back(compare_dataset(path));
+  }
+  for (const Status& status : co_await wait_for_all(std::move(comparisons))) CO_RETURN_IF_ERROR(status);
+  co_return primary_page.has_more() || local_page.has_more() ? pairs.rbegin()->first : "";
+}
+
+// Replication may continue meanwhile. The acknowledgement is read before the replica's position, and that before the
+// primary's event, so neither can appear to be ahead of the next unless a site has lost events.
+Task<Status> HistoryComparer::compare_dataset(std::string dataset_path) {
+  CO_ASSIGN_OR_RETURN(const pb::Dataset primary, co_await read_dataset(primary_client_, dataset_path));
+  CO_ASSIGN_OR_RETURN(const pb::Dataset local, co_await read_dataset(local_client_, dataset_path));
+  CO_ASSIGN_OR_RETURN(const bool is_prefix, co_await is_prefix_of_primary(primary_client_, local));
+  if (!is_prefix && !(local.is_diverged() && primary.is_diverged())) {
+    log_error("the histories of dataset {} have diverged: this site has {} events and the primary site {}",
+              dataset_path, local.last_sequence(), primary.last_sequence());
+  }
+  const std::uint64_t released_sequence = primary.released_name_sequence();
+  const bool must_catch_up = released_sequence > std::max(local.last_sequence(), local.catch_up_sequence());
+  if (local.is_diverged() == is_prefix || must_catch_up) {
+    CO_RETURN_IF_ERROR(co_await update_mark(local_client_, dataset_path, make_mark(!is_prefix, released_sequence)));
+  }
+  if (primary.is_diverged() == is_prefix) {
+    CO_RETURN_IF_ERROR(co_await update_mark(primary_client_, dataset_path, make_mark(!is_prefix)));
+  }
+  if (primary.remote_safe_sequence() <= (is_prefix ? local.last_sequence() : 0)) co_return Status{};
+  const pb::Dataset& held = is_prefix ? local : pb::Dataset::default_instance();
+  co_return co_await acknowledge_position(primary_client_, dataset_path, held.last_sequence(), held.last_digest(),
+                                          true);
+}
+
+// A site in the middle of an upgrade stores no mark. That must not stop the replication of other datasets.
+Task<Status> HistoryComparer::update_mark(Client& client, std::string dataset_path, pb::Mutation::MarkHistory mark) {
+  if (client.get_view().get_format_version() < kMarkFormatVersion) {
+    request_comparison();
+    co_return Status{};
+  }
+  pb::Mutation mutation;
+  mutation.set_dataset_path(std::move(dataset_path));
+  *mutation.mutable_mark_history() = std::move(mark);
+  co_return to_status(co_await client.apply_mutation(std::move(mutation)));
+}
+
+Task<Status> HistoryComparer::discard_local_history(pb::Dataset local) {
+  const Semaphore::Permit lock = co_await mutex_.acquire_permit();
+  CO_ASSIGN_OR_RETURN(const pb::Dataset primary, co_await read_dataset(primary_client_, local.path()));
+  if (!primary.is_diverged()) {
+    request_comparison();
+    co_return make_error(ErrorCode::kUnavailable, "the primary site has not marked dataset {} as diverged",
+                         local.path());
+  }
+  pb::Mutation::MarkHistory mark = make_mark(false, primary.released_name_sequence());
+  mark.set_discarded_digest(local.last_digest());
+  Status status = co_await update_mark(local_client_, local.path(), std::move(mark));
+  if (status.is_ok()) status = co_await compare_dataset(local.path());
+  if (!status.is_ok()) request_comparison();
+  co_return status;
+}
+
+}  // namespace paldera

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <string>
+
+#include "base/semaphore.h"
+#include "client/client.h"
+
+namespace paldera {
+
+// Compares the datasets of one shard at the two sites, for the shard's leader at the replica, and records the results.
+//
+// A site that was emptied or rolled back shows nothing of it, but all of its leaders are new. So the shard is compared
+// whenever its leader at either site has changed. For each dataset:
+// - If the replica's history is a prefix of the primary's, the primary withdraws the acknowledgement of other events.
+//   The replica binds no name for readers until it has the events after which the primary has bound a name again.
+// - Otherwise both sites mark the dataset as diverged.
+class HistoryComparer {
+ public:
+  HistoryComparer(Client& local_client, Client& primary_client, ShardId shard_id)
+      : local_client_(local_client), primary_client_(primary_client), shard_id_(shard_id) {}
+
+  Task<Status> compare_shard();
+  // Repeats compare_shard() after each request, until it succeeds. Runs until it is cancelled.
+  Task<void> run_requested_comparisons();
+  void request_comparison();
+  void observe_primary_leadership(std::uint64_t leadership_id);
+  bool has_reached_primary() const { return has_reached_primary_; }
+
+  // Discards the replica's history of the diverged dataset `local`, which then replicates from its first event.
+  Task<Status> discard_local_history(pb::Dataset local);
+
+ private:
+  // Returns the start_after of the next page, which is empty at the end.
+  Task<Result<std::string>> compare_page(std::string start_after);
+  Task<Status> compare_dataset(std::string dataset_path);
+  Task<Status> update_mark(Client& client, std::string dataset_path, pb::Mutation::MarkHistory mark);
+
+  Client& local_client_;
+  Client& primary_client_;
+  ShardId shard_id_;
+  std::uint64_t primary_leadership_id_ = 0;
+  bool has_reached_primary_ = false;
+  bool is_requested_ = false;
+  Condition requested_;
+  Semaphore mutex_{1};  // A mark must not be based on a history that has been discarded since.
+};
+
+}  // namespace paldera

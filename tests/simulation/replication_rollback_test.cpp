@@ -1,0 +1,187 @@
+#include <gmock/gmock.h>
+
+#include "replication/reconciliation_client.h"
+#include "simulation/replication_fixture.h"
+
+namespace paldera {
+namespace {
+
+class RollbackTest : public ReplicationFixture {
+ protected:
+  RollbackTest() : ReplicationFixture({.wan_bytes_per_second = 500'000}) {}
+
+  Status put_text(const std::string& path, std::string_view text) {
+    return to_status(run_task(primary_->put_file(path, Buffer::copy_from(text))));
+  }
+  void store_text(const std::string& path, std::string_view text) { ASSERT_TRUE(is_ok(put_text(path, text))) << path; }
+
+  Result<std::string> read_text(Client& client, const std::string& path) {
+    ASSIGN_OR_RETURN(const auto reader, run_task(client.open_file(path, RedirectPolicy::kRefuse)));
+    ASSIGN_OR_RETURN(const BufferList buffers, run_task(reader->read_range(0, reader->get_entry().size())));
+    return std::string(concatenate_buffers(buffers).as_string_view());
+  }
+
+  void expect_text_at_both_sites(const std::string& path, std::string_view text) {
+    for (Client* client : {primary_.get(), north_.get()}) {
+      const Result<std::string> actual = read_text(*client, path);
+      EXPECT_EQ(actual.is_ok() ? *actual : actual.get_error().message, text) << path;
+    }
+  }
+
+  void purge_file(const std::string& path) {
+    ASSERT_TRUE(is_ok(run_task(primary_->delete_file(path))));
+    pb::Mutation purge;
+    purge.mutable_purge_files()->set_path(path);
+    ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(purge))));
+  }
+
+  void wait_for_diverged_datasets(const std::set<std::string>& paths) {
+    world_.run_for(15s);
+    for (Client* client : {primary_.get(), north_.get()}) {
+      EXPECT_EQ(require_value(run_task(list_diverged_datasets(*client))), paths);
+    }
+  }
+
+  void reconcile_and_replicate() {
+    ASSERT_TRUE(is_ok(run_task(reconcile_site(*north_))));
+    wait_until_remote_safe("/");
+    wait_for_diverged_datasets({});
+  }
+
+  Status wait_briefly_until_remote_safe(const std::string& path) {
+    return run_task(primary_->wait_until_remote_safe(path, world_.get_clock().get_deadline(5s)));
+  }
+};
+
+TEST_F(RollbackTest, BothSitesRefuseEveryDivergedDatasetAndReconciliationKeepsBothHistories) {
+  for (const char* name : {"same", "longer", "idle", "purged", "intact"})
+    store_text(fmt::format("/b/p/{}/1", name), "1");
+  wait_until_remote_safe("/");
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  for (const char* name : {"same", "longer", "idle", "new"}) store_text(fmt::format("/b/p/{}/2", name), "north");
+  purge_file("/b/p/purged/1");
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  roll_back_primary();
+  for (const char* path : {"/b/p/same/2", "/b/p/longer/2", "/b/p/longer/3"}) store_text(path, "other");
+  cluster_.set_wan_cut(false);
+  wait_for_diverged_datasets({"/b/p", "/b/p/idle", "/b/p/longer", "/b/p/new", "/b/p/purged", "/b/p/same"});
+
+  for (const char* path : {"/b/p/same/2", "/b/p/longer/3", "/b/p/idle/2", "/b/p/new/2", "/b/p/purged/1"}) {
+    EXPECT_TRUE(has_error(read_text(*primary_, path), ErrorCode::kPrimaryUnreachable)) << path;
+    EXPECT_TRUE(has_error(read_text(*north_, path), ErrorCode::kPrimaryUnreachable)) << path;
+    EXPECT_FALSE(wait_briefly_until_remote_safe(path).is_ok()) << path;
+    EXPECT_TRUE(has_error(put_text(std::string(path) + "x", "later"), ErrorCode::kReadOnlySite)) << path;
+  }
+  store_text("/b/p/intact/2", "2");
+  wait_until_remote_safe("/b/p/intact/2");
+  // North must not attach a new dataset to its own event of the same number in the parent.
+  store_text("/b/p/newer/1", "1");
+  EXPECT_FALSE(wait_briefly_until_remote_safe("/b/p/newer/1").is_ok());
+
+  reconcile_and_replicate();
+  for (const char* path : {"/b/p/same/2", "/b/p/longer/2", "/b/p/longer/3"}) expect_text_at_both_sites(path, "other");
+  for (const char* path : {"/b/p/idle/2", "/b/p/new/2", "/reconciled/b/p/same/2", "/reconciled/b/p/longer/2"}) {
+    expect_text_at_both_sites(path, "north");
+  }
+  for (const char* path : {"/b/p/same/1", "/b/p/purged/1", "/b/p/newer/1"}) expect_text_at_both_sites(path, "1");
+  store_text("/b/p/same/4", "4");
+  wait_until_remote_safe("/b/p/same/4");
+}
+
+TEST_F(RollbackTest, ReconciliationKeepsRenamedAndDeletedFilesLinksAndFilesOfAFinishedDataset) {
+  for (const char* path : {"/b/p/d/1", "/b/p/finished/1"}) store_text(path, "1");
+  wait_until_remote_safe("/");
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  for (const char* path : {"/b/p/d/x/renamed", "/b/p/d/deleted", "/b/p/d/equal", "/b/p/finished/2", "/c/q/e/1"}) {
+    store_text(path, path);
+  }
+  ASSERT_TRUE(is_ok(run_task(primary_->rename_entry("/b/p/d/x", "/b/p/d/y"))));
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/d/deleted"))));
+  ASSERT_TRUE(is_ok(run_task(primary_->make_symlink("/b/p/d/link", "1"))));
+  ASSERT_TRUE(is_ok(run_task(primary_->make_directory("/b/p/d/empty", false))));
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  roll_back_primary();
+  store_text("/b/p/d/equal", "/b/p/d/equal");
+  ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/b/p/finished", false))));
+  cluster_.set_wan_cut(false);
+  wait_for_diverged_datasets({"/", "/b/p/d", "/b/p/finished", "/c", "/c/q", "/c/q/e"});
+
+  reconcile_and_replicate();
+  expect_text_at_both_sites("/b/p/d/y/renamed", "/b/p/d/x/renamed");
+  expect_text_at_both_sites("/reconciled/b/p/d/deleted", "/b/p/d/deleted");
+  expect_text_at_both_sites("/reconciled/b/p/finished/2", "/b/p/finished/2");
+  expect_text_at_both_sites("/c/q/e/1", "/c/q/e/1");
+  EXPECT_TRUE(has_error(read_text(*primary_, "/reconciled/b/p/d/equal"), ErrorCode::kNotFound));
+  EXPECT_EQ(require_value(run_task(north_->look_up_entry("/b/p/d/link"))).symlink_target(), "1");
+  EXPECT_TRUE(is_ok(run_task(north_->look_up_entry("/b/p/d/empty"))));
+}
+
+TEST_F(RollbackTest, PrimaryThatIsRolledForwardAgainNeedsNoReconciliation) {
+  store_text("/b/p/d/1", "1");
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  store_text("/b/p/d/2", "2");
+  wait_until_remote_safe("/");
+  const auto roll_forward_primary = take_snapshot(cluster_.get_primary());
+  roll_back_primary();
+  wait_for_diverged_datasets({"/b/p/d"});
+  roll_forward_primary();
+  wait_for_diverged_datasets({});
+  expect_text_at_both_sites("/b/p/d/2", "2");
+}
+
+TEST_F(RollbackTest, FirstEventOfEachLeadershipHasARandomId) {
+  store_text("/b/p/d/1", "1");
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  const auto write_second_event = [&] {
+    store_text("/b/p/d/2", "2");
+    return require_value(run_task(read_event_page(*primary_, "/b/p/d", 2, 1))).at(0);
+  };
+  cluster_.set_wan_cut(true);
+  const pb::Event first = write_second_event();
+  roll_back_primary();
+  EXPECT_NE(write_second_event().leadership_id(), first.leadership_id());
+}
+
+TEST_F(RollbackTest, RolledBackNorthNeverServesTheOldBytesOfAReusedName) {
+  store_text("/b/p/d/f", "old");
+  wait_until_remote_safe("/");
+  const auto roll_back_north = take_snapshot(cluster_.get_north());
+  put_file("/b/p/d/large", 10'000'000);
+  purge_file("/b/p/d/f");
+  wait_until_remote_safe("/");
+  store_text("/b/p/d/f", "new");
+  wait_until_remote_safe("/");
+  roll_back_north();
+  EXPECT_TRUE(has_error(read_text(*north_, "/b/p/d/f"), ErrorCode::kNotReplicated));
+  EXPECT_FALSE(require_value(run_task(primary_->look_up_entry("/b/p/d/f"))).is_remote_safe());
+
+  // North remembers what it lacks without the primary.
+  cluster_.set_wan_cut(true);
+  restart_site(cluster_.get_north(), pb::SITE_ROLE_REPLICA, false);
+  EXPECT_TRUE(has_error(read_text(*north_, "/b/p/d/f"), ErrorCode::kNotReplicated));
+  cluster_.set_wan_cut(false);
+  wait_until_remote_safe("/");
+  expect_text_at_both_sites("/b/p/d/f", "new");
+  wait_for_diverged_datasets({});
+}
+
+TEST_F(RollbackTest, FileThatWasRecordedAsLostIsNotRemoteSafeOnceNorthHasLostItToo) {
+  const auto roll_back_north = take_snapshot(cluster_.get_north());
+  pb::Mutation loss;
+  loss.set_dataset_path("/b/p/d");
+  loss.mutable_record_lost_file()->set_file_id(put_file("/b/p/d/f", 1000).sequence());
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  destroy_stored_data(cluster_.get_primary());
+  ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(loss))));
+  roll_back_north();
+  cluster_.set_wan_cut(false);
+  ASSERT_TRUE(cluster_.wait_for_status(cluster_.get_primary(),
+                                       [](const auto& status) { return status.backlog_event_count() == 0; }));
+  EXPECT_FALSE(require_value(run_task(primary_->look_up_entry("/b/p/d/f"))).is_remote_safe());
+}
+
+}  // namespace
+}  // namespace paldera
