@@ -58,17 +58,25 @@ def test_setting_that_contradicts_stored_site_is_refused(small_cluster):
     assert "shard_count" in run_failing_server(small_cluster, server.name, ("shard_count = 2", "shard_count = 3"), 2)
 
 
-def test_device_of_other_cluster_is_refused_and_unchanged(create_cluster):
+def test_device_of_other_cluster_is_failed_and_unchanged(create_cluster):
     own, other = (create_cluster(*SMALL_DEVICES, "--shards", 2) for _ in range(2))
     other.stop_cluster()
     server = own.get_servers()[2]
     kill_servers([server])
-    other.get_servers()[2].capacity_devices[0].replace(server.capacity_devices[0])
-    expected_hashes = hash_files(server.capacity_devices)
+    foreign_devices = other.get_servers()[2].devices
+    expected_hashes = hash_files(foreign_devices)
+    foreign_devices.pop().replace(server.devices[-1])
+    own.start_cluster()
+    own.wait_for_status(lambda status: status["failed_device_count"] == 1, "the device is failed")
+    assert f"device {server.devices[-1]} belongs to cluster" in server.read_log()
 
+    # With no device of its own, the server refuses to start.
+    kill_servers([own.get_server(server.name)])
+    for source, target in zip(foreign_devices, server.devices):
+        source.replace(target)
     message = run_paldera("cluster", "up", own.directory, expected_status=1).stderr.decode()
-    assert server.name in message and str(server.capacity_devices[0]) in message and "cluster" in message
-    assert hash_files(server.capacity_devices) == expected_hashes
+    assert server.name in message and str(server.devices[0]) in message and "cluster" in message
+    assert hash_files(server.devices) == expected_hashes
     assert is_process_running(own.get_servers()[0].pid)
 
 
