@@ -20,8 +20,8 @@ The kernel asks for the parent's attributes after every create. A call to the si
 
 ## Entries without an owner
 
-They were root's with mode 0644, so every local user could read them. Plain inheritance is not enough: `mkdir` makes 0755 directories, and `put` stores 0644. Removing all bits of other users would also lock users out of their own datasets below an implicit beamline directory. The default mask 006 keeps only the search bit. Because the owner is inherited, a rename into the caller's own directory would have handed the file over; the mount therefore stores owner and mode before it moves such an entry.
+They were root's with mode 0644, so every local user could read them. Plain inheritance is not enough: `mkdir` makes 0755 directories, and `put` stores 0644. Removing all bits of other users would also lock users out of their own datasets below an implicit beamline directory. The default mask 006 keeps only the search bit. Inheriting the owner on every mount was a mistake: it overrode `uid=`, and would have hidden files from a user's own private mount. Because the owner is inherited, a rename into the caller's own directory would have handed the file over; the mount therefore stores owner and mode before it moves such an entry.
 
 ## Replies that the kernel refuses
 
-libfuse passes a reply's buffers to one `writev`, which accepts 1,024. It reports the failure and forgets the request, and the reader cannot even be killed. Joining the buffers in the read path would fix one caller. All replies now pass through one function, which joins them and answers a refused reply with `EIO`.
+libfuse passes a reply's buffers to one `writev`, which accepts 1,024. It reports the failure and forgets the request, and the reader cannot even be killed. Joining the buffers in the read path would fix one caller. All replies now pass through one function, which joins them and answers a refused reply with `EIO`. The first test passed without the fix: parts that are uploaded in parallel are read as short spans, which the reader joins.

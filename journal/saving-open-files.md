@@ -27,7 +27,7 @@ Bytes stored as fragments while one row of 2.5 MiB fills, in multiples of the ro
 | 20 KiB | 3.0 | 3.4 | 64 |
 | 500 KiB | 1.0 | 1.2 | 2.9 |
 
-A file that is closed within 700 ms, and a stream that fills a row in that time, store nothing twice; the simulation tests check the stream's count exactly.
+A file that is closed within 700 ms, and a stream that fills a row in that time, store nothing twice; the simulation tests check the stream's count exactly. One writer on a local site of 7 servers with 2+3, alternating three times at a load average near 100, cost the mount 810 to 950 ms of CPU time for 600 files of 2 KiB before and 830 to 930 ms after, and 190 to 210 ms against 180 to 210 ms for a stream of 120 MiB. The rates varied too much with the load to compare.
 
 A fragment that cannot be stored is dropped and tried again. Failing the file, as for a row, would turn a full tier into an error for writers that were only idle.
 
