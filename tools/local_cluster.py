@@ -189,7 +189,9 @@ class LocalCluster:
         return json.loads((self.directory / "cluster.json").read_text())
 
     def get_client_config(self, site: str = "primary") -> Path:
-        return self.directory / site / "client.toml"
+        """The configuration with the admin key, which a generated deployment keeps apart from its clients' file."""
+        admin_path = self.directory / site / "admin.toml"
+        return admin_path if admin_path.exists() else self.directory / site / "client.toml"
 
     def get_site_config(self, site: str = "primary") -> Path:
         return self.directory / site / "site.toml"

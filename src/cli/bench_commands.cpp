@@ -91,10 +91,11 @@ Result<SiteOptions> load_site_options(const GlobalOptions& global, const History
   }
   std::string north_path = options.north_config_path;
   if (north_path.empty() && !global.config_path.empty()) {
-    // The layout of a local cluster.
+    // The layout of a local cluster or a generated deployment.
     std::error_code error;
     const auto site_directory = std::filesystem::weakly_canonical(global.config_path, error).parent_path();
-    const auto candidate = site_directory.parent_path() / "north" / "client.toml";
+    const auto candidate =
+        site_directory.parent_path() / "north" / std::filesystem::path(global.config_path).filename();
     if (site_directory.filename() == "primary" && std::filesystem::exists(candidate, error)) north_path = candidate;
   }
   SiteOptions sites;

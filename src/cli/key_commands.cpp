@@ -6,9 +6,17 @@
 #include "cli/formatting.h"
 #include "cli/session.h"
 #include "proto/admin.pb.h"
+#include "rpc/conversions.h"
 
 namespace paldera {
 namespace {
+
+constexpr Duration kRevocationRetryDelay = 1s;
+
+struct RevokeKeyOptions {
+  pb::RevokeKey::Request request;
+  Duration timeout = 10s;
+};
 
 struct CreateKeyOptions {
   pb::AccessKey key;
@@ -92,6 +100,27 @@ Task<Status> create_key(Session& session, const CreateKeyOptions& options) {
   co_return co_await store_and_print_key(session, std::move(request));
 }
 
+Task<Status> revoke_key(Session& session, const RevokeKeyOptions& options) {
+  Clock& clock = session.get_clock();
+  const Deadline deadline = clock.get_deadline(options.timeout);
+  Client& client = session.get_client();
+  Status peer_status;
+  do {
+    const auto response = co_await client.call_site<pb::RevokeKey>(options.request);
+    // A key that has revoked itself cannot repeat the request.
+    if (!response.is_ok() && !peer_status.is_ok()) break;
+    CO_RETURN_IF_ERROR(response);
+    peer_status = from_proto(response->peer_status());
+    if (peer_status.is_ok()) co_return peer_status;
+    co_await clock.sleep_until(std::min(deadline, clock.get_deadline(kRevocationRetryDelay)));
+  } while (clock.get_time() < deadline);
+  co_return make_error(
+      ErrorCode::kNotReplicated,
+      "access key {} is revoked at {}, but the other site may still accept it ({}); run this command there too, or "
+      "repeat it when the sites are connected",
+      options.request.access_key(), client.get_settings().site_name(), peer_status.get_error().message);
+}
+
 Task<Status> list_keys(Session& session) {
   CO_ASSIGN_OR_RETURN(const auto response, co_await session.get_client().call_site<pb::ListKeys>({}));
   for (const pb::AccessKey& key : response.keys()) co_await session.print_result(describe_key(key), format_key(key));
@@ -128,11 +157,11 @@ void add_key_commands(Command parent) {
   add_create_command(key);
 
   Command revoke = key.add_command("revoke", "Revoke a key at both sites");
-  auto& request = revoke.create_options<pb::RevokeKey::Request>();
-  revoke.add_argument("ACCESS_KEY", "The key to revoke", store_text(*request.mutable_access_key()));
-  revoke.set_client_action([&request](Session& session) -> Task<Status> {
-    co_return to_status(co_await session.get_client().call_site<pb::RevokeKey>(request));
-  });
+  auto& options = revoke.create_options<RevokeKeyOptions>();
+  revoke.add_argument("ACCESS_KEY", "The key to revoke", store_text(*options.request.mutable_access_key()));
+  revoke.add_option("--timeout", "DURATION", "Time for the other site to confirm (default: 10s)",
+                    store_parsed(options.timeout, parse_duration));
+  revoke.set_client_action([&options](Session& session) { return revoke_key(session, options); });
 
   Command reissue = key.add_command("reissue", "Create a key with the grants and expiry of another, which stays valid");
   auto& access_key = reissue.create_options<std::string>();

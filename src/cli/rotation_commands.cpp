@@ -39,7 +39,7 @@ Task<void> print_step(Session& session, const Deployment& deployment, std::strin
 std::string get_advice(RotationSubject subject, RotationStep step) {
   if (subject == RotationSubject::kSecret && step == RotationStep::kActivate) {
     return "\nThen replace each access key with `paldera key reissue`, and distribute the admin key's new secret key, "
-           "which is in client.toml. The old ones work until the rotation is finished.";
+           "which is in cluster.json. The old ones work until the rotation is finished.";
   }
   if (subject == RotationSubject::kAuthority && step == RotationStep::kPrepare) {
     return "\nGive ca.crt, which now holds both authorities, to the HTTPS clients of the gateways before the next "
@@ -98,7 +98,7 @@ Task<Status> run_step(Session& session, const RotationOptions& options, Rotation
   std::vector<std::unique_ptr<Client>> clients;
   for (const SiteConfig& site : deployment.sites) {
     CO_ASSIGN_OR_RETURN(ClientOptions client_options,
-                        load_client_options(get_client_config_path(deployment.directory, site)));
+                        load_client_options(get_admin_config_path(deployment.directory, site)));
     CO_ASSIGN_OR_RETURN(clients.emplace_back(),
                         co_await Client::connect(session.get_loop().get_runtime(), std::move(client_options)));
     CO_RETURN_IF_ERROR(co_await check_servers_use_files(*clients.back(), deployment, subject));

@@ -3,8 +3,13 @@
 
 #include <gmock/gmock.h>
 
+#include "base/task_group.h"
 #include "devcluster/port_reservation.h"
+#include "io/etcd_connection.h"
 #include "io/event_loop.h"
+#include "proto/rpc.pb.h"
+#include "rpc/handshake.h"
+#include "rpc/method.h"
 #include "support/bounded_run.h"
 #include "support/matchers.h"
 
@@ -38,6 +43,44 @@ class TlsTransport : public testing::Test {
     EXPECT_TRUE(has_error(co_await client->receive_frame(kKiB), ErrorCode::kUnavailable));
   }
 
+  // Returns the client's and the server's end.
+  Task<std::array<std::unique_ptr<Connection>, 2>> open_session() {
+    auto client =
+        require_value(co_await transport_.open_connection(address_, {.ca_certificate = authority_.certificate}));
+    co_return std::array{std::move(client), require_value(co_await listener_->accept_connection())};
+  }
+
+  // Returns the client's outcome.
+  Task<Status> authenticate_ends(Connection& client, Connection& server) {
+    const Runtime runtime = loop_->get_runtime();
+    KeyRing key_ring(runtime.clock, "secret", "primary");
+    std::vector<Task<Status>> ends;
+    ends.push_back(authenticate_to_server(client, runtime.random, key_ring.get_credentials(kServerAccessKey), {}));
+    ends.push_back(
+        authenticate_client(server, runtime.random, key_ring, ServerId{1}, [](const auto&) { return Status{}; }));
+    const std::vector<Status> outcomes = co_await wait_for_all(std::move(ends));
+    EXPECT_EQ(outcomes[0].is_ok(), outcomes[1].is_ok());
+    co_return outcomes[0];
+  }
+
+  // The relay has a trusted certificate for the host, and does not know the cluster secret.
+  Task<Status> authenticate_through_relay(bool shortens_nonce) {
+    const auto [client, relay_front] = co_await open_session();
+    const auto [relay_back, server] = co_await open_session();
+    TaskGroup relay;
+    relay.spawn_task([&]() -> Task<void> {
+      auto greeting = require_value(
+          parse_message<pb::ServerGreeting>(require_value(co_await relay_back->receive_frame(kKiB)).header));
+      if (shortens_nonce) greeting.mutable_nonce()->resize(16);
+      relay_front->send_frame(greeting.SerializeAsString(), {});
+      relay_back->send_frame(
+          std::string(require_value(co_await relay_front->receive_frame(kKiB)).header.as_string_view()), {});
+      relay_front->send_frame(
+          std::string(require_value(co_await relay_back->receive_frame(kKiB)).header.as_string_view()), {});
+    });
+    co_return co_await authenticate_ends(*client, *server);
+  }
+
   const std::unique_ptr<EventLoop> loop_ = EventLoop::create();
   Transport& transport_ = loop_->get_runtime().transport;
   const CertifiedKey authority_ = require_value(generate_certificate_authority("authority"));
@@ -57,6 +100,30 @@ TEST_F(TlsTransport, ClientRefusesACertificateOfAnotherAuthority) {
       run_bounded_task(*loop_, transport_.open_connection(address_, {.ca_certificate = other.certificate}));
   ASSERT_TRUE(has_error(connection, ErrorCode::kUnavailable));
   EXPECT_THAT(connection.get_error().message, testing::HasSubstr("certificate verify failed"));
+}
+
+TEST_F(TlsTransport, WanAndEtcdClientsRefuseACertificateForAnotherHost) {
+  const std::string address = fmt::format("localhost:{}", ports_.first_port);
+  const TlsMaterial tls{.ca_certificate = authority_.certificate};
+  const auto connection = run_bounded_task(*loop_, transport_.open_connection(address, tls));
+  ASSERT_TRUE(has_error(connection, ErrorCode::kUnavailable));
+  EXPECT_THAT(connection.get_error().message, testing::HasSubstr("hostname mismatch, for host localhost"));
+
+  bool was_sent = false;
+  const auto pool = require_value(EtcdConnectionPool::create(*loop_, tls));
+  const auto reply = run_bounded_task(*loop_, pool->post_request(address, "/v3/kv/range", "{}", was_sent));
+  ASSERT_TRUE(has_error(reply, ErrorCode::kUnavailable));
+  EXPECT_THAT(reply.get_error().message, testing::HasSubstr("hostname mismatch, for host localhost"));
+  EXPECT_FALSE(was_sent);
+}
+
+TEST_F(TlsTransport, HandshakeSucceedsOnlyWithinOneSession) {
+  const auto [client, server] = run_bounded_task(*loop_, open_session());
+  EXPECT_TRUE(is_ok(run_bounded_task(*loop_, authenticate_ends(*client, *server))));
+  for (const bool shortens_nonce : {false, true}) {
+    EXPECT_TRUE(
+        has_error(run_bounded_task(*loop_, authenticate_through_relay(shortens_nonce)), ErrorCode::kUnauthenticated));
+  }
 }
 
 }  // namespace

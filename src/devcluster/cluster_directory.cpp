@@ -125,7 +125,7 @@ Result<ClusterLayout> plan_cluster_layout(const ClusterOptions& options) {
 }
 
 Status create_cluster_directory(const path& directory, const ClusterLayout& layout) {
-  RETURN_IF_ERROR(write_cluster_files(directory, layout.sites));
+  RETURN_IF_ERROR(write_cluster_files(directory, layout.sites, AdminKeyFile::kClientConfig));
   for (const SiteConfig& site : layout.sites) {
     const path site_directory = directory / site.settings.site_name();
     for (const ServerConfig& server : site.servers) {

@@ -14,24 +14,37 @@ namespace {
 using std::filesystem::path;
 
 constexpr std::size_t kSecretBytes = 32;
+constexpr const char* kAdminConfigName = "admin.toml";
+constexpr const char* kClientConfigName = "client.toml";
 
 Result<std::vector<std::string>> list_certified_hosts(const std::vector<SiteConfig>& sites) {
   std::set<std::string> hosts{"127.0.0.1", "localhost"};
   for (const SiteConfig& site : sites) {
+    std::vector<std::string> addresses;
     for (const ServerConfig& server : site.servers) {
-      ASSIGN_OR_RETURN(const HostAndPort address, parse_host_and_port(server.address));
+      addresses.push_back(server.address);
+      if (!server.etcd_client_address.empty()) addresses.push_back(server.etcd_client_address);
+      if (!server.etcd_peer_address.empty()) addresses.push_back(server.etcd_peer_address);
+    }
+    for (const pb::PeerServer& server : site.peer.servers()) {
+      addresses.insert(addresses.end(), server.addresses().begin(), server.addresses().end());
+    }
+    for (const std::string& text : addresses) {
+      ASSIGN_OR_RETURN(const HostAndPort address, parse_host_and_port(text));
       hosts.insert(address.host);
     }
   }
   return std::vector<std::string>(hosts.begin(), hosts.end());
 }
 
-std::string format_client_config(const SiteConfig& site, const Credentials& credentials) {
+std::string format_client_config(const SiteConfig& site, const std::optional<Credentials>& credentials) {
   std::vector<std::string> addresses;
   for (const ServerConfig& server : site.servers) addresses.push_back(server.address);
   TomlWriter writer;
-  writer.write_string("access_key", credentials.access_key);
-  writer.write_string("secret_key", credentials.secret_key);
+  if (credentials) {
+    writer.write_string("access_key", credentials->access_key);
+    writer.write_string("secret_key", credentials->secret_key);
+  }
   writer.write_strings("servers", addresses);
   return writer.get_text();
 }
@@ -55,8 +68,9 @@ path get_site_config_path(const path& directory, const std::string& site_name) {
   return directory / site_name / "site.toml";
 }
 
-path get_client_config_path(const path& directory, const SiteConfig& site) {
-  return directory / site.settings.site_name() / "client.toml";
+path get_admin_config_path(const path& directory, const SiteConfig& site) {
+  const path admin_path = directory / site.settings.site_name() / kAdminConfigName;
+  return is_existing_path(admin_path) ? admin_path : admin_path.parent_path() / kClientConfigName;
 }
 
 Status write_certified_key(const path& stem, const CertifiedKey& certified_key) {
@@ -111,7 +125,7 @@ void assign_server_addresses(ServerConfig& server, const std::string& host, cons
   if (has_peer_site) server.wan_addresses = {format_host_and_port(host, base_port + 5)};
 }
 
-Status write_cluster_files(const path& directory, const std::vector<SiteConfig>& sites) {
+Status write_cluster_files(const path& directory, const std::vector<SiteConfig>& sites, AdminKeyFile admin_key_file) {
   const std::string secret = generate_cluster_secret();
   RETURN_IF_ERROR(create_host_directories(directory / "secrets"));
   RETURN_IF_ERROR(replace_host_file(directory / "secrets/cluster.secret", secret + "\n", FileAccess::kOwnerOnly));
@@ -123,9 +137,14 @@ Status write_cluster_files(const path& directory, const std::vector<SiteConfig>&
     const path config_path = get_site_config_path(directory, site.settings.site_name());
     RETURN_IF_ERROR(create_host_directories(config_path.parent_path()));
     RETURN_IF_ERROR(replace_host_file(config_path, format_site_config(site), FileAccess::kWorldReadable));
-    RETURN_IF_ERROR(replace_host_file(get_client_config_path(directory, site),
+    const path client_path = config_path.parent_path() / kClientConfigName;
+    const bool is_separate = admin_key_file == AdminKeyFile::kSeparate;
+    RETURN_IF_ERROR(replace_host_file(is_separate ? config_path.parent_path() / kAdminConfigName : client_path,
                                       format_client_config(site, derive_credentials(secret, kAdminAccessKey)),
                                       FileAccess::kOwnerOnly));
+    // Owner-only, because a client host adds its own key.
+    if (is_separate)
+      RETURN_IF_ERROR(replace_host_file(client_path, format_client_config(site, std::nullopt), FileAccess::kOwnerOnly));
   }
   return {};
 }
@@ -146,11 +165,11 @@ Result<ClusterSummary> write_cluster_description(const path& directory, const st
                                      {"secret_key", credentials.secret_key},
                                      {"ca_file", sites.front().security.ca_file}};
   ClusterSummary summary{.description_path = directory / "cluster.json",
-                         .primary_client_config = get_client_config_path(directory, sites.front())};
-  if (sites.size() > 1) summary.north_client_config = get_client_config_path(directory, sites.back());
+                         .primary_client_config = get_admin_config_path(directory, sites.front())};
+  if (sites.size() > 1) summary.north_client_config = get_admin_config_path(directory, sites.back());
   for (const SiteConfig& site : sites) {
     nlohmann::ordered_json& entry = description["sites"][site.settings.site_name()];
-    entry["client_config"] = get_client_config_path(directory, site);
+    entry["client_config"] = get_admin_config_path(directory, site);
     entry["server_config"] = get_site_config_path(directory, site.settings.site_name());
     for (const ServerConfig& server : site.servers) entry["servers"].push_back(describe_server(server, pids));
     summary.server_count += site.servers.size();

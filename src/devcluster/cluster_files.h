@@ -15,7 +15,8 @@ namespace paldera {
 inline constexpr std::array<const char*, 2> kSiteNames{"primary", "north"};
 
 std::filesystem::path get_site_config_path(const std::filesystem::path& directory, const std::string& site_name);
-std::filesystem::path get_client_config_path(const std::filesystem::path& directory, const SiteConfig& site);
+// The client configuration that holds the admin key: admin.toml if there is one, or else client.toml.
+std::filesystem::path get_admin_config_path(const std::filesystem::path& directory, const SiteConfig& site);
 
 std::string generate_cluster_secret();
 // Writes STEM.crt and STEM.key.
@@ -32,8 +33,12 @@ void assign_server_addresses(ServerConfig& server, const std::string& host, cons
                              std::uint16_t base_port, bool has_peer_site);
 inline constexpr std::uint16_t kPortsPerServer = 6;
 
-// Generates the secrets and certificates, and writes them with each site's site.toml and client.toml.
-Status write_cluster_files(const std::filesystem::path& directory, const std::vector<SiteConfig>& sites);
+// client.toml goes to client hosts, so only a local cluster keeps the admin key in it.
+enum class AdminKeyFile { kClientConfig, kSeparate };
+
+// Generates the secrets and certificates, and writes them with each site's configuration files.
+Status write_cluster_files(const std::filesystem::path& directory, const std::vector<SiteConfig>& sites,
+                           AdminKeyFile admin_key_file);
 Result<std::vector<SiteConfig>> load_cluster_sites(const std::filesystem::path& directory, std::size_t site_count);
 
 // Writes cluster.json. `pids` are by server name.

@@ -159,7 +159,7 @@ Result<ClusterSummary> generate_deployment(const DeploymentOptions& options) {
   for (const SiteConfig& site : sites) RETURN_IF_ERROR(validate_site_config(site));
 
   const path directory = std::filesystem::absolute(options.output_directory).lexically_normal();
-  RETURN_IF_ERROR(write_cluster_files(directory, sites));
+  RETURN_IF_ERROR(write_cluster_files(directory, sites, AdminKeyFile::kSeparate));
   if (!device_commands.empty()) {
     RETURN_IF_ERROR(replace_host_file(directory / "create-devices.sh", format_device_script(device_commands),
                                       FileAccess::kWorldReadable));

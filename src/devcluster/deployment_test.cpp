@@ -46,6 +46,14 @@ TEST_F(DeploymentTest, WritesLoadableSitesAndNeverOverwritesThem) {
   EXPECT_TRUE(has_error(generate_from_text(hosts), ErrorCode::kAlreadyExists));
 }
 
+TEST_F(DeploymentTest, ClientConfigurationHoldsNoKey) {
+  ASSERT_TRUE(is_ok(generate_from_text("primary a h\nprimary b i\nprimary c j\nprimary d k\n")));
+  const std::string client_text = require_value(read_host_file(options_.output_directory / "primary/client.toml"));
+  EXPECT_THAT(client_text, HasSubstr("h:7400"));
+  EXPECT_THAT(client_text, testing::Not(HasSubstr("_key")));
+  EXPECT_THAT(require_value(read_host_file(options_.output_directory / "primary/admin.toml")), HasSubstr("secret_key"));
+}
+
 TEST_F(DeploymentTest, InvalidHostListWritesNothing) {
   EXPECT_THAT(generate_from_text("primary a h\nsouth b h\n").get_error().message, HasSubstr("hosts:2"));
   EXPECT_THAT(generate_from_text("primary a h flash=/dev/x\n").get_error().message, HasSubstr("both flash and disk"));

@@ -41,21 +41,12 @@ class SocketConnection final : public Connection {
   }
 
   // `server_host` is empty on the server's side.
-  Task<Status> start_tls(asio::ssl::context& context, std::string server_host, Deadline deadline) {
-    const auto role = server_host.empty() ? TlsStream::Role::kServer : TlsStream::Role::kClient;
-    tls_ = std::make_shared<TlsStream>(std::move(*socket_), context, role);
+  Task<Status> start_tls(asio::ssl::context& context, std::optional<std::string> server_host, Deadline deadline) {
+    tls_ = std::make_shared<TlsStream>(std::move(*socket_), context);
     socket_ = {tls_, &tls_->lowest_layer()};
-    if (!server_host.empty()) {
-      if (SSL_set1_host(tls_->get_session(), server_host.c_str()) != 1) {
-        co_return make_error(ErrorCode::kInvalidArgument, "invalid host name {}", server_host);
-      }
-      SSL_set_tlsext_host_name(tls_->get_session(), server_host.c_str());
-    }
-    const Status status = co_await run_with_deadline(clock_, deadline, tls_->run_handshake());
+    const Status status = co_await run_with_deadline(clock_, deadline, tls_->run_handshake(std::move(server_host)));
     if (status.is_ok()) co_return status;
-    const bool is_trusted = SSL_get_verify_result(tls_->get_session()) == X509_V_OK;
-    co_return make_error(is_trusted ? status.get_error().code : ErrorCode::kUnauthenticated,
-                         "TLS handshake with {} failed: {}", peer_address_, status.get_error().message);
+    co_return add_context(status.get_error(), fmt::format("TLS handshake with {} failed", peer_address_));
   }
 
   Task<Result<Request>> read_request(Deadline deadline) override {
@@ -247,7 +238,8 @@ Task<Result<std::unique_ptr<Connection>>> accept_connection(Clock& clock, TcpSoc
                                                             asio::ssl::context* tls_context,
                                                             Deadline handshake_deadline, Duration io_timeout) {
   auto connection = std::make_unique<SocketConnection>(clock, std::move(socket), io_timeout);
-  if (tls_context != nullptr) CO_RETURN_IF_ERROR(co_await connection->start_tls(*tls_context, "", handshake_deadline));
+  if (tls_context != nullptr)
+    CO_RETURN_IF_ERROR(co_await connection->start_tls(*tls_context, std::nullopt, handshake_deadline));
   co_return std::move(connection);
 }
 

@@ -11,6 +11,7 @@
 
 #include "base/scope_exit.h"
 #include "io/asio_operation.h"
+#include "io/host_and_port.h"
 #include "io/tcp_sockets.h"
 
 namespace paldera {
@@ -39,6 +40,15 @@ Task<Status> run_operation(ConnectionPointer connection, Initiate initiate) {
   co_return Status{};
 }
 
+Task<Status> run_handshake(ConnectionPointer connection, std::string address) {
+  CO_ASSIGN_OR_RETURN(const HostAndPort member, parse_host_and_port(address));
+  SSL* const session = connection->stream.native_handle();
+  CO_RETURN_IF_ERROR(require_server_host(session, member.host));
+  const Status status = co_await run_operation(
+      connection, [&](auto handler) { connection->stream.async_handshake(asio::ssl::stream_base::client, handler); });
+  co_return status.is_ok() ? status : add_verification_failure(status.get_error(), session, member.host);
+}
+
 // An idle connection becomes readable only when the member closes it.
 bool is_closed_by_peer(HttpConnection& connection) {
   pollfd descriptor{.fd = connection.stream.next_layer().native_handle(), .events = POLLIN};
@@ -48,9 +58,7 @@ bool is_closed_by_peer(HttpConnection& connection) {
 class BeastConnectionPool final : public EtcdConnectionPool {
  public:
   BeastConnectionPool(asio::io_context& io_context, std::shared_ptr<asio::ssl::context> tls_context)
-      : io_context_(io_context), tls_context_(std::move(tls_context)) {
-    tls_context_->set_verify_mode(asio::ssl::verify_peer);
-  }
+      : io_context_(io_context), tls_context_(std::move(tls_context)) {}
 
   Task<Result<HttpReply>> post_request(std::string address, std::string target, std::string body,
                                        bool& was_sent) override {
@@ -62,9 +70,7 @@ class BeastConnectionPool final : public EtcdConnectionPool {
     if (!connection) {
       CO_ASSIGN_OR_RETURN(TcpSocket socket, co_await connect_socket(io_context_, address));
       connection = std::make_shared<HttpConnection>(std::move(socket), *tls_context_);
-      CO_RETURN_IF_ERROR(co_await run_operation(connection, [&](auto handler) {
-        connection->stream.async_handshake(asio::ssl::stream_base::client, handler);
-      }));
+      CO_RETURN_IF_ERROR(co_await run_handshake(connection, address));
     }
 
     connection->request = {http::verb::post, target, 11, std::move(body)};

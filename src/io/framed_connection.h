@@ -38,6 +38,8 @@ class FramedConnection final : public Connection {
   void confirm_requests(std::uint64_t serial) override { sender_->release_spliced_buffers(serial); }
   std::size_t get_queued_bytes() const override { return sender_->get_queued_bytes(); }
   std::string get_peer_address() const override { return peer_address_; }
+  std::string get_channel_binding() const override { return channel_binding_; }
+  void set_channel_binding(std::string binding) { channel_binding_ = std::move(binding); }
 
   Task<Result<FrameSizes>> peek_frame_sizes() override {
     if (!next_sizes_) {
@@ -116,6 +118,7 @@ class FramedConnection final : public Connection {
 
   std::shared_ptr<FrameSender<Stream>> sender_;
   std::string peer_address_;
+  std::string channel_binding_;
   Buffer prefix_ = Buffer::allocate(kPrefixBytes);
   Buffer staging_ = Buffer::allocate(kStagingBytes);
   ByteSpan staged_;

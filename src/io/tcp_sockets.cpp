@@ -136,4 +136,20 @@ Result<std::shared_ptr<asio::ssl::context>> create_tls_context(const TlsMaterial
   }
 }
 
+Status require_server_host(SSL* session, const std::string& host) {
+  if (host.empty() || SSL_set1_host(session, host.c_str()) != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid host name '{}'", host);
+  }
+  SSL_set_tlsext_host_name(session, host.c_str());
+  SSL_set_verify(session, SSL_VERIFY_PEER, nullptr);
+  return {};
+}
+
+Error add_verification_failure(Error error, SSL* session, std::string_view host) {
+  if (const long result = SSL_get_verify_result(session); result != X509_V_OK) {
+    error.message += fmt::format(": {}, for host {}", X509_verify_cert_error_string(result), host);
+  }
+  return error;
+}
+
 }  // namespace paldera

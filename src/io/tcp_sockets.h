@@ -28,5 +28,10 @@ Task<Result<TcpSocket>> connect_socket(boost::asio::io_context& io_context, std:
 
 // A context that presents `tls.certificate` if there is one, and trusts only `tls.ca_certificate`.
 Result<std::shared_ptr<boost::asio::ssl::context>> create_tls_context(const TlsMaterial& tls);
+// Makes the handshake of the client `session` fail unless the server's certificate is trusted and names `host`, which
+// is a DNS name or an IP address.
+Status require_server_host(SSL* session, const std::string& host);
+// Adds why the certificate was refused, if it was, to the `error` of a handshake.
+Error add_verification_failure(Error error, SSL* session, std::string_view host);
 
 }  // namespace paldera

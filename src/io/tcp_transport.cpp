@@ -7,6 +7,7 @@
 #include "base/task_group.h"
 #include "io/clock.h"
 #include "io/framed_connection.h"
+#include "io/host_and_port.h"
 #include "io/tls_stream.h"
 
 namespace paldera {
@@ -25,8 +26,9 @@ CongestionControl choose_congestion_control(const TlsContext& tls_context) {
   return tls_context ? CongestionControl::kHostDefault : CongestionControl::kUnpaced;
 }
 
-// Runs the TLS handshake first if `tls_context` is not null.
-Task<ConnectionResult> create_connection(TcpSocket socket, TlsContext tls_context, TlsStream::Role role) {
+// Runs the TLS handshake first if `tls_context` is not null, as a client if there is a `server_host`.
+Task<ConnectionResult> create_connection(TcpSocket socket, TlsContext tls_context,
+                                         std::optional<std::string> server_host) {
   boost::system::error_code ignored;
   const asio::ip::tcp::endpoint endpoint = socket.remote_endpoint(ignored);
   std::string peer_address = fmt::format("{}:{}", endpoint.address().to_string(), endpoint.port());
@@ -35,12 +37,15 @@ Task<ConnectionResult> create_connection(TcpSocket socket, TlsContext tls_contex
     co_return std::make_unique<FramedConnection<TcpSocket>>(std::make_shared<TcpSocket>(std::move(socket)),
                                                             std::move(peer_address));
   }
-  auto stream = std::make_shared<TlsStream>(std::move(socket), *tls_context, role);
+  auto stream = std::make_shared<TlsStream>(std::move(socket), *tls_context);
   // Owns the stream from here on, so that a cancelled handshake closes it.
   auto connection = std::make_unique<FramedConnection<TlsStream>>(stream, peer_address);
-  if (const Status status = co_await stream->run_handshake(); !status.is_ok()) {
-    co_return add_context(status.get_error(), fmt::format("TLS handshake with {} failed", peer_address));
+  if (const Status status = co_await stream->run_handshake(std::move(server_host)); !status.is_ok()) {
+    // A refused certificate is a fault of one address, so callers try their others.
+    co_return make_error(ErrorCode::kUnavailable, "TLS handshake with {} failed: {}", peer_address,
+                         status.get_error().message);
   }
+  connection->set_channel_binding(stream->export_channel_binding());
   co_return std::move(connection);
 }
 
@@ -71,7 +76,7 @@ class TcpListener final : public Listener {
     EvictionQueue::Entry entry;
     ConnectionResult connection = co_await handshakes_.run_task(
         entry, run_with_deadline(clock_, clock_.get_deadline(kTlsHandshakeTimeout),
-                                 create_connection(std::move(socket), tls_context_, TlsStream::Role::kServer)));
+                                 create_connection(std::move(socket), tls_context_, std::nullopt)));
     if (connection.is_ok()) connections_.push(*std::move(connection));
   }
 
@@ -98,13 +103,14 @@ class TcpTransport final : public Transport {
   }
 
   Task<ConnectionResult> open_connection(std::string address, TlsMaterial tls) override {
+    CO_ASSIGN_OR_RETURN(const HostAndPort server, parse_host_and_port(address));
     TlsContext& tls_context = client_contexts_[tls.ca_certificate];
     if (!tls_context && !tls.ca_certificate.empty()) {
       CO_ASSIGN_OR_RETURN(tls_context, create_tls_context({.ca_certificate = tls.ca_certificate}));
     }
     CO_ASSIGN_OR_RETURN(TcpSocket socket,
                         co_await connect_socket(io_context_, address, choose_congestion_control(tls_context)));
-    co_return co_await create_connection(std::move(socket), tls_context, TlsStream::Role::kClient);
+    co_return co_await create_connection(std::move(socket), tls_context, server.host);
   }
 
  private:

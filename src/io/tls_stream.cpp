@@ -12,6 +12,7 @@ namespace asio = boost::asio;
 using boost::system::error_code;
 
 constexpr std::size_t kReadBufferBytes = 128 * kKiB;
+constexpr std::size_t kChannelBindingBytes = 32;
 
 // A BIO that appends to the std::string in its data pointer.
 const BIO_METHOD* get_string_output_method() {
@@ -30,7 +31,7 @@ const BIO_METHOD* get_string_output_method() {
 
 }  // namespace
 
-TlsStream::TlsStream(TcpSocket socket, asio::ssl::context& context, Role role)
+TlsStream::TlsStream(TcpSocket socket, asio::ssl::context& context)
     : socket_(std::move(socket)), session_(SSL_new(context.native_handle()), &SSL_free) {
   socket_.non_blocking(true, read_error_);
   BIO* const input = BIO_new_socket(socket_.native_handle(), BIO_NOCLOSE);
@@ -43,15 +44,15 @@ TlsStream::TlsStream(TcpSocket socket, asio::ssl::context& context, Role role)
   SSL_set_default_read_buffer_len(session_.get(), kReadBufferBytes);
   SSL_set_mode(session_.get(), SSL_MODE_RELEASE_BUFFERS);
   SSL_set_options(session_.get(), SSL_OP_NO_RENEGOTIATION);
-  if (role == Role::kClient) {
-    SSL_set_verify(session_.get(), SSL_VERIFY_PEER, nullptr);
+}
+
+Task<Status> TlsStream::run_handshake(std::optional<std::string> server_host) {
+  if (server_host) {
+    CO_RETURN_IF_ERROR(require_server_host(session_.get(), *server_host));
     SSL_set_connect_state(session_.get());
   } else {
     SSL_set_accept_state(session_.get());
   }
-}
-
-Task<Status> TlsStream::run_handshake() {
   const std::shared_ptr<TlsStream> self = shared_from_this();
   error_code error = read_error_;
   while (!error) {
@@ -67,7 +68,18 @@ Task<Status> TlsStream::run_handshake() {
               socket_.async_wait(TcpSocket::wait_read, std::move(handler));
             })).error;
   }
-  co_return Error{ErrorCode::kUnavailable, error.message()};
+  const bool is_trusted = SSL_get_verify_result(session_.get()) == X509_V_OK;
+  co_return add_verification_failure(
+      {is_trusted ? ErrorCode::kUnavailable : ErrorCode::kUnauthenticated, error.message()}, session_.get(),
+      server_host.value_or(""));
+}
+
+std::string TlsStream::export_channel_binding() {
+  constexpr std::string_view kLabel = "EXPORTER-Channel-Binding";
+  std::string binding(kChannelBindingBytes, '\0');
+  CHECK(SSL_export_keying_material(session_.get(), reinterpret_cast<unsigned char*>(binding.data()), binding.size(),
+                                   kLabel.data(), kLabel.size(), nullptr, 0, 0) == 1);
+  return binding;
 }
 
 error_code TlsStream::encrypt_bytes(asio::const_buffer plaintext) {

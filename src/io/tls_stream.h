@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/units.h"
@@ -14,14 +15,13 @@ namespace paldera {
 // for each 16 KiB record; this one moves many records in each. One read and one write may be in progress at a time.
 class TlsStream : public std::enable_shared_from_this<TlsStream> {
  public:
-  // A client verifies the server's certificate against the authority of `context`.
-  enum class Role { kClient, kServer };
+  TlsStream(TcpSocket socket, boost::asio::ssl::context& context);
 
-  TlsStream(TcpSocket socket, boost::asio::ssl::context& context, Role role);
-
-  Task<Status> run_handshake();
-  // For further settings before the handshake, and for its verification result.
-  SSL* get_session() { return session_.get(); }
+  // Runs the server's side without `server_host`. A client fails with kUnauthenticated unless an authority of the
+  // context has issued the server's certificate for `server_host`.
+  Task<Status> run_handshake(std::optional<std::string> server_host);
+  // A secret that only the two ends of this session share (RFC 9266). Requires a completed handshake.
+  std::string export_channel_binding();
 
   auto get_executor() { return socket_.get_executor(); }
   TcpSocket& lowest_layer() { return socket_; }  // NOLINT(readability-identifier-naming): Asio's name.

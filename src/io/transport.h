@@ -49,6 +49,8 @@ class Connection {
   // Waits for the next frame, and allocates no memory for it. Counts as a call of receive_frame().
   virtual Task<Result<FrameSizes>> peek_frame_sizes() = 0;
   virtual std::string get_peer_address() const = 0;
+  // Equal at both ends of one TLS session, and different on the two sides of a relay. Empty without TLS.
+  virtual std::string get_channel_binding() const { return {}; }
 };
 
 class Listener {
@@ -57,7 +59,8 @@ class Listener {
   virtual Task<Result<std::unique_ptr<Connection>>> accept_connection() = 0;
 };
 
-// PEM text. Empty strings mean no TLS. A connecting side needs only `ca_certificate`.
+// PEM text. Empty strings mean no TLS. A connecting side needs only `ca_certificate`, and requires a
+// certificate for the host that it connects to.
 struct TlsMaterial {
   std::string ca_certificate;
   std::string certificate;

@@ -6,6 +6,8 @@
 #include "base/path.h"
 #include "manager/site_record.h"
 #include "rpc/audited_method.h"
+#include "rpc/conversions.h"
+#include "topology/server_calls.h"
 
 namespace paldera {
 namespace {
@@ -55,8 +57,14 @@ KeyStore::KeyStore(ServerContext context, std::function<void()> on_change)
         co_return response;
       });
   register_audited_method<pb::RevokeKey>(context.rpc_server, [this](CallContext& call, const auto& request) {
-    return revoke_key(request.access_key(), call.deadline);
+    return revoke_key(request, call.principal->is_server() && request.has_peer_record(), call.deadline);
   });
+  context.rpc_server.register_method<pb::ApplyRevocation>(
+      Access::kServer,
+      [this](CallContext&, pb::ApplyRevocation::Request request) -> Task<Result<pb::ApplyRevocation::Response>> {
+        context_.key_ring.update_key(request.key());
+        co_return pb::ApplyRevocation::Response{};
+      });
   context.rpc_server.register_method<pb::ListKeys>(
       Access::kAdmin, [this](CallContext& call, const auto&) { return list_keys(call.deadline); });
 }
@@ -162,7 +170,7 @@ Task<Result<pb::CreateKey::Response>> KeyStore::create_key(pb::AccessKey key, De
   co_return response;
 }
 
-Task<Result<pb::RevokeKey::Response>> KeyStore::revoke_key(std::string access_key, Deadline deadline) {
+Task<Result<pb::AccessKey>> KeyStore::find_key(std::string access_key, Deadline deadline) {
   if (access_key == kAdminAccessKey || access_key == kServerAccessKey) {
     co_return make_error(ErrorCode::kInvalidArgument, "{} is built in and changes only with the cluster secret",
                          access_key);
@@ -170,14 +178,46 @@ Task<Result<pb::RevokeKey::Response>> KeyStore::revoke_key(std::string access_ke
   if (!records_.contains(access_key)) CO_RETURN_IF_ERROR(co_await reload_keys(deadline));
   const auto found = records_.find(access_key);
   if (found == records_.end()) co_return make_error(ErrorCode::kNotFound, "no access key {}", access_key);
-  pb::AccessKey key = found->second.key;
+  co_return found->second.key;
+}
+
+// A server that is down learns of the revocation from its first heartbeat.
+Task<Status> KeyStore::apply_revocation_at_servers(const pb::AccessKey& key, Deadline deadline) {
+  pb::ApplyRevocation::Request request;
+  *request.mutable_key() = key;
+  const auto apply_at_server = [&](ServerId server_id) -> Task<Status> {
+    const auto response = co_await run_until_server_down(
+        context_.view, server_id, context_.rpc_client.call_method<pb::ApplyRevocation>(server_id, request, deadline));
+    co_return context_.view.is_server_down(server_id) ? Status{} : to_status(response);
+  };
+  std::vector<Task<Status>> calls;
+  for (const pb::ServerInfo& server : context_.view.get_map().servers()) {
+    if (server.format_version() >= 2) calls.push_back(apply_at_server(ServerId{server.server_id()}));
+  }
+  for (const Status& status : co_await wait_for_all(std::move(calls))) CO_RETURN_IF_ERROR(status);
+  co_return Status{};
+}
+
+Task<Result<pb::RevokeKey::Response>> KeyStore::revoke_key(pb::RevokeKey::Request request, bool is_from_peer,
+                                                           Deadline deadline) {
+  pb::AccessKey key = request.peer_record();
+  if (!is_from_peer) {
+    CO_ASSIGN_OR_RETURN(key, co_await find_key(request.access_key(), deadline));
+  }
   key.set_is_revoked(true);
   CO_RETURN_IF_ERROR(co_await merge_keys({key}, deadline));
   // An etcd member persists that an entry is committed only with the next entry. Without one, a recovery from that
   // member's directory would drop the revocation. A conflict means that another write has followed.
-  (void)co_await overwrite_entry(context_.coordinator, kBarrierKey, access_key,
+  (void)co_await overwrite_entry(context_.coordinator, kBarrierKey, key.access_key(),
                                  std::min(deadline, get_attempt_deadline()));
-  co_return pb::RevokeKey::Response{};
+  CO_RETURN_IF_ERROR(co_await apply_revocation_at_servers(key, deadline));
+  pb::RevokeKey::Response response;
+  if (!is_from_peer && revoke_at_peer_) {
+    // The caller must still be waiting when the peer turns out to be silent.
+    const TimePoint now = context_.runtime.clock.get_time();
+    *response.mutable_peer_status() = to_proto(co_await revoke_at_peer_(key, now + (deadline - now) * 3 / 4));
+  }
+  co_return response;
 }
 
 Task<Result<pb::ListKeys::Response>> KeyStore::list_keys(Deadline deadline) {

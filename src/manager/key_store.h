@@ -10,6 +10,9 @@
 
 namespace paldera {
 
+// Succeeds once the peer site refuses the revoked key.
+using PeerRevocation = std::function<Task<Status>(pb::AccessKey key, Deadline deadline)>;
+
 // The access key records in the coordinator, one entry each, and their way into this server's KeyRing.
 class KeyStore {
  public:
@@ -22,6 +25,7 @@ class KeyStore {
   Task<Status> wait_for_reload();
 
   Task<Status> merge_keys(std::vector<pb::AccessKey> keys, Deadline deadline);
+  void set_peer_revocation(PeerRevocation revoke_at_peer) { revoke_at_peer_ = std::move(revoke_at_peer); }
 
   // The KeyRing has every change up to this coordinator revision.
   std::int64_t get_revision() const { return revision_; }
@@ -36,7 +40,10 @@ class KeyStore {
   };
 
   Task<Result<pb::CreateKey::Response>> create_key(pb::AccessKey key, Deadline deadline);
-  Task<Result<pb::RevokeKey::Response>> revoke_key(std::string access_key, Deadline deadline);
+  Task<Result<pb::RevokeKey::Response>> revoke_key(pb::RevokeKey::Request request, bool is_from_peer,
+                                                   Deadline deadline);
+  Task<Result<pb::AccessKey>> find_key(std::string access_key, Deadline deadline);
+  Task<Status> apply_revocation_at_servers(const pb::AccessKey& key, Deadline deadline);
   Task<Result<pb::ListKeys::Response>> list_keys(Deadline deadline);
   Task<Status> reload_keys(Deadline deadline);
   // Stores `key` unless its record exists and `key` does not revoke it.
@@ -46,6 +53,7 @@ class KeyStore {
 
   ServerContext context_;
   std::function<void()> on_change_;
+  PeerRevocation revoke_at_peer_;
   std::map<std::string, Record> records_;  // As of this server's last reload.
   std::int64_t records_revision_ = 0;
   std::int64_t revision_ = 0;

@@ -109,6 +109,9 @@ class ManagerServiceImpl final : public ManagerService {
   Task<Status> merge_keys(std::vector<pb::AccessKey> keys, Deadline deadline) override {
     return key_store_.merge_keys(std::move(keys), deadline);
   }
+  void set_peer_revocation(PeerRevocation revoke_at_peer) override {
+    key_store_.set_peer_revocation(std::move(revoke_at_peer));
+  }
 
  private:
   void register_methods() {

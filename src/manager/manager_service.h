@@ -66,6 +66,8 @@ class ManagerService {
   virtual std::int64_t get_key_revision() const = 0;
   // Stores key records of the peer site. A revocation is never undone.
   virtual Task<Status> merge_keys(std::vector<pb::AccessKey> keys, Deadline deadline) = 0;
+  // `revoke_at_peer` runs for each revocation that a user requests here, and succeeds once the peer site has it too.
+  virtual void set_peer_revocation(std::function<Task<Status>(pb::AccessKey, Deadline)> revoke_at_peer) = 0;
 };
 
 }  // namespace paldera

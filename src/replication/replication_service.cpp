@@ -38,6 +38,9 @@ ReplicationService::ReplicationService(ServerContext context, ShardRouter& route
   register_copy_check_method(context, clients_);
   register_shard_methods();
   metadata_service.set_read_gate(std::bind_front(&ReplicationService::wait_for_first_comparison, this));
+  manager_service.set_peer_revocation([this](pb::AccessKey key, Deadline deadline) {
+    return run_with_deadline(context_.runtime.clock, deadline, revoke_key_at_peer(std::move(key)));
+  });
   metadata_service.set_read_observer(std::bind_front(&LinkShares::record_read, &link_shares_));
   metadata_service.get_shard_host().add_leader_task([this](const std::shared_ptr<ShardLeader>& leader) {
     return run_in_role(pb::SITE_ROLE_REPLICA,
@@ -207,6 +210,16 @@ Task<void> ReplicationService::replicate_keys() {
     has_failed = !status.is_ok();
     co_await clock.sleep_for(kKeyCopyInterval);
   }
+}
+
+Task<Status> ReplicationService::revoke_key_at_peer(pb::AccessKey key) {
+  const pb::SiteRole role = context_.view.get_map().role();
+  if (role == pb::SITE_ROLE_STANDALONE || role == pb::SITE_ROLE_PROMOTED) co_return Status{};
+  pb::RevokeKey::Request request;
+  request.set_access_key(key.access_key());
+  *request.mutable_peer_record() = std::move(key);
+  CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
+  co_return to_status(co_await peer_client->call_site<pb::RevokeKey>(request));
 }
 
 Task<Status> ReplicationService::copy_keys() {

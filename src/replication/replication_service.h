@@ -39,6 +39,7 @@ class ReplicationService {
   Task<Result<pb::GetReplicationStatus::Response>> read_board(const ActiveManager& manager);
   Task<void> replicate_keys();
   Task<Status> copy_keys();
+  Task<Status> revoke_key_at_peer(pb::AccessKey key);
 
   ServerContext context_;
   ShardRouter& router_;

@@ -9,7 +9,9 @@ namespace paldera {
 namespace {
 
 constexpr std::uint32_t kProtocolVersion = 1;
-constexpr std::size_t kNonceBytes = 16;
+constexpr std::size_t kNonceBytes = 32;
+// A program of format 1 sends a nonce of this size, and does not sign the channel binding.
+constexpr std::size_t kUnboundNonceBytes = 16;
 constexpr std::size_t kMaxHandshakeFrameBytes = 1024;
 constexpr std::size_t kMaxAccessKeyBytes = 128;
 
@@ -19,11 +21,15 @@ Task<Result<Message>> receive_message(Connection& connection) {
   co_return parse_message<Message>(frame.header);
 }
 
-std::string sign_handshake(std::string_view role, const std::string& secret_key, const pb::ServerGreeting& greeting,
-                           const std::string& client_nonce) {
+// Both nonces are signed, so a relay that shortens one to avoid the channel binding invalidates the signature.
+std::string sign_handshake(std::string_view role, const std::string& secret_key, const Connection& connection,
+                           const pb::ServerGreeting& greeting, const std::string& client_nonce) {
+  const bool is_bound = greeting.nonce().size() != kUnboundNonceBytes && client_nonce.size() != kUnboundNonceBytes;
+  const std::string binding = connection.get_channel_binding();
+  const std::string prefix = is_bound ? fmt::format("bound:{}:{}", binding.size(), binding) : "";
   return Hmac(secret_key)
-      .sign_message(fmt::format("{}:{}:{}:{}{}", role, greeting.server_id(), greeting.nonce().size(), greeting.nonce(),
-                                client_nonce));
+      .sign_message(fmt::format("{}{}:{}:{}:{}{}", prefix, role, greeting.server_id(), greeting.nonce().size(),
+                                greeting.nonce(), client_nonce));
 }
 
 Status check_protocol_version(std::uint32_t version) {
@@ -36,13 +42,13 @@ Error make_long_key_error() {
 }
 
 // Returns the client's secret key.
-Task<Result<std::string>> verify_client_proof(KeyRing& key_ring, const pb::ServerGreeting& greeting,
-                                              const pb::ClientProof& proof) {
+Task<Result<std::string>> verify_client_proof(KeyRing& key_ring, const Connection& connection,
+                                              const pb::ServerGreeting& greeting, const pb::ClientProof& proof) {
   CO_RETURN_IF_ERROR(check_protocol_version(proof.protocol_version()));
   if (proof.access_key().size() > kMaxAccessKeyBytes) co_return make_long_key_error();
   const CredentialCheck check = [&](const Credentials& candidate) {
     return are_signatures_equal(proof.signature(),
-                                sign_handshake("client", candidate.secret_key, greeting, proof.nonce()));
+                                sign_handshake("client", candidate.secret_key, connection, greeting, proof.nonce()));
   };
   CO_ASSIGN_OR_RETURN(Credentials credentials, co_await key_ring.authenticate_key(proof.access_key(), check));
   co_return std::move(credentials.secret_key);
@@ -63,13 +69,13 @@ Task<Status> authenticate_to_server(Connection& connection, Random& random, Cred
   proof.set_protocol_version(kProtocolVersion);
   proof.set_access_key(credentials.access_key);
   proof.set_nonce(random.generate_bytes(kNonceBytes));
-  proof.set_signature(sign_handshake("client", credentials.secret_key, greeting, proof.nonce()));
+  proof.set_signature(sign_handshake("client", credentials.secret_key, connection, greeting, proof.nonce()));
   connection.send_frame(proof.SerializeAsString(), {});
 
   CO_ASSIGN_OR_RETURN(const auto reply, co_await receive_message<pb::ServerProof>(connection));
   CO_RETURN_IF_ERROR(from_proto(reply.status()));
   if (!are_signatures_equal(reply.signature(),
-                            sign_handshake("server", credentials.secret_key, greeting, proof.nonce()))) {
+                            sign_handshake("server", credentials.secret_key, connection, greeting, proof.nonce()))) {
     co_return make_error(ErrorCode::kUnauthenticated, "{} does not know the cluster secret",
                          connection.get_peer_address());
   }
@@ -85,11 +91,11 @@ Task<Status> authenticate_client(Connection& connection, Random& random, KeyRing
   connection.send_frame(greeting.SerializeAsString(), {});
 
   CO_ASSIGN_OR_RETURN(const auto proof, co_await receive_message<pb::ClientProof>(connection));
-  const Result<std::string> secret_key = co_await verify_client_proof(key_ring, greeting, proof);
+  const Result<std::string> secret_key = co_await verify_client_proof(key_ring, connection, greeting, proof);
   const Status status = secret_key.is_ok() ? admit_connection(proof.access_key()) : to_status(secret_key);
   pb::ServerProof reply;
   *reply.mutable_status() = to_proto(status);
-  if (status.is_ok()) reply.set_signature(sign_handshake("server", *secret_key, greeting, proof.nonce()));
+  if (status.is_ok()) reply.set_signature(sign_handshake("server", *secret_key, connection, greeting, proof.nonce()));
   connection.send_frame(reply.SerializeAsString(), {});
   co_return status;
 }
