@@ -1,2 +1,6 @@
 paldera_add_module(server DEPENDS paldera_hardware paldera_relocation paldera_status paldera_s3)
 set_source_files_properties(process_service.cpp PROPERTIES COMPILE_DEFINITIONS PALDERA_VERSION="${PROJECT_VERSION}")
+
+add_executable(chunk_load_benchmark chunk_load_benchmark.cpp)
+target_compile_options(chunk_load_benchmark PRIVATE ${PALDERA_WARNINGS})
+target_link_libraries(chunk_load_benchmark PRIVATE paldera_server)
