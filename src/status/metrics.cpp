@@ -67,6 +67,15 @@ void add_health_metrics(MetricSet& metrics, const pb::SiteStatus& status, const 
   metrics.add_gauge("quarantined_bytes", "Raw bytes of the quarantined chunks.", alerts.quarantined_bytes);
   metrics.add_gauge("full_state_directories", "Servers whose state directory is full.",
                     alerts.full_server_names.size());
+  std::uint64_t set_aside_store_count = 0;
+  std::uint64_t store_damage_count = 0;
+  for (const pb::ServerStatus& server : status.servers()) {
+    set_aside_store_count += server.load().set_aside_store_count();
+    store_damage_count += server.load().store_damage_count();
+  }
+  metrics.add_gauge("set_aside_stores", "Damaged metadata stores that are being replaced.", set_aside_store_count);
+  metrics.add_gauge("store_damage_events", "Damaged metadata stores and diverged replicas since the servers started.",
+                    store_damage_count);
   const pb::RepairProgress& repair = status.repair();
   metrics.add_gauge("lost_segments", "Segments with fewer than k available chunks.", repair.lost_segment_count());
   metrics.add_gauge("repair_blocked_segments", "Segments for whose rebuilt chunk no server has space.",
