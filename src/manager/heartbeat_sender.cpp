@@ -49,7 +49,8 @@ Task<void> HeartbeatSender::run_heartbeat_loop(HeartbeatSources sources, Coalesc
 
 Task<Status> HeartbeatSender::send_heartbeat(const HeartbeatSources& sources) {
   const std::int64_t term = components_.election.get_manager().term();
-  const pb::ServerLoad load = components_.chunk_store.get_load();
+  pb::ServerLoad load = components_.chunk_store.get_load();
+  sources.complete_load(load);
   const TimePoint start_time = context_.runtime.clock.get_time();
   const Deadline deadline = start_time + kResponseTimeoutFactor * context_.view.get_failure_timeout();
   CO_ASSIGN_OR_RETURN(auto response, co_await components_.election.call_manager<pb::SendHeartbeat>(

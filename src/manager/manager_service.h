@@ -39,6 +39,8 @@ struct HeartbeatSources {
   std::function<std::vector<pb::ShardSummary>()> get_shard_summaries;
   // True once the segment tables reflect the chunks that this process and its present devices really hold.
   std::function<bool()> is_reconciled;
+  // Sets the fields that the chunk store does not know.
+  std::function<void(pb::ServerLoad&)> complete_load = [](pb::ServerLoad&) {};
 };
 
 // Runs on every server: sends heartbeats, keeps the ClusterView and the KeyRing current, serves GetClusterMap and the

@@ -55,7 +55,12 @@ class NodeImpl final : public Node {
           rpc_server_->start_listener(address, options.wan_tls, redirect_pacer_ ? &*redirect_pacer_ : nullptr));
     }
     manager_service_->start_service({.get_shard_summaries = [this] { return metadata_service_->get_shard_summaries(); },
-                                     .is_reconciled = [this] { return repair_service_->is_reconciled(); }});
+                                     .is_reconciled = [this] { return repair_service_->is_reconciled(); },
+                                     .complete_load =
+                                         [this](pb::ServerLoad& load) {
+                                           load.set_is_state_directory_full(is_state_directory_full_);
+                                           repair_service_->fill_quarantine_usage(load);
+                                         }});
     tasks_.spawn_task(start_replicas());
     co_return Status{};
   }
@@ -72,6 +77,7 @@ class NodeImpl final : public Node {
     manager_service_->update_configured_map(std::move(options.configured_map));
     co_return Status{};
   }
+  void set_state_directory_full(bool is_full) override { is_state_directory_full_ = is_full; }
   Task<Error> wait_for_fatal_error() override { return fatal_error_.take_value(); }
 
  private:
@@ -112,6 +118,7 @@ class NodeImpl final : public Node {
   std::optional<HardwareService> hardware_service_;
   std::optional<ReplicationService> replication_service_;
   std::optional<RelocationService> relocation_service_;
+  bool is_state_directory_full_ = false;
   Promise<Error> fatal_error_;
   TaskGroup tasks_;
 };

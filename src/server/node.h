@@ -50,6 +50,8 @@ class Node {
   virtual std::int64_t get_key_revision() const = 0;
   // Applies the devices and the configured map of `options` while the node runs. See ChunkStore::reconfigure_devices().
   virtual Task<Status> reconfigure_node(NodeOptions options) = 0;
+  // The heartbeats report it to admission control.
+  virtual void set_state_directory_full(bool is_full) = 0;
   // Completes if the node must not continue: its configuration contradicts the settings that the site has stored, or
   // the server was removed from the site.
   virtual Task<Error> wait_for_fatal_error() = 0;

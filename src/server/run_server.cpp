@@ -12,6 +12,7 @@
 #include "security/audit_log.h"
 #include "server/etcd_recovery.h"
 #include "server/process_service.h"
+#include "server/state_space_monitor.h"
 #include "status/status_server.h"
 
 namespace paldera {
@@ -69,6 +70,8 @@ Task<Result<std::unique_ptr<Node>>> start_node(NodeEnvironment environment, Node
 Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
   const Runtime runtime = loop.get_runtime();
   CO_RETURN_IF_ERROR(create_host_directories(setup.server.state_directory));
+  // Before the store opens. The monitor repeats it after a failure.
+  std::ignore = adjust_state_reserve(setup.server.state_directory, setup.site.metadata_memory_bytes);
   AuditLog audit_log(loop, setup.server.state_directory / "audit.log");
   CO_ASSIGN_OR_RETURN(const auto store, open_rocksdb_store(loop, setup.server.state_directory / "metadata",
                                                            setup.site.metadata_memory_bytes));
@@ -93,6 +96,7 @@ Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
            setup.server.address);
   const Promise<Status> outcome;
   TaskGroup tasks;
+  tasks.spawn_task(monitor_state_space(loop, *node, setup.server.state_directory, setup.site.metadata_memory_bytes));
   tasks.spawn_task([&]() -> Task<void> { outcome.set_value(co_await node->wait_for_fatal_error()); });
   tasks.spawn_task([&]() -> Task<void> {
     co_await process_service.wait_for_restart_request();

@@ -1,0 +1,60 @@
+#include "server/state_space_monitor.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "server/host_files.h"
+
+namespace paldera {
+namespace {
+
+constexpr std::uint64_t kReserveBytes = 4 * kMiB;
+constexpr std::uint64_t kReserveStepBytes = kMiB;
+constexpr std::uint64_t kWatermarkMarginBytes = 8 * kMiB;
+
+}  // namespace
+
+Result<bool> adjust_state_reserve(const std::filesystem::path& state_directory, std::uint64_t metadata_memory_bytes) {
+  struct statvfs file_system{};
+  if (::statvfs(state_directory.c_str(), &file_system) != 0) return make_errno_error("examine", state_directory);
+  const std::uint64_t available_bytes = file_system.f_bavail * file_system.f_frsize;
+  // The memtables take up to half of the store's memory, so no flush lacks space above this.
+  const std::uint64_t watermark_bytes = metadata_memory_bytes / 2 + kWatermarkMarginBytes;
+  const bool has_inodes = file_system.f_files == 0 || file_system.f_favail > 0;
+  const bool is_full = available_bytes < watermark_bytes || !has_inodes;
+
+  const std::filesystem::path path = state_directory / "reserve";
+  struct stat attributes{};
+  const std::uint64_t reserved_bytes = ::stat(path.c_str(), &attributes) == 0 ? attributes.st_size : 0;
+  if (available_bytes < kReserveStepBytes / 2 && reserved_bytes > 0) {
+    const auto size = static_cast<off_t>(reserved_bytes - std::min(reserved_bytes, kReserveStepBytes));
+    if (::truncate(path.c_str(), size) != 0) return make_errno_error("truncate", path);
+  } else if (reserved_bytes < kReserveBytes && !is_full && available_bytes >= watermark_bytes + kReserveBytes) {
+    ASSIGN_OR_RETURN(const FileDescriptor file, open_host_file(path, O_WRONLY | O_CREAT));
+    errno = ::posix_fallocate(file.get(), 0, kReserveBytes);
+    if (errno != 0) return make_errno_error("allocate", path);
+  }
+  return is_full;
+}
+
+Task<void> monitor_state_space(EventLoop& loop, Node& node, std::filesystem::path state_directory,
+                               std::uint64_t metadata_memory_bytes) {
+  for (bool was_full = false;;) {
+    const Result<bool> is_full =
+        co_await loop.run_blocking([=] { return adjust_state_reserve(state_directory, metadata_memory_bytes); });
+    if (!is_full.is_ok()) {
+      log_debug("{}", is_full.get_error().message);  // The store and etcd report an unusable directory.
+    } else if (std::exchange(was_full, *is_full) != *is_full) {
+      log_warning("the state directory {} {}", state_directory.string(), was_full ? "is full" : "has space again");
+      node.set_state_directory_full(was_full);
+    }
+    co_await loop.get_runtime().clock.sleep_for(node.get_context().view.get_failure_timeout() / 2);
+  }
+}
+
+}  // namespace paldera
