@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "proto/replication.pb.h"
 #include "simulation/fault_injector.h"
+#include "simulation/simulator/name_workload.h"
 #include "simulation/simulator/operator_workload.h"
 #include "simulation/simulator/reader_workload.h"
 #include "simulation/simulator/rollback_phase.h"
@@ -142,6 +143,8 @@ class Scenario {
     TaskGroup workloads;
     for (WriterWorkload& writer : writers_) workloads.spawn_task(run_workload(writer, 80ms, faults));
     for (ReaderWorkload& reader : readers_) workloads.spawn_task(run_workload(reader, 50ms, faults));
+    NameWorkload names(*clients_.front(), *clients_.back(), model_, seed_);
+    if (options_.has_north) workloads.spawn_task(run_workload(names, 20ms, faults));
     // Every third seed also has an operator at each site, who uses the connection of its last client.
     std::deque<OperatorWorkload> operators;
     TaskGroup operations;
