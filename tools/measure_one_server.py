@@ -127,6 +127,11 @@ def measure_load(loads: list[Any], process_ids: list[int]) -> dict[str, Any]:
 def measure_server(stack: contextlib.ExitStack, options: argparse.Namespace) -> dict[str, Any]:
     directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
     cluster = generate_site(stack, directory, options.processes)
+    if options.io_loops is not None:
+        config = cluster.get_site_config()
+        config.write_text(
+            config.read_text().replace("\nrpc_memory =", f"\nio_loops = {options.io_loops}\nrpc_memory =")
+        )
     all_cores = os.sched_getaffinity(0)
     server_cores = set(sorted(all_cores)[: options.cores])
     other_cores = all_cores - server_cores or all_cores
@@ -159,6 +164,7 @@ def measure_server(stack: contextlib.ExitStack, options: argparse.Namespace) -> 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cores", type=int, default=8, help="cores of the server")
+    parser.add_argument("--io-loops", type=int, help="by default they follow the cores")
     parser.add_argument("--duration", type=int, default=60, help="measured seconds")
     parser.add_argument("--rate", type=float, default=0, help="GB/s of cells; by default as many as possible")
     parser.add_argument("--processes", type=int, choices=[1, 2, 4], default=1, help="servers that share the hardware")

@@ -29,7 +29,7 @@ Buffer Buffer::copy_from(ByteSpan bytes) {
 
 Buffer Buffer::get_slice(std::size_t offset, std::size_t size) const {
   CHECK(offset <= size_ && size <= size_ - offset);
-  return {std::shared_ptr<std::uint8_t>(bytes_, data() + offset), size};
+  return {std::shared_ptr<std::uint8_t>(bytes_, data() + offset), size, loop_tag_};
 }
 
 std::size_t get_total_size(const BufferList& buffers) {

@@ -18,6 +18,10 @@ inline ByteSpan as_byte_span(std::string_view text) {
   return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
 }
 
+// Names the I/O loop that filled a buffer, so that further work on its bytes finds them in the cache.
+enum class LoopTag : std::uint8_t {};
+inline constexpr LoopTag kNoLoopTag{};
+
 // A reference-counted slice of memory. Copies and slices share the bytes, which must not change once the buffer has
 // been passed to a device, a connection or another thread.
 class Buffer {
@@ -33,16 +37,22 @@ class Buffer {
   std::uint8_t* data() const { return bytes_.get(); }
   std::size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
-  operator ByteSpan() const { return {data(), size_}; }
-  std::string_view as_string_view() const { return {reinterpret_cast<const char*>(data()), size_}; }
+  operator ByteSpan() const { return {data(), size()}; }
+  std::string_view as_string_view() const { return {reinterpret_cast<const char*>(data()), size()}; }
 
   Buffer get_slice(std::size_t offset, std::size_t size) const;
 
+  // Slices inherit the tag.
+  LoopTag get_loop_tag() const { return loop_tag_; }
+  void set_loop_tag(LoopTag loop_tag) { loop_tag_ = loop_tag; }
+
  private:
-  Buffer(std::shared_ptr<std::uint8_t> bytes, std::size_t size) : bytes_(std::move(bytes)), size_(size) {}
+  Buffer(std::shared_ptr<std::uint8_t> bytes, std::size_t size, LoopTag loop_tag = kNoLoopTag)
+      : bytes_(std::move(bytes)), size_(size), loop_tag_(loop_tag) {}
 
   std::shared_ptr<std::uint8_t> bytes_;
-  std::size_t size_ = 0;
+  std::size_t size_ : 56 = 0;
+  LoopTag loop_tag_ : 8 = kNoLoopTag;
 };
 
 using BufferList = std::vector<Buffer>;

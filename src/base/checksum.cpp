@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <isa-l/crc64.h>
 
+#include <algorithm>
 #include <array>
 
 namespace paldera {
@@ -60,6 +61,14 @@ Checksum combine_checksums(Checksum first, Checksum second, std::uint64_t second
 
 Checksum extend_checksum_with_zeros(Checksum prefix_checksum, std::uint64_t zero_count) {
   return ~shift_remainder(~prefix_checksum, zero_count);
+}
+
+std::vector<Checksum> compute_piece_checksums(ByteSpan bytes) {
+  std::vector<Checksum> checksums;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kChecksumPieceBytes) {
+    checksums.push_back(compute_checksum(bytes.subspan(offset, std::min(kChecksumPieceBytes, bytes.size() - offset))));
+  }
+  return checksums;
 }
 
 std::string format_checksum(Checksum checksum) { return fmt::format("{:016x}", checksum); }

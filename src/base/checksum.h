@@ -18,6 +18,10 @@ Checksum compute_checksum(std::span<const Buffer> buffers, Checksum prefix_check
 Checksum combine_checksums(Checksum first, Checksum second, std::uint64_t second_size);
 // Returns the checksum of the bytes covered by `prefix_checksum` followed by `zero_count` zero bytes.
 Checksum extend_checksum_with_zeros(Checksum prefix_checksum, std::uint64_t zero_count);
+// The largest cell, and the unit in which flash stores and verifies chunks.
+inline constexpr std::size_t kChecksumPieceBytes = 256 * 1024;
+// Returns the checksum of each kChecksumPieceBytes of `bytes`, and of the rest.
+std::vector<Checksum> compute_piece_checksums(ByteSpan bytes);
 // 16 lowercase hexadecimal digits.
 std::string format_checksum(Checksum checksum);
 

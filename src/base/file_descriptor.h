@@ -20,6 +20,8 @@ class FileDescriptor {
   }
 
   int get() const { return descriptor_; }
+  // The caller then owns the descriptor.
+  [[nodiscard]] int release() { return std::exchange(descriptor_, -1); }
   bool is_open() const { return descriptor_ >= 0; }
 
  private:

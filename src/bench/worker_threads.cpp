@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "io/core_count.h"
+
 namespace paldera {
 namespace {
 
@@ -111,10 +113,6 @@ History WorkerThreads::take_history() {
   return history;
 }
 
-std::size_t get_default_thread_count() {
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return 1;
-  return std::max(CPU_COUNT(&cores) / 2, 1);
-}
+std::size_t get_default_thread_count() { return std::max<std::size_t>(count_usable_cores() / 2, 1); }
 
 }  // namespace paldera

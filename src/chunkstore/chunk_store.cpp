@@ -4,6 +4,7 @@
 #include "chunkstore/flash_copy.h"
 #include "chunkstore/read_ahead_cache.h"
 #include "chunkstore/space_policy.h"
+#include "io/io_loops.h"
 #include "rpc/conversions.h"
 
 namespace paldera {
@@ -186,7 +187,8 @@ class LocalChunkStore final : public ChunkStore {
     }
     CO_RETURN_IF_ERROR(space_.admit_bytes(copy->get_volume(), get_space_class(chunk_id, chunk->is_repair), size,
                                           copy->get_growth_bytes(size)));
-    CO_ASSIGN_OR_RETURN(PreparedWrite write, copy->prepare_append(call.request_payload, request.checksum()));
+    CO_ASSIGN_OR_RETURN(PreparedWrite write, copy->prepare_append(call.request_payload, request.checksum(),
+                                                                  std::move(call.request_checksums)));
     if (get_space_class(chunk_id, chunk->is_repair) == SpaceClass::kIngest)
       last_ingest_time_ = context_.runtime.clock.get_time();
     table_.refresh_chunk(*chunk);
@@ -208,7 +210,8 @@ class LocalChunkStore final : public ChunkStore {
     ReadAheadCache& cache = is_client ? client_read_ahead_ : replication_read_ahead_;
     ChunkData data;
     CO_ASSIGN_OR_RETURN(data.buffers, co_await cache.read_range(source, offset, length));
-    data.checksum = compute_checksum(data.buffers);
+    data.checksum = co_await context_.runtime.io_loops.run_function(
+        describe_io_work(data.buffers), [buffers = data.buffers] { return compute_checksum(buffers); });
     co_return data;
   }
 

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <atomic>
+#include <variant>
 
 #include "chunkstore/buffer_cursor.h"
 #include "chunkstore/device_format.h"
+#include "io/io_loops.h"
 
 namespace paldera {
 namespace {
@@ -63,6 +65,41 @@ class PageGenerator {
   PageEncoder encoder_;
 };
 
+// A range of a chunk, and the positions of the pages that hold it.
+struct PageRead {
+  std::uint64_t offset;
+  std::uint64_t end_offset;
+  std::uint64_t begin_position;
+  std::uint64_t end_position;
+  Checksum identity_checksum;
+  bool needs_checksum;
+};
+
+// Returns the verified range, or the offset of the first damaged page.
+std::variant<ChunkData, std::uint64_t> decode_pages(const PageRead& read, BufferList blocks) {
+  ChunkData data;
+  BufferCursor cursor(std::move(blocks));
+  for (std::uint64_t position = read.begin_position; position < read.end_position; position += DiskCopy::kPageSize) {
+    const std::uint64_t page_index = position / DiskCopy::kPageSize;
+    const std::uint64_t page_offset = page_index * DiskCopy::kPagePayloadSize;
+    const Buffer page = cursor.take_buffer(std::min(DiskCopy::kPageSize, read.end_position - position));
+    const std::uint64_t payload_size = page.size() - sizeof(Checksum);
+    const Checksum checksum = compute_checksum({page.data(), payload_size});
+    if (load_struct<Checksum>(page.data() + payload_size) !=
+        PageEncoder::bind_checksum(checksum, read.identity_checksum, page_index)) {
+      return page_offset;
+    }
+    const std::uint64_t begin = std::max(read.offset, page_offset) - page_offset;
+    const Buffer piece = page.get_slice(begin, std::min(payload_size, read.end_offset - page_offset) - begin);
+    if (read.needs_checksum) {
+      data.checksum = piece.size() == payload_size ? combine_checksums(data.checksum, checksum, payload_size)
+                                                   : compute_checksum(piece, data.checksum);
+    }
+    data.buffers.push_back(piece);
+  }
+  return data;
+}
+
 }  // namespace
 
 Task<Status> DiskCopy::copy_range(ChunkSource source, std::uint64_t offset, std::uint64_t end_offset,
@@ -82,9 +119,7 @@ Task<Status> DiskCopy::finish_copy(std::uint64_t length, IoPriority priority) {
   return finish_appends(priority);
 }
 
-Result<PreparedWrite> DiskCopy::prepare_append(const Buffer& payload, Checksum checksum) {
-  if (const Checksum actual = compute_checksum(payload); actual != checksum)
-    return make_payload_error(checksum, actual);
+Result<PreparedWrite> DiskCopy::encode_append(const Buffer& payload, std::span<const Checksum> /*piece_checksums*/) {
   const std::uint64_t end_offset = appended_length_ + payload.size();
   RETURN_IF_ERROR(allocate_length(end_offset));
   const Buffer pages = encoder_.encode_full_pages({payload});
@@ -115,7 +150,6 @@ Task<Status> DiskCopy::finish_appends(IoPriority priority) {
 }
 
 Task<Result<ChunkData>> DiskCopy::read_data(std::uint64_t offset, std::uint64_t length, ReadOptions options) {
-  ChunkData data;
   const std::uint64_t end_offset = offset + length;
   const std::uint64_t end_position =
       std::min(divide_rounding_up(end_offset, kPagePayloadSize) * kPageSize, metadata_.stored_size);
@@ -123,26 +157,13 @@ Task<Result<ChunkData>> DiskCopy::read_data(std::uint64_t offset, std::uint64_t 
   CO_ASSIGN_OR_RETURN(BufferList blocks, co_await volume_->read_range(
                                              metadata_, begin_position,
                                              round_up(end_position - begin_position, kBlockSize), options.priority));
-  BufferCursor cursor(std::move(blocks));
-  for (std::uint64_t position = begin_position; position < end_position; position += kPageSize) {
-    const std::uint64_t page_index = position / kPageSize;
-    const std::uint64_t page_offset = page_index * kPagePayloadSize;
-    const Buffer page = cursor.take_buffer(std::min(kPageSize, end_position - position));
-    const std::uint64_t payload_size = page.size() - sizeof(Checksum);
-    const Checksum checksum = compute_checksum({page.data(), payload_size});
-    if (load_struct<Checksum>(page.data() + payload_size) !=
-        PageEncoder::bind_checksum(checksum, get_identity_checksum(), page_index)) {
-      co_return make_damage_error(page_offset);
-    }
-    const std::uint64_t begin = std::max(offset, page_offset) - page_offset;
-    const Buffer piece = page.get_slice(begin, std::min(payload_size, end_offset - page_offset) - begin);
-    if (options.needs_checksum) {
-      data.checksum = piece.size() == payload_size ? combine_checksums(data.checksum, checksum, payload_size)
-                                                   : compute_checksum(piece, data.checksum);
-    }
-    data.buffers.push_back(piece);
-  }
-  co_return data;
+  const IoWork work = describe_io_work(blocks);
+  const PageRead read{
+      offset, end_offset, begin_position, end_position, get_identity_checksum(), options.needs_checksum};
+  auto decoded = co_await volume_->get_io_loops().run_function(
+      work, [read, owned = std::move(blocks)]() mutable { return decode_pages(read, std::move(owned)); });
+  if (const auto* damaged_offset = std::get_if<std::uint64_t>(&decoded)) co_return make_damage_error(*damaged_offset);
+  co_return std::get<ChunkData>(std::move(decoded));
 }
 
 }  // namespace paldera

@@ -25,11 +25,11 @@ class DiskCopy final : public StoredCopy {
   Task<Status> copy_range(ChunkSource source, std::uint64_t offset, std::uint64_t end_offset, IoPriority priority);
   Task<Status> finish_copy(std::uint64_t length, IoPriority priority);
 
-  Result<PreparedWrite> prepare_append(const Buffer& payload, Checksum checksum) override;
   Task<Status> finish_appends(IoPriority priority) override;
   Task<Result<ChunkData>> read_data(std::uint64_t offset, std::uint64_t length, ReadOptions options) override;
 
  private:
+  Result<PreparedWrite> encode_append(const Buffer& payload, std::span<const Checksum> piece_checksums) override;
   std::uint64_t get_stored_size_after(std::uint64_t size) const override {
     return get_stored_size(appended_length_ + size);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "io/io_loops.h"
 
 namespace paldera {
 namespace {
@@ -44,7 +45,7 @@ VolumePointer Drainer::choose_disk(std::uint64_t length) const {
 Task<void> Drainer::yield_to_requests() {
   Clock& clock = runtime_.clock;
   const Deadline deadline = clock.get_deadline(kMaxYieldTime);
-  while (clock.get_busy_fraction() > kMinYieldingBusyFraction && clock.get_time() < deadline) {
+  while (runtime_.io_loops.get_busy_fraction() > kMinYieldingBusyFraction && clock.get_time() < deadline) {
     const pb::ServerLoad load = space_.get_load();
     if (static_cast<double>(load.flash_used_bytes()) >=
         kMaxYieldingFlashLevel * static_cast<double>(load.flash_total_bytes()))

@@ -3,12 +3,13 @@
 #include <algorithm>
 
 #include "chunkstore/device_format.h"
+#include "io/io_loops.h"
 
 namespace paldera {
 namespace {
 
-// The largest cell is one frame. A read verifies whole frames.
-constexpr std::uint64_t kMaxFramePayloadSize = 256 * kKiB;
+// A read verifies whole frames.
+constexpr std::uint64_t kMaxFramePayloadSize = kChecksumPieceBytes;
 constexpr std::uint64_t kMaxBatchSize = 2 * kMiB;
 // A batch of this size stays in the cache, together with what is made from it.
 constexpr std::uint64_t kSourceBatchSize = 128 * kKiB;
@@ -64,20 +65,14 @@ void FlashCopy::encode_frame(const Buffer& payload, FrameHeader header, BufferLi
   boundaries_.push_back({appended_length_, metadata_.stored_size});
 }
 
-Result<PreparedWrite> FlashCopy::prepare_append(const Buffer& payload, Checksum checksum) {
-  std::vector<std::pair<Buffer, Checksum>> pieces;
-  Checksum actual_checksum = 0;
-  for (std::uint64_t start = 0; start < payload.size(); start += kMaxFramePayloadSize) {
-    const Buffer piece = payload.get_slice(start, std::min(kMaxFramePayloadSize, payload.size() - start));
-    pieces.emplace_back(piece, compute_checksum(piece));
-    actual_checksum = combine_checksums(actual_checksum, pieces.back().second, piece.size());
-  }
-  if (actual_checksum != checksum) return make_payload_error(checksum, actual_checksum);
+Result<PreparedWrite> FlashCopy::encode_append(const Buffer& payload, std::span<const Checksum> piece_checksums) {
   RETURN_IF_ERROR(volume_->allocate_space(metadata_, get_stored_size_after(payload.size())));
 
   PreparedWrite write{appended_length_, appended_length_ + payload.size(), metadata_.stored_size, {}, payload.size()};
-  write.buffers.reserve(2 * pieces.size());
-  for (const auto& [piece, piece_checksum] : pieces) {
+  write.buffers.reserve(2 * piece_checksums.size());
+  for (const Checksum piece_checksum : piece_checksums) {
+    const Buffer piece = payload.get_slice(appended_length_ - write.begin_offset,
+                                           std::min(kMaxFramePayloadSize, write.end_offset - appended_length_));
     const bool is_append_end = appended_length_ + piece.size() == write.end_offset;
     encode_frame(piece, {0, piece_checksum, metadata_.length, static_cast<std::uint32_t>(piece.size()), is_append_end},
                  write.buffers);
@@ -105,6 +100,24 @@ std::optional<FlashCopy::Frame> FlashCopy::decode_frame(BufferCursor& cursor, Ch
   frame.payload.push_back(header_blocks.get_slice(sizeof(FrameHeader), size % kBlockSize));
   if (compute_checksum(frame.payload) != header->payload_checksum) return std::nullopt;
   return frame;
+}
+
+std::vector<FlashCopy::Frame> FlashCopy::decode_frames(BufferList blocks, std::span<const FrameBoundary> boundaries,
+                                                       Checksum identity_checksum) {
+  std::vector<Frame> frames;
+  BufferCursor cursor(std::move(blocks));
+  for (std::size_t index = 0; index + 1 < boundaries.size(); ++index) {
+    std::optional<Frame> frame =
+        decode_frame(cursor, identity_checksum, boundaries[index].offset, boundaries[index + 1].offset);
+    if (!frame) break;
+    frames.push_back(*std::move(frame));
+  }
+  return frames;
+}
+
+std::vector<FlashCopy::FrameBoundary> FlashCopy::copy_boundaries(std::size_t first_index, std::size_t end_index) const {
+  const auto boundaries = std::span(boundaries_).subspan(first_index, end_index + 1 - first_index);
+  return {boundaries.begin(), boundaries.end()};
 }
 
 Task<Result<std::uint64_t>> FlashCopy::load_index(IoPriority priority) {
@@ -173,13 +186,14 @@ Task<Status> FlashCopy::read_frames(std::size_t first_index, std::size_t end_ind
   const std::uint64_t position = boundaries_[first_index].position;
   const std::uint64_t size = boundaries_[end_index].position - position;
   CO_ASSIGN_OR_RETURN(BufferList blocks, co_await volume_->read_range(metadata_, position, size, priority));
-  BufferCursor cursor(std::move(blocks));
-  for (std::size_t index = first_index; index < end_index; ++index) {
-    const std::uint64_t offset = boundaries_[index].offset;
-    std::optional<Frame> frame = decode_frame(cursor, get_identity_checksum(), offset, boundaries_[index + 1].offset);
-    if (!frame) co_return make_damage_error(offset);
-    frames.push_back(*std::move(frame));
-  }
+  const IoWork work = describe_io_work(blocks);
+  auto decode = [owned = std::move(blocks), boundaries = copy_boundaries(first_index, end_index),
+                 identity_checksum = get_identity_checksum()]() mutable {
+    return decode_frames(std::move(owned), boundaries, identity_checksum);
+  };
+  frames = co_await volume_->get_io_loops().run_function(work, std::move(decode));
+  if (first_index + frames.size() < end_index)
+    co_return make_damage_error(boundaries_[first_index + frames.size()].offset);
   co_return Status{};
 }
 
@@ -194,31 +208,27 @@ Task<Status> FlashCopy::prepare_index(std::uint64_t end_offset, IoPriority prior
 
 Task<Result<ChunkSource>> FlashCopy::open_source(std::uint64_t offset, std::uint64_t length, IoPriority priority) {
   CO_RETURN_IF_ERROR(co_await prepare_index(offset + length, priority));
-  const auto get_boundary = [this](std::size_t index) {
-    return boundaries_.begin() + static_cast<std::ptrdiff_t>(index);
-  };
-  std::vector boundaries(get_boundary(find_frame(boundaries_, offset)),
-                         get_boundary(find_frame(boundaries_, offset + length - 1) + 2));
+  std::vector boundaries =
+      copy_boundaries(find_frame(boundaries_, offset), find_frame(boundaries_, offset + length - 1) + 1);
   const std::uint64_t position = boundaries.front().position;
   CO_ASSIGN_OR_RETURN(Volume::RangeSource source,
                       co_await volume_->open_flash_range(metadata_, position, boundaries.back().position - position));
-  co_return
-      [frames = std::move(boundaries), read_blocks = std::move(source), identity_checksum = get_identity_checksum()](
-          std::uint64_t begin_offset, std::uint64_t end_offset) -> BufferList {
-        std::size_t index = find_frame(frames, begin_offset);
-        const std::size_t end_index = find_batch_end(frames, index, end_offset, kSourceBatchSize);
-        Result<BufferList> blocks =
-            read_blocks(frames[index].position, frames[end_index].position - frames[index].position);
-        if (!blocks.is_ok()) return {};
-        BufferList pieces;
-        for (BufferCursor cursor(*std::move(blocks)); index < end_index; ++index) {
-          const std::optional<Frame> frame =
-              decode_frame(cursor, identity_checksum, frames[index].offset, frames[index + 1].offset);
-          if (!frame) return {};
-          append_overlap(frame->payload, frames[index].offset, begin_offset, end_offset, pieces);
-        }
-        return pieces;
-      };
+  co_return [frames = std::move(boundaries), read_blocks = std::move(source),
+             identity_checksum = get_identity_checksum()](std::uint64_t begin_offset,
+                                                          std::uint64_t end_offset) -> BufferList {
+    std::size_t index = find_frame(frames, begin_offset);
+    const std::size_t end_index = find_batch_end(frames, index, end_offset, kSourceBatchSize);
+    Result<BufferList> blocks =
+        read_blocks(frames[index].position, frames[end_index].position - frames[index].position);
+    if (!blocks.is_ok()) return {};
+    const std::vector<Frame> decoded =
+        decode_frames(*std::move(blocks), std::span(frames).subspan(index, end_index + 1 - index), identity_checksum);
+    if (index + decoded.size() < end_index) return {};
+    BufferList pieces;
+    for (const Frame& frame : decoded)
+      append_overlap(frame.payload, frames[index++].offset, begin_offset, end_offset, pieces);
+    return pieces;
+  };
 }
 
 Task<Result<ChunkData>> FlashCopy::read_data(std::uint64_t offset, std::uint64_t length, ReadOptions options) {

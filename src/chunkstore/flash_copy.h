@@ -16,7 +16,6 @@ class FlashCopy final : public StoredCopy {
   // Finds the end of the last complete append of a copy that was not sealed when its volume was attached.
   Task<Status> recover_length();
 
-  Result<PreparedWrite> prepare_append(const Buffer& payload, Checksum checksum) override;
   Task<Status> finish_appends(IoPriority /*priority*/) override { return wait_for_appends(); }
   Task<Result<ChunkData>> read_data(std::uint64_t offset, std::uint64_t length, ReadOptions options) override;
   // As read_data(), but the result verifies the bytes when it is called.
@@ -41,6 +40,7 @@ class FlashCopy final : public StoredCopy {
 
   static std::uint64_t get_header_size(std::uint64_t payload_size);
   static std::uint64_t get_frame_size(std::uint64_t payload_size);
+  Result<PreparedWrite> encode_append(const Buffer& payload, std::span<const Checksum> piece_checksums) override;
   std::uint64_t get_stored_size_after(std::uint64_t size) const override;
   void encode_frame(const Buffer& payload, FrameHeader header, BufferList& output);
   static std::optional<FrameHeader> decode_header(const std::uint8_t* bytes, Checksum identity_checksum,
@@ -55,6 +55,11 @@ class FlashCopy final : public StoredCopy {
   Task<Status> read_frames(std::size_t first_index, std::size_t end_index, IoPriority priority,
                            std::vector<Frame>& frames);
   // The index of the frame that holds `offset`.
+  // Returns the frames between `boundaries`, up to the first damaged one.
+  static std::vector<Frame> decode_frames(BufferList blocks, std::span<const FrameBoundary> boundaries,
+                                          Checksum identity_checksum);
+  // Of the frames in [first_index, end_index), with the end of the last.
+  std::vector<FrameBoundary> copy_boundaries(std::size_t first_index, std::size_t end_index) const;
   static std::size_t find_frame(const std::vector<FrameBoundary>& boundaries, std::uint64_t offset);
   // The end of a run of frames from `first_index` on that one read of about `batch_size` bytes fetches.
   static std::size_t find_batch_end(const std::vector<FrameBoundary>& boundaries, std::size_t first_index,

@@ -15,6 +15,19 @@ std::uint64_t StoredCopy::get_growth_bytes(std::uint64_t size) const {
          get_allocated_bytes();
 }
 
+Result<PreparedWrite> StoredCopy::prepare_append(const Buffer& payload, Checksum checksum,
+                                                 std::vector<Checksum> piece_checksums) {
+  if (piece_checksums.empty()) piece_checksums = compute_piece_checksums(payload);
+  Checksum actual = 0;
+  for (std::uint64_t offset = 0; const Checksum piece_checksum : piece_checksums) {
+    actual = combine_checksums(actual, piece_checksum, std::min(kChecksumPieceBytes, payload.size() - offset));
+    offset += kChecksumPieceBytes;
+  }
+  if (actual == checksum) return encode_append(payload, piece_checksums);
+  return make_error(ErrorCode::kChecksumMismatch, "the payload for chunk {} has checksum {}, expected {}",
+                    metadata_.chunk_id, format_checksum(actual), format_checksum(checksum));
+}
+
 Task<Status> StoredCopy::complete_append(PreparedWrite write, IoPriority priority) {
   Status status = Error{ErrorCode::kSealed, "cancelled"};
   const ScopeExit publish_outcome([&] {
@@ -62,11 +75,6 @@ bool StoredCopy::record_client_read(std::uint64_t offset, std::uint64_t length) 
                        std::max(offset, previous_end) - std::min(offset, previous_end) <= kMaxStepReadCount * length;
   sequential_read_count_ = is_near ? std::min(sequential_read_count_ + 1, kMinSequentialReadCount) : 0;
   return sequential_read_count_ == kMinSequentialReadCount;
-}
-
-Error StoredCopy::make_payload_error(Checksum expected, Checksum actual) const {
-  return make_error(ErrorCode::kChecksumMismatch, "the payload for chunk {} has checksum {}, expected {}",
-                    metadata_.chunk_id, format_checksum(actual), format_checksum(expected));
 }
 
 Error StoredCopy::make_damage_error(std::uint64_t offset) const {

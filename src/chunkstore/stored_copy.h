@@ -47,7 +47,9 @@ class StoredCopy {
   // The space that an append of `size` bytes would allocate.
   std::uint64_t get_growth_bytes(std::uint64_t size) const;
   // Verifies `payload` and reserves its offsets. The caller must pass the result to complete_append().
-  virtual Result<PreparedWrite> prepare_append(const Buffer& payload, Checksum checksum) = 0;
+  // `piece_checksums` is empty or the result of compute_piece_checksums(payload).
+  Result<PreparedWrite> prepare_append(const Buffer& payload, Checksum checksum,
+                                       std::vector<Checksum> piece_checksums = {});
   // Completes after all earlier appends, and fails if any of them failed.
   Task<Status> complete_append(PreparedWrite write, IoPriority priority);
   Task<Status> wait_for_appends();
@@ -64,10 +66,10 @@ class StoredCopy {
   bool record_client_read(std::uint64_t offset, std::uint64_t length);
 
  protected:
+  virtual Result<PreparedWrite> encode_append(const Buffer& payload, std::span<const Checksum> piece_checksums) = 0;
   // The position after the last stored byte if `size` more bytes were appended.
   virtual std::uint64_t get_stored_size_after(std::uint64_t size) const = 0;
   Checksum get_identity_checksum() const { return identity_checksum_; }
-  Error make_payload_error(Checksum expected, Checksum actual) const;
   Error make_damage_error(std::uint64_t offset) const;
 
   VolumePointer volume_;

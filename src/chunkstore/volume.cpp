@@ -32,7 +32,8 @@ void append_copy_records(const CopyMetadata& copy, std::vector<JournalRecord>& r
 
 Volume::Volume(Runtime runtime, std::shared_ptr<MonitoredDevice> device, pb::DeviceSuperblock superblock,
                const DeviceWrapper& wrap_disk)
-    : device_(std::move(device)),
+    : io_loops_(runtime.io_loops),
+      device_(std::move(device)),
       superblock_(std::move(superblock)),
       transfer_device_(wrap_disk && !is_flash() ? wrap_disk(runtime.clock, device_) : device_),
       allocator_(superblock_.unit_count()),

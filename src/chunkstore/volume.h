@@ -33,6 +33,7 @@ class Volume {
   Task<Result<std::vector<CopyMetadata>>> load_inventory();
   Task<Status> start_journal();
 
+  IoLoops& get_io_loops() const { return io_loops_; }
   DeviceId get_device_id() const { return DeviceId{superblock_.device_id()}; }
   bool is_flash() const { return superblock_.tier() == pb::TIER_FLASH; }
   const Status& get_status() const { return device_->get_status(); }
@@ -116,6 +117,7 @@ class Volume {
   Task<void> run_commits();
   Task<void> run_discards();
 
+  IoLoops& io_loops_;
   std::shared_ptr<MonitoredDevice> device_;
   pb::DeviceSuperblock superblock_;
   std::shared_ptr<Device> transfer_device_;  // For chunk bytes: device_, or a wrapper of it.

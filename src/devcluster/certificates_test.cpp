@@ -57,7 +57,7 @@ class TlsTransport : public testing::Test {
     std::vector<Task<Status>> ends;
     ends.push_back(authenticate_to_server(client, runtime.random, key_ring.get_credentials(kServerAccessKey), {}));
     ends.push_back(
-        authenticate_client(server, runtime.random, key_ring, ServerId{1}, [](const auto&) { return Status{}; }));
+        authenticate_client(server, runtime.random, key_ring, ServerId{1}, [](const auto&, Lane) { return Status{}; }));
     const std::vector<Status> outcomes = co_await wait_for_all(std::move(ends));
     EXPECT_EQ(outcomes[0].is_ok(), outcomes[1].is_ok());
     co_return outcomes[0];

@@ -6,6 +6,7 @@
 
 #include "devcluster/cluster_files.h"
 #include "devcluster/cluster_plan.h"
+#include "io/core_count.h"
 #include "io/host_and_port.h"
 
 namespace paldera {

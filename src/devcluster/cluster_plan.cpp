@@ -153,19 +153,6 @@ Result<ClusterOptions> resolve_cluster_options(ClusterOptions options, std::uint
   return options;
 }
 
-std::uint32_t count_usable_cores() {
-  cpu_set_t cores;
-  std::uint64_t core_count = ::sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
-  if (const Result<std::string> limit = read_host_file("/sys/fs/cgroup/cpu.max"); limit.is_ok()) {
-    std::uint64_t quota = 0;
-    std::uint64_t period = 0;
-    if (std::istringstream(*limit) >> quota >> period && quota > 0 && period > 0) {
-      core_count = std::min(core_count, divide_rounding_up(quota, period));
-    }
-  }
-  return core_count;
-}
-
 Result<SiteConfig> make_site_template(const ClusterOptions& resolved) {
   SiteConfig site;
   pb::SiteSettings& settings = site.settings;

@@ -13,8 +13,6 @@ inline constexpr std::uint32_t kWanLinkCount = 2;
 // Returns `options` with every unset field taken from its profile. A rate of 0 means no limit. `core_count` is the
 // number of cores that all servers share.
 Result<ClusterOptions> resolve_cluster_options(ClusterOptions options, std::uint32_t core_count);
-// The cores that this process may use, by its affinity and its control group.
-std::uint32_t count_usable_cores();
 
 // A site without names, servers or secrets, from resolved options.
 Result<SiteConfig> make_site_template(const ClusterOptions& resolved);

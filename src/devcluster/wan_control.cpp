@@ -9,6 +9,7 @@
 #include "devcluster/cluster_directory.h"
 #include "devcluster/cluster_plan.h"
 #include "devcluster/wan_emulator.h"
+#include "io/core_count.h"
 #include "io/monotonic_time.h"
 #include "server/process.h"
 
@@ -46,7 +47,7 @@ Result<ClusterDirectory> open_two_site_cluster(const path& directory) {
 WanOptions make_wan_options(const ClusterDirectory& cluster, const std::string& state) {
   const double link_rate = static_cast<double>(*cluster.options.wan_rate_bytes_per_second) / kWanLinkCount;
   WanOptions options{.link_bytes_per_second = static_cast<std::uint64_t>(link_rate * kFramingOverheadFactor),
-                     .thread_count = std::clamp(count_usable_cores() / 4, 1U, kMaxThreadCount)};
+                     .thread_count = std::clamp<std::uint32_t>(count_usable_cores() / 4, 1, kMaxThreadCount)};
   for (std::uint32_t link_index = 0; link_index < kWanLinkCount; ++link_index) {
     options.cut_links.push_back(is_link_cut(state, link_index));
   }

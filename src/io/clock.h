@@ -27,6 +27,7 @@ class Clock {
   virtual WallTime get_wall_time() const = 0;
 
   // The share of recent time in which the event loop was not waiting. In virtual time, work takes no time.
+  // Thread-safe.
   virtual double get_busy_fraction() const { return 0; }
 
   // Calls `callback` from the event loop at or after `expiry`. Timers fire in the order of their ids.

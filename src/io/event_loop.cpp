@@ -3,16 +3,22 @@
 #include <openssl/rand.h>
 
 #include <array>
+#include <atomic>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <list>
 #include <map>
+#include <mutex>
 
 #include "base/allocator.h"
 #include "io/asio_operation.h"
+#include "io/file_device_ring.h"
+#include "io/io_loops.h"
+#include "io/loop_thread.h"
 #include "io/monotonic_time.h"
 #include "io/tcp_transport.h"
 
@@ -73,7 +79,7 @@ class SystemClock final : public Clock {
   TimePoint wake_time_ = TimePoint::max();  // Of the pending wait on wake_timer_.
   TimePoint averaging_start_time_ = std::chrono::steady_clock::now();
   Duration idle_time_{};
-  double busy_fraction_ = 0;
+  std::atomic<double> busy_fraction_ = 0;
   std::uint64_t next_serial_ = 0;
   std::map<TimerId, std::function<void()>> timers_;
 };
@@ -108,11 +114,28 @@ class AsioEventLoop final : public EventLoop {
   explicit AsioEventLoop(std::size_t worker_count) : worker_count_(worker_count) {}
   ~AsioEventLoop() override {
     for (auto& [pool, workers] : workers_) workers.join();
+    get_detached_tasks().cancel_tasks();
+    // Messages can hold connections of any of these loops, so all threads and messages end before any loop does.
+    for (LoopThread& thread : io_threads_) thread.stop_thread();
+    for (LoopThread& thread : io_threads_) static_cast<AsioEventLoop&>(thread.get_loop()).mailbox_.clear();
+    mailbox_.clear();
   }
 
-  Runtime get_runtime() override { return {clock_, random_, *transport_}; }
+  Runtime get_runtime() override { return {clock_, random_, *transport_, *this, io_loops_}; }
   asio::io_context& get_io_context() override { return io_context_; }
-  void post_function(std::function<void()> function) override { asio::post(io_context_, std::move(function)); }
+
+  Result<FileDeviceRing*> get_device_ring() override {
+    if (!device_ring_) {
+      ASSIGN_OR_RETURN(device_ring_, FileDeviceRing::create(io_context_));
+    }
+    return device_ring_.get();
+  }
+
+  void start_io_loops(std::size_t loop_count) override {
+    while (io_threads_.size() < loop_count) {
+      io_loops_.add_loop(io_threads_.emplace_back(fmt::format("io-{}", io_threads_.size())).get_loop());
+    }
+  }
 
   Task<void> wait_for_termination_signal() override {
     asio::signal_set signals(io_context_, SIGINT, SIGTERM);
@@ -120,6 +143,24 @@ class AsioEventLoop final : public EventLoop {
   }
 
  private:
+  // Messages that arrive while the loop is busy share one Asio handler, and so need no system call.
+  void post_message(std::unique_ptr<Message> message) override {
+    std::unique_lock lock(mailbox_mutex_);
+    mailbox_.push_back(std::move(message));
+    if (mailbox_.size() > 1) return;
+    lock.unlock();
+    asio::post(io_context_, [this] { call_posted_functions(); });
+  }
+
+  void call_posted_functions() {
+    std::vector<std::unique_ptr<Message>> messages;
+    {
+      const std::lock_guard lock(mailbox_mutex_);
+      messages.swap(mailbox_);
+    }
+    for (std::unique_ptr<Message>& message : messages) std::exchange(message, nullptr)->call_function();
+  }
+
   void run_until_complete(Task<void> task) override {
     TaskGroup group;
     group.spawn_task(std::move(task));
@@ -169,6 +210,11 @@ class AsioEventLoop final : public EventLoop {
   SystemClock clock_{io_context_};
   SystemRandom random_;
   std::unique_ptr<Transport> transport_ = create_tcp_transport(io_context_, clock_);
+  std::shared_ptr<FileDeviceRing> device_ring_;
+  std::mutex mailbox_mutex_;
+  std::vector<std::unique_ptr<Message>> mailbox_;
+  IoLoops io_loops_{*this};
+  std::list<LoopThread> io_threads_;
   std::size_t worker_count_;
   std::map<WorkerPool, asio::thread_pool> workers_;  // Started on first use.
 };

@@ -6,6 +6,7 @@
 #include <type_traits>
 
 #include "base/task.h"
+#include "io/loop.h"
 #include "io/runtime.h"
 
 namespace boost::asio {
@@ -14,22 +15,24 @@ class io_context;
 
 namespace paldera {
 
+class FileDeviceRing;
+
 // The real event loop of one thread: Asio, the monotonic clock, cryptographic randomness and TCP with optional TLS.
 // Only front ends and real adapters name this type; services take a Runtime. It must outlive all tasks that use it.
-class EventLoop {
+class EventLoop : public Loop {
  public:
   // Separate threads, so that a hung file system cannot delay the copies between devices.
   enum class WorkerPool { kBlockingCalls, kDeviceCopies };
 
   // `worker_count` bounds the concurrent calls of run_blocking() in each pool.
   static std::unique_ptr<EventLoop> create(std::size_t worker_count = 4);
-  virtual ~EventLoop() = default;
 
-  virtual Runtime get_runtime() = 0;
   virtual boost::asio::io_context& get_io_context() = 0;
 
-  // Thread-safe. Calls `function` on the loop's thread.
-  virtual void post_function(std::function<void()> function) = 0;
+  // Creates the ring on first use.
+  virtual Result<FileDeviceRing*> get_device_ring() = 0;
+  // Starts threads until the runtime has `loop_count` I/O loops. They end with this loop.
+  virtual void start_io_loops(std::size_t loop_count) = 0;
   // Completes when the process receives SIGINT or SIGTERM.
   virtual Task<void> wait_for_termination_signal() = 0;
 

@@ -10,27 +10,27 @@ namespace {
 
 class FileDeviceProvider final : public DeviceProvider {
  public:
-  FileDeviceProvider(EventLoop& loop, std::shared_ptr<FileDeviceRing> ring) : loop_(loop), ring_(std::move(ring)) {}
+  FileDeviceProvider(EventLoop& loop, FileDeviceRing& ring) : loop_(loop), ring_(ring) {}
 
   Task<Result<std::unique_ptr<Device>>> open_device(std::string path) override {
     CO_ASSIGN_OR_RETURN(auto file, co_await loop_.run_blocking([path] { return DeviceFile::open_path(path); }));
-    if (is_memory_file(*file)) co_return create_memory_file_device(loop_, *ring_, prefetch_thread_, file);
+    if (is_memory_file(*file)) co_return create_memory_file_device(loop_, ring_, prefetch_thread_, file);
     // A file system that refuses O_DIRECT is used through the page cache.
     fcntl(file->descriptor.get(), F_SETFL, fcntl(file->descriptor.get(), F_GETFL) | O_DIRECT);
-    co_return create_ring_device(loop_, *ring_, std::move(file));
+    co_return create_ring_device(loop_, ring_, std::move(file));
   }
 
  private:
   EventLoop& loop_;
-  std::shared_ptr<FileDeviceRing> ring_;
+  FileDeviceRing& ring_;
   HugePagePrefetcher::WorkerThread prefetch_thread_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<DeviceProvider>> create_file_device_provider(EventLoop& loop) {
-  ASSIGN_OR_RETURN(auto ring, FileDeviceRing::create(loop.get_io_context()));
-  return std::make_unique<FileDeviceProvider>(loop, std::move(ring));
+  ASSIGN_OR_RETURN(FileDeviceRing* const ring, loop.get_device_ring());
+  return std::make_unique<FileDeviceProvider>(loop, *ring);
 }
 
 }  // namespace paldera

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/asio/buffer.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
@@ -7,6 +8,7 @@
 #include <boost/container/static_vector.hpp>
 #include <deque>
 
+#include "base/condition.h"
 #include "base/units.h"
 #include "io/socket_splice.h"
 #include "io/transport.h"
@@ -51,6 +53,10 @@ class FrameSender : public std::enable_shared_from_this<FrameSender<Stream>> {
     boost::asio::post(stream_->get_executor(), [self = this->shared_from_this()] { self->write_pieces(); });
   }
 
+  Task<void> wait_for_writes() {
+    while (is_writing_ && stream_->lowest_layer().is_open()) co_await writes_ended_.wait();
+  }
+
   // Gives the queued frames a short time to leave.
   void close_after_writes() {
     if (!is_writing_) return close_stream();
@@ -80,6 +86,7 @@ class FrameSender : public std::enable_shared_from_this<FrameSender<Stream>> {
     }
     if (writing_.empty()) {
       is_writing_ = false;
+      writes_ended_.notify_all();
       if (linger_timer_) linger_timer_->cancel();
       return;
     }
@@ -138,6 +145,7 @@ class FrameSender : public std::enable_shared_from_this<FrameSender<Stream>> {
     if (!spliced_buffers_.empty())
       stream_->lowest_layer().set_option(boost::asio::socket_base::linger(true, 0), ignored);
     stream_->lowest_layer().close(ignored);
+    writes_ended_.notify_all();
   }
 
   std::shared_ptr<Stream> stream_;
@@ -146,8 +154,9 @@ class FrameSender : public std::enable_shared_from_this<FrameSender<Stream>> {
   std::deque<std::pair<std::uint64_t, Buffer>> spliced_buffers_;  // With their serials, ascending.
   std::size_t piece_index_ = 0;
   std::size_t piece_offset_ = 0;
-  std::size_t queued_bytes_ = 0;
+  std::atomic<std::size_t> queued_bytes_ = 0;
   bool is_writing_ = false;
+  Condition writes_ended_;
   std::optional<boost::asio::steady_timer> linger_timer_;
 };
 

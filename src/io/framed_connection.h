@@ -2,20 +2,27 @@
 
 #include <algorithm>
 #include <boost/asio/buffer.hpp>
+#include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 
+#include "base/file_descriptor.h"
 #include "io/asio_operation.h"
 #include "io/frame_sender.h"
 #include "io/transport.h"
 
 namespace paldera {
 
+class AsioConnection : public Connection {
+ public:
+  virtual void attach_socket(boost::asio::io_context& io_context) = 0;
+};
+
 // A Connection over an Asio stream. Small frames are read in batches through a staging buffer; large payloads are read
 // straight into their own aligned buffers.
 template <typename Stream>
-class FramedConnection final : public Connection {
+class FramedConnection final : public AsioConnection {
  public:
   FramedConnection(std::shared_ptr<Stream> stream, std::string peer_address)
       : sender_(std::make_shared<FrameSender<Stream>>(std::move(stream))), peer_address_(std::move(peer_address)) {}
@@ -41,6 +48,25 @@ class FramedConnection final : public Connection {
   std::string get_channel_binding() const override { return channel_binding_; }
   void set_channel_binding(std::string binding) { channel_binding_ = std::move(binding); }
 
+  Task<void> prepare_move() override {
+    co_await sender_->wait_for_writes();
+    // The endpoint of a broken connection is unknown, and only its address family is needed.
+    boost::system::error_code error;
+    auto& socket = sender_->get_stream().lowest_layer();
+    detached_protocol_ = socket.local_endpoint(error).protocol();
+    if (socket.is_open()) detached_socket_ = FileDescriptor(socket.release(error));
+  }
+
+  // After a failure the socket is closed, which the next receive reports.
+  void attach_socket(boost::asio::io_context& io_context) override {
+    boost::asio::ip::tcp::socket socket(io_context);
+    boost::system::error_code error;
+    if (detached_socket_.is_open()) socket.assign(detached_protocol_, detached_socket_.get(), error);
+    if (socket.is_open()) std::ignore = detached_socket_.release();
+    socket.non_blocking(true, error);
+    static_cast<boost::asio::ip::tcp::socket&>(sender_->get_stream().lowest_layer()) = std::move(socket);
+  }
+
   Task<Result<FrameSizes>> peek_frame_sizes() override {
     if (!next_sizes_) {
       CO_RETURN_IF_ERROR(co_await fill_buffer(prefix_));
@@ -52,12 +78,8 @@ class FramedConnection final : public Connection {
 
   Task<Result<Frame>> receive_frame(std::size_t max_frame_bytes) override {
     if (!next_sizes_) CO_RETURN_IF_ERROR(co_await peek_frame_sizes());
+    CO_RETURN_IF_ERROR(check_frame_sizes(*next_sizes_, max_frame_bytes, peer_address_));
     const auto [header_size, payload_size] = *std::exchange(next_sizes_, std::nullopt);
-    if (header_size > kMaxFrameHeaderBytes || payload_size > kMaxFramePayloadBytes ||
-        header_size + payload_size > max_frame_bytes) {
-      co_return make_error(ErrorCode::kLimitExceeded, "oversized frame from {}: header_size={} payload_size={}",
-                           peer_address_, header_size, payload_size);
-    }
     if (kIsPlainTcp<Stream> && payload_size >= kLargeFrameBytes) co_await wait_for_exclusive_turn();
     Frame frame{Buffer::allocate(header_size), Buffer::allocate(payload_size)};
     CO_RETURN_IF_ERROR(co_await fill_buffer(frame.header));
@@ -119,6 +141,8 @@ class FramedConnection final : public Connection {
   std::shared_ptr<FrameSender<Stream>> sender_;
   std::string peer_address_;
   std::string channel_binding_;
+  FileDescriptor detached_socket_;
+  boost::asio::ip::tcp detached_protocol_ = boost::asio::ip::tcp::v4();
   Buffer prefix_ = Buffer::allocate(kPrefixBytes);
   Buffer staging_ = Buffer::allocate(kStagingBytes);
   ByteSpan staged_;

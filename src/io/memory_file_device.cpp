@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "io/forwarding_device.h"
+#include "io/io_loops.h"
 
 namespace paldera {
 namespace {
@@ -40,7 +41,12 @@ class MemoryFileDevice final : public ForwardingDevice {
             prefetch_thread, std::shared_ptr<const FileDescriptor>(file, &file->descriptor), file->size_bytes)) {}
 
   Task<Result<Buffer>> read_blocks(std::uint64_t offset, std::size_t size) override {
-    co_return read_range(*file_, offset, size);
+    return loop_.get_runtime().io_loops.run_on_chosen_loop({size},
+                                                           [file = file_, offset, size](Loop&, LoopTag loop_tag) {
+                                                             Result<Buffer> buffer = read_range(*file, offset, size);
+                                                             if (buffer.is_ok()) buffer->set_loop_tag(loop_tag);
+                                                             return buffer;
+                                                           });
   }
 
   Task<Status> write_blocks(std::uint64_t offset, BufferList buffers) override {
@@ -48,7 +54,11 @@ class MemoryFileDevice final : public ForwardingDevice {
     CO_RETURN_IF_ERROR(file_->check_write(offset, size));
     prefetcher_->record_write(offset, size, std::chrono::steady_clock::now());
     if (size >= kLargeWriteBytes) co_return co_await get_device().write_blocks(offset, std::move(buffers));
-    co_return run_blocking_transfer(*file_, {offset, std::move(buffers), true});
+    const IoWork work = describe_io_work(buffers);
+    co_return co_await loop_.get_runtime().io_loops.run_function(
+        work, [file = file_, offset, owned = std::move(buffers)]() mutable {
+          return run_blocking_transfer(*file, {offset, std::move(owned), true});
+        });
   }
 
   Task<Result<BlockSource>> open_blocks(std::uint64_t offset, std::size_t size) override {

@@ -8,7 +8,7 @@ namespace paldera {
 // Whether `file` is a regular file on tmpfs.
 bool is_memory_file(const DeviceFile& file);
 
-// The stand-in for a drive on tmpfs. Reads, small writes and syncs run on the calling thread: they never wait for a
+// The stand-in for a drive on tmpfs. Reads, small writes and syncs are direct calls: they never wait for a
 // medium, and io_uring would hand each to a worker thread (journal/device-io.md).
 std::unique_ptr<Device> create_memory_file_device(EventLoop& loop, FileDeviceRing& ring,
                                                   HugePagePrefetcher::WorkerThread& prefetch_thread,

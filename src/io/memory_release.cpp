@@ -14,6 +14,13 @@ constexpr std::uint64_t kMaxReleaseBytes = 64 * kMiB;
 
 }  // namespace
 
+Task<void> run_thread_cache_flush(Clock& clock) {
+  while (true) {
+    co_await clock.sleep_for(kSamplesPerRelease * kSampleInterval);
+    flush_thread_cache();
+  }
+}
+
 Task<void> run_memory_release(Clock& clock) {
   while (true) {
     flush_thread_cache();

@@ -5,12 +5,35 @@
 
 #include <algorithm>
 
+#include "io/io_loops.h"
+
 namespace paldera {
 namespace {
 
 // A file system counts as full below the smaller of these, which leaves room for the writes in progress.
 constexpr std::uint64_t kMinBackingFreeBytes = 64 * kMiB;
 constexpr std::uint64_t kMinBackingFreeDivisor = 32;
+
+Task<Status> run_transfer(Loop& loop, std::shared_ptr<const DeviceFile> file, std::shared_ptr<FileTransfer> transfer) {
+  CO_ASSIGN_OR_RETURN(FileDeviceRing* const ring, static_cast<EventLoop&>(loop).get_device_ring());
+  while (transfer->get_vector_count() > 0) {
+    const int result = co_await ring->run_operation([file, transfer](io_uring_sqe* entry) {
+      (transfer->is_write() ? io_uring_prep_writev : io_uring_prep_readv)(
+          entry, file->descriptor.get(), transfer->get_vectors(), transfer->get_vector_count(), transfer->get_offset());
+    });
+    CO_RETURN_IF_ERROR(transfer->record_result(*file, result));
+  }
+  co_return Status{};
+}
+
+Task<Result<Buffer>> read_range(std::shared_ptr<const DeviceFile> file, std::uint64_t offset, std::size_t size,
+                                Loop& loop, LoopTag loop_tag) {
+  Buffer buffer = Buffer::allocate(size);
+  buffer.set_loop_tag(loop_tag);
+  CO_RETURN_IF_ERROR(
+      co_await run_transfer(loop, std::move(file), std::make_shared<FileTransfer>(offset, BufferList{buffer}, false)));
+  co_return buffer;
+}
 
 class RingDevice final : public Device {
  public:
@@ -21,14 +44,15 @@ class RingDevice final : public Device {
 
   Task<Result<Buffer>> read_blocks(std::uint64_t offset, std::size_t size) override {
     CO_RETURN_IF_ERROR(file_->check_range(offset, size));
-    Buffer buffer = Buffer::allocate(size);
-    CO_RETURN_IF_ERROR(co_await run_transfer(std::make_shared<FileTransfer>(offset, BufferList{buffer}, false)));
-    co_return buffer;
+    co_return co_await get_io_loops().run_on_chosen_loop({size}, std::bind_front(read_range, file_, offset, size));
   }
 
   Task<Status> write_blocks(std::uint64_t offset, BufferList buffers) override {
-    CO_RETURN_IF_ERROR(file_->check_write(offset, get_total_size(buffers)));
-    co_return co_await run_transfer(std::make_shared<FileTransfer>(offset, std::move(buffers), true));
+    const IoWork work = describe_io_work(buffers);
+    CO_RETURN_IF_ERROR(file_->check_write(offset, work.size_bytes));
+    co_return co_await get_io_loops().run_on_chosen_loop(
+        work, [file = file_, transfer = std::make_shared<FileTransfer>(offset, std::move(buffers), true)](
+                  Loop& loop, LoopTag) { return run_transfer(loop, file, transfer); });
   }
 
   Task<Status> write_generated_blocks(std::uint64_t offset, std::size_t /*max_size*/,
@@ -72,6 +96,8 @@ class RingDevice final : public Device {
   }
 
  private:
+  IoLoops& get_io_loops() const { return loop_.get_runtime().io_loops; }
+
   Task<Status> change_allocation(int mode, std::uint64_t offset, std::uint64_t size) {
     CO_RETURN_IF_ERROR(file_->check_range(offset, size));
     // A block device has no backing space. A discard would write zeros, outside the disk's scheduler.
@@ -81,18 +107,6 @@ class RingDevice final : public Device {
       entry->addr = size;  // liburing 2.3 truncates the length argument to 32 bits.
     });
     if (result < 0 && result != -EOPNOTSUPP) co_return file_->make_system_error("fallocate", -result);
-    co_return Status{};
-  }
-
-  Task<Status> run_transfer(std::shared_ptr<FileTransfer> transfer) {
-    while (transfer->get_vector_count() > 0) {
-      const int result = co_await ring_.run_operation([file = file_, transfer](io_uring_sqe* entry) {
-        (transfer->is_write() ? io_uring_prep_writev : io_uring_prep_readv)(
-            entry, file->descriptor.get(), transfer->get_vectors(), transfer->get_vector_count(),
-            transfer->get_offset());
-      });
-      CO_RETURN_IF_ERROR(transfer->record_result(*file_, result));
-    }
     co_return Status{};
   }
 

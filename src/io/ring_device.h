@@ -7,7 +7,8 @@
 
 namespace paldera {
 
-// The production device: every transfer and sync goes through `ring`, which must outlive it.
+// The production device. A large transfer goes through the io_uring of an I/O loop, and everything else through `ring`,
+// which is that of `loop`.
 std::unique_ptr<Device> create_ring_device(EventLoop& loop, FileDeviceRing& ring, std::shared_ptr<DeviceFile> file);
 
 }  // namespace paldera

@@ -6,11 +6,16 @@
 
 namespace paldera {
 
+class IoLoops;
+class Loop;
+
 // What every service needs from its thread's event loop, real or simulated.
 struct Runtime {
   Clock& clock;
   Random& random;
   Transport& transport;
+  Loop& loop;
+  IoLoops& io_loops;
 };
 
 }  // namespace paldera

@@ -113,6 +113,10 @@ class TcpTransport final : public Transport {
     co_return co_await create_connection(std::move(socket), tls_context, server.host);
   }
 
+  void adopt_connection(Connection& connection) override {
+    dynamic_cast<AsioConnection&>(connection).attach_socket(io_context_);
+  }
+
  private:
   asio::io_context& io_context_;
   Clock& clock_;

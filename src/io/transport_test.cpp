@@ -1,9 +1,8 @@
 // The contract of Transport, for the real and the simulated adapter.
-#include <boost/asio/ip/tcp.hpp>
-
 #include "io/event_loop.h"
 #include "support/bounded_run.h"
 #include "support/matchers.h"
+#include "support/reserved_address.h"
 #include "support/simulated_world.h"
 
 namespace paldera {
@@ -59,12 +58,8 @@ TEST(Transport, SimulatedNetworkKeepsTheContract) {
 
 TEST(Transport, TcpKeepsTheContract) {
   const auto loop = EventLoop::create();
-  // Bound and not listening: it reserves the port, and refuses connections until the transport listens there too.
-  boost::asio::ip::tcp::socket reservation(loop->get_io_context(), boost::asio::ip::tcp::v4());
-  reservation.set_option(boost::asio::socket_base::reuse_address(true));
-  reservation.bind({boost::asio::ip::address_v4::loopback(), 0});
-  run_bounded_task(*loop, check_transport_contract(loop->get_runtime(),
-                                                   fmt::format("127.0.0.1:{}", reservation.local_endpoint().port())));
+  const ReservedAddress reservation(*loop);
+  run_bounded_task(*loop, check_transport_contract(loop->get_runtime(), reservation.get_address()));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/scope_exit.h"
+#include "io/io_loops.h"
 #include "repair/rebuild_verifier.h"
 #include "repair/source_reader.h"
 #include "rpc/conversions.h"
@@ -207,7 +208,7 @@ Task<void> RepairWorker::yield_to_ingest(std::uint32_t margin) {
   Clock& clock = context_.runtime.clock;
   const TimePoint now = clock.get_time();
   if (margin < kMinYieldingMargin || chunk_store_.get_last_ingest_time() < now - kRecentIngestWindow ||
-      clock.get_busy_fraction() < kMinYieldingBusyFraction) {
+      context_.runtime.io_loops.get_busy_fraction() < kMinYieldingBusyFraction) {
     co_return;
   }
   next_slice_time_ = std::max(next_slice_time_ + kYieldingSliceInterval, now);

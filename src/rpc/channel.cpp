@@ -1,6 +1,7 @@
 #include "rpc/channel.h"
 
 #include "base/scope_exit.h"
+#include "io/io_loops.h"
 #include "rpc/envelope.h"
 #include "rpc/handshake.h"
 
@@ -10,6 +11,12 @@ namespace {
 // A request stays in its send queue after a timeout or a cancellation. This limit is for all channels of a thread.
 constexpr std::size_t kMaxAbandonedBytes = 128 * kMiB;
 thread_local std::size_t total_abandoned_bytes = 0;
+
+void confirm_answered_requests(Connection& connection, const Frame& response) {
+  Buffer header = response.header;
+  if (const auto envelope = take_envelope<ResponseEnvelope>(header); envelope.is_ok())
+    connection.confirm_requests(envelope->call_id);
+}
 
 }  // namespace
 
@@ -89,8 +96,9 @@ Task<Result<std::unique_ptr<Connection>>> Channel::open_connection() {
       co_await runtime_.transport.open_connection(address_, {.ca_certificate = options_.ca_certificate}));
   const bool is_seed = to_integer(server_id_) >= RpcClient::kFirstSeedServerId;
   CO_RETURN_IF_ERROR(co_await authenticate_to_server(*connection, runtime_.random, options_.credentials,
-                                                     is_seed ? std::nullopt : std::optional(server_id_)));
-  co_return connection;
+                                                     is_seed ? std::nullopt : std::optional(server_id_), lane_));
+  if (lane_ == Lane::kControl) co_return connection;
+  co_return co_await runtime_.io_loops.offload_connection(std::move(connection), confirm_answered_requests);
 }
 
 void Channel::fail_calls(const Error& error) {

@@ -11,8 +11,8 @@ namespace paldera {
 // The calls on one connection to one address. It connects on demand, and again after a failure.
 class Channel {
  public:
-  Channel(Runtime runtime, const RpcClientOptions& options, ServerId server_id, std::string address)
-      : runtime_(runtime), options_(options), server_id_(server_id), address_(std::move(address)) {}
+  Channel(Runtime runtime, const RpcClientOptions& options, ServerId server_id, std::string address, Lane lane)
+      : runtime_(runtime), options_(options), server_id_(server_id), address_(std::move(address)), lane_(lane) {}
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
   ~Channel();
@@ -43,6 +43,7 @@ class Channel {
   const RpcClientOptions& options_;
   ServerId server_id_;
   std::string address_;
+  Lane lane_;
   std::uint64_t next_call_id_ = 1;
   std::map<std::uint64_t, Call*> calls_;
   std::size_t request_bytes_ = 0;           // Of the calls in progress, which their callers' budgets cover.

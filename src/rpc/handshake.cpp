@@ -57,7 +57,7 @@ Task<Result<std::string>> verify_client_proof(KeyRing& key_ring, const Connectio
 }  // namespace
 
 Task<Status> authenticate_to_server(Connection& connection, Random& random, Credentials credentials,
-                                    std::optional<ServerId> expected_server_id) {
+                                    std::optional<ServerId> expected_server_id, Lane lane) {
   if (credentials.access_key.size() > kMaxAccessKeyBytes) co_return make_long_key_error();
   CO_ASSIGN_OR_RETURN(const auto greeting, co_await receive_message<pb::ServerGreeting>(connection));
   CO_RETURN_IF_ERROR(check_protocol_version(greeting.protocol_version()));
@@ -68,6 +68,7 @@ Task<Status> authenticate_to_server(Connection& connection, Random& random, Cred
   pb::ClientProof proof;
   proof.set_protocol_version(kProtocolVersion);
   proof.set_access_key(credentials.access_key);
+  proof.set_is_bulk(lane == Lane::kBulk);
   proof.set_nonce(random.generate_bytes(kNonceBytes));
   proof.set_signature(sign_handshake("client", credentials.secret_key, connection, greeting, proof.nonce()));
   connection.send_frame(proof.SerializeAsString(), {});
@@ -92,7 +93,9 @@ Task<Status> authenticate_client(Connection& connection, Random& random, KeyRing
 
   CO_ASSIGN_OR_RETURN(const auto proof, co_await receive_message<pb::ClientProof>(connection));
   const Result<std::string> secret_key = co_await verify_client_proof(key_ring, connection, greeting, proof);
-  const Status status = secret_key.is_ok() ? admit_connection(proof.access_key()) : to_status(secret_key);
+  const Status status = secret_key.is_ok()
+                            ? admit_connection(proof.access_key(), proof.is_bulk() ? Lane::kBulk : Lane::kControl)
+                            : to_status(secret_key);
   pb::ServerProof reply;
   *reply.mutable_status() = to_proto(status);
   if (status.is_ok()) reply.set_signature(sign_handshake("server", *secret_key, connection, greeting, proof.nonce()));

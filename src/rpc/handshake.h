@@ -2,6 +2,7 @@
 
 #include "base/ids.h"
 #include "io/runtime.h"
+#include "rpc/lane.h"
 #include "security/key_ring.h"
 
 // Mutual challenge-response authentication. The secret key never crosses the network.
@@ -9,10 +10,10 @@ namespace paldera {
 
 // Fails unless the peer knows the cluster secret and, if `expected_server_id` is set, has that id.
 Task<Status> authenticate_to_server(Connection& connection, Random& random, Credentials credentials,
-                                    std::optional<ServerId> expected_server_id);
+                                    std::optional<ServerId> expected_server_id, Lane lane = Lane::kControl);
 
 // Is called with the access key that the client has proved to own. An error is sent to the client.
-using ConnectionAdmission = std::function<Status(const std::string& access_key)>;
+using ConnectionAdmission = std::function<Status(const std::string& access_key, Lane lane)>;
 
 Task<Status> authenticate_client(Connection& connection, Random& random, KeyRing& key_ring, ServerId server_id,
                                  ConnectionAdmission admit_connection);

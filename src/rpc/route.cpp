@@ -19,7 +19,8 @@ Route::Route(Runtime runtime, const RpcClientOptions& options, ServerId server_i
     : clock_(runtime.clock),
       address_(address),
       link_(link),
-      channels_{Channel(runtime, options, server_id, address), Channel(runtime, options, server_id, address)} {}
+      channels_{Channel(runtime, options, server_id, address, Lane::kControl),
+                Channel(runtime, options, server_id, address, Lane::kBulk)} {}
 
 Task<Result<Reply<Buffer>>> Route::call_method(MethodId method_id, std::string request, CallOptions options) {
   start_probe();

@@ -6,13 +6,11 @@
 
 #include "base/ids.h"
 #include "io/runtime.h"
+#include "rpc/lane.h"
 #include "rpc/method.h"
 #include "security/principal.h"
 
 namespace paldera {
-
-// Each lane has its own connections, so that bulk data never delays metadata, log appends or heartbeats.
-enum class Lane { kControl, kBulk };
 
 struct CallOptions {
   Deadline deadline;

@@ -3,8 +3,10 @@
 #include <list>
 #include <map>
 
+#include "base/checksum.h"
 #include "base/eviction_queue.h"
 #include "base/log.h"
+#include "io/io_loops.h"
 #include "proto/rpc.pb.h"
 #include "rpc/envelope.h"
 #include "rpc/handshake.h"
@@ -28,6 +30,10 @@ constexpr Duration kResponseDrainPollInterval = 2ms;
 constexpr Duration kMaxResponseDrainTime = 5min;
 
 Error make_unread_error() { return {ErrorCode::kTimeout, "responses are not being read"}; }
+
+void compute_payload_checksums(Connection& /*connection*/, Frame& frame) {
+  frame.payload_checksums = compute_piece_checksums(frame.payload);
+}
 
 class RpcServerImpl final : public RpcServer {
  public:
@@ -83,8 +89,9 @@ class RpcServerImpl final : public RpcServer {
     std::unique_ptr<Connection> connection;  // Null once it has ended.
     Endpoint& endpoint;
     std::string access_key;
+    Lane lane = Lane::kControl;
     FairBudget::Permit connection_permit;
-    std::optional<ResponseBudget::Account> responses;  // Set while `connection` is.
+    std::optional<ResponseBudget::Account> responses;  // Set from the handshake until the connection ends.
     Semaphore request_memory{kConnectionRequestBytes};
     TaskGroup handlers;
   };
@@ -107,13 +114,13 @@ class RpcServerImpl final : public RpcServer {
   Task<void> serve_connection(std::unique_ptr<Connection> connection, Endpoint& endpoint) {
     Session session{std::move(connection), endpoint};
     const Promise<Error> end;
-    session.responses.emplace(response_budget_, *session.connection, [end] { end.set_value(make_unread_error()); });
+    const std::string peer_address = session.connection->get_peer_address();
     TaskGroup receiver;
-    receiver.spawn_task([&]() -> Task<void> { end.set_value((co_await receive_requests(session)).get_error()); });
+    receiver.spawn_task([&]() -> Task<void> { end.set_value((co_await receive_requests(session, end)).get_error()); });
     const Error error = co_await end.take_value();
     receiver.cancel_tasks();
     if (!is_transient(error.code)) {
-      log_warning("closing the connection from {}: {}", session.connection->get_peer_address(), error.message);
+      log_warning("closing the connection from {}: {}", peer_address, error.message);
     }
     session.responses.reset();
     session.connection.reset();
@@ -138,17 +145,24 @@ class RpcServerImpl final : public RpcServer {
   }
 
   Task<Status> run_handshake(Session& session) {
-    Task<Status> handshake =
-        authenticate_client(*session.connection, runtime_.random, key_ring_, server_id_,
-                            [&](const std::string& key) { return admit_connection(session, key); });
+    Task<Status> handshake = authenticate_client(*session.connection, runtime_.random, key_ring_, server_id_,
+                                                 [&](const std::string& key, Lane lane) {
+                                                   session.lane = lane;
+                                                   return admit_connection(session, key);
+                                                 });
     EvictionQueue::Entry entry;
     co_return co_await session.endpoint.handshakes.run_task(
         entry, run_with_deadline(runtime_.clock, runtime_.clock.get_deadline(kHandshakeTimeout), std::move(handshake)));
   }
 
   // Ends only with an error.
-  Task<Status> receive_requests(Session& session) {
+  Task<Status> receive_requests(Session& session, Promise<Error> end) {
     CO_RETURN_IF_ERROR(co_await run_handshake(session));
+    if (session.lane == Lane::kBulk) {
+      session.connection =
+          co_await runtime_.io_loops.offload_connection(std::move(session.connection), compute_payload_checksums);
+    }
+    session.responses.emplace(response_budget_, *session.connection, [end] { end.set_value(make_unread_error()); });
     const bool is_server = session.access_key == kServerAccessKey;
     while (true) {
       CO_ASSIGN_OR_RETURN(Request request, co_await receive_request(session, is_server));
@@ -183,7 +197,9 @@ class RpcServerImpl final : public RpcServer {
     const RequestEnvelope& envelope = request.envelope;
     Frame& frame = request.frame;
     const Duration timeout(std::min<std::uint64_t>(envelope.timeout_ns, kMaxCallTimeout.count()));
-    CallContext context{.deadline = runtime_.clock.get_deadline(timeout), .request_payload = std::move(frame.payload)};
+    CallContext context{.deadline = runtime_.clock.get_deadline(timeout),
+                        .request_payload = std::move(frame.payload),
+                        .request_checksums = std::move(frame.payload_checksums)};
     const Result<const Method*> method = authorize_call(session, request, context);
     Result<std::string> response = std::string();
     if (method.is_ok()) {

@@ -20,6 +20,7 @@ struct CallContext {
   std::shared_ptr<const Principal> principal;
   Deadline deadline;  // When the caller stops waiting.
   Buffer request_payload;
+  std::vector<std::uint64_t> request_checksums;  // As Frame::payload_checksums.
   BufferList response_payload;
 };
 

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/scope_exit.h"
+#include "io/io_loops.h"
 #include "io/memory_release.h"
 #include "s3/request_handler.h"
 
@@ -61,8 +62,9 @@ class ThreadedGateway final : public Gateway {
 
   // On the gateway's thread. Requests the next sample and returns the previous one.
   double sample_server_load() {
-    server_loop_.post_function(
-        [load = server_load_, &clock = server_loop_.get_runtime().clock] { *load = clock.get_busy_fraction(); });
+    server_loop_.post_function([load = server_load_, &io_loops = server_loop_.get_runtime().io_loops] {
+      *load = io_loops.get_busy_fraction();
+    });
     return *server_load_;
   }
 

@@ -113,6 +113,7 @@ void read_site_table(const TomlReader& site, SiteConfig& config) {
     if (s3::is_valid_origin(origin)) continue;
     site.report_error("s3_cors_origins", fmt::format("'{}' is not an origin such as https://viewer.example", origin));
   }
+  config.io_loop_count = site.read_integer("io_loops", 0, 64);
   config.metadata_memory_bytes = site.read_size("metadata_memory").value_or(config.metadata_memory_bytes);
 }
 

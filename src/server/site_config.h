@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -53,6 +54,7 @@ struct SiteConfig {
   // How long an etcd member may be down before another server replaces it.
   Duration etcd_replacement_delay = 5min;
   std::uint64_t metadata_memory_bytes = kGiB;
+  std::optional<std::size_t> io_loop_count;  // By default it follows the cores.
   RpcLimits rpc_limits;
   s3::GatewayLimits s3_limits;
   // Bounds what users of the peer site read over the WAN, so that replication keeps the rest. 0: no limit.

@@ -26,6 +26,7 @@ void write_site_table(const SiteConfig& config, TomlWriter& writer) {
   writer.write_string("redirect_rate", fmt::format("{}B/s", config.redirect_bytes_per_second));
   writer.write_string("s3_read_rate", fmt::format("{}B/s", config.s3_read_bytes_per_second));
   writer.write_size("metadata_memory", config.metadata_memory_bytes);
+  if (config.io_loop_count) writer.write_literal("io_loops", *config.io_loop_count);
   writer.write_size("rpc_memory", config.rpc_limits.memory_bytes);
   writer.write_literal("max_connections", config.rpc_limits.connection_count);
   writer.write_size("s3_memory", config.s3_limits.memory_bytes);

@@ -36,6 +36,8 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"cut_server_power", 8, false, &FaultInjector::cut_server_power},
       {"cut_site_power", 4, false, &FaultInjector::cut_site_power},
       {"pause_server", 6, false, &FaultInjector::pause_server},
+      {"pause_loop", 4, false, &FaultInjector::pause_loop},
+      {"saturate_loop", 3, false, &FaultInjector::saturate_loop},
       {"pause_client", 2, false, &FaultInjector::pause_client},
       {"isolate_server", 4, false, &FaultInjector::isolate_server},
       {"cut_one_way", 4, false, &FaultInjector::cut_one_way},
@@ -143,6 +145,32 @@ Task<void> FaultInjector::pause_server(Target target) {
   target.server.set_paused(true);
   co_await wait_for_fault_end();
   target.server.set_paused(false);
+}
+
+// Pausing the first loop pauses the server.
+Task<void> FaultInjector::pause_loop(Target target) {
+  auto& loops = target.server.get_host().get_loops();
+  HostClock& loop_clock = loops[random_.generate_below(loops.size())].get_clock();
+  loop_clock.set_paused(true);
+  co_await wait_for_fault_end();
+  loop_clock.set_paused(false);
+}
+
+// The loop runs in short bursts and reports that it is busy, so drain and repair yield.
+Task<void> FaultInjector::saturate_loop(Target target) {
+  auto& loops = target.server.get_host().get_loops();
+  HostClock& loop_clock = loops[random_.generate_below(loops.size())].get_clock();
+  loop_clock.set_busy_fraction(1);
+  TaskGroup bursts;
+  bursts.spawn_task([&]() -> Task<void> {
+    for (bool is_paused = true;; is_paused = !is_paused) {
+      loop_clock.set_paused(is_paused);
+      co_await clock_.sleep_for(is_paused ? 20ms : 1ms);
+    }
+  });
+  co_await wait_for_fault_end();
+  loop_clock.set_paused(false);
+  loop_clock.set_busy_fraction(0);
 }
 
 Task<void> FaultInjector::pause_client(Target /*target*/) {

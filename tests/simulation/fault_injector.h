@@ -43,6 +43,8 @@ class FaultInjector {
   Task<void> cut_server_power(Target target);
   Task<void> cut_site_power(Target target);
   Task<void> pause_server(Target target);
+  Task<void> pause_loop(Target target);
+  Task<void> saturate_loop(Target target);
   Task<void> pause_client(Target target);
   Task<void> isolate_server(Target target);
   Task<void> cut_one_way(Target target);

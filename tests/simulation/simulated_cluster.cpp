@@ -8,6 +8,8 @@
 namespace paldera {
 namespace {
 
+constexpr std::uint64_t kMaxIoLoopCount = 3;
+
 // The simulated transport only checks that both ends agree on whether to use TLS.
 constexpr std::string_view kSimulatedCertificate = "certificate";
 
@@ -74,6 +76,7 @@ Task<void> SimulatedServer::run_process() {
 
 void SimulatedServer::kill_process() {
   process_.cancel_tasks();
+  host_.end_process();
   host_.get_store().lose_power();
   set_paused(false);
 }
@@ -87,6 +90,9 @@ SimulatedSite::SimulatedSite(SimulatedWorld& world, const SimulatedClusterOption
     : map_(std::move(map)) {
   for (const pb::ServerInfo& server : map_.servers()) {
     SimulatedHost& host = world.get_host(server.name());
+    // A site has servers without I/O loops, with one and with several.
+    host.add_io_loops((options.seed + server.server_id()) % (kMaxIoLoopCount + 1));
+    host.get_runtime().io_loops.set_min_work_bytes(kBlockSize);
     NodeOptions node_options{
         .server_id = ServerId{server.server_id()},
         .configured_map = map_,

@@ -23,11 +23,12 @@ class SimulatedNetwork::Pipe : public std::enable_shared_from_this<Pipe> {
       : network_(network),
         source_host_(std::move(source_host)),
         destination_host_(std::move(destination_host)),
-        destination_clock_(destination_clock),
+        destination_clock_(&destination_clock),
         link_(link) {}
 
   const std::string& get_source_host() const { return source_host_; }
   std::size_t get_queued_bytes() const { return queued_bytes_; }
+  void set_destination_clock(HostClock& clock) { destination_clock_ = &clock; }
   bool is_passable() const {
     return network_.is_reachable(source_host_, destination_host_) && (link_ == nullptr || !link_->is_cut);
   }
@@ -78,7 +79,7 @@ class SimulatedNetwork::Pipe : public std::enable_shared_from_this<Pipe> {
 
   void schedule_delivery(TimePoint time) {
     is_delivery_scheduled_ = true;
-    destination_clock_.start_timer(time, [weak = weak_from_this()] {
+    destination_clock_->start_timer(time, [weak = weak_from_this()] {
       if (const std::shared_ptr<Pipe> pipe = weak.lock()) pipe->deliver_items();
     });
   }
@@ -103,7 +104,7 @@ class SimulatedNetwork::Pipe : public std::enable_shared_from_this<Pipe> {
   SimulatedNetwork& network_;
   std::string source_host_;
   std::string destination_host_;
-  HostClock& destination_clock_;
+  HostClock* destination_clock_;
   SimulatedLink* link_;
   std::deque<Item> in_flight_;
   std::size_t queued_bytes_ = 0;
@@ -145,11 +146,12 @@ class SimulatedNetwork::PipeConnection final : public Connection {
   Task<Result<Frame>> receive_frame(std::size_t max_frame_bytes) override {
     CO_RETURN_IF_ERROR(co_await peek_frame_sizes());
     Frame frame = *std::exchange(next_frame_, std::nullopt);
-    if (frame.header.size() + frame.payload.size() > max_frame_bytes) {
-      co_return make_error(ErrorCode::kLimitExceeded, "frame exceeds max_frame_bytes={}", max_frame_bytes);
-    }
+    CO_RETURN_IF_ERROR(
+        check_frame_sizes({frame.header.size(), frame.payload.size()}, max_frame_bytes, get_peer_address()));
     co_return frame;
   }
+
+  void move_to_clock(HostClock& clock) { incoming_->set_destination_clock(clock); }
 
   void reset_if_on_host(const std::string& host_name) {
     if (outgoing_->get_source_host() != host_name) return;
@@ -219,6 +221,10 @@ class SimulatedNetwork::HostTransport final : public Transport {
     auto incoming = std::make_shared<Pipe>(network_, peer_host, host_name_, clock_, backward);
     found->second->add_connection(incoming, outgoing);
     co_return std::make_unique<PipeConnection>(network_, outgoing, incoming);
+  }
+
+  void adopt_connection(Connection& connection) override {
+    dynamic_cast<PipeConnection&>(connection).move_to_clock(clock_);
   }
 
  private:

@@ -8,9 +8,27 @@ SimulatedHost::SimulatedHost(std::string name, VirtualTime& time, SimulatedNetwo
     : name_(std::move(name)),
       clock_(time, name_),
       random_(seed),
-      transport_(network.create_transport(name_, clock_)),
+      network_(network),
       devices_(clock_, random_),
-      store_(clock_, random_) {}
+      store_(clock_, random_) {
+  loops_.emplace_back(clock_, random_, network_.create_transport(name_, clock_));
+}
+
+SimulatedLoop& SimulatedHost::add_loop() {
+  HostClock& clock = loop_clocks_.emplace_back(&clock_);
+  return loops_.emplace_back(clock, random_, network_.create_transport(name_, clock));
+}
+
+void SimulatedHost::add_io_loops(std::size_t loop_count) {
+  for (std::size_t index = 0; index < loop_count; ++index) get_runtime().io_loops.add_loop(add_loop());
+}
+
+// Tasks post to other loops as they are destroyed, so all tasks end before any message is dropped.
+void SimulatedHost::end_process() {
+  for (SimulatedLoop& loop : loops_) loop.get_detached_tasks().cancel_tasks();
+  for (SimulatedLoop& loop : loops_) loop.end_process();
+  for (HostClock& clock : loop_clocks_) clock.set_paused(false);
+}
 
 void SimulatedHost::lose_power() {
   devices_.lose_power();
@@ -23,7 +41,11 @@ SimulatedWorld::SimulatedWorld(std::uint64_t seed) : random_(seed), clock_(time_
   });
 }
 
-SimulatedWorld::~SimulatedWorld() { set_log_prefix_source({}); }
+// A connection uses its peer's clock as it closes.
+SimulatedWorld::~SimulatedWorld() {
+  for (const auto& [name, host] : hosts_) host->end_process();
+  set_log_prefix_source({});
+}
 
 SimulatedHost& SimulatedWorld::get_host(const std::string& name) {
   std::unique_ptr<SimulatedHost>& host = hosts_[name];

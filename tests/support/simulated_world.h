@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -8,6 +9,7 @@
 #include "io/runtime.h"
 #include "support/simulated_coordinator.h"
 #include "support/simulated_device.h"
+#include "support/simulated_loop.h"
 #include "support/simulated_network.h"
 #include "support/simulated_store.h"
 #include "support/virtual_time.h"
@@ -20,11 +22,20 @@ class SimulatedHost {
   SimulatedHost(std::string name, VirtualTime& time, SimulatedNetwork& network, std::uint64_t seed);
 
   const std::string& get_name() const { return name_; }
-  Runtime get_runtime() { return {clock_, random_, *transport_}; }
+  Runtime get_runtime() { return loops_.front().get_runtime(); }
   HostClock& get_clock() { return clock_; }
   SimulatedDevices& get_devices() { return devices_; }
   SimulatedStore& get_store() { return store_; }
 
+  // A loop that lasts as long as the host.
+  SimulatedLoop& add_loop();
+  // Gives the first loop `loop_count` further I/O loops.
+  void add_io_loops(std::size_t loop_count);
+  // The first has the host's own clock.
+  std::deque<SimulatedLoop>& get_loops() { return loops_; }
+
+  // Call it after destroying the host's services: ends what they have left on its loops.
+  void end_process();
   // Call it after destroying the host's services: drops or tears what they had not synced.
   void lose_power();
 
@@ -32,7 +43,9 @@ class SimulatedHost {
   std::string name_;
   HostClock clock_;
   SeededRandom random_;
-  std::unique_ptr<Transport> transport_;
+  SimulatedNetwork& network_;
+  std::deque<HostClock> loop_clocks_;
+  std::deque<SimulatedLoop> loops_;
   SimulatedDevices devices_;
   SimulatedStore store_;
 };

@@ -40,11 +40,17 @@ class HostClock final : public Clock {
  public:
   explicit HostClock(VirtualTime& time, std::string host_name = "-") : time_(time), host_name_(std::move(host_name)) {}
 
+  // The clock of a further event loop of the host of `parent`. It pauses with the host, and also by itself.
+  explicit HostClock(HostClock* parent) : time_(parent->time_), host_name_(parent->host_name_), parent_(parent) {}
+
   TimePoint get_time() const override { return time_.get_time(); }
   WallTime get_wall_time() const override;
   TimerId start_timer(TimePoint expiry, std::function<void()> callback) override;
   void cancel_timer(TimerId timer_id) override;
 
+  double get_busy_fraction() const override { return busy_fraction_; }
+
+  void set_busy_fraction(double busy_fraction) { busy_fraction_ = busy_fraction; }
   void set_paused(bool is_paused);
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
 
@@ -54,6 +60,8 @@ class HostClock final : public Clock {
 
   VirtualTime& time_;
   std::string host_name_;
+  HostClock* parent_ = nullptr;
+  double busy_fraction_ = 0;
   bool is_paused_ = false;
   Duration wall_clock_offset_{};
   std::map<TimerId, std::function<void()>> deferred_events_;
