@@ -1,6 +1,7 @@
 #include "manager/heartbeat_sender.h"
 
 #include "base/log.h"
+#include "io/io_loops.h"
 #include "manager/device_counters.h"
 #include "manager/map_configuration.h"
 
@@ -32,6 +33,8 @@ Task<void> HeartbeatSender::run_heartbeat_loop(HeartbeatSources sources, Coalesc
   Clock& clock = context_.runtime.clock;
   for (TimePoint next_time = clock.get_time();;) {
     co_await heartbeat.begin_execution(next_time);
+    // A server with one hung loop must be marked down, because the connections of that loop get no answers.
+    co_await context_.runtime.io_loops.wait_for_each_loop();
     const TimePoint start_time = clock.get_time();
     if (components_.election.get_manager().term() != 0) {
       const Status status = co_await send_heartbeat(sources);

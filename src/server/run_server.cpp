@@ -3,6 +3,7 @@
 #include "base/allocator.h"
 #include "base/log.h"
 #include "base/scope_exit.h"
+#include "io/core_count.h"
 #include "io/etcd_coordinator.h"
 #include "io/file_device.h"
 #include "io/memory_release.h"
@@ -11,6 +12,7 @@
 #include "s3/gateway.h"
 #include "security/audit_log.h"
 #include "server/etcd_recovery.h"
+#include "server/loop_count.h"
 #include "server/process_service.h"
 #include "server/state_space_monitor.h"
 #include "status/status_server.h"
@@ -131,6 +133,7 @@ Result<ServerExit> run_until_exit(const ServerInvocation& invocation) {
   prepare_daemon_process();
   disable_huge_heap_pages();
   const std::unique_ptr<EventLoop> loop = EventLoop::create();
+  loop->start_io_loops(choose_io_loop_count(inputs.site, server, count_usable_cores()));
   return loop->run_task(serve_until_terminated(*loop, {invocation, inputs, inputs.site, server, inputs.secrets}));
 }
 
