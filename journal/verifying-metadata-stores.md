@@ -1,0 +1,56 @@
+# Verifying the metadata stores
+
+## The problem
+
+One flipped bit in the first block of a table file gave zeros in a file, a short `ls` with exit status 0, and a truncated snapshot that then became the shard. With a different bad block in each replica, one `admin fsck` made every store erase itself. `tests/cluster/test_store_damage.py` has the four cases. On 0.1.0 the listing has 2,137 of 4,000 files.
+
+There were three causes: a bug of RocksDB 7.8.3, a design that believed whatever the engine returned, and a recovery that erased first.
+
+## The engine's bug
+
+The merging iterator loses the status of a level when it steps from one table file to the next (upstream pull requests 11782 and 11785). That step passes through a sentinel key, which exists only for range tombstones.
+
+| Option | Outcome |
+|---|---|
+| Link 8.5.2 or later | Debian 12 has only 7.8.3, and the installation uses only Debian's packages |
+| `ignore_range_deletions` on every scan | Reports the flipped bit, but returns the keys of a discarded replica. Stores of format 1 already contain range tombstones |
+| No `DeleteRange`, or a new key prefix for each copy of a replica | Not built. The first writes one tombstone for each key, and neither helps a store of format 1 |
+| **Ignore range tombstones while the store has none; otherwise repeat the scan that way for its status** | Chosen. A table property marks files with range tombstones for compaction, so the repetition ends |
+
+Wrong guess: that compactions of 7.8.3 drop keys in the same way, as the upstream release note says of later versions. A forced compaction over the flipped bit fails with `Corruption` and keeps the keys; `rocksdb_damage_test.cpp` checks that.
+
+## Proving reads
+
+| Option | Outcome |
+|---|---|
+| Counts in the state machine for each directory, event list and extent list | Not built. It needs one piece of logic for each reader and a format gate, and proves no absent key |
+| One level of buckets, and a total that only the scrub checks | Not built. An engine that skips a table file restores a bucket's keys and its record together, and they agree with each other |
+| **A tree of buckets with its root in the position record** | Chosen. A restored bucket contradicts its parent. The digests are sums, so the root does not depend on the bucket boundaries, which differ between replicas |
+
+A cached bucket holds its keys and their hashes. An absent key and an empty range therefore need no call of the engine. A bucket's scan ends at its expected count, so it does not step over the tombstones behind it.
+
+Each changed bucket costs one more memtable insertion on each level, and a profile shows those insertions first. So a replica buffers its changes, which is free of risk because the store has no write-ahead log anyway. The buffer also merges the repeated writes of the dataset record and the position.
+
+`metadata_benchmark` with 100,000 files, CPU time of the applying thread, range of three simultaneous runs on a machine with a load average above 40:
+
+| Variant | Close, 1 per command | Close, 16 per command | Random lookup | Page of 1,000 entries |
+|---|---|---|---|---|
+| Unverified | 49 to 55 µs | 11 to 15 µs | 8.6 to 11 µs | 0.6 to 0.9 ms |
+| Tree, buffer of 256 keys | 26 to 42 µs | 20 to 29 µs | 14 to 15 µs | 1.1 to 1.5 ms |
+| Tree, buffer of 512 keys (chosen) | 25 to 30 µs | 16 to 22 µs | 12 to 14 µs | 1.2 to 1.3 ms |
+
+A larger buffer would block the event loop for longer, which [the batch size](shard-log-batch-size.md) was chosen to avoid. `commit_benchmark` with 64 clients gave 21,000 to 60,000 commits/s before and 23,000 to 48,000 with the tree, in three alternating runs at a load average of 100: the noise exceeds any difference.
+
+## Recovering from damage in every store
+
+RocksDB cannot overwrite a bad block: compactions and scans keep reading it. So the store is renamed, and a new one is seeded. The set-aside stores of a shard stop at different log positions, so their keys cannot simply be merged. One of them is the source, the others supply only the ranges that it cannot read, and the source's digest decides whether the result is its state. That fails only if a damaged range changed between the positions, and then another source is tried.
+
+The first version leaked one snapshot for each failed attempt, and reached the server's limit of 64 within seconds, which would have blocked the seeding of other shards. A new snapshot now replaces the requester's earlier one.
+
+## Comparing replicas
+
+The tree cannot see a state that was wrong when it was written: a bug in a state machine, or a truncated store of format 1 that was migrated. Each replica therefore asks its peers for their digests and judges only itself, so no message can make another server erase anything. Loaded replicas are never at the same position, so all of them also record a digest after the entries that cross a multiple of 256 KiB.
+
+## What the simulator catches
+
+With its two silent faults, the simulator fails at seed 3 without the verification of buckets and at seed 18 without that of values. It does not notice unverified scans in 100 seeds, probably because a bucket is loaded, or a value read, before a scan reaches the damage. That mutation and those of the recovery, which need damage in several stores at once, have scripted tests instead.
