@@ -45,4 +45,6 @@ The price is that the dataset crosses the WAN again, and exists only at the prim
 
 The copy runs in North's shard leader and not in the command: only servers may read and write a diverged dataset, so the refusal needs no exception for admin keys. It is idempotent, because a repeated write compares bytes. Conflicting files go to a beamline of their own, because their dataset may be finished, and no existing key should gain them.
 
+Sequence numbers are given to other files by a rollback and by a reconciliation. The mount identified its nodes and cached blocks by them, and would have served the earlier file's bytes. It now also compares the time of creation.
+
 Restoring a damaged file from the other site trusted the file id, size and checksum. It now requires the same event at both sites.

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <tuple>
 
 #include "base/task_group.h"
 #include "client/client.h"
@@ -31,7 +32,7 @@ class BlockCache {
   Task<Result<BufferList>> read_range(const StoredFile& file, std::uint64_t offset, std::uint64_t size);
 
  private:
-  using FileKey = std::pair<std::string, std::uint64_t>;
+  using FileKey = std::tuple<std::string, std::uint64_t, std::int64_t>;  // Dataset, sequence number, creation time.
   using BlockKey = std::pair<FileKey, std::uint64_t>;
   struct Block {
     std::uint64_t size = 0;
@@ -42,7 +43,7 @@ class BlockCache {
   };
   using BlockMap = std::map<BlockKey, std::shared_ptr<Block>>;
 
-  static FileKey get_file_key(const StoredFile& file) { return {file.dataset_path, file.entry.sequence()}; }
+  static FileKey get_file_key(const StoredFile& file) { return {file.dataset_path, file.entry.sequence(), file.entry.creation_unix_ns()}; }
   std::shared_ptr<FileReader> get_reader(const StoredFile& file);
   bool reserve_memory(std::uint64_t size);
   BlockMap::iterator erase_block(BlockMap::iterator block);

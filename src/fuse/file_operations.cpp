@@ -42,6 +42,7 @@ std::shared_ptr<const StoredFile> make_stored_file(const Worker& worker, const N
   StoredFile file{std::string(worker.get_dataset_path(node.path))};
   file.entry.set_path(node.path);
   file.entry.set_sequence(node.attributes.sequence);
+  file.entry.set_creation_unix_ns(node.attributes.creation_unix_ns);
   file.entry.set_size(node.attributes.size);
   file.entry.set_checksum(node.attributes.checksum);
   return std::make_shared<const StoredFile>(std::move(file));
@@ -145,7 +146,7 @@ Task<void> FileSystem::open_writable_file(Request request, NodeState node, fuse_
 // Asks the site even if the kernel has the name and the pages, so that an open never shows a replaced file.
 Task<void> FileSystem::open_closed_file(Worker& worker, Request request, NodeState node, fuse_file_info info) {
   auto reader = co_await worker.get_client().open_file(node.path, RedirectPolicy::kRefuse);
-  const bool is_replaced = reader.is_ok() ? (*reader)->get_entry().sequence() != node.attributes.sequence
+  const bool is_replaced = reader.is_ok() ? !convert_entry(worker, (*reader)->get_entry()).is_same_entry(node.attributes)
                                           : reader.has_error(ErrorCode::kNotFound);
   if (is_replaced) co_return request.reply_error_number(ESTALE);
   if (!reader.is_ok()) co_return request.reply_status(reader.get_error(), node.path);

@@ -124,7 +124,7 @@ Task<Result<pb::Entry>> FileSystem::fetch_entry(Worker& worker, const NodeState&
   if (node.id == kRootNodeId) co_return entry;
   CO_RETURN_IF_ERROR(co_await fetch_content_change_time(worker, entry));
   const NodeAttributes attributes = convert_entry(worker, entry);
-  if (attributes.entry_key != node.attributes.entry_key) {
+  if (!attributes.is_same_entry(node.attributes)) {
     co_return Error{ErrorCode::kExpired, "the name now belongs to another entry"};
   }
   nodes_.refresh_node(node.id, attributes, time);

@@ -38,6 +38,7 @@ NodeAttributes make_node_attributes(const pb::Entry& entry, std::string_view dat
       .inode_number = entry.inode_number() != 0 ? entry.inode_number() : key,
       .entry_key = key,
       .sequence = entry.sequence(),
+      .creation_unix_ns = entry.creation_unix_ns(),
       .size = entry.type() == pb::ENTRY_TYPE_SYMLINK ? entry.symlink_target().size() : entry.size(),
       .checksum = entry.checksum(),
       .access_unix_ns = entry.creation_unix_ns(),

@@ -30,6 +30,7 @@ struct NodeAttributes {
   std::uint64_t inode_number = 0;
   std::uint64_t entry_key = 0;  // See compute_entry_key(). 0 until a file is published.
   std::uint64_t sequence = 0;
+  std::int64_t creation_unix_ns = 0;
   std::uint64_t size = 0;
   Checksum checksum = 0;
   std::int64_t access_unix_ns = 0;
@@ -44,6 +45,10 @@ struct NodeAttributes {
   bool inherits_mode = false;
 
   bool inherits_any() const { return inherits_user || inherits_group || inherits_mode; }
+  // A site that was rolled back gives sequence numbers to other entries.
+  bool is_same_entry(const NodeAttributes& other) const {
+    return entry_key == other.entry_key && creation_unix_ns == other.creation_unix_ns;
+  }
 };
 
 // A hash that identifies an entry on every host, and is consecutive within a dataset.

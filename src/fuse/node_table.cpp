@@ -122,7 +122,7 @@ NodeState NodeTable::bind_child(NodeId parent_id, std::string_view name, const N
                                 TimePoint time) {
   const std::lock_guard lock(mutex_);
   NodeId id = find_child_id(parent_id, name);
-  if (id != 0 && nodes_.at(id).attributes.entry_key == attributes.entry_key) {
+  if (id != 0 && nodes_.at(id).attributes.is_same_entry(attributes)) {
     update_node(nodes_.at(id), attributes, time);
   } else {
     const bool takes_name = id == 0 || (!nodes_.at(id).file && time >= nodes_.at(id).fetch_time);
@@ -177,7 +177,7 @@ void NodeTable::forget_node(NodeId id, std::uint64_t lookup_count) {
 NodeState NodeTable::refresh_node(NodeId id, const NodeAttributes& attributes, TimePoint time) {
   const std::lock_guard lock(mutex_);
   Node& node = nodes_.at(id);
-  if (node.attributes.entry_key == attributes.entry_key) update_node(node, attributes, time);
+  if (node.attributes.is_same_entry(attributes)) update_node(node, attributes, time);
   return make_state(id);
 }
 

@@ -142,6 +142,7 @@ Task<void> ReadPath::prefetch_files(Worker& worker, std::string dataset_path, st
     StoredFile file{dataset_path};
     file.entry.set_path(event.path());
     file.entry.set_sequence(event.sequence());
+    file.entry.set_creation_unix_ns(event.time_unix_ns());
     file.entry.set_size(event.size());
     file.entry.set_checksum(event.checksum());
     Worker& owner = get_block_worker(file, 0);
