@@ -121,6 +121,12 @@ groups:
         annotations:
           summary: "{{ $labels.site }} has a backlog and replicates nothing"
           runbook: docs/runbooks.md#wan-outage
+      - alert: PalderaDatasetsDiverged
+        expr: max by (site) (paldera_diverged_datasets) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} datasets of {{ $labels.site }} are refused because a site was rolled back"
+          runbook: docs/runbooks.md#rolled-back-site
       - alert: PalderaReplicationHeldBack
         expr: max by (site) (paldera_held_back_datasets) > 0
         for: 10m

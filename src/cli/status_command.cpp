@@ -170,6 +170,7 @@ JsonObject describe_status(const pb::SiteStatus& status) {
       .add_object("repair", describe_repair(status.repair()))
       .add_object("moves", describe_moves(status.moves()))
       .add_object("secret", describe_secret(status.secret()))
+      .add_number("diverged_dataset_count", status.diverged_dataset_count())
       .add_array("held_back_datasets", describe_each(status.held_back_datasets(), describe_held_back_dataset))
       .add_array("beamlines", describe_each(status.beamlines(), describe_beamline))
       .add_array("servers", describe_each(status.servers(), describe_server));
@@ -229,6 +230,11 @@ void append_usage(std::string& text, const pb::SiteStatus& status) {
     backlog += ", cleared in " + format_seconds(status.seconds_until_backlog_cleared());
   }
   append_report_line(text, "Replication backlog", backlog);
+  if (status.diverged_dataset_count() > 0) {
+    append_report_line(text, "ALERT",
+                       fmt::format("{} datasets have diverged between the sites: see `paldera admin diverged`",
+                                   status.diverged_dataset_count()));
+  }
   for (const pb::HeldBackDataset& dataset : status.held_back_datasets()) {
     append_report_line(text, "ALERT", "replication is held back in " + format_held_back_dataset(dataset));
   }

@@ -43,7 +43,9 @@ class BlockCache {
   };
   using BlockMap = std::map<BlockKey, std::shared_ptr<Block>>;
 
-  static FileKey get_file_key(const StoredFile& file) { return {file.dataset_path, file.entry.sequence(), file.entry.creation_unix_ns()}; }
+  static FileKey get_file_key(const StoredFile& file) {
+    return {file.dataset_path, file.entry.sequence(), file.entry.creation_unix_ns()};
+  }
   std::shared_ptr<FileReader> get_reader(const StoredFile& file);
   bool reserve_memory(std::uint64_t size);
   BlockMap::iterator erase_block(BlockMap::iterator block);

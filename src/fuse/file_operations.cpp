@@ -146,8 +146,9 @@ Task<void> FileSystem::open_writable_file(Request request, NodeState node, fuse_
 // Asks the site even if the kernel has the name and the pages, so that an open never shows a replaced file.
 Task<void> FileSystem::open_closed_file(Worker& worker, Request request, NodeState node, fuse_file_info info) {
   auto reader = co_await worker.get_client().open_file(node.path, RedirectPolicy::kRefuse);
-  const bool is_replaced = reader.is_ok() ? !convert_entry(worker, (*reader)->get_entry()).is_same_entry(node.attributes)
-                                          : reader.has_error(ErrorCode::kNotFound);
+  const bool is_replaced = reader.is_ok()
+                               ? !convert_entry(worker, (*reader)->get_entry()).is_same_entry(node.attributes)
+                               : reader.has_error(ErrorCode::kNotFound);
   if (is_replaced) co_return request.reply_error_number(ESTALE);
   if (!reader.is_ok()) co_return request.reply_status(reader.get_error(), node.path);
   FileHandle& handle = create_handle(info, nullptr);

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/scope_exit.h"
+#include "metadata/state/site_role_checks.h"
 #include "replication/copy_check.h"
 #include "replication/peer_restore.h"
 #include "replication/site_loss.h"
@@ -168,8 +169,13 @@ Task<void> ReplicationService::restore_lost_segments() {
 
 Task<void> ReplicationService::report_held_back_datasets(ActiveManager& manager) {
   const auto alerts = std::make_shared<std::vector<pb::HeldBackDataset>>();
-  manager.add_status_source(
-      [alerts](pb::SiteStatus& status) { status.mutable_held_back_datasets()->Add(alerts->begin(), alerts->end()); });
+  manager.add_status_source([alerts, &manager, &view = context_.view](pb::SiteStatus& status) {
+    status.mutable_held_back_datasets()->Add(alerts->begin(), alerts->end());
+    if (!metadata::enforces_history_marks(view.get_map().role())) return;
+    for (const auto& [shard_id, summary] : manager.get_shard_summaries()) {
+      status.set_diverged_dataset_count(status.diverged_dataset_count() + summary.diverged_dataset_count());
+    }
+  });
   while (true) {
     co_await context_.runtime.clock.sleep_for(kAlertInterval);
     const Result<pb::GetReplicationStatus::Response> board = co_await read_board(manager);

@@ -59,6 +59,8 @@ void add_health_metrics(MetricSet& metrics, const pb::SiteStatus& status, const 
     metrics.add_gauge("segments", "Segments by the number of further chunks that they can lose.", count,
                       {{"margin", std::to_string(margin)}});
   }
+  metrics.add_gauge("diverged_datasets", "Datasets whose histories differ between the sites.",
+                    status.diverged_dataset_count());
   metrics.add_gauge("held_back_datasets", "Datasets whose replication keeps failing.",
                     status.held_back_datasets_size());
   const SpaceAlerts alerts = collect_space_alerts(status);

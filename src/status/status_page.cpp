@@ -64,6 +64,7 @@ Html render_health(const pb::SiteStatus& status) {
   const SpaceAlerts alerts = collect_space_alerts(status);
   add_count("critical", "Full state directories", alerts.full_server_names.size());
   add_count("warning", "Quarantined chunks", alerts.quarantined_chunk_count);
+  add_count("critical", "Datasets whose histories differ between the sites", status.diverged_dataset_count());
   add_count("warning", "Datasets whose replication is held back", status.held_back_datasets().size());
   add_count("warning", "Servers down", status.servers_total() - status.servers_up());
   add_count("warning", "Servers reconciling", status.servers_reconciling());

@@ -36,7 +36,10 @@ class RollbackTest : public ReplicationFixture {
   }
 
   void wait_for_diverged_datasets(const std::set<std::string>& paths) {
-    world_.run_for(15s);
+    for (const auto& site : cluster_.get_sites()) {
+      EXPECT_TRUE(cluster_.wait_for_status(
+          *site, [&](const auto& status) { return status.diverged_dataset_count() == paths.size(); }, 15s));
+    }
     for (Client* client : {primary_.get(), north_.get()}) {
       EXPECT_EQ(require_value(run_task(list_diverged_datasets(*client))), paths);
     }
