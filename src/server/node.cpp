@@ -56,11 +56,7 @@ class NodeImpl final : public Node {
     }
     manager_service_->start_service({.get_shard_summaries = [this] { return metadata_service_->get_shard_summaries(); },
                                      .is_reconciled = [this] { return repair_service_->is_reconciled(); },
-                                     .complete_load =
-                                         [this](pb::ServerLoad& load) {
-                                           load.set_is_state_directory_full(is_state_directory_full_);
-                                           repair_service_->fill_quarantine_usage(load);
-                                         }});
+                                     .complete_load = [this](pb::ServerLoad& load) { complete_load(load); }});
     tasks_.spawn_task(start_replicas());
     co_return Status{};
   }
@@ -81,6 +77,14 @@ class NodeImpl final : public Node {
   Task<Error> wait_for_fatal_error() override { return fatal_error_.take_value(); }
 
  private:
+  void complete_load(pb::ServerLoad& load) {
+    load.set_is_state_directory_full(is_state_directory_full_);
+    repair_service_->fill_quarantine_usage(load);
+    const StoreHealth health = metadata_service_->get_shard_host().get_store_health();
+    load.set_set_aside_store_count(static_cast<std::uint32_t>(health.set_aside_store_count));
+    load.set_store_damage_count(health.damage_count);
+  }
+
   Task<void> track_server_addresses() {
     while (true) {
       for (const pb::ServerInfo& server : view_.get_map().servers()) {

@@ -9,6 +9,7 @@ from fault_helpers import get_only_shard
 from local_cluster import kill_servers, wait_until
 from local_mount import open_mount
 from mount_helpers import generate_bytes
+from status_helpers import wait_for_document
 from table_files import split_table_files
 
 SITE = ("--sites", 1, "--servers", 7, "--code", "2+3", "--shards", 1)
@@ -82,6 +83,12 @@ def test_damaged_entries_do_not_shorten_a_listing(filled_cluster):
     start_with_damaged_leader(filled_cluster, leader)
     assert_all_files_listed(filled_cluster)
     wait_until_replaced([leader])
+    wait_for_document(
+        leader,
+        "/metrics",
+        'paldera_store_damage_events{site="primary"} 1',
+        'paldera_set_aside_stores{site="primary"} 0',
+    )
 
 
 def test_truncated_snapshot_is_not_accepted(filled_cluster):
