@@ -51,6 +51,12 @@ groups:
         annotations:
           summary: "{{ $value }} state directories of {{ $labels.site }} are full"
           runbook: docs/runbooks.md#full-tier
+      - alert: PalderaMetadataStoreDamaged
+        expr: max by (site) (paldera_set_aside_stores) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} damaged metadata stores of {{ $labels.site }} are being replaced"
+          runbook: docs/shard-log.md#damaged-stores
       - alert: PalderaChunksQuarantined
         expr: max by (site) (paldera_quarantined_chunks) > 0
         for: 15m

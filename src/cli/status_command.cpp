@@ -120,6 +120,8 @@ JsonObject describe_server(const pb::ServerStatus& server) {
       .add_string("state", get_state_name(server))
       .add_string("mode", get_mode_name(server.mode()))
       .add_boolean("state_directory_full", server.load().is_state_directory_full())
+      .add_number("set_aside_store_count", server.load().set_aside_store_count())
+      .add_number("store_damage_count", server.load().store_damage_count())
       .add_number("led_shard_count", server.led_shard_count())
       .add_number("failed_device_count", server.failed_device_count());
   if (!server.devices().empty()) json.add_array("devices", describe_each(server.devices(), describe_device));
@@ -191,6 +193,10 @@ void append_health(std::string& text, const pb::SiteStatus& status) {
                          fmt::format("{}: {} is {}", server.name(), device.info().path(),
                                      device.info().is_failed() ? "failed" : "slow"));
     }
+  }
+  for (const pb::ServerStatus& server : status.servers()) {
+    if (server.load().set_aside_store_count() == 0) continue;
+    append_report_line(text, "ALERT", fmt::format("{} is replacing its damaged metadata store", server.name()));
   }
   append_report_line(text, "Shards",
                      fmt::format("{} of {} available", status.shards_available(), status.shards_total()));

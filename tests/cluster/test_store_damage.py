@@ -89,6 +89,8 @@ def test_damaged_entries_do_not_shorten_a_listing(filled_cluster):
         'paldera_store_damage_events{site="primary"} 1',
         'paldera_set_aside_stores{site="primary"} 0',
     )
+    servers = filled_cluster.get_status()["servers"]
+    assert [server["name"] for server in servers if server["store_damage_count"] > 0] == [leader.name]
 
 
 def test_truncated_snapshot_is_not_accepted(filled_cluster):
