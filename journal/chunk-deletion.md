@@ -47,4 +47,4 @@ It is soft state of the reconciler, so it needs no disk format, and a chunk leav
 it. A chunk that appeared while the shard was being asked is checked again instead, because the answer may be older.
 
 `tests/cluster/test_quarantine.py` rolls back all metadata of a site, creates and removes segments, and restores the
-newer metadata. Every simulator seed that keeps its primary ends by creating an unexplained chunk.
+newer metadata. `tests/simulation/quarantine_test.cpp` creates an unexplained chunk in a simulated site.

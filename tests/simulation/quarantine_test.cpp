@@ -52,6 +52,7 @@ TEST_F(QuarantineSimulation, AServerThatReturnsMuchLaterDeletesTheChunksOfRemove
   get_world().run_for(kComparisonPeriod);
   EXPECT_TRUE(list_data_chunks(7).empty());
   EXPECT_EQ(count_quarantined_chunks(), 0);
+  EXPECT_TRUE(is_ok(audit_quarantine(*cluster_, get_site())));
 }
 
 }  // namespace
