@@ -74,6 +74,7 @@ def generate_site(stack: contextlib.ExitStack, directory: Path, process_count: i
         "1GiB",
         "--failure-timeout",
         "5s",
+        "--tls",
     ]
     run_paldera("cluster", "generate", directory / "hosts", directory / "site", "--data-directory", directory, *options)
     for index in range(process_count, SERVER_COUNT):
