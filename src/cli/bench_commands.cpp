@@ -7,6 +7,7 @@
 #include "bench/history_file.h"
 #include "cli/bench_report.h"
 #include "cli/commands.h"
+#include "cli/file_bench_command.h"
 #include "cli/session.h"
 #include "server/process.h"
 
@@ -328,6 +329,7 @@ void add_bench_commands(Command parent) {
   add_beamtime_command(bench, options);
   add_followers_command(bench, options);
   add_namespace_bench_commands(bench);
+  add_file_bench_command(bench);
 
   Command check = bench.add_command("check-history", "Merge recorded histories and check them, without a cluster");
   check.add_repeated_argument("FILE", "Histories", 1, append_text(options.input_paths));

@@ -80,6 +80,29 @@ Result<Buffer> SourceFile::read_block() {
   return block.get_slice(0, filled_size);
 }
 
+std::optional<std::uint64_t> SourceFile::reserve_block() {
+  if (!S_ISREG(status_.st_mode) || is_at_end()) return std::nullopt;
+  constexpr auto kBlockLength = static_cast<off_t>(kReadBlockBytes);
+  const off_t offset = lseek(descriptor_.get(), 0, SEEK_CUR);
+  if (offset < 0 || status_.st_size - offset < kBlockLength || lseek(descriptor_.get(), kBlockLength, SEEK_CUR) < 0) {
+    return std::nullopt;
+  }
+  read_size_ += kReadBlockBytes;
+  return offset;
+}
+
+Result<Buffer> SourceFile::read_reserved_block(std::uint64_t offset) const {
+  Buffer block = Buffer::allocate(kReadBlockBytes);
+  for (std::size_t filled_size = 0; filled_size < block.size();) {
+    const ssize_t count = pread(descriptor_.get(), block.data() + filled_size, block.size() - filled_size,
+                                static_cast<off_t>(offset + filled_size));
+    if (count < 0 && !wait_for_retry(descriptor_.get(), POLLIN)) return make_system_error(errno, name_);
+    if (count == 0) return make_change_error();
+    if (count > 0) filled_size += count;
+  }
+  return block;
+}
+
 Result<ContentSummary> SourceFile::summarize_content() {
   ContentSummary summary;
   while (!is_at_end()) {
@@ -96,6 +119,10 @@ Status SourceFile::check_unchanged() const {
   if (current.st_size == status_.st_size && get_modification_unix_ns(current) == get_modification_unix_ns(status_)) {
     return {};
   }
+  return make_change_error();
+}
+
+Error SourceFile::make_change_error() const {
   return make_error(ErrorCode::kIoError, "{}: the file changed while it was being read", name_);
 }
 

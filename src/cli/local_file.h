@@ -38,10 +38,15 @@ class SourceFile {
   bool is_at_end() const { return !descriptor_.is_open(); }
   // Returns the next few MiB. At the end it closes the file, and fails if a regular file changed since it was opened.
   Result<Buffer> read_block();
+  // Skips the next block and returns its offset, if the file is regular and has a whole block left. Does not block.
+  std::optional<std::uint64_t> reserve_block();
+  // Thread-safe. These calls must end before the next read_block().
+  Result<Buffer> read_reserved_block(std::uint64_t offset) const;
   Result<ContentSummary> summarize_content();
 
  private:
   Status check_unchanged() const;
+  Error make_change_error() const;
 
   FileDescriptor descriptor_;
   std::string name_;

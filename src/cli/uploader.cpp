@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <list>
 
 #include "base/path.h"
 #include "topology/map_entries.h"
@@ -14,6 +15,7 @@ namespace {
 
 // Entries that one call on a worker thread examines.
 constexpr std::size_t kStatusBatchSize = 512;
+constexpr std::size_t kReadAheadBlockCount = 4;
 
 pb::Attributes make_attributes(const struct stat& status) {
   pb::Attributes attributes;
@@ -57,6 +59,38 @@ Result<OpenedSource> open_source(const std::string& path) {
   }
   return source;
 }
+
+// Returns the blocks of a source in order, and then empty buffers. Several workers read a regular file ahead.
+class BlockReader {
+ public:
+  BlockReader(EventLoop& loop, OpenedSource source) : loop_(loop), source_(std::move(source)) {}
+
+  const struct stat& get_status() const { return source_.file->get_status(); }
+
+  Task<Result<Buffer>> read_block() {
+    while (blocks_.size() < kReadAheadBlockCount) {
+      const std::optional<std::uint64_t> offset = source_.file->reserve_block();
+      if (!offset) break;
+      tasks_.spawn_task(read_reserved_block(*offset, blocks_.emplace_back()));
+    }
+    if (!source_.first_block.empty() || source_.file->is_at_end()) co_return std::exchange(source_.first_block, {});
+    if (blocks_.empty()) co_return co_await loop_.run_blocking([file = source_.file] { return file->read_block(); });
+    Result<Buffer> block = co_await blocks_.front().take_value();
+    blocks_.pop_front();
+    co_return block;
+  }
+
+ private:
+  Task<void> read_reserved_block(std::uint64_t offset, Promise<Result<Buffer>> block) {
+    block.set_value(
+        co_await loop_.run_blocking([file = source_.file, offset] { return file->read_reserved_block(offset); }));
+  }
+
+  EventLoop& loop_;
+  OpenedSource source_;
+  std::list<Promise<Result<Buffer>>> blocks_;
+  TaskGroup tasks_;
+};
 
 }  // namespace
 
@@ -154,11 +188,9 @@ Task<Status> Uploader::compare_with_stored_file(const UploadItem& item) {
   EventLoop& loop = session_.get_loop();
   CO_ASSIGN_OR_RETURN(OpenedSource source,
                       co_await loop.run_blocking([path = item.local_path] { return open_source(path); }));
-  const auto read_block = [&]() -> Task<Result<Buffer>> {
-    if (!source.first_block.empty() || source.file->is_at_end()) co_return std::exchange(source.first_block, {});
-    co_return co_await loop.run_blocking([file = source.file] { return file->read_block(); });
-  };
-  const auto size = static_cast<std::uint64_t>(source.file->get_status().st_size);
+  BlockReader reader(loop, std::move(source));
+  const auto read_block = [&] { return reader.read_block(); };
+  const auto size = static_cast<std::uint64_t>(reader.get_status().st_size);
   CO_RETURN_IF_ERROR(co_await client_.confirm_repeated_write(item.store_path, size, std::nullopt, read_block));
   // This read also fails if the source has changed.
   CO_ASSIGN_OR_RETURN(const Buffer excess, co_await read_block());
@@ -171,15 +203,16 @@ Task<Status> Uploader::write_file(const UploadItem& item, const std::optional<Cl
   EventLoop& loop = session_.get_loop();
   CO_ASSIGN_OR_RETURN(OpenedSource source,
                       co_await loop.run_blocking([path = item.local_path] { return open_source(path); }));
-  CreateOptions options{.recovers_after_finish = !S_ISREG(source.file->get_status().st_mode)};
-  if (S_ISREG(source.file->get_status().st_mode)) options.attributes = make_attributes(source.file->get_status());
+  BlockReader reader(loop, std::move(source));
+  CreateOptions options{.recovers_after_finish = !S_ISREG(reader.get_status().st_mode)};
+  if (S_ISREG(reader.get_status().st_mode)) options.attributes = make_attributes(reader.get_status());
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<FileWriter> writer,
                       co_await client_.create_file(item.store_path, std::move(options)));
-  for (Buffer block = std::move(source.first_block);;) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(Buffer block, co_await reader.read_block());
+    if (block.empty()) break;
     pool_.count_bytes(block.size());
-    if (!block.empty()) CO_RETURN_IF_ERROR(co_await writer->append_data(std::move(block)));
-    if (source.file->is_at_end()) break;
-    CO_ASSIGN_OR_RETURN(block, co_await loop.run_blocking([file = source.file] { return file->read_block(); }));
+    CO_RETURN_IF_ERROR(co_await writer->append_data(std::move(block)));
   }
   if (order && !order->previous_done.is_set()) {
     // The draft frees this file's memory and leaves only the commit to be done in order.

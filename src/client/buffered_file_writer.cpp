@@ -19,7 +19,8 @@ BufferedFileWriter::BufferedFileWriter(WriteContext& context, ReadContext& read_
     : context_(context),
       read_context_(read_context),
       options_(std::move(options)),
-      committer_(context, std::move(path), std::move(options_.on_progress)) {}
+      committer_(context, std::move(path), std::move(options_.on_progress)),
+      encoder_(context.site, std::bind_front(&BufferedFileWriter::store_encoded_row, this)) {}
 
 BufferedFileWriter::~BufferedFileWriter() {
   while (!dirty_rows_.empty()) erase_dirty_row(dirty_rows_.begin());
@@ -143,7 +144,8 @@ void BufferedFileWriter::submit_row(std::uint64_t row_index, Semaphore::Permit p
   const auto dirty = dirty_rows_.find(row_index);
   if (dirty == dirty_rows_.end()) return;
   auto row = std::make_shared<PendingRow>();
-  row->encoded = encode_row(context_.site.get_code(), dirty->second.buffer.get_pieces());
+  row->encoded.cells = dirty->second.buffer.get_pieces();
+  row->encoded.length = static_cast<std::uint32_t>(dirty->second.buffer.get_size());
   row->file_offset = row_index * context_.row_bytes;
   row->memory_permit = std::move(permit);
   row->shared_permit = std::move(dirty->second.shared_permit);
@@ -151,8 +153,16 @@ void BufferedFileWriter::submit_row(std::uint64_t row_index, Semaphore::Permit p
   erase_dirty_row(dirty);
   RowSummary& summary = summaries_[row_index];
   row->unreported_bytes = std::max(row->encoded.length, summary.length) - summary.length;
-  summary = {row->encoded.length, row->encoded.data_checksum};
-  committer_.add_row(std::move(row));
+  summary.length = row->encoded.length;
+  committer_.add_row(row);
+  encoder_.submit_row(std::move(row));
+}
+
+void BufferedFileWriter::store_encoded_row(const std::shared_ptr<PendingRow>& row) {
+  // It may have been replaced or truncated while it was encoded.
+  if (committer_.find_row(row->file_offset) != row.get()) return;
+  summaries_.at(row->file_offset / context_.row_bytes).checksum = row->encoded.data_checksum;
+  committer_.store_row(row);
 }
 
 Task<void> BufferedFileWriter::flush_row(std::uint64_t row_index) {
@@ -243,6 +253,7 @@ Task<Result<pb::Entry>> BufferedFileWriter::commit_file(pb::DraftKind kind, bool
                                                         std::uint64_t identical_file_id) {
   CO_RETURN_IF_ERROR(check_open());
   while (!dirty_rows_.empty()) co_await flush_row(dirty_rows_.begin()->first);
+  co_await encoder_.wait_for_rows();
   size_save_time_ = kNoDeadline;
   pb::WriteFile write;
   write.set_size(size_);

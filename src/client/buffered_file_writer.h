@@ -5,6 +5,7 @@
 
 #include "client/row_buffer.h"
 #include "client/row_committer.h"
+#include "client/row_encoder.h"
 #include "client/row_fragments.h"
 #include "client/stored_file_reader.h"
 
@@ -58,6 +59,7 @@ class BufferedFileWriter final : public FileWriter {
   Task<Semaphore::Permit> acquire_encoding_memory(std::uint64_t length);
   Task<Semaphore::Permit> acquire_row_memory(std::uint64_t row_index);
   void submit_row(std::uint64_t row_index, Semaphore::Permit permit);
+  void store_encoded_row(const std::shared_ptr<PendingRow>& row);
   Task<void> flush_row(std::uint64_t row_index);
   Task<void> evict_dirty_rows();
   // Flushes every dirty row, and commits them with the file's size and attributes.
@@ -76,9 +78,11 @@ class BufferedFileWriter final : public FileWriter {
   std::uint64_t size_ = 0;
   bool is_closed_ = false;
   DirtyRowMap dirty_rows_;
-  // Of the last encoded version of every row, by index: 24 bytes for each row of the file.
+  // Of the last submitted version of every row, by index: 24 bytes for each row of the file. The checksum is valid once
+  // the row is encoded.
   boost::container::flat_map<std::uint64_t, RowSummary> summaries_;
   RowCommitter committer_;
+  RowEncoder encoder_;
   std::unique_ptr<FileReader> draft_reader_;
   std::uint64_t draft_reader_commit_count_ = 0;
   bool keeps_draft_current_ = false;

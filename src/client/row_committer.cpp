@@ -6,7 +6,7 @@
 namespace paldera {
 namespace {
 
-constexpr std::size_t kMaxPendingRowCount = 24;
+constexpr std::size_t kMinWindowRowCount = 24;
 // Stored rows go into the draft once there are this many, or the oldest has waited this long.
 constexpr std::size_t kCommitRowCount = 8;
 constexpr Duration kCommitDelay = 100ms;
@@ -48,7 +48,6 @@ void RowCommitter::add_row(std::shared_ptr<PendingRow> row) {
   std::shared_ptr<PendingRow>& slot = rows_[row->file_offset];
   if (slot) row->unreported_bytes += std::exchange(slot->unreported_bytes, 0);
   slot = std::move(row);
-  context_.row_store.store_row(dataset_path_, slot);
   start_commits();
 }
 
@@ -79,7 +78,11 @@ void RowCommitter::abandon_rows_from(std::uint64_t file_offset) {
 }
 
 Task<void> RowCommitter::wait_for_window() {
-  while (rows_.size() >= kMaxPendingRowCount) co_await commit_ended_.wait();
+  // The open files divide the memory for pending rows, so a file that is alone can use all of it.
+  while (rows_.size() >= kMinWindowRowCount &&
+         rows_.size() * context_.row_bytes >= context_.max_pending_bytes / context_.open_files.size()) {
+    co_await commit_ended_.wait();
+  }
 }
 
 void RowCommitter::handle_row_change(PendingRow& row) {

@@ -27,8 +27,9 @@ class RowCommitter {
   const Status& get_status() const { return status_; }
   void fail_file(const Error& error);
 
-  // Replaces any uncommitted row at the same offset.
+  // Replaces any uncommitted row at the same offset. The row need not be encoded until store_row().
   void add_row(std::shared_ptr<PendingRow> row);
+  void store_row(const std::shared_ptr<PendingRow>& row) { context_.row_store.store_row(dataset_path_, row); }
   // Parts of the row at `row_offset`, which enter the draft together. A later add_row() of that row supersedes them. If
   // they cannot be stored, they are dropped and `on_failure` is called; the file does not fail.
   void add_fragments(std::uint64_t row_offset, RowList fragments, std::function<void()> on_failure);

@@ -1,8 +1,25 @@
 #include "client/row_fetcher.h"
 
+#include "io/io_loops.h"
+
 namespace paldera {
+namespace {
 
 using CellState = CellPlan::CellState;
+
+struct ChecksummedCells {
+  BufferList cells;
+  std::vector<Checksum> checksums;
+};
+
+ChecksummedCells compute_cell_checksums(BufferList cells) {
+  ChecksummedCells result{std::move(cells)};
+  result.checksums.reserve(result.cells.size());
+  for (const Buffer& cell : result.cells) result.checksums.push_back(compute_checksum(cell));
+  return result;
+}
+
+}  // namespace
 
 RowFetcher::RowFetcher(ReadContext& context, const pb::SegmentLocation& location,
                        std::span<const pb::Extent* const> extents, std::uint64_t begin_offset, std::uint64_t end_offset,
@@ -75,10 +92,13 @@ Task<Result<FetchedRange>> RowFetcher::fetch_range() {
   FetchedRange range;
   range.has_failed_read = !errors_.empty();
   range.disk_wait = disk_wait_;
+  std::vector<Task<Status>> decodings;
   for (std::uint32_t row_index = 0; row_index < extents_.size(); ++row_index) {
     if (reads_all) range.damaged_cell_count += std::ranges::count_if(cells_[row_index], &Buffer::empty);
-    CO_RETURN_IF_ERROR(append_row(row_index, range));
+    if (!list_missing_cells(row_index).empty()) decodings.push_back(decode_row(row_index));
   }
+  for (const Status& status : co_await wait_for_all(std::move(decodings))) CO_RETURN_IF_ERROR(status);
+  for (std::uint32_t row_index = 0; row_index < extents_.size(); ++row_index) append_row(row_index, range);
   co_return range;
 }
 
@@ -98,19 +118,28 @@ Task<void> RowFetcher::read_cells(Call& call) {
   context_.average_latency += (latencies_.back() - context_.average_latency) / 32;
   context_.hedge_credit_bytes = std::min(context_.hedge_credit_bytes + length / 10, ReadContext::kMaxHedgeCreditBytes);
   disk_wait_ = std::max(disk_wait_, reply->disk_wait);
-  accept_cells(call, reply->payload);
+
+  const auto extents = extents_.subspan(call.request.rows.begin, call.request.rows.end - call.request.rows.begin);
+  BufferList cells;
+  cells.reserve(extents.size());
+  for (const pb::Extent* extent : extents) {
+    cells.push_back(reply->payload.get_slice(extent->chunk_offset() - extents[0]->chunk_offset(), extent->cell_size()));
+  }
+  auto compute = [owned = std::move(cells)]() mutable { return compute_cell_checksums(std::move(owned)); };
+  ChecksummedCells received =
+      co_await site.get_runtime().io_loops.run_function(describe_io_work(reply->payload), std::move(compute));
+  if (!call.is_finished) accept_cells(call, std::move(received.cells), received.checksums);
 }
 
-void RowFetcher::accept_cells(Call& call, const Buffer& payload) {
+void RowFetcher::accept_cells(Call& call, BufferList cells, const std::vector<Checksum>& checksums) {
   const std::uint32_t chunk_index = call.request.chunk_index;
-  const std::uint64_t payload_offset = extents_[call.request.rows.begin]->chunk_offset();
   for (std::uint32_t row_index = call.request.rows.begin; row_index < call.request.rows.end; ++row_index) {
     const pb::Extent& extent = *extents_[row_index];
-    Buffer cell = payload.get_slice(extent.chunk_offset() - payload_offset, extent.cell_size());
-    const bool is_valid = compute_checksum(cell) == extent.cell_checksums(static_cast<int>(chunk_index));
+    const std::uint32_t cell_index = row_index - call.request.rows.begin;
+    const bool is_valid = checksums[cell_index] == extent.cell_checksums(static_cast<int>(chunk_index));
     plan_.set_state(row_index, chunk_index, is_valid ? CellState::kValid : CellState::kFailed);
     if (is_valid) {
-      cells_[row_index][chunk_index] = std::move(cell);
+      cells_[row_index][chunk_index] = std::move(cells[cell_index]);
     } else {
       wrong_cells_.emplace(chunk_index, extent.file_offset());
       record_error(chunk_index, make_error(ErrorCode::kChecksumMismatch, "checksum mismatch in the cell at offset {}",
@@ -216,23 +245,39 @@ Error RowFetcher::make_failure() const {
   return failure;
 }
 
-Status RowFetcher::append_row(std::uint32_t row_index, FetchedRange& range) {
-  const pb::Extent& extent = *extents_[row_index];
-  BufferList& cells = cells_[row_index];
-  const CellPlan::Range needed = get_cell_range(extent);
-  std::vector<std::uint32_t> missing_indexes;
+std::vector<std::uint32_t> RowFetcher::list_missing_cells(std::uint32_t row_index) const {
+  const CellPlan::Range needed = get_cell_range(*extents_[row_index]);
+  std::vector<std::uint32_t> indexes;
   for (std::uint32_t index = needed.begin; index < needed.end; ++index) {
-    if (cells[index].empty()) missing_indexes.push_back(index);
+    if (cells_[row_index][index].empty()) indexes.push_back(index);
   }
-  if (!missing_indexes.empty()) {
-    ASSIGN_OR_RETURN(const BufferList decoded, context_.site.get_code().decode_cells(cells, missing_indexes));
-    for (auto cell = decoded.begin(); const std::uint32_t index : missing_indexes) {
-      cells[index] = *cell++;
-      if (compute_checksum(cells[index]) == extent.cell_checksums(static_cast<int>(index))) continue;
-      return make_error(ErrorCode::kDataLoss, "checksum mismatch in decoded cell {} of the row at offset {}", index,
-                        extent.file_offset());
+  return indexes;
+}
+
+Task<Status> RowFetcher::decode_row(std::uint32_t row_index) {
+  const pb::Extent& extent = *extents_[row_index];
+  const std::vector<std::uint32_t> indexes = list_missing_cells(row_index);
+  // The call owns a copy of the code, because it can outlive the client.
+  auto decode = [code = context_.site.get_code(), cells = cells_[row_index], indexes]() -> Result<ChecksummedCells> {
+    ASSIGN_OR_RETURN(BufferList decoded, code.decode_cells(cells, indexes));
+    return compute_cell_checksums(std::move(decoded));
+  };
+  CO_ASSIGN_OR_RETURN(ChecksummedCells decoded,
+                      co_await context_.site.get_runtime().io_loops.run_function({extent.length()}, std::move(decode)));
+  for (std::size_t position = 0; const std::uint32_t index : indexes) {
+    if (decoded.checksums[position] != extent.cell_checksums(static_cast<int>(index))) {
+      co_return make_error(ErrorCode::kDataLoss, "checksum mismatch in decoded cell {} of the row at offset {}", index,
+                           extent.file_offset());
     }
+    cells_[row_index][index] = std::move(decoded.cells[position++]);
   }
+  co_return Status{};
+}
+
+void RowFetcher::append_row(std::uint32_t row_index, FetchedRange& range) {
+  const pb::Extent& extent = *extents_[row_index];
+  const BufferList& cells = cells_[row_index];
+  const CellPlan::Range needed = get_cell_range(extent);
   const CellPlan::Range bytes = get_byte_range(extent);
   for (std::uint32_t index = needed.begin; index < needed.end; ++index) {
     const std::uint32_t cell_offset = index * extent.cell_size();
@@ -244,7 +289,6 @@ Status RowFetcher::append_row(std::uint32_t row_index, FetchedRange& range) {
                          ? combine_checksums(range.checksum, extent.cell_checksums(static_cast<int>(index)), size)
                          : compute_checksum(range.buffers.back(), range.checksum);
   }
-  return {};
 }
 
 }  // namespace paldera

@@ -52,7 +52,7 @@ class RowFetcher {
   std::uint64_t get_request_bytes(const CellPlan::Request& request) const;
 
   Task<void> read_cells(Call& call);
-  void accept_cells(Call& call, const Buffer& payload);
+  void accept_cells(Call& call, BufferList cells, const std::vector<Checksum>& checksums);
   void fail_call(Call& call, const Error& error);
   void record_error(std::uint32_t chunk_index, const Error& error);
   void set_call_state(const Call& call, CellPlan::CellState state);
@@ -60,7 +60,11 @@ class RowFetcher {
   Deadline check_slow_calls();
   Deadline check_hedge(Call& call, Duration expected_latency);
   Error make_failure() const;
-  Status append_row(std::uint32_t row_index, FetchedRange& range);
+  // The needed cells that were not read.
+  std::vector<std::uint32_t> list_missing_cells(std::uint32_t row_index) const;
+  // Decodes and verifies them.
+  Task<Status> decode_row(std::uint32_t row_index);
+  void append_row(std::uint32_t row_index, FetchedRange& range);
 
   ReadContext& context_;
   const pb::SegmentLocation& location_;

@@ -16,11 +16,13 @@
 
 #include "base/allocator.h"
 #include "io/asio_operation.h"
+#include "io/core_count.h"
 #include "io/file_device_ring.h"
 #include "io/io_loops.h"
 #include "io/loop_thread.h"
 #include "io/monotonic_time.h"
 #include "io/tcp_transport.h"
+#include "io/transfer_monitor.h"
 
 namespace paldera {
 namespace {
@@ -111,7 +113,10 @@ void flush_worker_cache() {
 
 class AsioEventLoop final : public EventLoop {
  public:
-  explicit AsioEventLoop(std::size_t worker_count) : worker_count_(worker_count) {}
+  explicit AsioEventLoop(std::size_t worker_count) : worker_count_(worker_count) {
+    io_loops_.set_transfer_observer(
+        [this](std::size_t size_bytes) { start_io_threads(transfer_monitor_.record_transfer(size_bytes)); });
+  }
   ~AsioEventLoop() override {
     for (auto& [pool, workers] : workers_) workers.join();
     get_detached_tasks().cancel_tasks();
@@ -132,9 +137,8 @@ class AsioEventLoop final : public EventLoop {
   }
 
   void start_io_loops(std::size_t loop_count) override {
-    while (io_threads_.size() < loop_count) {
-      io_loops_.add_loop(io_threads_.emplace_back(fmt::format("io-{}", io_threads_.size())).get_loop());
-    }
+    io_loops_.set_transfer_observer({});
+    start_io_threads(loop_count);
   }
 
   Task<void> wait_for_termination_signal() override {
@@ -143,6 +147,12 @@ class AsioEventLoop final : public EventLoop {
   }
 
  private:
+  void start_io_threads(std::size_t loop_count) {
+    while (io_threads_.size() < loop_count) {
+      io_loops_.add_loop(io_threads_.emplace_back(fmt::format("io-{}", io_threads_.size())).get_loop());
+    }
+  }
+
   // Messages that arrive while the loop is busy share one Asio handler, and so need no system call.
   void post_message(std::unique_ptr<Message> message) override {
     std::unique_lock lock(mailbox_mutex_);
@@ -214,6 +224,7 @@ class AsioEventLoop final : public EventLoop {
   std::mutex mailbox_mutex_;
   std::vector<std::unique_ptr<Message>> mailbox_;
   IoLoops io_loops_{*this};
+  TransferMonitor transfer_monitor_{clock_, count_usable_cores};
   std::list<LoopThread> io_threads_;
   std::size_t worker_count_;
   std::map<WorkerPool, asio::thread_pool> workers_;  // Started on first use.

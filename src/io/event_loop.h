@@ -31,7 +31,8 @@ class EventLoop : public Loop {
 
   // Creates the ring on first use.
   virtual Result<FileDeviceRing*> get_device_ring() = 0;
-  // Starts threads until the runtime has `loop_count` I/O loops. They end with this loop.
+  // Starts threads until the runtime has `loop_count` I/O loops. They end with this loop. Without this call,
+  // they start when a client on this loop transfers enough to need them (TransferMonitor).
   virtual void start_io_loops(std::size_t loop_count) = 0;
   // Completes when the process receives SIGINT or SIGTERM.
   virtual Task<void> wait_for_termination_signal() = 0;

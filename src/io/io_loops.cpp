@@ -19,7 +19,7 @@ void IoLoops::add_loop(Loop& loop) {
 }
 
 IoLoops::Member* IoLoops::choose_member(IoWork work) {
-  if (members_.empty() || work.size_bytes < min_work_bytes_) return nullptr;
+  if (!offloads_work(work.size_bytes)) return nullptr;
   const auto tagged_number = static_cast<std::size_t>(work.loop_tag);
   if (work.loop_tag != kNoLoopTag && tagged_number <= members_.size()) return members_[tagged_number - 1].get();
   // Equally loaded loops take turns.

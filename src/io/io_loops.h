@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -30,6 +31,14 @@ class IoLoops {
   void set_min_work_bytes(std::size_t size_bytes) { min_work_bytes_ = size_bytes; }
   std::size_t get_loop_count() const { return members_.size(); }
   Loop& get_loop(std::size_t index) const { return members_.at(index)->loop; }
+  bool offloads_work(std::size_t size_bytes) const { return !members_.empty() && size_bytes >= min_work_bytes_; }
+
+  // While there is no I/O loop, `observer` learns the size of each large payload that the owner sends or receives as a
+  // client, and may add loops.
+  void set_transfer_observer(std::function<void(std::size_t)> observer) { transfer_observer_ = std::move(observer); }
+  void record_transfer(std::size_t size_bytes) {
+    if (size_bytes >= min_work_bytes_ && members_.empty() && transfer_observer_) transfer_observer_(size_bytes);
+  }
 
   // As call_on_loop(), with a `function` that takes the chosen loop and its tag. Work of less than kLargeFrameBytes
   // runs on the owner. Other work goes to the loop that holds its bytes, or else to the one with the least work
@@ -79,6 +88,7 @@ class IoLoops {
 
   Loop& owner_;
   std::vector<std::unique_ptr<Member>> members_;
+  std::function<void(std::size_t)> transfer_observer_;
   std::size_t next_index_ = 0;
   std::size_t min_work_bytes_ = kLargeFrameBytes;
   std::shared_ptr<ReadAheadBudget> read_ahead_budget_ = std::make_shared<ReadAheadBudget>();

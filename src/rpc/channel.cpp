@@ -30,6 +30,7 @@ Task<Result<Reply<Buffer>>> Channel::call_method(MethodId method_id, std::string
   Call call{encode_header(envelope, request), std::move(options.payload)};
   calls_.emplace_hint(calls_.end(), call_id, &call);
   const std::size_t size_bytes = call.unsent_header.size() + get_total_size(call.unsent_payload);
+  if (lane_ == Lane::kBulk) runtime_.io_loops.record_transfer(size_bytes);
   request_bytes_ += size_bytes;
   const ScopeExit unregister([&] {
     calls_.erase(call_id);
@@ -41,7 +42,7 @@ Task<Result<Reply<Buffer>>> Channel::call_method(MethodId method_id, std::string
   });
 
   if (connection_) {
-    connection_->send_request(std::move(call.unsent_header), std::move(call.unsent_payload), call_id);
+    connection_->send_request(std::exchange(call.unsent_header, {}), std::move(call.unsent_payload), call_id);
   } else if (connection_task_.get_task_count() == 0) {
     connection_task_.spawn_task(run_connection());
   }
@@ -66,15 +67,21 @@ Task<void> Channel::run_connection() {
 // Ends only with an error.
 Task<Status> Channel::receive_responses() {
   CO_ASSIGN_OR_RETURN(connection_, co_await open_connection());
+  is_offloaded_ = false;
   last_receive_time_ = runtime_.clock.get_time();
-  for (const auto& [call_id, call] : calls_) {
-    connection_->send_request(std::move(call->unsent_header), std::move(call->unsent_payload), call_id);
-  }
+  if (can_offload_connection()) co_await offload_connection();
+  send_unsent_calls();
   while (true) {
+    // A move waits for the queued requests without receiving, and a server whose responses are not read stops reading.
+    if (can_offload_connection() && connection_->get_queued_bytes() == 0) {
+      co_await offload_connection();
+      send_unsent_calls();
+    }
     CO_ASSIGN_OR_RETURN(Frame frame, co_await connection_->receive_frame(kMaxFrameBytes));
     CO_ASSIGN_OR_RETURN(const auto envelope, take_envelope<ResponseEnvelope>(frame.header));
     last_receive_time_ = runtime_.clock.get_time();
     connection_->confirm_requests(envelope.call_id);
+    if (lane_ == Lane::kBulk) runtime_.io_loops.record_transfer(frame.payload.size());
     const auto node = calls_.extract(envelope.call_id);
     if (node.empty()) {
       update_abandoned_bytes();
@@ -97,8 +104,23 @@ Task<Result<std::unique_ptr<Connection>>> Channel::open_connection() {
   const bool is_seed = to_integer(server_id_) >= RpcClient::kFirstSeedServerId;
   CO_RETURN_IF_ERROR(co_await authenticate_to_server(*connection, runtime_.random, options_.credentials,
                                                      is_seed ? std::nullopt : std::optional(server_id_), lane_));
-  if (lane_ == Lane::kControl) co_return connection;
-  co_return co_await runtime_.io_loops.offload_connection(std::move(connection), confirm_answered_requests);
+  co_return connection;
+}
+
+bool Channel::can_offload_connection() const {
+  return lane_ == Lane::kBulk && !is_offloaded_ && runtime_.io_loops.get_loop_count() > 0;
+}
+
+Task<void> Channel::offload_connection() {
+  is_offloaded_ = true;
+  connection_ = co_await runtime_.io_loops.offload_connection(std::move(connection_), confirm_answered_requests);
+}
+
+void Channel::send_unsent_calls() {
+  for (const auto& [call_id, call] : calls_) {
+    if (call->unsent_header.empty()) continue;
+    connection_->send_request(std::exchange(call->unsent_header, {}), std::move(call->unsent_payload), call_id);
+  }
 }
 
 void Channel::fail_calls(const Error& error) {

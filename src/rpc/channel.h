@@ -35,6 +35,10 @@ class Channel {
   Task<void> run_connection();
   Task<Status> receive_responses();
   Task<Result<std::unique_ptr<Connection>>> open_connection();
+  bool can_offload_connection() const;
+  // Calls that start meanwhile stay unsent.
+  Task<void> offload_connection();
+  void send_unsent_calls();
   void fail_calls(const Error& error);
   // Returns whether abandoned_bytes_ has grown.
   bool update_abandoned_bytes();
@@ -49,6 +53,7 @@ class Channel {
   std::size_t request_bytes_ = 0;           // Of the calls in progress, which their callers' budgets cover.
   std::size_t abandoned_bytes_ = 0;         // What the send queue holds beyond that.
   std::unique_ptr<Connection> connection_;  // Set once it is authenticated.
+  bool is_offloaded_ = false;
   TimePoint last_receive_time_{};
   TaskGroup connection_task_;
 };

@@ -48,6 +48,8 @@ class ThreadedGateway final : public Gateway {
       error.code = error.code == ErrorCode::kLimitExceeded ? kHeaderTooLarge : kInvalidRequest;
       return send_error(exchange, std::move(error));
     };
+    // The server has divided its cores among its loops already.
+    loop_->start_io_loops(0);
     const auto server =
         http::Server::start(*loop_, {.address = options.address,
                                      .tls = options.tls,

@@ -178,7 +178,9 @@ void SimulatedCluster::set_wan_cut(bool is_cut) {
 }
 
 std::unique_ptr<Client> SimulatedCluster::connect_client(SimulatedSite& site, const std::string& host_name) {
-  return *world_.run_task(Client::connect(world_.get_host(host_name).get_runtime(), site.make_client_options()));
+  SimulatedHost& host = world_.get_host(host_name);
+  host.add_io_loops_on_demand(kMaxIoLoopCount, kMiB);
+  return *world_.run_task(Client::connect(host.get_runtime(), site.make_client_options()));
 }
 
 Result<pb::SiteStatus> SimulatedCluster::get_status(SimulatedSite& site) {

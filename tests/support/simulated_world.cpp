@@ -14,6 +14,15 @@ SimulatedHost::SimulatedHost(std::string name, VirtualTime& time, SimulatedNetwo
   loops_.emplace_back(clock_, random_, network_.create_transport(name_, clock_));
 }
 
+void SimulatedHost::add_io_loops_on_demand(std::size_t loop_count, std::size_t transferred_bytes) {
+  IoLoops& io_loops = get_runtime().io_loops;
+  io_loops.set_min_work_bytes(kBlockSize);
+  io_loops.set_transfer_observer([=, this, total_bytes = std::size_t{0}](std::size_t size_bytes) mutable {
+    total_bytes += size_bytes;
+    if (total_bytes >= transferred_bytes) add_io_loops(loop_count);
+  });
+}
+
 SimulatedLoop& SimulatedHost::add_loop() {
   HostClock& clock = loop_clocks_.emplace_back(&clock_);
   return loops_.emplace_back(clock, random_, network_.create_transport(name_, clock));

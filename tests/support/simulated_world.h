@@ -31,6 +31,8 @@ class SimulatedHost {
   SimulatedLoop& add_loop();
   // Gives the first loop `loop_count` further I/O loops.
   void add_io_loops(std::size_t loop_count);
+  // The same once its clients have transferred `transferred_bytes`, unless it has I/O loops by then.
+  void add_io_loops_on_demand(std::size_t loop_count, std::size_t transferred_bytes);
   // The first has the host's own clock.
   std::deque<SimulatedLoop>& get_loops() { return loops_; }
 
