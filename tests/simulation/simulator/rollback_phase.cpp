@@ -7,6 +7,8 @@
 namespace paldera {
 namespace {
 
+constexpr int kBeamlineCount = 2;
+constexpr int kDatasetCount = 3;  // In each beamline.
 constexpr Duration kDetectionTime = 20s;
 constexpr Duration kReplicationTimeout = 10min;
 
@@ -42,6 +44,15 @@ class RollbackPhase {
                             path);
     }
     if (is_primary) model_.require_success(world_.run_task(reconcile_site(*north_)), "reconcile", "/");
+    // The primary cannot know what North has lost before their first contact. A shard at North answers a listing only
+    // after that, so the primary has withdrawn the acknowledgements of every dataset when these calls return.
+    for (int index = 0; index < kBeamlineCount * kDatasetCount && !is_primary; ++index) {
+      const std::string beamline_path = fmt::format("/r{}", index / kDatasetCount);
+      for (const std::string& path : {std::string("/"), beamline_path, beamline_path + "/p",
+                                      fmt::format("{}/p/d{}", beamline_path, index % kDatasetCount)}) {
+        (void)world_.run_task(north_->list_directory({.path = path}));
+      }
+    }
     wait_until_remote_safe();
     check_final_files(north_files);
   }
@@ -58,8 +69,8 @@ class RollbackPhase {
   // Few names, so that they are reused and the two histories collide.
   void change_files() {
     for (std::uint64_t count = random_.generate_below(20); count > 0; --count) {
-      const std::string path = fmt::format("/r{}/p/d{}/f{}", random_.generate_below(2), random_.generate_below(3),
-                                           random_.generate_below(2));
+      const std::string path = fmt::format("/r{}/p/d{}/f{}", random_.generate_below(kBeamlineCount),
+                                           random_.generate_below(kDatasetCount), random_.generate_below(2));
       if (const auto file = files_.extract(path)) {
         deleted_contents_.insert(file.mapped());
         model_.require_success(world_.run_task(primary_->delete_file(path)), "delete", path);
