@@ -204,6 +204,12 @@ class LocalCluster:
             raise ValueError(f"{path} has {count} settings with name={name}, expected 1")
         path.write_text(text)
 
+    def set_io_loop_count(self, site: str, loop_count: int) -> None:
+        """Override the number that follows the cores. It takes effect when the servers restart."""
+        path = self.get_site_config(site)
+        text = re.sub(r"(?m)^io_loops = .*\n", "", path.read_text())
+        path.write_text(text.replace("\nrpc_memory =", f"\nio_loops = {loop_count}\nrpc_memory ="))
+
     def get_servers(self, site: str = "primary") -> list[Server]:
         return [
             Server(

@@ -121,8 +121,8 @@ class AsioEventLoop final : public EventLoop {
     for (auto& [pool, workers] : workers_) workers.join();
     get_detached_tasks().cancel_tasks();
     // Messages can hold connections of any of these loops, so all threads and messages end before any loop does.
-    for (LoopThread& thread : io_threads_) thread.stop_thread();
-    for (LoopThread& thread : io_threads_) static_cast<AsioEventLoop&>(thread.get_loop()).mailbox_.clear();
+    for (LoopThread& thread : threads_) thread.stop_thread();
+    for (LoopThread& thread : threads_) static_cast<AsioEventLoop&>(thread.get_loop()).mailbox_.clear();
     mailbox_.clear();
   }
 
@@ -141,6 +141,15 @@ class AsioEventLoop final : public EventLoop {
     start_io_threads(loop_count);
   }
 
+  EventLoop& start_owner_loop(std::string thread_name) override {
+    EventLoop& loop = threads_.emplace_front(std::move(thread_name)).get_loop();
+    IoLoops& shared_loops = loop.get_runtime().io_loops;
+    for (std::size_t index = 0; index < io_loops_.get_loop_count(); ++index) {
+      shared_loops.add_loop(io_loops_.get_loop(index));
+    }
+    return loop;
+  }
+
   Task<void> wait_for_termination_signal() override {
     asio::signal_set signals(io_context_, SIGINT, SIGTERM);
     co_await await_asio_operation(nullptr, [&](auto handler) { signals.async_wait(std::move(handler)); });
@@ -148,8 +157,8 @@ class AsioEventLoop final : public EventLoop {
 
  private:
   void start_io_threads(std::size_t loop_count) {
-    while (io_threads_.size() < loop_count) {
-      io_loops_.add_loop(io_threads_.emplace_back(fmt::format("io-{}", io_threads_.size())).get_loop());
+    while (io_loops_.get_loop_count() < loop_count) {
+      io_loops_.add_loop(threads_.emplace_back(fmt::format("io-{}", io_loops_.get_loop_count())).get_loop());
     }
   }
 
@@ -225,7 +234,7 @@ class AsioEventLoop final : public EventLoop {
   std::vector<std::unique_ptr<Message>> mailbox_;
   IoLoops io_loops_{*this};
   TransferMonitor transfer_monitor_{clock_, count_usable_cores};
-  std::list<LoopThread> io_threads_;
+  std::list<LoopThread> threads_;  // Owners precede the I/O loops that they use.
   std::size_t worker_count_;
   std::map<WorkerPool, asio::thread_pool> workers_;  // Started on first use.
 };

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 #include <type_traits>
 
 #include "base/task.h"
@@ -34,6 +35,8 @@ class EventLoop : public Loop {
   // Starts threads until the runtime has `loop_count` I/O loops. They end with this loop. Without this call,
   // they start when a client on this loop transfers enough to need them (TransferMonitor).
   virtual void start_io_loops(std::size_t loop_count) = 0;
+  // Starts a further loop that owns state and shares the I/O loops started so far. It ends with this loop.
+  virtual EventLoop& start_owner_loop(std::string thread_name) = 0;
   // Completes when the process receives SIGINT or SIGTERM.
   virtual Task<void> wait_for_termination_signal() = 0;
 

@@ -1,5 +1,7 @@
 #include "io/loop_thread.h"
 
+#include <future>
+
 #include "io/memory_release.h"
 
 namespace paldera {
@@ -17,6 +19,13 @@ void LoopThread::stop_thread() {
   if (!thread_.joinable()) return;
   loop_->post_function([this] { stop_request_.set_value(true); });
   thread_.join();
+}
+
+void call_synchronously(EventLoop& loop, const std::function<void()>& function) {
+  std::packaged_task<void()> call(function);
+  const std::future<void> completion = call.get_future();
+  loop.post_function(std::move(call));
+  completion.wait();
 }
 
 }  // namespace paldera

@@ -27,4 +27,8 @@ class LoopThread {
   std::thread thread_;
 };
 
+// Blocks the calling thread, which must not be that of `loop`, until `loop` has called `function`. Meanwhile `function`
+// may use the state of both threads. For construction and destruction only.
+void call_synchronously(EventLoop& loop, const std::function<void()>& function);
+
 }  // namespace paldera

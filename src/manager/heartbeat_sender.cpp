@@ -35,6 +35,7 @@ Task<void> HeartbeatSender::run_heartbeat_loop(HeartbeatSources sources, Coalesc
     co_await heartbeat.begin_execution(next_time);
     // A server with one hung loop must be marked down, because the connections of that loop get no answers.
     co_await context_.runtime.io_loops.wait_for_each_loop();
+    co_await sources.refresh_sources();
     const TimePoint start_time = clock.get_time();
     if (components_.election.get_manager().term() != 0) {
       const Status status = co_await send_heartbeat(sources);
@@ -62,6 +63,7 @@ Task<Status> HeartbeatSender::send_heartbeat(const HeartbeatSources& sources) {
   if (!response.lacks_coordinator()) {
     components_.election.record_manager_response(context_.runtime.clock.get_time() - start_time);
   }
+  if (!response.loads().empty()) sources.observe_loads({response.loads().begin(), response.loads().end()});
   apply_response(std::move(response), load);
   co_return Status{};
 }

@@ -51,7 +51,7 @@ KeyStore::KeyStore(ServerContext context, std::function<void()> on_change)
       Access::kAdmin,
       [this](CallContext& call, pb::CreateKey::Request request) -> Task<Result<pb::CreateKey::Response>> {
         auto response = co_await create_key(request.key(), call.deadline);
-        co_await write_audit_records(format_audit_record(
+        co_await call.audit_log->append_lines(format_audit_record(
             *call.principal, "CreateKey", (response.is_ok() ? response->key() : request.key()).ShortDebugString(),
             to_status(response)));
         co_return response;

@@ -41,6 +41,10 @@ struct HeartbeatSources {
   std::function<bool()> is_reconciled;
   // Sets the fields that the chunk store does not know.
   std::function<void(pb::ServerLoad&)> complete_load = [](pb::ServerLoad&) {};
+  // Awaited before each heartbeat.
+  std::function<Task<void>()> refresh_sources = []() -> Task<void> { co_return; };
+  // Receives the loads that a response has added to the view.
+  std::function<void(std::vector<pb::ServerLoad>)> observe_loads = [](const std::vector<pb::ServerLoad>&) {};
 };
 
 // Runs on every server: sends heartbeats, keeps the ClusterView and the KeyRing current, serves GetClusterMap and the

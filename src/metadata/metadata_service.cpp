@@ -18,13 +18,13 @@ namespace {
 class MetadataServiceImpl final : public MetadataService {
  public:
   MetadataServiceImpl(ServerContext context, ChunkStore& chunk_store, KeyValueStore& store, ShardRouter& router,
-                      AdmissionGate& admission_gate)
+                      AdmissionGate& admission_gate, LoopChannel chunk_store_channel)
       : context_(context),
         lifecycle_(router),
         messenger_(context),
         allocator_(lifecycle_, messenger_, admission_gate),
         state_machine_(context.view, std::bind_front(&MetadataServiceImpl::handle_effects, this)),
-        shard_host_(ShardHost::create(context, chunk_store, store, state_machine_)) {
+        shard_host_(ShardHost::create(context, chunk_store, store, state_machine_, std::move(chunk_store_channel))) {
     shard_host_->add_leader_task(std::bind_front(&MetadataServiceImpl::lead_shard, this));
     register_methods();
   }
@@ -144,8 +144,10 @@ namespace paldera {
 
 std::unique_ptr<MetadataService> MetadataService::create(ServerContext context, ChunkStore& chunk_store,
                                                          KeyValueStore& store, ShardRouter& router,
-                                                         AdmissionGate& admission_gate) {
-  return std::make_unique<metadata::MetadataServiceImpl>(context, chunk_store, store, router, admission_gate);
+                                                         AdmissionGate& admission_gate,
+                                                         LoopChannel chunk_store_channel) {
+  return std::make_unique<metadata::MetadataServiceImpl>(context, chunk_store, store, router, admission_gate,
+                                                         std::move(chunk_store_channel));
 }
 
 }  // namespace paldera

@@ -16,9 +16,11 @@ namespace paldera {
 // namespace.proto and segments.proto, seals segments, and expires drafts, request ids and deleted files.
 class MetadataService {
  public:
-  // The caller adds its own leader tasks to the host, then starts and finally stops the replicas.
+  // The caller adds its own leader tasks to the host, then starts and finally stops the replicas. See
+  // ShardHost::create() for `chunk_store_channel`.
   static std::unique_ptr<MetadataService> create(ServerContext context, ChunkStore& chunk_store, KeyValueStore& store,
-                                                 ShardRouter& router, AdmissionGate& admission_gate);
+                                                 ShardRouter& router, AdmissionGate& admission_gate,
+                                                 LoopChannel chunk_store_channel = {});
   virtual ~MetadataService() = default;
 
   virtual ShardHost& get_shard_host() = 0;

@@ -31,7 +31,7 @@ Task<Result<pb::ReleaseQuarantinedChunks::Response>> release_chunks(Reconciler& 
   std::vector<ChunkId> chunk_ids;
   for (const pb::ChunkId& chunk_id : request.chunk_ids()) chunk_ids.push_back(from_proto(chunk_id));
   const Result<std::uint64_t> released_count = co_await reconciler.release_quarantined_chunks(chunk_ids);
-  co_await write_audit_records(format_audit_record(
+  co_await call.audit_log->append_lines(format_audit_record(
       *call.principal, "release_quarantine", fmt::format("{}", fmt::join(chunk_ids, " ")), to_status(released_count)));
   CO_RETURN_IF_ERROR(released_count);
   pb::ReleaseQuarantinedChunks::Response response;

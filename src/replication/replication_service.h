@@ -3,7 +3,6 @@
 #include <map>
 #include <set>
 
-#include "manager/manager_service.h"
 #include "metadata/metadata_service.h"
 #include "replication/copy_worker.h"
 #include "replication/file_copier.h"
@@ -15,17 +14,14 @@
 
 namespace paldera {
 
-// Everything that a server does with the peer site, according to its own site's role. At a replica, the leader of each
-// shard pulls the same shard of the primary, and the manager pulls the access keys.
+// What a server does with the files of the peer site, according to its own site's role. At a replica, the leader of
+// each shard pulls the same shard of the primary.
 class ReplicationService {
  public:
-  // Adds leader and manager tasks, so it must be constructed before those services start.
-  ReplicationService(ServerContext context, ShardRouter& router, MetadataService& metadata_service,
-                     ManagerService& manager_service);
+  // Adds a leader task, so it must be constructed before the replicas start.
+  ReplicationService(ServerContext context, ShardRouter& router, MetadataService& metadata_service);
 
  private:
-  // Runs the task that `create_task` returns whenever the site has `role`.
-  Task<void> run_in_role(pb::SiteRole role, std::function<Task<void>()> create_task);
   void register_shard_methods();
   Result<ReplicaShard*> find_replica_shard(ShardId shard_id);
   // Delays users' reads at a replica, which may have been rolled back, until it has compared the shard with the
@@ -35,16 +31,9 @@ class ReplicationService {
   Task<void> replicate_shard(ShardId shard_id);
   Task<Status> prepare_and_replicate_shard(ShardId shard_id);
   Task<void> restore_lost_segments();
-  Task<void> report_held_back_datasets(ActiveManager& manager);
-  Task<Result<pb::GetReplicationStatus::Response>> read_board(const ActiveManager& manager);
-  Task<void> replicate_keys();
-  Task<Status> copy_keys();
-  Task<Status> revoke_key_at_peer(pb::AccessKey key);
 
   ServerContext context_;
-  ShardRouter& router_;
   MetadataService& metadata_service_;
-  ManagerService& manager_service_;
   SiteClients clients_;
   TransferLimits transfer_limits_;
   CopyWorker copy_worker_;

@@ -48,12 +48,25 @@ Task<Status> send_fence(SiteClients& clients) {
 
 }  // namespace
 
-void register_site_loss_methods(ServerContext context, ManagerService& manager_service) {
+Task<void> run_in_role(ClusterView& view, pb::SiteRole role, std::function<Task<void>()> create_task) {
+  while (true) {
+    while (view.get_map().role() != role) co_await view.get_map_change_condition().wait();
+    TaskGroup group;
+    group.spawn_task(create_task());
+    while (view.get_map().role() == role) co_await view.get_map_change_condition().wait();
+  }
+}
+
+void register_site_loss_methods(ServerContext context, ManagerService& manager_service, MapBarrier map_barrier) {
+  const auto apply_role = [context, &manager_service, barrier = std::move(map_barrier)](
+                              pb::SiteRole old_role, pb::SiteRole new_role, Deadline deadline) -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await change_role(context, manager_service, old_role, new_role, deadline));
+    co_return co_await run_with_deadline(context.runtime.clock, deadline, barrier());
+  };
   register_audited_method<pb::DeclarePrimaryLost>(
       context.rpc_server,
-      [context, &manager_service](CallContext& call, auto) -> Task<Result<pb::DeclarePrimaryLost::Response>> {
-        CO_RETURN_IF_ERROR(co_await change_role(context, manager_service, pb::SITE_ROLE_REPLICA, pb::SITE_ROLE_PROMOTED,
-                                                call.deadline));
+      [context, apply_role](CallContext& call, auto) -> Task<Result<pb::DeclarePrimaryLost::Response>> {
+        CO_RETURN_IF_ERROR(co_await apply_role(pb::SITE_ROLE_REPLICA, pb::SITE_ROLE_PROMOTED, call.deadline));
         pb::DeclarePrimaryLost::Response response;
         response.set_map_version(context.view.get_map().version());
         co_return response;
@@ -64,10 +77,8 @@ void register_site_loss_methods(ServerContext context, ManagerService& manager_s
         co_return pb::ResumePurges::Response{};
       });
   context.rpc_server.register_method<pb::FencePrimary>(
-      Access::kServer,
-      [context, &manager_service](CallContext& call, auto) -> Task<Result<pb::FencePrimary::Response>> {
-        CO_RETURN_IF_ERROR(
-            co_await change_role(context, manager_service, pb::SITE_ROLE_PRIMARY, pb::SITE_ROLE_FENCED, call.deadline));
+      Access::kServer, [apply_role](CallContext& call, auto) -> Task<Result<pb::FencePrimary::Response>> {
+        CO_RETURN_IF_ERROR(co_await apply_role(pb::SITE_ROLE_PRIMARY, pb::SITE_ROLE_FENCED, call.deadline));
         co_return pb::FencePrimary::Response{};
       });
 }

@@ -5,8 +5,14 @@
 
 namespace paldera {
 
+// Runs the task that `create_task` returns whenever the site has `role`.
+Task<void> run_in_role(ClusterView& view, pb::SiteRole role, std::function<Task<void>()> create_task);
+
+// Completes once the server's shard replicas act on its current map.
+using MapBarrier = std::function<Task<Status>()>;
+
 // Serves DeclarePrimaryLost and FencePrimary, the two changes of a site's role, and ResumePurges.
-void register_site_loss_methods(ServerContext context, ManagerService& manager_service);
+void register_site_loss_methods(ServerContext context, ManagerService& manager_service, MapBarrier map_barrier);
 
 // For the manager of a promoted site. Keeps trying to fence the former primary, which may return at any time, also from
 // a backup.

@@ -10,8 +10,8 @@ template <typename Method, typename Handler>
 auto make_audited_handler(Handler handler) {
   return [handler](CallContext& call, typename Method::Request request) -> Task<Result<typename Method::Response>> {
     Result<typename Method::Response> response = co_await handler(call, request);
-    co_await write_audit_records(format_audit_record(*call.principal, Method::descriptor()->name(),
-                                                     request.ShortDebugString(), to_status(response)));
+    co_await call.audit_log->append_lines(format_audit_record(*call.principal, Method::descriptor()->name(),
+                                                              request.ShortDebugString(), to_status(response)));
     co_return response;
   };
 }

@@ -37,10 +37,11 @@ void compute_payload_checksums(Connection& /*connection*/, Frame& frame) {
 
 class RpcServerImpl final : public RpcServer {
  public:
-  RpcServerImpl(Runtime runtime, ServerId server_id, KeyRing& key_ring, RpcLimits limits)
+  RpcServerImpl(Runtime runtime, ServerId server_id, KeyRing& key_ring, RpcLimits limits, AuditLog& audit_log)
       : runtime_(runtime),
         server_id_(server_id),
         key_ring_(key_ring),
+        audit_log_(audit_log),
         max_connection_count_(limits.connection_count),
         client_connections_(limits.connection_count, limits.connection_count / 64),
         admin_connections_(limits.connection_count / 8, limits.connection_count / 8),
@@ -199,7 +200,8 @@ class RpcServerImpl final : public RpcServer {
     const Duration timeout(std::min<std::uint64_t>(envelope.timeout_ns, kMaxCallTimeout.count()));
     CallContext context{.deadline = runtime_.clock.get_deadline(timeout),
                         .request_payload = std::move(frame.payload),
-                        .request_checksums = std::move(frame.payload_checksums)};
+                        .request_checksums = std::move(frame.payload_checksums),
+                        .audit_log = &audit_log_};
     const Result<const Method*> method = authorize_call(session, request, context);
     Result<std::string> response = std::string();
     if (method.is_ok()) {
@@ -258,6 +260,7 @@ class RpcServerImpl final : public RpcServer {
   Runtime runtime_;
   ServerId server_id_;
   KeyRing& key_ring_;
+  AuditLog& audit_log_;
   std::map<MethodId, Method> methods_;
   const std::uint64_t max_connection_count_;
   FairBudget client_connections_;
@@ -271,8 +274,9 @@ class RpcServerImpl final : public RpcServer {
 
 }  // namespace
 
-std::unique_ptr<RpcServer> RpcServer::create(Runtime runtime, ServerId server_id, KeyRing& key_ring, RpcLimits limits) {
-  return std::make_unique<RpcServerImpl>(runtime, server_id, key_ring, limits);
+std::unique_ptr<RpcServer> RpcServer::create(Runtime runtime, ServerId server_id, KeyRing& key_ring, RpcLimits limits,
+                                             AuditLog& audit_log) {
+  return std::make_unique<RpcServerImpl>(runtime, server_id, key_ring, limits, audit_log);
 }
 
 }  // namespace paldera

@@ -9,6 +9,7 @@
 #include "io/byte_pacer.h"
 #include "io/runtime.h"
 #include "rpc/method.h"
+#include "security/audit_log.h"
 #include "security/key_ring.h"
 
 namespace paldera {
@@ -22,6 +23,7 @@ struct CallContext {
   Buffer request_payload;
   std::vector<std::uint64_t> request_checksums;  // As Frame::payload_checksums.
   BufferList response_payload;
+  AuditLog* audit_log;
 };
 
 // docs/sizing.md has the shares of `memory_bytes`.
@@ -39,7 +41,7 @@ struct RpcLimits {
 class RpcServer {
  public:
   static std::unique_ptr<RpcServer> create(Runtime runtime, ServerId server_id, KeyRing& key_ring,
-                                           RpcLimits limits = {});
+                                           RpcLimits limits = {}, AuditLog& audit_log = get_text_audit_log());
   virtual ~RpcServer() = default;
 
   // `user_pacer`, if set, paces the response payloads for all keys except the servers' own.

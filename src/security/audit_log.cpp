@@ -8,13 +8,12 @@
 #include "base/file_descriptor.h"
 #include "base/log.h"
 #include "base/text_format.h"
+#include "io/event_loop.h"
 
 namespace paldera {
 namespace {
 
 constexpr int kAuditFormat = 1;
-
-thread_local AuditLog* current_audit_log = nullptr;
 
 // After a failed rename the records are appended to the full file, and the next batch tries again. Only the files below
 // the first unused number move, so that the attempts delete nothing more.
@@ -51,16 +50,19 @@ void log_records(std::string_view lines) {
   }
 }
 
+class TextAuditLog final : public AuditLog {
+ public:
+  Task<void> append_lines(std::string lines) override { co_return log_records(lines); }
+};
+
 }  // namespace
 
-AuditLog::AuditLog(EventLoop& loop, std::filesystem::path path, AuditLogLimits limits)
-    : loop_(loop), path_(std::move(path)), limits_(limits) {
-  CHECK(std::exchange(current_audit_log, this) == nullptr);
+AuditLog& get_text_audit_log() {
+  static TextAuditLog audit_log;
+  return audit_log;
 }
 
-AuditLog::~AuditLog() { current_audit_log = nullptr; }
-
-Task<void> AuditLog::append_lines(std::string lines) {
+Task<void> FileAuditLog::append_lines(std::string lines) {
   pending_lines_ += lines;
   const Semaphore::Permit lock = co_await write_mutex_.acquire_permit();
   const std::string batch = std::exchange(pending_lines_, {});
@@ -82,11 +84,6 @@ std::string format_audit_record(const Principal& actor, std::string_view action,
                                 {"succeeded", outcome.is_ok()}};
   if (!outcome.is_ok()) record["error"] = outcome.get_error().message;
   return record.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace) + "\n";
-}
-
-Task<void> write_audit_records(std::string lines) {
-  if (current_audit_log != nullptr) co_return co_await current_audit_log->append_lines(std::move(lines));
-  log_records(lines);
 }
 
 }  // namespace paldera

@@ -5,10 +5,11 @@
 
 #include "base/semaphore.h"
 #include "base/units.h"
-#include "io/event_loop.h"
 #include "security/principal.h"
 
 namespace paldera {
+
+class EventLoop;
 
 // A file that has reached `max_file_bytes` becomes PATH.1, PATH.1 becomes PATH.2, and so on. The oldest is deleted.
 struct AuditLogLimits {
@@ -16,17 +17,26 @@ struct AuditLogLimits {
   int rotated_file_count = 15;
 };
 
-// While it exists, the records of the thread of `loop` are appended to `path`, which only its owner can read. Without
-// it, or if the file cannot be written, they go to the log.
+// Belongs to one loop.
 class AuditLog {
  public:
-  AuditLog(EventLoop& loop, std::filesystem::path path, AuditLogLimits limits = {});
-  AuditLog(const AuditLog&) = delete;
-  AuditLog& operator=(const AuditLog&) = delete;
-  ~AuditLog();
+  virtual ~AuditLog() = default;
+
+  // Await it before the response to the audited request is sent.
+  virtual Task<void> append_lines(std::string lines) = 0;
+};
+
+// Writes the records to the ordinary log. It has no state, so any loop may use it.
+AuditLog& get_text_audit_log();
+
+// Appends to `path`, which only its owner can read. If the file cannot be written, the records go to the ordinary log.
+class FileAuditLog final : public AuditLog {
+ public:
+  FileAuditLog(EventLoop& loop, std::filesystem::path path, AuditLogLimits limits = {})
+      : loop_(loop), path_(std::move(path)), limits_(limits) {}
 
   // Returns once `lines` are durable. Concurrent calls share a sync.
-  Task<void> append_lines(std::string lines);
+  Task<void> append_lines(std::string lines) override;
 
  private:
   EventLoop& loop_;
@@ -39,7 +49,5 @@ class AuditLog {
 // One line of JSON: who did or attempted what, and the outcome. `subject` must not contain a secret.
 std::string format_audit_record(const Principal& actor, std::string_view action, std::string_view subject,
                                 const Status& outcome);
-// Await it before the response to the audited request is sent.
-Task<void> write_audit_records(std::string lines);
 
 }  // namespace paldera

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <map>
 
+#include "io/event_loop.h"
 #include "support/temporary_directory.h"
 
 namespace paldera {
@@ -29,7 +30,7 @@ class AuditLogTest : public testing::Test {
 
   TemporaryDirectory directory_;
   std::unique_ptr<EventLoop> loop_ = EventLoop::create();
-  AuditLog audit_log_{*loop_, directory_.get_path() / "audit", {.max_file_bytes = 4, .rotated_file_count = 2}};
+  FileAuditLog audit_log_{*loop_, directory_.get_path() / "audit", {.max_file_bytes = 4, .rotated_file_count = 2}};
 };
 
 TEST_F(AuditLogTest, KeepsTheNewestRecordsWithinItsLimits) {

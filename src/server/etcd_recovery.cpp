@@ -13,7 +13,6 @@
 #include "io/tcp_sockets.h"
 #include "manager/site_record.h"
 #include "rpc/audited_method.h"
-#include "shardlog/replica_store.h"
 #include "shardlog/shard_record.h"
 
 namespace paldera {
@@ -124,7 +123,7 @@ EtcdRecovery::EtcdRecovery(Components components) : components_(components), con
       Access::kServer,
       [this](CallContext&, pb::GetEtcdEvidence::Request) -> Task<Result<pb::GetEtcdEvidence::Response>> {
         pb::GetEtcdEvidence::Response response;
-        CO_ASSIGN_OR_RETURN(*response.mutable_evidence(), collect_own_evidence());
+        CO_ASSIGN_OR_RETURN(*response.mutable_evidence(), co_await collect_own_evidence());
         co_return response;
       });
   register_audited_method<pb::RecoverEtcd>(
@@ -142,7 +141,8 @@ EtcdRecovery::EtcdRecovery(Components components) : components_(components), con
       });
 }
 
-Result<pb::EtcdEvidence> EtcdRecovery::collect_own_evidence() {
+Task<Result<pb::EtcdEvidence>> EtcdRecovery::collect_own_evidence() {
+  CO_ASSIGN_OR_RETURN(const std::vector<std::int64_t> revisions, co_await components_.node.read_shard_revisions());
   pb::EtcdEvidence evidence;
   *evidence.mutable_state() = components_.supervisor.get_host_state();
   evidence.set_is_recovering(is_checking_ || context_.runtime.clock.get_time() < recovery_end_time_);
@@ -152,10 +152,7 @@ Result<pb::EtcdEvidence> EtcdRecovery::collect_own_evidence() {
   for (const pb::DeviceInfo& device : chunk_store.get_devices()) {
     if (device.tier() == pb::TIER_FLASH && !device.is_failed()) evidence.add_working_flash_ids(device.device_id());
   }
-  for (std::uint32_t index = 0; index < context_.view.get_settings().shard_count(); ++index) {
-    ASSIGN_OR_RETURN(const auto record, shardlog::load_stored_record(components_.store, ShardId{index}));
-    evidence.add_shards()->set_revision(record ? record->revision() : 0);
-  }
+  for (const std::int64_t revision : revisions) evidence.add_shards()->set_revision(revision);
   for (ChunkId first_id{make_log_segment_id(ShardId{0}, 0)};;) {
     const std::vector<LocalChunk> chunks = chunk_store.list_chunks(first_id, kChunkListPageSize);
     for (const LocalChunk& chunk : chunks) {
@@ -168,7 +165,7 @@ Result<pb::EtcdEvidence> EtcdRecovery::collect_own_evidence() {
       if (chunk.chunk_id.generation > 0 || (chunk.length == 0 && !chunk.is_damaged)) continue;
       shard.set_newest_written_epoch(std::max(shard.newest_written_epoch(), epoch));
     }
-    if (chunks.size() < kChunkListPageSize) return evidence;
+    if (chunks.size() < kChunkListPageSize) co_return evidence;
     first_id = chunks.back().chunk_id;
   }
 }

@@ -15,7 +15,6 @@ class EtcdRecovery {
   struct Components {
     EventLoop& loop;
     Node& node;
-    KeyValueStore& store;
     EtcdMember& member;
     EtcdSupervisor& supervisor;
     const ServerInputs& inputs;
@@ -25,7 +24,7 @@ class EtcdRecovery {
   explicit EtcdRecovery(Components components);
 
  private:
-  Result<pb::EtcdEvidence> collect_own_evidence();
+  Task<Result<pb::EtcdEvidence>> collect_own_evidence();
   Task<Result<SiteEvidence>> collect_site_evidence();
   Task<Status> recover_cluster();
   // Leaves the forced copy in `server.state_directory`.

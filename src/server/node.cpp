@@ -3,10 +3,9 @@
 #include "hardware/hardware_service.h"
 #include "manager/manager_service.h"
 #include "manager/map_configuration.h"
-#include "metadata/metadata_service.h"
-#include "relocation/relocation_service.h"
 #include "repair/repair_service.h"
-#include "replication/replication_service.h"
+#include "replication/peer_site_service.h"
+#include "server/metadata_host.h"
 
 namespace paldera {
 namespace {
@@ -20,16 +19,17 @@ class NodeImpl final : public Node {
         view_(options.configured_map),
         key_ring_(environment.runtime.clock, options.cluster_secrets, view_.get_settings().site_name()),
         rpc_client_(RpcClient::create(environment.runtime, {key_ring_.get_credentials(kServerAccessKey)})),
-        rpc_server_(RpcServer::create(environment.runtime, server_id_, key_ring_, options.rpc_limits)),
+        rpc_server_(
+            RpcServer::create(environment.runtime, server_id_, key_ring_, options.rpc_limits, environment.audit_log)),
         router_(ShardRouter::create(environment.runtime, *rpc_client_, view_)) {
-    tasks_.spawn_task(track_server_addresses());
+    tasks_.spawn_task(track_map_changes());
   }
 
   // Stops every task before any service is destroyed, because tasks of one service run inside another.
   ~NodeImpl() override {
     tasks_.cancel_tasks();
     rpc_server_->stop_serving();
-    if (metadata_service_) metadata_service_->get_shard_host().stop_replicas();
+    if (metadata_host_) metadata_host_->stop_services();
     if (manager_service_) manager_service_->stop_service();
   }
 
@@ -38,12 +38,12 @@ class NodeImpl final : public Node {
     CO_ASSIGN_OR_RETURN(chunk_store_,
                         co_await ChunkStore::open(context, environment_.device_provider, options.chunk_store));
     manager_service_ = ManagerService::create(context, *chunk_store_, *router_);
-    metadata_service_ = MetadataService::create(context, *chunk_store_, environment_.store, *router_,
-                                                manager_service_->get_admission_gate());
+    metadata_host_.emplace(MetadataHost::Dependencies{environment_, context, *chunk_store_, *router_,
+                                                      manager_service_->get_admission_gate(), options.rpc_limits});
     repair_service_ = RepairService::create(context, *chunk_store_, *router_, *manager_service_);
     hardware_service_.emplace(context, *router_, *manager_service_, options.supervises_etcd);
-    replication_service_.emplace(context, *router_, *metadata_service_, *manager_service_);
-    relocation_service_.emplace(context, *metadata_service_);
+    peer_site_service_.emplace(context, *router_, *manager_service_,
+                               [this] { return metadata_host_->wait_for_current_map(); });
 
     CO_RETURN_IF_ERROR(rpc_server_->start_listener(options.listen_address, {}));
     if (options.redirect_bytes_per_second != 0) {
@@ -54,9 +54,12 @@ class NodeImpl final : public Node {
       CO_RETURN_IF_ERROR(
           rpc_server_->start_listener(address, options.wan_tls, redirect_pacer_ ? &*redirect_pacer_ : nullptr));
     }
-    manager_service_->start_service({.get_shard_summaries = [this] { return metadata_service_->get_shard_summaries(); },
-                                     .is_reconciled = [this] { return repair_service_->is_reconciled(); },
-                                     .complete_load = [this](pb::ServerLoad& load) { complete_load(load); }});
+    manager_service_->start_service(
+        {.get_shard_summaries = [this] { return metadata_host_->get_report().shard_summaries; },
+         .is_reconciled = [this] { return repair_service_->is_reconciled(); },
+         .complete_load = [this](pb::ServerLoad& load) { complete_load(load); },
+         .refresh_sources = [this] { return metadata_host_->refresh_report(); },
+         .observe_loads = std::bind_front(&MetadataHost::publish_loads, &*metadata_host_)});
     tasks_.spawn_task(start_replicas());
     co_return Status{};
   }
@@ -67,6 +70,9 @@ class NodeImpl final : public Node {
   }
   ChunkStore& get_chunk_store() override { return *chunk_store_; }
   std::int64_t get_key_revision() const override { return manager_service_->get_key_revision(); }
+  Task<Result<std::vector<std::int64_t>>> read_shard_revisions() override {
+    return metadata_host_->read_shard_revisions();
+  }
   Task<Status> reconfigure_node(NodeOptions options) override {
     CO_RETURN_IF_ERROR(check_fixed_settings(view_.get_settings(), options.configured_map.settings()));
     CO_RETURN_IF_ERROR(co_await chunk_store_->reconfigure_devices(std::move(options.chunk_store)));
@@ -80,16 +86,15 @@ class NodeImpl final : public Node {
   void complete_load(pb::ServerLoad& load) {
     load.set_is_state_directory_full(is_state_directory_full_);
     repair_service_->fill_quarantine_usage(load);
-    const StoreHealth health = metadata_service_->get_shard_host().get_store_health();
+    const StoreHealth& health = metadata_host_->get_report().store_health;
     load.set_set_aside_store_count(static_cast<std::uint32_t>(health.set_aside_store_count));
     load.set_store_damage_count(health.damage_count);
   }
 
-  Task<void> track_server_addresses() {
+  Task<void> track_map_changes() {
     while (true) {
-      for (const pb::ServerInfo& server : view_.get_map().servers()) {
-        rpc_client_->set_addresses(ServerId{server.server_id()}, {server.address()});
-      }
+      set_server_addresses(*rpc_client_, view_.get_map());
+      if (metadata_host_) metadata_host_->publish_map();
       const Status membership = check_not_removed(view_.get_map(), server_id_);
       if (!membership.is_ok()) fatal_error_.set_value(membership.get_error());
       co_await view_.get_map_change_condition().wait();
@@ -100,7 +105,7 @@ class NodeImpl final : public Node {
   Task<void> start_replicas() {
     const Status status = co_await manager_service_->wait_for_stored_map();
     if (status.is_ok()) {
-      metadata_service_->get_shard_host().start_replicas();
+      metadata_host_->start_replicas();
     } else {
       fatal_error_.set_value(status.get_error());
     }
@@ -117,11 +122,10 @@ class NodeImpl final : public Node {
   std::unique_ptr<ShardRouter> router_;
   std::unique_ptr<ChunkStore> chunk_store_;
   std::unique_ptr<ManagerService> manager_service_;
-  std::unique_ptr<MetadataService> metadata_service_;
+  std::optional<MetadataHost> metadata_host_;
   std::unique_ptr<RepairService> repair_service_;
   std::optional<HardwareService> hardware_service_;
-  std::optional<ReplicationService> replication_service_;
-  std::optional<RelocationService> relocation_service_;
+  std::optional<PeerSiteService> peer_site_service_;
   bool is_state_directory_full_ = false;
   Promise<Error> fatal_error_;
   TaskGroup tasks_;

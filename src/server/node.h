@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,12 +31,22 @@ struct NodeOptions {
   bool supervises_etcd = false;  // The process also serves the methods of etcd_supervisor.proto.
 };
 
+// The loop of everything that uses the store, so that a blocked store delays neither appends nor heartbeats.
+struct MetadataLoop {
+  Loop& loop;
+  // As call_synchronously() in io/loop_thread.h.
+  std::function<void(const std::function<void()>&)> call_synchronously;
+};
+
 // Everything that a node reaches outside itself, real or simulated.
 struct NodeEnvironment {
   Runtime runtime;
   DeviceProvider& device_provider;
   KeyValueStore& store;
   Coordinator& coordinator;
+  AuditLog& audit_log;
+  // If set, `store` belongs to it. Otherwise all services run on the loop of `runtime`, the main loop.
+  std::optional<MetadataLoop> metadata_loop;
 };
 
 // The services of one server. Destroying it is equivalent to a crash.
@@ -48,6 +60,8 @@ class Node {
   virtual ChunkStore& get_chunk_store() = 0;
   // See ManagerService::get_key_revision().
   virtual std::int64_t get_key_revision() const = 0;
+  // See MetadataHost::read_shard_revisions().
+  virtual Task<Result<std::vector<std::int64_t>>> read_shard_revisions() = 0;
   // Applies the devices and the configured map of `options` while the node runs. See ChunkStore::reconfigure_devices().
   virtual Task<Status> reconfigure_node(NodeOptions options) = 0;
   // The heartbeats report it to admission control.

@@ -6,6 +6,8 @@
 #include "io/core_count.h"
 #include "io/etcd_coordinator.h"
 #include "io/file_device.h"
+#include "io/io_loops.h"
+#include "io/loop_thread.h"
 #include "io/memory_release.h"
 #include "io/rocksdb_store.h"
 #include "io/tcp_sockets.h"
@@ -74,20 +76,24 @@ Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
   CO_RETURN_IF_ERROR(create_host_directories(setup.server.state_directory));
   // Before the store opens. The monitor repeats it after a failure.
   std::ignore = adjust_state_reserve(setup.server.state_directory, setup.site.metadata_memory_bytes);
-  AuditLog audit_log(loop, setup.server.state_directory / "audit.log");
-  CO_ASSIGN_OR_RETURN(const auto store, open_rocksdb_store(loop, setup.server.state_directory / "metadata",
+  FileAuditLog audit_log(loop, setup.server.state_directory / "audit.log");
+  EventLoop& store_loop = runtime.io_loops.get_loop_count() > 0 ? loop.start_owner_loop("metadata") : loop;
+  CO_ASSIGN_OR_RETURN(const auto store, open_rocksdb_store(store_loop, setup.server.state_directory / "metadata",
                                                            setup.site.metadata_memory_bytes));
   CO_ASSIGN_OR_RETURN(const auto etcd_member, EtcdMember::open(loop, setup.site, setup.server));
   CO_ASSIGN_OR_RETURN(const auto etcd_client, EtcdClient::create(loop, make_etcd_client_options(setup)));
   EtcdCoordinator coordinator(*etcd_client, runtime);
   CO_ASSIGN_OR_RETURN(const auto device_provider, create_file_device_provider(loop));
-  CO_ASSIGN_OR_RETURN(const auto node, co_await start_node({runtime, *device_provider, *store, coordinator},
-                                                           make_node_options(setup.inputs)));
+  NodeEnvironment environment{runtime, *device_provider, *store, coordinator, audit_log};
+  if (&store_loop != &loop) {
+    environment.metadata_loop.emplace(store_loop, std::bind_front(call_synchronously, std::ref(store_loop)));
+  }
+  CO_ASSIGN_OR_RETURN(const auto node, co_await start_node(environment, make_node_options(setup.inputs)));
 
   // The components beside the node start here, and are destroyed before it. A front end finds its address in
   // setup.server (s3_address, status_address) and its certificate in setup.secrets.s3_tls.
   EtcdSupervisor etcd_supervisor(node->get_context(), *etcd_client, *etcd_member, setup.site, setup.server);
-  EtcdRecovery etcd_recovery({loop, *node, *store, *etcd_member, etcd_supervisor, setup.inputs});
+  EtcdRecovery etcd_recovery({loop, *node, *etcd_member, etcd_supervisor, setup.inputs});
   ProcessService process_service(loop, *node, etcd_supervisor, setup.invocation, setup.inputs);
   // Requests in progress hold locks of the three components above.
   const ScopeExit stop_serving([&] { node->get_context().rpc_server.stop_serving(); });

@@ -31,7 +31,7 @@ Task<void> HeartbeatExchange::exchange_heartbeat(ServerId server_id, pb::ShardHe
   host_.peers.record_request(server_id);
   Result<pb::ShardHeartbeat::Response> response = pb::ShardHeartbeat::Response();
   if (server_id == host_.server.server_id) {
-    response = process_heartbeat(request);
+    response = co_await answer_heartbeat(request);
   } else {
     response = co_await host_.server.rpc_client.call_method<pb::ShardHeartbeat>(
         server_id, request, host_.clock.get_deadline(2 * host_.get_failure_timeout()));
@@ -51,7 +51,16 @@ Task<void> HeartbeatExchange::exchange_heartbeat(ServerId server_id, pb::ShardHe
   }
 }
 
-pb::ShardHeartbeat::Response HeartbeatExchange::process_heartbeat(const pb::ShardHeartbeat::Request& request) {
+// The chunks are read after the request has arrived, and the replicas after that suspension.
+Task<Result<pb::ShardHeartbeat::Response>> HeartbeatExchange::answer_heartbeat(
+    const pb::ShardHeartbeat::Request& request) {
+  std::vector<ChunkId> chunk_ids;
+  for (const pb::ShardHeartbeat::Shard& heartbeat : request.shards()) {
+    for (const pb::ChunkId& chunk_id : heartbeat.chunk_ids()) chunk_ids.push_back(from_proto(chunk_id));
+  }
+  const std::vector<std::optional<LocalChunk>> chunks = co_await host_.local_chunks.find_chunks(std::move(chunk_ids));
+  if (is_stopped_) co_return Error{ErrorCode::kNotLeader, "the shard replicas have stopped"};
+  auto next_chunk = chunks.begin();
   const ServerId sender_id{request.sender_id()};
   pb::ShardHeartbeat::Response response;
   for (const pb::ShardHeartbeat::Shard& heartbeat : request.shards()) {
@@ -61,9 +70,9 @@ pb::ShardHeartbeat::Response HeartbeatExchange::process_heartbeat(const pb::Shar
       replica.process_heartbeat(sender_id, !request.is_unanswered(), heartbeat);
       *reply.mutable_status() = replica.get_status(heartbeat.revision());
     }
-    for (const pb::ChunkId& chunk_id : heartbeat.chunk_ids()) {
+    while (reply.chunks_size() < heartbeat.chunk_ids_size()) {
       pb::ShardHeartbeat::ChunkStatus& status = *reply.add_chunks();
-      const std::optional<LocalChunk> chunk = host_.chunk_store.find_chunk(from_proto(chunk_id));
+      const std::optional<LocalChunk>& chunk = *next_chunk++;
       if (!chunk || chunk->is_damaged) continue;
       status.set_is_intact(true);
       status.set_is_open(chunk->accepts_appends);
@@ -74,7 +83,7 @@ pb::ShardHeartbeat::Response HeartbeatExchange::process_heartbeat(const pb::Shar
   if (is_peer && !replicas_.empty() && watched_servers_.insert(sender_id).second) {
     tasks_.spawn_task(watch_sender(sender_id));
   }
-  return response;
+  co_return response;
 }
 
 // Keeps one call outstanding, whose failure reports a crash of the sender without waiting for a timeout.

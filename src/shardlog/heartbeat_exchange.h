@@ -17,8 +17,11 @@ class HeartbeatExchange {
 
   // To every peer that has no heartbeat outstanding.
   void send_heartbeats();
-  pb::ShardHeartbeat::Response process_heartbeat(const pb::ShardHeartbeat::Request& request);
-  void stop_heartbeats() { tasks_.cancel_tasks(); }
+  Task<Result<pb::ShardHeartbeat::Response>> answer_heartbeat(const pb::ShardHeartbeat::Request& request);
+  void stop_heartbeats() {
+    is_stopped_ = true;
+    tasks_.cancel_tasks();
+  }
 
  private:
   struct Link {
@@ -33,6 +36,7 @@ class HeartbeatExchange {
   std::deque<Replica>& replicas_;
   std::map<ServerId, Link> links_;
   std::set<ServerId> watched_servers_;
+  bool is_stopped_ = false;
   TaskGroup tasks_;
 };
 

@@ -7,6 +7,7 @@
 
 #include "base/semaphore.h"
 #include "shardlog/bucket_cache.h"
+#include "shardlog/local_chunks.h"
 #include "shardlog/peer_monitor.h"
 #include "shardlog/shard_host.h"
 #include "shardlog/shard_layout.h"
@@ -48,7 +49,7 @@ struct HostContext {
   }
 
   ServerContext server;
-  ChunkStore& chunk_store;
+  LocalChunks local_chunks;
   KeyValueStore& store;
   StateMachine& state_machine;
   Clock& clock = server.runtime.clock;

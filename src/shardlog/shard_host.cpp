@@ -24,8 +24,10 @@ constexpr std::size_t kChunkListPageSize = 256;
 
 class ReplicaHost final : public ShardHost {
  public:
-  ReplicaHost(ServerContext context, ChunkStore& chunk_store, KeyValueStore& store, StateMachine& state_machine)
-      : host_{context, chunk_store, store, state_machine} {
+  ReplicaHost(ServerContext context, ChunkStore& chunk_store, KeyValueStore& store, StateMachine& state_machine,
+              LoopChannel chunk_store_channel)
+      : host_{context, {context.runtime.clock, chunk_store, std::move(chunk_store_channel)}, store, state_machine},
+        largest_flash_bytes_(LocalChunks::sum_flash_bytes(chunk_store)) {
     register_method<pb::ShardHeartbeat>(Access::kServer, &ReplicaHost::handle_heartbeat);
     register_method<pb::WatchShardHost>(Access::kServer, &ReplicaHost::handle_watch);
     register_method<pb::ProbeReplica>(Access::kServer, &ReplicaHost::handle_probe);
@@ -41,7 +43,7 @@ class ReplicaHost final : public ShardHost {
 
   void start_replicas() override {
     CHECK(replicas_.empty());
-    update_log_limits();
+    update_log_limits(largest_flash_bytes_);
     for (std::uint32_t index = 0; index < host_.server.view.get_settings().shard_count(); ++index) {
       replicas_.emplace_back(host_, ShardId{index}).start_replica();
     }
@@ -111,8 +113,7 @@ class ReplicaHost final : public ShardHost {
   }
 
   Task<Result<pb::ShardHeartbeat::Response>> handle_heartbeat(pb::ShardHeartbeat::Request request) {
-    if (is_stopped_) co_return find_replica(0).get_error();
-    co_return heartbeats_.process_heartbeat(request);
+    co_return co_await heartbeats_.answer_heartbeat(request);
   }
 
   Task<Result<pb::WatchShardHost::Response>> handle_watch(pb::WatchShardHost::Request request) {
@@ -166,11 +167,7 @@ class ReplicaHost final : public ShardHost {
     co_return response;
   }
 
-  void update_log_limits() {
-    std::uint64_t flash_bytes = 0;
-    for (const pb::DeviceInfo& device : host_.chunk_store.get_devices()) {
-      if (device.tier() == pb::TIER_FLASH) flash_bytes += device.size_bytes();
-    }
+  void update_log_limits(std::uint64_t flash_bytes) {
     // A server whose own flash has failed still leads shards, with their log chunks elsewhere.
     largest_flash_bytes_ = std::max(largest_flash_bytes_, flash_bytes);
     host_.log_limits = compute_log_limits(host_.server.view.get_map(), largest_flash_bytes_);
@@ -181,7 +178,8 @@ class ReplicaHost final : public ShardHost {
       const TimePoint tick_time = host_.clock.get_time();
       host_.peers.record_tick();
       for (Replica& replica : replicas_) replica.check_health();
-      heartbeats_.send_heartbeats();
+      // Clients reach a leader only through the chunk store's loop. While that hangs, the followers must take over.
+      if (host_.local_chunks.probe_owner_loop(host_.get_failure_timeout() / 2)) heartbeats_.send_heartbeats();
       if (!host_.has_working_store()) host_.flush_trigger.request_work();
       const Duration interval = host_.peers.get_tick_interval();
       if (co_await host_.heartbeat_trigger.wait_for_request(host_.clock, tick_time + interval)) {
@@ -280,17 +278,17 @@ class ReplicaHost final : public ShardHost {
     // The leader sends heartbeats to every server that holds a referenced chunk.
     co_await replicas_[shard_index].refresh_stale_record(kGarbageCollectionInterval * host_.get_failure_timeout());
     if (!state.get_halt_error() && is_chunk_garbage(state.get_record(), chunk_id)) {
-      (void)co_await host_.chunk_store.delete_chunk(chunk_id);  // The next pass repeats a failure.
+      (void)co_await host_.local_chunks.delete_chunk(chunk_id);  // The next pass repeats a failure.
     }
   }
 
   Task<void> collect_garbage() {
     while (true) {
       co_await host_.clock.sleep_for(kGarbageCollectionInterval * host_.get_failure_timeout());
-      update_log_limits();
+      update_log_limits(co_await host_.local_chunks.get_flash_bytes());
       snapshots_.release_expired_snapshots();
       for (ChunkId first_id{make_log_segment_id(ShardId{0}, 0)};;) {
-        const std::vector<LocalChunk> chunks = host_.chunk_store.list_chunks(first_id, kChunkListPageSize);
+        const std::vector<LocalChunk> chunks = co_await host_.local_chunks.list_chunks(first_id, kChunkListPageSize);
         for (const LocalChunk& chunk : chunks) co_await collect_chunk(chunk.chunk_id);
         if (chunks.size() < kChunkListPageSize) break;
         first_id = chunks.back().chunk_id;
@@ -299,7 +297,7 @@ class ReplicaHost final : public ShardHost {
   }
 
   HostContext host_;
-  std::uint64_t largest_flash_bytes_ = 0;
+  std::uint64_t largest_flash_bytes_;
   bool is_stopped_ = false;
   Condition stopped_;
   std::deque<Replica> replicas_;
@@ -311,8 +309,8 @@ class ReplicaHost final : public ShardHost {
 }  // namespace
 
 std::unique_ptr<ShardHost> ShardHost::create(ServerContext context, ChunkStore& chunk_store, KeyValueStore& store,
-                                             StateMachine& state_machine) {
-  return std::make_unique<ReplicaHost>(context, chunk_store, store, state_machine);
+                                             StateMachine& state_machine, LoopChannel chunk_store_channel) {
+  return std::make_unique<ReplicaHost>(context, chunk_store, store, state_machine, std::move(chunk_store_channel));
 }
 
 }  // namespace paldera

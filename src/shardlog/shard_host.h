@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "chunkstore/chunk_store.h"
+#include "io/loop_channel.h"
 #include "shardlog/state_machine.h"
 #include "topology/server_context.h"
 
@@ -48,9 +49,10 @@ struct StoreHealth {
 // The shard replicas of one server: it follows, takes over, trims, re-seeds and replaces lost replicas and log chunks.
 class ShardHost {
  public:
-  // The first server to find a shard's key missing in the coordinator creates the shard.
+  // The first server to find a shard's key missing in the coordinator creates the shard. If `chunk_store` belongs to
+  // another loop, `chunk_store_channel` leads there, and that loop must be waiting for this call.
   static std::unique_ptr<ShardHost> create(ServerContext context, ChunkStore& chunk_store, KeyValueStore& store,
-                                           StateMachine& state_machine);
+                                           StateMachine& state_machine, LoopChannel chunk_store_channel = {});
   virtual ~ShardHost() = default;
 
   // Runs `function` from the start of each leadership, and cancels its task at the end. Call it before

@@ -39,11 +39,24 @@ Task<Result<pb::SiteStatus>> fetch_status(Runtime runtime, ClientOptions options
   co_return response.status();
 }
 
+// As run_server() does.
+SimulatedLoop& choose_store_loop(SimulatedHost& host) {
+  const IoLoops& io_loops = host.get_runtime().io_loops;
+  if (io_loops.get_loop_count() == 0) return host.get_loops().front();
+  SimulatedLoop& loop = host.add_loop();
+  for (std::size_t index = 0; index < io_loops.get_loop_count(); ++index) {
+    loop.get_runtime().io_loops.add_loop(io_loops.get_loop(index));
+  }
+  loop.get_runtime().io_loops.set_min_work_bytes(kBlockSize);
+  return loop;
+}
+
 }  // namespace
 
 SimulatedServer::SimulatedServer(SimulatedWorld& world, SimulatedEtcd& etcd, NodeOptions options)
     : world_(world),
       host_(world.get_host(ClusterView(options.configured_map).find_server(options.server_id)->name())),
+      store_loop_(choose_store_loop(host_)),
       options_(std::move(options)),
       coordinator_(etcd, world.get_time(), host_.get_clock(), world.get_random(),
                    [this, etcd_host = options_.configured_map.settings().site_name() + "-etcd"] {
@@ -64,8 +77,12 @@ void SimulatedServer::start_process() {
 
 Task<void> SimulatedServer::run_process() {
   const ScopeExit stop([this] { node_.reset(); });
-  Result<std::unique_ptr<Node>> node =
-      co_await Node::start({host_.get_runtime(), host_.get_devices(), host_.get_store(), coordinator_}, options_);
+  NodeEnvironment environment{host_.get_runtime(), host_.get_devices(), host_.get_store(), coordinator_,
+                              get_text_audit_log()};
+  if (&store_loop_ != &environment.runtime.loop) {
+    environment.metadata_loop.emplace(store_loop_, [](const std::function<void()>& function) { function(); });
+  }
+  Result<std::unique_ptr<Node>> node = co_await Node::start(environment, options_);
   exit_status_ = to_status(node);
   if (node.is_ok()) {
     node_ = *std::move(node);

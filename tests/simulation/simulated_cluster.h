@@ -40,6 +40,8 @@ class SimulatedServer {
 
   ServerId get_id() const { return options_.server_id; }
   SimulatedHost& get_host() { return host_; }
+  // The loop that owns the store: the first of the host, unless the host has I/O loops.
+  SimulatedLoop& get_store_loop() { return store_loop_; }
   NodeOptions& get_options() { return options_; }
   SimulatedMedium& get_flash(std::size_t index);
   SimulatedMedium& get_disk(std::size_t index);
@@ -61,6 +63,7 @@ class SimulatedServer {
 
   SimulatedWorld& world_;
   SimulatedHost& host_;
+  SimulatedLoop& store_loop_;
   NodeOptions options_;
   SimulatedCoordinator coordinator_;
   Status exit_status_;

@@ -23,7 +23,7 @@ WallTime HostClock::get_wall_time() const {
 TimerId HostClock::start_timer(TimePoint expiry, std::function<void()> callback) {
   const TimerId timer_id = time_.create_event_id(expiry);
   time_.schedule_event(timer_id, [this, timer_id, callback = std::move(callback)]() mutable {
-    if (parent_ == nullptr) return run_or_defer(timer_id, std::move(callback));
+    if (parent_ == nullptr || parent_->is_paused_alone_) return run_or_defer(timer_id, std::move(callback));
     parent_->run_or_defer(timer_id, std::bind_front(&HostClock::run_or_defer, this, timer_id, std::move(callback)));
   });
   return timer_id;
@@ -37,7 +37,14 @@ void HostClock::cancel_timer(TimerId timer_id) {
 
 void HostClock::set_paused(bool is_paused) {
   is_paused_ = is_paused;
+  is_paused_alone_ = false;
   time_.schedule_event(get_time(), [this] { run_deferred_event(); });
+}
+
+void HostClock::pause_own_loop() {
+  // Later events of other loops must not overtake deferred ones.
+  if (deferred_events_.empty()) is_paused_alone_ = true;
+  is_paused_ = true;
 }
 
 void HostClock::run_or_defer(TimerId timer_id, std::function<void()> callback) {
@@ -51,7 +58,7 @@ void HostClock::run_or_defer(TimerId timer_id, std::function<void()> callback) {
 
 void HostClock::run_deferred_event() {
   if (is_paused_ || deferred_events_.empty()) return;
-  if (parent_ != nullptr && parent_->is_paused_) {
+  if (parent_ != nullptr && parent_->is_paused_ && !parent_->is_paused_alone_) {
     return parent_->run_or_defer(time_.create_event_id(get_time()), [this] { run_deferred_event(); });
   }
   time_.set_current_host(host_name_);

@@ -52,6 +52,8 @@ class HostClock final : public Clock {
 
   void set_busy_fraction(double busy_fraction) { busy_fraction_ = busy_fraction; }
   void set_paused(bool is_paused);
+  // As set_paused(true), but the further loops of the host keep running.
+  void pause_own_loop();
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
 
  private:
@@ -63,6 +65,7 @@ class HostClock final : public Clock {
   HostClock* parent_ = nullptr;
   double busy_fraction_ = 0;
   bool is_paused_ = false;
+  bool is_paused_alone_ = false;
   Duration wall_clock_offset_{};
   std::map<TimerId, std::function<void()>> deferred_events_;
 };

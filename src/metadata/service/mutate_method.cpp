@@ -50,6 +50,7 @@ class MutateCall {
       : session_(session),
         lifecycle_(lifecycle),
         principal_(*call.principal),
+        audit_log_(*call.audit_log),
         deadline_(call.deadline),
         request_(std::move(request)),
         refusals_(std::move(refusals)) {
@@ -59,7 +60,7 @@ class MutateCall {
 
   Task<Result<pb::Mutate::Response>> run_call() {
     Result<pb::Mutate::Response> response = co_await apply_mutations();
-    if (!audit_records_.empty()) co_await write_audit_records(std::move(audit_records_));
+    if (!audit_records_.empty()) co_await audit_log_.append_lines(std::move(audit_records_));
     co_return response;
   }
 
@@ -183,6 +184,7 @@ class MutateCall {
   ShardSession& session_;
   DatasetLifecycle& lifecycle_;
   const Principal& principal_;
+  AuditLog& audit_log_;
   Deadline deadline_;
   Deadline name_deadline_;
   pb::Mutate::Request request_;

@@ -1,0 +1,104 @@
+#include "replication/peer_site_service.h"
+
+#include "base/log.h"
+#include "metadata/state/site_role_checks.h"
+#include "replication/link_shares.h"
+
+namespace paldera {
+namespace {
+
+constexpr Duration kKeyCopyInterval = 2s;
+constexpr Duration kKeyCopyTimeout = 10s;
+constexpr Duration kAlertInterval = 2s;
+// A shorter failure is usually a change of leader.
+constexpr double kMinAlertSeconds = 5;
+constexpr std::size_t kMaxAlertCount = 100;
+
+}  // namespace
+
+PeerSiteService::PeerSiteService(ServerContext context, ShardRouter& router, ManagerService& manager_service,
+                                 MapBarrier map_barrier)
+    : context_(context), router_(router), manager_service_(manager_service), clients_(context) {
+  register_site_loss_methods(context, manager_service, std::move(map_barrier));
+  manager_service.set_peer_revocation([this](pb::AccessKey key, Deadline deadline) {
+    return run_with_deadline(context_.runtime.clock, deadline, revoke_key_at_peer(std::move(key)));
+  });
+  manager_service.add_manager_task([this](ActiveManager& /*manager*/) {
+    return run_in_role(context_.view, pb::SITE_ROLE_REPLICA, [this] { return replicate_keys(); });
+  });
+  manager_service.add_manager_task([this](ActiveManager& /*manager*/) {
+    return run_in_role(context_.view, pb::SITE_ROLE_PROMOTED,
+                       [this] { return fence_former_primary(context_.runtime.clock, clients_); });
+  });
+  manager_service.add_manager_task(std::bind_front(&PeerSiteService::report_held_back_datasets, this));
+}
+
+Task<void> PeerSiteService::report_held_back_datasets(ActiveManager& manager) {
+  const auto alerts = std::make_shared<std::vector<pb::HeldBackDataset>>();
+  manager.add_status_source([alerts, &manager, &view = context_.view](pb::SiteStatus& status) {
+    status.mutable_held_back_datasets()->Add(alerts->begin(), alerts->end());
+    if (!metadata::enforces_history_marks(view.get_map().role())) return;
+    for (const auto& [shard_id, summary] : manager.get_shard_summaries()) {
+      status.set_diverged_dataset_count(status.diverged_dataset_count() + summary.diverged_dataset_count());
+    }
+  });
+  while (true) {
+    co_await context_.runtime.clock.sleep_for(kAlertInterval);
+    const Result<pb::GetReplicationStatus::Response> board = co_await read_board(manager);
+    if (!board.is_ok()) continue;
+    alerts->clear();
+    for (const pb::HeldBackDataset& dataset : board->held_back_datasets()) {
+      if (dataset.seconds() >= kMinAlertSeconds && alerts->size() < kMaxAlertCount) alerts->push_back(dataset);
+    }
+  }
+}
+
+// The response is empty if nothing can be held back.
+Task<Result<pb::GetReplicationStatus::Response>> PeerSiteService::read_board(const ActiveManager& manager) {
+  const pb::SiteRole role = context_.view.get_map().role();
+  ShardRouter* router = &router_;
+  if (role == pb::SITE_ROLE_PRIMARY && std::ranges::any_of(manager.get_shard_summaries(), [](const auto& entry) {
+        return entry.second.backlog_event_count() > 0;
+      })) {
+    CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
+    router = &peer_client->get_router();
+  } else if (role != pb::SITE_ROLE_REPLICA) {
+    co_return pb::GetReplicationStatus::Response{};
+  }
+  pb::GetReplicationStatus::Request request;
+  request.set_shard_id(to_integer(kBoardShardId));
+  co_return co_await router->call_leader<pb::GetReplicationStatus>(request,
+                                                                   context_.runtime.clock.get_deadline(kAlertInterval));
+}
+
+Task<void> PeerSiteService::replicate_keys() {
+  Clock& clock = context_.runtime.clock;
+  bool has_failed = false;
+  while (true) {
+    const Status status = co_await run_with_deadline(clock, clock.get_deadline(kKeyCopyTimeout), copy_keys());
+    if (!status.is_ok() && !has_failed) {
+      log_warning("cannot copy the access keys from the primary site: {}", status.get_error().message);
+    }
+    has_failed = !status.is_ok();
+    co_await clock.sleep_for(kKeyCopyInterval);
+  }
+}
+
+Task<Status> PeerSiteService::revoke_key_at_peer(pb::AccessKey key) {
+  const pb::SiteRole role = context_.view.get_map().role();
+  if (role == pb::SITE_ROLE_STANDALONE || role == pb::SITE_ROLE_PROMOTED) co_return Status{};
+  pb::RevokeKey::Request request;
+  request.set_access_key(key.access_key());
+  *request.mutable_peer_record() = std::move(key);
+  CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
+  co_return to_status(co_await peer_client->call_site<pb::RevokeKey>(request));
+}
+
+Task<Status> PeerSiteService::copy_keys() {
+  CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
+  CO_ASSIGN_OR_RETURN(const pb::ListKeys::Response response, co_await peer_client->call_site<pb::ListKeys>({}));
+  co_return co_await manager_service_.merge_keys({response.keys().begin(), response.keys().end()},
+                                                 context_.runtime.clock.get_deadline(kKeyCopyTimeout));
+}
+
+}  // namespace paldera

@@ -1,0 +1,167 @@
+#include "server/metadata_host.h"
+
+#include "relocation/relocation_service.h"
+#include "replication/replication_service.h"
+#include "rpc/forwarding_rpc_server.h"
+#include "server/main_loop_proxies.h"
+#include "shardlog/store_layout.h"
+
+namespace paldera {
+namespace {
+
+// How long a heartbeat waits for a current report.
+constexpr Duration kReportTimeout = 20ms;
+// In failure timeouts. A write stall or the reopening of a store can take seconds.
+constexpr int kHungLoopTimeout = 20;
+// Half of what the RPC server has for the messages of clients.
+constexpr std::uint64_t kQueuedCallMemoryDivisor = 16;
+
+}  // namespace
+
+struct MetadataHost::Services {
+  Services(ServerContext context, ChunkStore& chunk_store, LoopChannel chunk_store_channel, KeyValueStore& store,
+           ShardRouter& router, AdmissionGate& admission_gate)
+      : metadata(MetadataService::create(context, chunk_store, store, router, admission_gate,
+                                         std::move(chunk_store_channel))),
+        replication(context, router, *metadata),
+        relocation(context, *metadata) {}
+
+  std::unique_ptr<MetadataService> metadata;
+  ReplicationService replication;
+  RelocationService relocation;
+};
+
+// The metadata loop's own instances of what the main loop's services share.
+struct MetadataHost::LoopContext {
+  LoopContext(MetadataHost& host, Runtime runtime, const Dependencies& main)
+      : view(main.context.view.get_map()),
+        key_ring(runtime.clock, main.context.key_ring.get_secrets(), view.get_settings().site_name()),
+        coordinator(runtime.clock, host.to_main_loop_, main.context.coordinator),
+        admission_gate(runtime.clock, host.to_main_loop_, main.admission_gate),
+        audit_log(host.to_main_loop_, main.environment.audit_log),
+        rpc_server(main.context.rpc_server,
+                   {host.to_metadata_loop_, audit_log, main.rpc_limits.memory_bytes / kQueuedCallMemoryDivisor,
+                    [&host] { host.publish_map(); }}),
+        rpc_client(RpcClient::create(runtime, {key_ring.get_credentials(kServerAccessKey)})),
+        router(ShardRouter::create(runtime, *rpc_client, view)),
+        context{runtime,    main.context.server_id, main.context.incarnation, view, key_ring, rpc_server, *rpc_client,
+                coordinator} {
+    set_server_addresses(*rpc_client, view.get_map());
+  }
+
+  ClusterView view;
+  KeyRing key_ring;  // Only its secrets are used. The main loop looks up the access key of each call.
+  CoordinatorProxy coordinator;
+  AdmissionGateProxy admission_gate;
+  AuditLogProxy audit_log;
+  ForwardingRpcServer rpc_server;
+  std::unique_ptr<RpcClient> rpc_client;
+  std::unique_ptr<ShardRouter> router;
+  ServerContext context;
+};
+
+MetadataHost::MetadataHost(const Dependencies& dependencies)
+    : clock_(dependencies.context.runtime.clock),
+      view_(dependencies.context.view),
+      store_(dependencies.environment.store),
+      metadata_loop_(dependencies.environment.metadata_loop),
+      published_map_version_(view_.get_map().version()) {
+  if (!metadata_loop_) {
+    services_ = std::make_unique<Services>(dependencies.context, dependencies.chunk_store, to_main_loop_, store_,
+                                           dependencies.router, dependencies.admission_gate);
+    return;
+  }
+  Loop& main_loop = dependencies.context.runtime.loop;
+  to_metadata_loop_ = LoopChannel(main_loop, metadata_loop_->loop);
+  to_main_loop_ = LoopChannel(metadata_loop_->loop, main_loop);
+  metadata_loop_->call_synchronously([&] {
+    loop_context_ = std::make_unique<LoopContext>(*this, metadata_loop_->loop.get_runtime(), dependencies);
+    services_ = std::make_unique<Services>(loop_context_->context, dependencies.chunk_store, to_main_loop_, store_,
+                                           *loop_context_->router, loop_context_->admission_gate);
+  });
+}
+
+MetadataHost::~MetadataHost() { stop_services(); }
+
+void MetadataHost::start_replicas() {
+  publish_map();
+  to_metadata_loop_.post_function([this] { services_->metadata->get_shard_host().start_replicas(); });
+}
+
+void MetadataHost::stop_services() {
+  if (!services_) return;
+  tasks_.cancel_tasks();
+  to_main_loop_.close_channel();
+  const auto destroy_services = [this] {
+    to_metadata_loop_.close_channel();
+    services_->metadata->get_shard_host().stop_replicas();
+    services_.reset();
+    loop_context_.reset();
+  };
+  if (!metadata_loop_) return destroy_services();
+  metadata_loop_->call_synchronously(destroy_services);
+}
+
+Task<void> MetadataHost::refresh_report() {
+  if (!metadata_loop_) co_return co_await fetch_report();
+  if (!report_request_time_) {
+    report_request_time_ = clock_.get_time();
+    tasks_.spawn_task(fetch_report());
+    co_await clock_.wait_for_notification(report_arrived_, clock_.get_deadline(kReportTimeout));
+    co_return;
+  }
+  const Duration blocked_duration = clock_.get_time() - *report_request_time_;
+  // Other servers take the shards over.
+  if (blocked_duration > view_.get_failure_timeout()) report_.shard_summaries.clear();
+  if (blocked_duration > kHungLoopTimeout * view_.get_failure_timeout()) co_await report_arrived_.wait();
+}
+
+Task<void> MetadataHost::fetch_report() {
+  report_ = co_await to_metadata_loop_.call_function([this] {
+    MetadataService& metadata = *services_->metadata;
+    return Report{metadata.get_shard_summaries(), metadata.get_shard_host().get_store_health()};
+  });
+  report_request_time_.reset();
+  report_arrived_.notify_all();
+}
+
+void MetadataHost::publish_map() {
+  if (!metadata_loop_ || view_.get_map().version() == published_map_version_) return;
+  published_map_version_ = view_.get_map().version();
+  to_metadata_loop_.post_function([this, map = view_.get_map()]() mutable {
+    set_server_addresses(*loop_context_->rpc_client, map);
+    loop_context_->view.update_map(std::move(map));
+  });
+}
+
+void MetadataHost::publish_loads(std::vector<pb::ServerLoad> loads) {
+  if (!metadata_loop_) return;
+  to_metadata_loop_.post_function([this, owned = std::move(loads)] {
+    for (const pb::ServerLoad& load : owned) loop_context_->view.update_load(load);
+  });
+}
+
+Task<Status> MetadataHost::wait_for_current_map() {
+  publish_map();
+  return to_metadata_loop_.call_function([] { return Status{}; });
+}
+
+Task<Result<std::vector<std::int64_t>>> MetadataHost::read_shard_revisions() {
+  return to_metadata_loop_.call_function(
+      [this, shard_count = view_.get_settings().shard_count()]() -> Result<std::vector<std::int64_t>> {
+        std::vector<std::int64_t> revisions;
+        for (std::uint32_t index = 0; index < shard_count; ++index) {
+          ASSIGN_OR_RETURN(const auto record, shardlog::load_stored_record(store_, ShardId{index}));
+          revisions.push_back(record ? record->revision() : 0);
+        }
+        return revisions;
+      });
+}
+
+void set_server_addresses(RpcClient& rpc_client, const pb::ClusterMap& map) {
+  for (const pb::ServerInfo& server : map.servers()) {
+    rpc_client.set_addresses(ServerId{server.server_id()}, {server.address()});
+  }
+}
+
+}  // namespace paldera
