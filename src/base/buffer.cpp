@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <functional>
 
+#include "base/buffer_pool.h"
 #include "base/check.h"
 #include "base/units.h"
 
@@ -10,6 +12,11 @@ namespace paldera {
 
 Buffer Buffer::allocate(std::size_t size) {
   if (size == 0) return {};
+  if (BufferPool* const pool = size >= BufferPool::kMinSizeBytes ? find_buffer_pool() : nullptr) {
+    if (std::uint8_t* const pooled = pool->allocate_memory(size)) {
+      return {std::shared_ptr<std::uint8_t>(pooled, std::bind_front(&BufferPool::free_memory, pool)), size};
+    }
+  }
   void* memory = size >= kBlockSize ? std::aligned_alloc(kBlockSize, round_up(size, kBlockSize)) : std::malloc(size);
   CHECK(memory != nullptr);
   return {std::shared_ptr<std::uint8_t>(static_cast<std::uint8_t*>(memory), &std::free), size};

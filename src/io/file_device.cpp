@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "base/buffer_pool.h"
+#include "io/io_loops.h"
 #include "io/memory_file_device.h"
 #include "io/ring_device.h"
 
@@ -29,6 +31,8 @@ class FileDeviceProvider final : public DeviceProvider {
 }  // namespace
 
 Result<std::unique_ptr<DeviceProvider>> create_file_device_provider(EventLoop& loop) {
+  // Servers that share a few cores also share their memory, and partly used huge pages would add to it.
+  if (loop.get_runtime().io_loops.get_loop_count() > 0) enable_buffer_pool();
   ASSIGN_OR_RETURN(FileDeviceRing* const ring, loop.get_device_ring());
   return std::make_unique<FileDeviceProvider>(loop, *ring);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/allocator.h"
+#include "base/buffer_pool.h"
 
 namespace paldera {
 namespace {
@@ -30,6 +31,7 @@ Task<void> run_memory_release(Clock& clock) {
       unused_bytes = std::min(unused_bytes, measure_releasable_bytes());
     }
     release_heap_pages(unused_bytes);
+    if (BufferPool* const pool = find_buffer_pool()) pool->release_idle_slabs();
   }
 }
 
