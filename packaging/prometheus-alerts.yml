@@ -37,6 +37,20 @@ groups:
         annotations:
           summary: "{{ $value }} segments of {{ $labels.site }} are at margin {{ $labels.margin }}"
           runbook: docs/runbooks.md#dead-server
+      - alert: PalderaTooFewHosts
+        expr: max by (site) (paldera_too_few_hosts) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} cannot survive the loss of a host and two disks"
+          runbook: docs/failure-domains.md#limits
+      - alert: PalderaNotSpread
+        expr: max by (site) (paldera_crowded_segments + paldera_crowded_shards + paldera_etcd_crowded) > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "A host or rack of {{ $labels.site }} holds more than its limit"
+          runbook: docs/failure-domains.md#status
       - alert: PalderaRepairBlocked
         expr: max by (site) (paldera_repair_blocked_segments) > 0
         for: 15m

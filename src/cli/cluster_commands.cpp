@@ -70,6 +70,8 @@ void add_up_command(Command cluster, std::string& directory) {
   command.add_option("--sites", "1|2", "Number of sites", store_parsed(options.site_count, parse_positive_count));
   command.add_option("--servers", "N", "Servers of each site",
                      store_parsed(options.server_count, parse_positive_count));
+  command.add_option("--racks", "N", "Racks of each site; server i is in rack i mod N",
+                     store_parsed(options.rack_count, parse_positive_count));
   command.add_option("--wan-rate", "RATE", "Limit of both WAN links together",
                      store_parsed(options.wan_rate_bytes_per_second, parse_rate));
   add_site_options(command, options);

@@ -4,6 +4,7 @@
 #include "cli/formatting.h"
 #include "cli/held_back_dataset.h"
 #include "cli/site_operator.h"
+#include "status/domain_summary.h"
 #include "status/forecast.h"
 #include "status/planned_changes.h"
 #include "status/space_alerts.h"
@@ -66,6 +67,20 @@ JsonObject describe_moves(const pb::MoveProgress& moves) {
       .add_string("wait_cause", moves.wait_cause());
 }
 
+JsonObject describe_domains(const pb::DomainStatus& domains) {
+  return JsonObject()
+      .add_number("host_count", domains.host_count())
+      .add_number("rack_count", domains.rack_count())
+      .add_boolean("too_few_hosts", domains.has_too_few_hosts())
+      .add_number("disks_after_host_loss",
+                  make_optional_if(domains.has_disks_after_host_loss(), domains.disks_after_host_loss()))
+      .add_number("disks_after_rack_loss",
+                  make_optional_if(domains.has_disks_after_rack_loss(), domains.disks_after_rack_loss()))
+      .add_number("crowded_segment_count", domains.crowded_segment_count())
+      .add_number("crowded_shard_count", domains.crowded_shard_count())
+      .add_boolean("etcd_crowded", domains.is_etcd_crowded());
+}
+
 JsonObject describe_secret(const pb::SecretStatus& secret) {
   return JsonObject()
       .add_number("generation", secret.current_generation())
@@ -124,6 +139,7 @@ JsonObject describe_server(const pb::ServerStatus& server) {
       .add_number("store_damage_count", server.load().store_damage_count())
       .add_number("led_shard_count", server.led_shard_count())
       .add_number("failed_device_count", server.failed_device_count());
+  server.rack().empty() ? json.add_null("rack") : json.add_string("rack", server.rack());
   if (!server.devices().empty()) json.add_array("devices", describe_each(server.devices(), describe_device));
   return json;
 }
@@ -170,6 +186,7 @@ JsonObject describe_status(const pb::SiteStatus& status) {
       .add_number("seconds_until_backlog_cleared",
                   make_optional_if(status.has_seconds_until_backlog_cleared(), status.seconds_until_backlog_cleared()))
       .add_object("repair", describe_repair(status.repair()))
+      .add_object("domains", describe_domains(status.domains()))
       .add_object("moves", describe_moves(status.moves()))
       .add_object("secret", describe_secret(status.secret()))
       .add_number("diverged_dataset_count", status.diverged_dataset_count())
@@ -203,6 +220,10 @@ void append_health(std::string& text, const pb::SiteStatus& status) {
   std::string segments = fmt::format("{} degraded", status.degraded_segment_count());
   for (const auto& [margin, count] : sort_margins(status)) segments += fmt::format(", {} at margin {}", count, margin);
   append_report_line(text, "Segments", segments);
+  append_report_line(text, "Survives", describe_survival(status.domains()));
+  for (const DomainAlert& alert : list_domain_alerts(status.domains())) {
+    append_report_line(text, alert.is_critical ? "ALERT" : "", alert.text);
+  }
   const pb::RepairProgress& repair = status.repair();
   if (repair.remaining_bytes() == 0 && repair.lost_segment_count() == 0) return;
   const std::string estimate =

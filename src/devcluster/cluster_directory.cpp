@@ -29,6 +29,8 @@ ServerConfig plan_server(const ClusterLayout& layout, std::size_t site_index, st
                       .name = fmt::format("{}-{:02}", kSiteNames.at(site_index), server_index)};
   assign_server_addresses(server, kLoopbackHost, kLoopbackHost, get_base_port(layout, site_index, server_index),
                           *layout.options.site_count > 1);
+  if (const std::uint32_t rack_count = *layout.options.rack_count)
+    server.rack = fmt::format("rack-{}", server_index % rack_count);
   server.state_directory = server.name + "/state";
   server.pid_file = server.name + "/server.pid";
   for (std::uint32_t index = 0; index < kFlashDevicesPerServer; ++index) {

@@ -54,6 +54,7 @@ nlohmann::ordered_json describe_server(const ServerConfig& server, const std::ma
   return {{"name", server.name},
           {"pid", pid != pids.end() ? nlohmann::ordered_json(pid->second) : nullptr},
           {"address", server.address},
+          {"rack", server.rack.empty() ? nullptr : nlohmann::ordered_json(server.rack)},
           {"s3_endpoint", server.s3_endpoint},
           {"status_endpoint", "http://" + server.status_address},
           {"etcd_endpoint", "https://" + server.etcd_client_address},

@@ -30,6 +30,7 @@ void visit_options(const auto& visitor) {
   visitor("profile", &ClusterOptions::profile);
   visitor("sites", &ClusterOptions::site_count);
   visitor("servers", &ClusterOptions::server_count);
+  visitor("racks", &ClusterOptions::rack_count);
   visitor("disks-per-server", &ClusterOptions::disks_per_server);
   visitor("code", &ClusterOptions::erasure_code);
   visitor("flash-size", &ClusterOptions::flash_size_bytes);
@@ -68,6 +69,7 @@ ClusterOptions get_small_profile() {
   return {.profile = "small",
           .site_count = 2,
           .server_count = 16,
+          .rack_count = 0,
           .disks_per_server = 4,
           .erasure_code = "10+4",
           .flash_size_bytes = 4 * kGiB,
@@ -133,6 +135,7 @@ Result<ClusterOptions> resolve_cluster_options(ClusterOptions options, std::uint
   });
   RETURN_IF_ERROR(check_range("sites", *options.site_count, 1, 2));
   RETURN_IF_ERROR(check_range("servers", *options.server_count, 1, kMaxServerCount));
+  RETURN_IF_ERROR(check_range("racks", *options.rack_count, 0, *options.server_count));
   RETURN_IF_ERROR(check_range("disks-per-server", *options.disks_per_server, 1, kMaxDisksPerServer));
   RETURN_IF_ERROR(check_device_size("flash-size", *options.flash_size_bytes));
   RETURN_IF_ERROR(check_device_size("disk-size", *options.disk_size_bytes));
@@ -188,11 +191,12 @@ std::string serialize_cluster_options(const ClusterOptions& resolved) {
 
 Result<ClusterOptions> parse_cluster_options(const std::string& text) {
   try {
-    const nlohmann::json document = nlohmann::json::parse(text);
+    nlohmann::json document = nlohmann::json::parse(text);
     if (document.at("format") != kOptionsFormat) {
       return make_error(ErrorCode::kUnsupportedVersion, "format is {}: expected {}", document["format"].dump(),
                         kOptionsFormat);
     }
+    document.emplace("racks", 0);  // Release 0.1.0 did not write it.
     ClusterOptions options;
     visit_options([&](const char* name, auto field) { assign_from_json(document.at(name), options.*field); });
     return options;

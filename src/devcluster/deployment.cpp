@@ -1,10 +1,12 @@
 #include <algorithm>
 #include <sstream>
 
+#include "base/log.h"
 #include "devcluster/cluster_files.h"
 #include "devcluster/cluster_plan.h"
 #include "devcluster/local_cluster.h"
 #include "server/host_files.h"
+#include "topology/failure_domains.h"
 
 namespace paldera {
 namespace {
@@ -16,10 +18,10 @@ constexpr std::string_view kUtf8ByteOrderMark = "\xEF\xBB\xBF";
 struct HostEntry {
   std::size_t site_index = 0;
   std::string host;
-  ServerConfig server;  // Its name and any listed devices.
+  ServerConfig server;  // Its name, and its rack and any listed devices.
 };
 
-// "SITE NAME HOST [flash=PATH]... [disk=PATH]..."
+// "SITE NAME HOST [rack=NAME] [flash=PATH]... [disk=PATH]..."
 Result<HostEntry> parse_host_line(const std::string& line) {
   HostEntry entry;
   std::istringstream fields(line);
@@ -28,12 +30,17 @@ Result<HostEntry> parse_host_line(const std::string& line) {
   entry.site_index = std::ranges::find(kSiteNames, site_name) - kSiteNames.begin();
   if (entry.host.empty() || entry.site_index == kSiteNames.size()) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "expected `primary|north NAME HOST [flash=PATH]... [disk=PATH]...`, got '{}'", line);
+                      "expected `primary|north NAME HOST [rack=NAME] [flash=PATH]... [disk=PATH]...`, got '{}'", line);
   }
   for (std::string field; fields >> field;) {
+    if (field.starts_with("rack=")) {
+      const bool is_repeated = !std::exchange(entry.server.rack, field.substr(field.find('=') + 1)).empty();
+      if (!is_repeated && !entry.server.rack.empty()) continue;
+      return make_error(ErrorCode::kInvalidArgument, "expected one rack=NAME, got '{}'", line);
+    }
     const bool is_flash = field.starts_with("flash=/");
     if (!is_flash && !field.starts_with("disk=/")) {
-      return make_error(ErrorCode::kInvalidArgument, "expected flash=/PATH or disk=/PATH, got '{}'", field);
+      return make_error(ErrorCode::kInvalidArgument, "expected rack=NAME, flash=/PATH or disk=/PATH, got '{}'", field);
     }
     (is_flash ? entry.server.flash_devices : entry.server.capacity_devices).push_back(field.substr(field.find('/')));
   }
@@ -99,8 +106,9 @@ std::string format_device_script(const std::string& server_cases) {
 }
 
 Status check_deployment_options(const DeploymentOptions& options) {
-  if (options.cluster.site_count || options.cluster.server_count || options.cluster.wan_rate_bytes_per_second) {
-    return Error{ErrorCode::kInvalidArgument, "--sites, --servers and --wan-rate do not apply to a host list"};
+  if (options.cluster.site_count || options.cluster.server_count || options.cluster.rack_count ||
+      options.cluster.wan_rate_bytes_per_second) {
+    return Error{ErrorCode::kInvalidArgument, "--sites, --servers, --racks and --wan-rate do not apply to a host list"};
   }
   if (!options.data_directory.is_absolute()) {
     return make_error(ErrorCode::kInvalidArgument, "--data-directory {} is not absolute",
@@ -156,7 +164,15 @@ Result<ClusterSummary> generate_deployment(const DeploymentOptions& options) {
     if (server.flash_devices.empty()) device_commands += add_sparse_devices(server, cluster);
   }
   link_sites(sites, *cluster.use_tls);
-  for (const SiteConfig& site : sites) RETURN_IF_ERROR(validate_site_config(site));
+  for (const SiteConfig& site : sites) {
+    RETURN_IF_ERROR(validate_site_config(site));
+    const FailureDomains domains(make_configured_map(site, ""));
+    if (domains.has_enough_hosts()) continue;
+    log_warning(
+        "site {} cannot survive the loss of a host and two disks: one of its {} hosts must hold {} chunks of a "
+        "segment; add hosts",
+        site.settings.site_name(), domains.get_host_count(), domains.get_chunk_limits().max_per_host);
+  }
 
   const path directory = std::filesystem::absolute(options.output_directory).lexically_normal();
   RETURN_IF_ERROR(write_cluster_files(directory, sites, AdminKeyFile::kSeparate));

@@ -54,6 +54,17 @@ TEST_F(DeploymentTest, ClientConfigurationHoldsNoKey) {
   EXPECT_THAT(require_value(read_host_file(options_.output_directory / "primary/admin.toml")), HasSubstr("secret_key"));
 }
 
+TEST_F(DeploymentTest, HostListNamesRacks) {
+  EXPECT_THAT(generate_from_text("primary a h rack=\n").get_error().message, HasSubstr("expected one rack=NAME"));
+  EXPECT_THAT(generate_from_text("primary a h rack=x rack=y\n").get_error().message, HasSubstr("one rack=NAME"));
+  ASSERT_TRUE(is_ok(generate_from_text("primary a h rack=x\nprimary b i rack=x\nprimary c j rack=y\nprimary d k\n")));
+  const SiteConfig site = require_value(load_cluster_sites(options_.output_directory, 1)).front();
+  const pb::SiteSettings settings = make_configured_map(site, "").settings();
+  ASSERT_EQ(settings.racks_size(), 2);
+  EXPECT_THAT(settings.racks(0).server_ids(), testing::ElementsAre(1, 2));
+  EXPECT_EQ(settings.racks(1).name(), "y");
+}
+
 TEST_F(DeploymentTest, InvalidHostListWritesNothing) {
   EXPECT_THAT(generate_from_text("primary a h\nsouth b h\n").get_error().message, HasSubstr("hosts:2"));
   EXPECT_THAT(generate_from_text("primary a h flash=/dev/x\n").get_error().message, HasSubstr("both flash and disk"));

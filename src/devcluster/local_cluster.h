@@ -17,6 +17,7 @@ struct ClusterOptions {
   std::optional<std::string> profile;                        // --profile small|campus
   std::optional<std::uint32_t> site_count;                   // --sites
   std::optional<std::uint32_t> server_count;                 // --servers, per site
+  std::optional<std::uint32_t> rack_count;                   // --racks, per site; 0: none
   std::optional<std::uint32_t> disks_per_server;             // --disks-per-server
   std::optional<std::string> erasure_code;                   // --code, "10+4"
   std::optional<std::uint64_t> flash_size_bytes;             // --flash-size, per device
@@ -58,7 +59,7 @@ struct DeploymentOptions {
   std::filesystem::path output_directory;                     // OUTPUT_DIRECTORY
   std::filesystem::path data_directory = "/var/lib/paldera";  // --data-directory, on the hosts
   std::uint16_t base_port = 7400;                             // --base-port
-  ClusterOptions cluster;  // The options of `cluster up`, except --sites, --servers and --wan-rate.
+  ClusterOptions cluster;  // The options of `cluster up`, except --sites, --servers, --racks and --wan-rate.
 };
 
 // `paldera cluster generate HOSTS OUTPUT_DIRECTORY`. Writes the configuration, secrets and certificates of a

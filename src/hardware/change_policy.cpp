@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "io/coordinator.h"
+#include "topology/failure_domains.h"
 #include "topology/map_entries.h"
 
 namespace paldera {
@@ -41,14 +42,30 @@ bool accepts_writes(const pb::ServerInfo& server) {
          has_usable_device(server, pb::TIER_FLASH) && has_usable_device(server, pb::TIER_CAPACITY);
 }
 
+std::vector<ServerId> list_remaining_servers(const pb::ClusterMap& map, const pb::ServerInfo& server) {
+  std::vector<ServerId> server_ids;
+  for (const pb::ServerInfo& other : map.servers()) {
+    if (other.server_id() != server.server_id() && accepts_writes(other))
+      server_ids.push_back(ServerId{other.server_id()});
+  }
+  return server_ids;
+}
+
 Status check_remaining_servers(const pb::ClusterMap& map, const pb::ServerInfo& server, std::size_t required_count,
                                std::string_view purpose) {
-  const auto remaining_count = std::ranges::count_if(map.servers(), [&](const pb::ServerInfo& other) {
-    return other.server_id() != server.server_id() && accepts_writes(other);
-  });
-  if (std::cmp_greater_equal(remaining_count, required_count)) return {};
+  const std::size_t remaining_count = list_remaining_servers(map, server).size();
+  if (remaining_count >= required_count) return {};
   return make_refusal("only {} servers would remain that accept writes, but {} needs {}", remaining_count, purpose,
                       required_count);
+}
+
+Status check_remaining_chunk_slots(const pb::ClusterMap& map, const pb::ServerInfo& server) {
+  RETURN_IF_ERROR(check_remaining_servers(map, server, get_stripe_width(map), "the erasure code"));
+  const FailureDomains domains(map);
+  const std::size_t slot_count = domains.count_chunk_slots(list_remaining_servers(map, server));
+  if (slot_count >= get_stripe_width(map)) return {};
+  return make_refusal("the remaining hosts could take only {} of the {} chunks of a segment, at most {} each",
+                      slot_count, get_stripe_width(map), domains.get_chunk_limits().max_per_host);
 }
 
 Status check_etcd_quorum(const SiteFacts& facts, const pb::ServerInfo& server) {
@@ -141,13 +158,13 @@ Status check_maintenance(const pb::ClusterMap& map, const SiteFacts& facts, cons
     if (other.mode() != pb::SERVER_MODE_MAINTENANCE || other.server_id() == server.server_id()) continue;
     return make_refusal("server {} is already in maintenance", other.name());
   }
-  RETURN_IF_ERROR(check_remaining_servers(map, server, get_stripe_width(map), "the erasure code"));
+  RETURN_IF_ERROR(check_remaining_chunk_slots(map, server));
   RETURN_IF_ERROR(check_protection(map, facts.status, server));
   return check_etcd_quorum(facts, server);
 }
 
 Status check_server_evacuation(const pb::ClusterMap& map, const SiteFacts& facts, const pb::ServerInfo& server) {
-  RETURN_IF_ERROR(check_remaining_servers(map, server, get_stripe_width(map), "the erasure code"));
+  RETURN_IF_ERROR(check_remaining_chunk_slots(map, server));
   RETURN_IF_ERROR(check_remaining_servers(map, server, facts.etcd_members.size(), "etcd"));
   pb::ClusterMap changed_map = map;
   get_mutable_entry(changed_map, server).set_mode(pb::SERVER_MODE_EVACUATING);

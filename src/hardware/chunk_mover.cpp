@@ -1,5 +1,7 @@
 #include "hardware/chunk_mover.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "repair/segment_queries.h"
 #include "repair/source_reader.h"
@@ -15,7 +17,10 @@ constexpr Duration kMoveTimeout = 1h;
 constexpr double kMaxUndrainedFlashLevel = 0.3;
 // The delay after a pass that moved nothing doubles, from one failure timeout to these multiples.
 constexpr int kMaxEvacuationDoublings = 4;
+constexpr int kMaxSpreadingDoublings = 7;
 constexpr int kMaxRebalancingDoublings = 13;
+// Each waiting pass examines every disk whenever a move ends.
+constexpr int kMaxSpreadingPassCount = 16;
 
 }  // namespace
 
@@ -45,6 +50,7 @@ Task<void> ChunkMover::poll_manager() {
       source.is_running = true;
       passes_.spawn_task(run_pass(server_id));
     }
+    start_spreading_passes(has_new_map);
     record_progress();
     planner_changed_.notify_all();
     co_await clock_.sleep_for(context_.view.get_failure_timeout() / 2);
@@ -62,7 +68,7 @@ bool ChunkMover::is_flash_under_pressure() const {
 }
 
 void ChunkMover::record_progress() {
-  if (planner_.get_evacuation_bytes() == 0 && planner_.get_rebalancing_bytes() == 0) {
+  if (planner_.get_evacuation_bytes() == 0 && planner_.get_rebalancing_bytes() == 0 && crowded_shards_.empty()) {
     moved_bytes_ = 0;
     progress_window_.clear_samples();
   }
@@ -72,7 +78,6 @@ void ChunkMover::record_progress() {
 // Sources start at different shards, so that they do not compete for the same segments.
 Task<void> ChunkMover::run_pass(ServerId server_id) {
   Source& source = sources_.at(server_id);
-  source.moved_count = 0;
   std::uint64_t blocked_count = 0;
   const std::uint32_t shard_count = context_.view.get_settings().shard_count();
   const auto first_shard = static_cast<std::uint32_t>(context_.runtime.random.generate_below(shard_count));
@@ -84,23 +89,70 @@ Task<void> ChunkMover::run_pass(ServerId server_id) {
       log_debug("the moves of shard_id={} will be retried: {}", shard_id, status.get_error().message);
   }
   co_await moves.join_tasks();
-  const int max_doublings =
-      planner_.has_evacuation_work(server_id) ? kMaxEvacuationDoublings : kMaxRebalancingDoublings;
+  source.blocked_count = blocked_count;
+  finish_pass(source, planner_.has_evacuation_work(server_id) ? kMaxEvacuationDoublings : kMaxRebalancingDoublings);
+}
+
+void ChunkMover::finish_pass(Source& source, int max_doublings) {
   source.idle_pass_count = source.moved_count > 0 ? 0 : std::min(source.idle_pass_count + 1, max_doublings);
   source.next_pass_time = clock_.get_deadline(context_.view.get_failure_timeout() * (1 << source.idle_pass_count));
-  source.blocked_count = blocked_count;
+  source.moved_count = 0;
   source.is_running = false;
+}
+
+void ChunkMover::start_spreading_passes(bool has_new_map) {
+  const FailureDomains& domains = context_.view.get_domains();
+  std::vector<std::pair<TimePoint, ShardId>> due_shards;
+  for (const auto& [shard_id, summary] : manager_.get_shard_summaries()) {
+    Source& source = crowded_shards_[shard_id];
+    if (source.is_running) continue;
+    if (summary.crowding().segment_count() == 0 || summary.crowding().domain_digest() != domains.get_digest()) {
+      crowded_shards_.erase(shard_id);
+      continue;
+    }
+    if (has_new_map) source = {};
+    if (source.next_pass_time <= clock_.get_time()) due_shards.emplace_back(source.next_pass_time, shard_id);
+  }
+  std::ranges::sort(due_shards);
+  for (const auto& [due_time, shard_id] : due_shards) {
+    if (spreading_pass_count_ == kMaxSpreadingPassCount || context_.view.get_map().is_rebalancing_paused()) break;
+    ++spreading_pass_count_;
+    crowded_shards_[shard_id].is_running = true;
+    passes_.spawn_task(run_spreading_pass(shard_id));
+  }
+}
+
+// Moves one chunk of each crowded segment, so that the most crowded chunks of all segments go first.
+Task<void> ChunkMover::run_spreading_pass(ShardId shard_id) {
+  Source& source = crowded_shards_.at(shard_id);
+  const SegmentQueries queries(context_, router_, shard_id);
+  const auto is_needed = [this] { return !context_.view.get_map().is_rebalancing_paused(); };
+  TaskGroup moves;
+  for (pb::ListCrowdedSegments::Request request; is_needed();) {
+    const auto page = co_await queries.call_leader<pb::ListCrowdedSegments>(request);
+    if (!page.is_ok()) break;  // The next pass repeats it.
+    for (const pb::Segment& segment : page->segments()) {
+      auto decision = co_await wait_for_move(is_needed, [&] { return planner_.start_spreading_move(segment); });
+      if (ChunkMove* move = std::get_if<ChunkMove>(&decision)) moves.spawn_task(run_move(std::move(*move), source));
+    }
+    if (!page->has_next_start_after()) break;
+    request.set_start_after(page->next_start_after());
+  }
+  co_await moves.join_tasks();
+  --spreading_pass_count_;
+  finish_pass(source, kMaxSpreadingDoublings);
 }
 
 Task<Status> ChunkMover::move_shard_chunks(ServerId server_id, ShardId shard_id, TaskGroup& moves,
                                            std::uint64_t& blocked_count) {
   const SegmentQueries queries(context_, router_, shard_id);
-  for (std::optional cursor = SegmentId{}; cursor && planner_.get_source_servers().contains(server_id);) {
+  const auto is_needed = [&] { return planner_.get_source_servers().contains(server_id); };
+  for (std::optional cursor = SegmentId{}; cursor && is_needed();) {
     CO_ASSIGN_OR_RETURN(const auto page, co_await queries.list_segments(server_id, *cursor));
     for (const pb::Segment& segment : page.segments()) {
-      std::variant<ChunkMove, NoMove> decision = co_await wait_for_move(segment, server_id);
+      auto decision = co_await wait_for_move(is_needed, [&] { return planner_.start_move(segment, server_id); });
       if (ChunkMove* move = std::get_if<ChunkMove>(&decision)) {
-        moves.spawn_task(run_move(std::move(*move), server_id));
+        moves.spawn_task(run_move(std::move(*move), sources_.at(server_id)));
       } else if (std::get<NoMove>(decision) == NoMove::kBlocked) {
         ++blocked_count;
       }
@@ -110,19 +162,19 @@ Task<Status> ChunkMover::move_shard_chunks(ServerId server_id, ShardId shard_id,
   co_return Status{};
 }
 
-Task<std::variant<ChunkMove, NoMove>> ChunkMover::wait_for_move(const pb::Segment& segment, ServerId server_id) {
-  while (planner_.get_source_servers().contains(server_id)) {
+Task<std::variant<ChunkMove, NoMove>> ChunkMover::wait_for_move(
+    std::function<bool()> is_needed, std::function<std::variant<ChunkMove, NoMove>()> decide_move) {
+  while (is_needed()) {
     if (!manager_.is_repair_running()) {
-      std::variant<ChunkMove, NoMove> decision = planner_.start_move(segment, server_id);
-      const NoMove* cause = std::get_if<NoMove>(&decision);
-      if (cause == nullptr || *cause != NoMove::kBusy) co_return decision;
+      std::variant<ChunkMove, NoMove> decision = decide_move();
+      if (!has_cause(decision, NoMove::kBusy)) co_return decision;
     }
     co_await planner_changed_.wait();
   }
   co_return NoMove::kUnnecessary;
 }
 
-Task<void> ChunkMover::run_move(ChunkMove move, ServerId source_id) {
+Task<void> ChunkMover::run_move(ChunkMove move, Source& source) {
   const Result<pb::RepairChunk::Response> response =
       co_await run_until_server_down(context_.view, move.destination_server_id,
                                      context_.rpc_client.call_method<pb::RepairChunk>(
@@ -132,7 +184,7 @@ Task<void> ChunkMover::run_move(ChunkMove move, ServerId source_id) {
   planner_.finish_move(move, outcome, clock_.get_time());
   if (outcome.is_ok()) {
     moved_bytes_ += move.length;
-    ++sources_.at(source_id).moved_count;
+    ++source.moved_count;
   }
   planner_changed_.notify_all();
 }
@@ -146,7 +198,7 @@ void ChunkMover::fill_progress(pb::MoveProgress& progress) const {
   for (const auto& [server_id, source] : sources_) {
     progress.set_blocked_chunk_count(progress.blocked_chunk_count() + source.blocked_count);
   }
-  if (manager_.is_repair_running() && !planner_.get_source_servers().empty()) {
+  if (manager_.is_repair_running() && (!planner_.get_source_servers().empty() || !crowded_shards_.empty())) {
     progress.set_wait_cause("repair");
   } else if (planner_.get_rebalancing_bytes() > 0 && is_flash_under_pressure()) {
     progress.set_wait_cause("ingest");

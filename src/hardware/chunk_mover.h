@@ -6,8 +6,8 @@
 
 namespace paldera {
 
-// Evacuates and rebalances chunks while this server is the manager. Its state is soft: the cluster map says what is to
-// be evacuated, and the segment tables what is left. It starts no move while a repair runs.
+// Evacuates, spreads and rebalances chunks while this server is the manager. Its state is soft: the cluster map says
+// what is to be evacuated, and the segment tables what is left. It starts no move while a repair runs.
 class ChunkMover {
  public:
   static Task<void> run_as_manager(ServerContext context, ShardRouter& router, ActiveManager& manager);
@@ -16,7 +16,7 @@ class ChunkMover {
       : context_(context), clock_(context.runtime.clock), router_(router), manager_(manager) {}
 
  private:
-  // The passes over the segments of one server.
+  // The passes over the segments of one server, or over the crowded segments of one shard.
   struct Source {
     bool is_running = false;
     std::uint64_t moved_count = 0;    // In the present pass.
@@ -29,8 +29,13 @@ class ChunkMover {
   void record_progress();
   Task<void> run_pass(ServerId server_id);
   Task<Status> move_shard_chunks(ServerId server_id, ShardId shard_id, TaskGroup& moves, std::uint64_t& blocked_count);
-  Task<std::variant<ChunkMove, NoMove>> wait_for_move(const pb::Segment& segment, ServerId server_id);
-  Task<void> run_move(ChunkMove move, ServerId source_id);
+  void start_spreading_passes(bool has_new_map);
+  Task<void> run_spreading_pass(ShardId shard_id);
+  void finish_pass(Source& source, int max_doublings);
+  // Repeats `decide_move` until no repair runs and the disks are not busy.
+  Task<std::variant<ChunkMove, NoMove>> wait_for_move(std::function<bool()> is_needed,
+                                                      std::function<std::variant<ChunkMove, NoMove>()> decide_move);
+  Task<void> run_move(ChunkMove move, Source& source);
   void fill_progress(pb::MoveProgress& progress) const;
 
   ServerContext context_;
@@ -39,6 +44,8 @@ class ChunkMover {
   ActiveManager& manager_;
   MovePlanner planner_;
   std::map<ServerId, Source> sources_;
+  std::map<ShardId, Source> crowded_shards_;
+  int spreading_pass_count_ = 0;
   std::uint64_t map_version_ = 0;
   std::uint64_t moved_bytes_ = 0;
   ProgressWindow progress_window_;

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/text_format.h"
 #include "hardware/chunk_mover.h"
+#include "hardware/domain_monitor.h"
 #include "manager/map_configuration.h"
 #include "rpc/audited_method.h"
 #include "topology/map_entries.h"
@@ -55,6 +56,8 @@ HardwareService::HardwareService(ServerContext context, ShardRouter& router, Man
       });
   manager_service.add_manager_task(
       [context, &router](ActiveManager& manager) { return ChunkMover::run_as_manager(context, router, manager); });
+  manager_service.add_manager_task(
+      [this](ActiveManager& manager) { return DomainMonitor::run_as_manager(context_, inspector_, manager); });
   manager_service.add_manager_task([this](ActiveManager&) { return end_expired_maintenance(); });
 }
 

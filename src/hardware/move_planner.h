@@ -7,6 +7,7 @@
 
 #include "chunkstore/chunk_store.h"
 #include "proto/repair.pb.h"
+#include "topology/failure_domains.h"
 
 namespace paldera {
 
@@ -23,11 +24,15 @@ struct ChunkMove {
 enum class NoMove {
   kUnnecessary,
   kBusy,     // Ask again after a move has finished.
-  kBlocked,  // The chunk must be evacuated, but no disk may take it.
+  kBlocked,  // The chunk must be evacuated or spread, but no disk may take it.
 };
 
-// Decides which chunks move, and to which disk: all chunks of evacuating hardware, and chunks of disks that are fuller
-// than others. A pure state machine: it does no I/O and reads no clock.
+inline bool has_cause(const std::variant<ChunkMove, NoMove>& decision, NoMove cause) {
+  return std::holds_alternative<NoMove>(decision) && std::get<NoMove>(decision) == cause;
+}
+
+// Decides which chunks move, and to which disk: all chunks of evacuating hardware, chunks in crowded hosts and racks,
+// and chunks of disks that are fuller than others. A pure state machine: it does no I/O and reads no clock.
 class MovePlanner {
  public:
   void update_hardware(const pb::ClusterMap& map, const std::map<DeviceId, DeviceStatistics>& statistics,
@@ -38,6 +43,8 @@ class MovePlanner {
   bool has_evacuation_work(ServerId server_id) const { return evacuation_sources_.contains(server_id); }
   // Considers the segment's chunk on `source_id`. A returned move counts as running until finish_move().
   std::variant<ChunkMove, NoMove> start_move(const pb::Segment& segment, ServerId source_id);
+  // Considers the chunks of a segment that exceeds the limits of a host or rack.
+  std::variant<ChunkMove, NoMove> start_spreading_move(const pb::Segment& segment);
   void finish_move(const ChunkMove& move, const Status& outcome, TimePoint now);
 
   std::size_t get_running_count() const { return moving_segments_.size(); }
@@ -75,8 +82,18 @@ class MovePlanner {
   double compute_max_fill(DeviceId device_id, double added_bytes);
   double estimate_stored_bytes(std::uint64_t length) const;
   void record_transfer(DeviceId source_id, DeviceId destination_id, double stored_bytes);
-  // `max_fill` bounds the fill of the disk after the move.
-  std::variant<DeviceId, NoMove> choose_destination(const pb::Segment& segment, ServerId source_id, double max_fill);
+  Spread make_spread(const pb::Segment& segment) const;
+  bool can_move_chunk(const pb::Segment& segment, const pb::ChunkLocation& chunk) const;
+  // Bounds of the destination after the move.
+  struct DestinationBounds {
+    double max_fill = 0;
+    int max_crowding = 0;
+  };
+  // The emptiest disk of the least crowded servers.
+  std::variant<DeviceId, NoMove> choose_destination(const pb::Segment& segment, ServerId source_id,
+                                                    DestinationBounds bounds);
+  std::variant<ChunkMove, NoMove> start_chunk_move(const pb::Segment& segment, int chunk_index,
+                                                   DestinationBounds bounds, int max_source_move_count);
 
   std::uint32_t parity_chunk_count_ = 0;
   std::uint64_t chunk_size_bytes_ = 0;
@@ -84,6 +101,8 @@ class MovePlanner {
   TimePoint now_{};
   bool may_rebalance_ = false;
   double mean_fill_ = 0;
+  FailureDomains domains_;
+  std::set<ServerId> down_servers_;
   std::map<DeviceId, Disk> disks_;
   std::set<ServerId> evacuating_servers_;
   std::set<DeviceId> evacuating_devices_;

@@ -57,6 +57,20 @@ TEST_F(MovePlannerTest, EvacuatesToTheEmptiestServerWithoutAChunkOfTheSegment) {
   EXPECT_EQ(move.request.margin(), 3);
 }
 
+// Servers 4 and 5 share a rack, so the emptier server 5 would be crowded.
+TEST_F(MovePlannerTest, NeitherEvacuationNorRebalancingCrowdsARack) {
+  map_.mutable_settings()->set_data_chunk_count(1);
+  for (const std::uint32_t id : {4, 5})
+    add_to_server_group(*map_.mutable_settings()->mutable_racks(), "r", ServerId{id});
+  set_fill_percentages({80, 50, 50, 50, 0, 80});
+  EXPECT_TRUE(has_cause(start_move(), NoMove::kUnnecessary));
+  map_.mutable_servers(0)->set_mode(pb::SERVER_MODE_EVACUATING);
+  set_fill_percentages({80, 50, 50, 50, 0, 80});
+  for (int count = 0; count < 2; ++count)
+    EXPECT_EQ(std::get<ChunkMove>(start_move()).destination_server_id, ServerId{6});
+  EXPECT_TRUE(has_cause(start_move(), NoMove::kBusy));
+}
+
 TEST_F(MovePlannerTest, AnEvacuationWaitsForBusyDisksAndIsBlockedByFullOnes) {
   map_.mutable_servers(0)->set_mode(pb::SERVER_MODE_EVACUATING);
   map_.mutable_servers(4)->set_mode(pb::SERVER_MODE_MAINTENANCE);

@@ -25,23 +25,34 @@ Task<Result<pb::SiteStatus>> SiteInspector::fetch_status(Deadline deadline) {
   }
 }
 
+Task<Result<std::vector<pb::ListEtcdMembers::Member>>> SiteInspector::list_etcd_members(Deadline deadline) {
+  if (!supervises_etcd_) co_return std::vector<pb::ListEtcdMembers::Member>();
+  CO_ASSIGN_OR_RETURN(const auto list,
+                      co_await context_.rpc_client.call_method<pb::ListEtcdMembers>(context_.server_id, {}, deadline));
+  co_return std::vector(list.members().begin(), list.members().end());
+}
+
+Task<Result<std::vector<pb::ShardLogRecord>>> SiteInspector::list_shard_records(Deadline deadline) {
+  CO_ASSIGN_OR_RETURN(const auto entries,
+                      co_await context_.coordinator.list_entries(shardlog::kShardKeyPrefix, deadline));
+  std::vector<pb::ShardLogRecord> records;
+  for (const CoordinatorEntry& entry : entries) {
+    CO_ASSIGN_OR_RETURN(records.emplace_back(), shardlog::parse_record(entry.value));
+  }
+  co_return records;
+}
+
 Task<Result<SiteFacts>> SiteInspector::collect_facts(Deadline deadline) {
   SiteFacts facts;
-  if (supervises_etcd_) {
-    CO_ASSIGN_OR_RETURN(const auto list, co_await context_.rpc_client.call_method<pb::ListEtcdMembers>(
-                                             context_.server_id, {}, deadline));
-    facts.etcd_members.assign(list.members().begin(), list.members().end());
-  }
+  CO_ASSIGN_OR_RETURN(facts.etcd_members, co_await list_etcd_members(deadline));
   CO_ASSIGN_OR_RETURN(facts.status, co_await fetch_status(deadline));
   co_return facts;
 }
 
 Task<Status> SiteInspector::count_log_assignments(ServerId server_id, pb::ServerAssignments& assignments,
                                                   Deadline deadline) {
-  CO_ASSIGN_OR_RETURN(const auto entries,
-                      co_await context_.coordinator.list_entries(shardlog::kShardKeyPrefix, deadline));
-  for (const CoordinatorEntry& entry : entries) {
-    CO_ASSIGN_OR_RETURN(const pb::ShardLogRecord record, shardlog::parse_record(entry.value));
+  CO_ASSIGN_OR_RETURN(const auto records, co_await list_shard_records(deadline));
+  for (const pb::ShardLogRecord& record : records) {
     if (ServerId{record.leader_id()} == server_id) assignments.set_led_shard_count(assignments.led_shard_count() + 1);
     if (shardlog::has_replica(record, server_id)) assignments.set_replica_count(assignments.replica_count() + 1);
     for (int index = 0; index < record.chain_size(); ++index) {

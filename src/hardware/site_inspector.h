@@ -1,6 +1,7 @@
 #pragma once
 
 #include "hardware/change_policy.h"
+#include "proto/shardlog.pb.h"
 #include "shardlog/shard_router.h"
 #include "topology/server_context.h"
 
@@ -14,6 +15,9 @@ class SiteInspector {
 
   // With devices, from a manager that has this server's cluster map.
   Task<Result<pb::SiteStatus>> fetch_status(Deadline deadline);
+  // Empty unless the servers supervise etcd.
+  Task<Result<std::vector<pb::ListEtcdMembers::Member>>> list_etcd_members(Deadline deadline);
+  Task<Result<std::vector<pb::ShardLogRecord>>> list_shard_records(Deadline deadline);
   Task<Result<SiteFacts>> collect_facts(Deadline deadline);
   // Its segments are counted only by leaders that have this server's cluster map.
   Task<Result<pb::ServerAssignments>> collect_assignments(ServerId server_id, Deadline deadline);

@@ -1,6 +1,7 @@
 #include "metadata/metadata_service.h"
 
 #include "base/scope_exit.h"
+#include "metadata/service/crowded_segments.h"
 #include "metadata/service/draft_leases.h"
 #include "metadata/service/history_checks.h"
 #include "metadata/service/list_deleted_files.h"
@@ -66,6 +67,7 @@ class MetadataServiceImpl final : public MetadataService {
     register_method<pb::GetSegments>(Access::kAdmin, serve_get_segments);
     register_method<pb::ListSegments>(Access::kAdmin, serve_list_segments);
     register_method<pb::ListServerSegments>(Access::kAdmin, serve_list_server_segments);
+    register_method<pb::ListCrowdedSegments>(Access::kServer, serve_list_crowded_segments);
     register_method<pb::ReportChunks>(Access::kServer, serve_report_chunks);
     register_method<pb::BeginRepair>(Access::kServer, serve_begin_repair);
     register_method<pb::CommitRepair>(Access::kServer, serve_commit_repair);
@@ -113,6 +115,8 @@ class MetadataServiceImpl final : public MetadataService {
       const auto current = sessions_.find(shard_id);
       if (current != sessions_.end() && current->second == session) sessions_.erase(current);
     });
+    TaskGroup tasks;
+    tasks.spawn_task(count_crowded_segments(*session));
     co_await run_shard_maintenance(*session, allocator_, lifecycle_);
   }
 

@@ -99,6 +99,7 @@ Task<void> RepairCoordinator::watch_map() {
 void RepairCoordinator::update_hardware() {
   const pb::ClusterMap& map = context_.view.get_map();
   map_version_ = map.version();
+  scheduler_.update_domains(context_.view.get_domains());
   scheduler_.update_health(get_server_health());
   scheduler_changed_.notify_all();
   std::vector<std::uint64_t> signature = get_hardware_signature(map);
@@ -225,6 +226,11 @@ void RepairCoordinator::fill_status(pb::SiteStatus& status) {
   status.set_degraded_segment_count(degraded_count);
   status.mutable_repair()->set_unexamined_shard_count(unexamined_count);
   fill_progress(*status.mutable_repair());
+  // The bounds of the degraded segments, which the DomainMonitor lowers to those of the whole site.
+  const RepairCounters& counters = scheduler_.get_counters();
+  if (counters.segments_by_margin.empty()) return;
+  status.mutable_domains()->set_disks_after_host_loss(counters.segments_by_host_margin.begin()->first);
+  status.mutable_domains()->set_disks_after_rack_loss(counters.segments_by_rack_margin.begin()->first);
 }
 
 void RepairCoordinator::fill_progress(pb::RepairProgress& progress) const {

@@ -1,6 +1,7 @@
 #include "repair/repair_planner.h"
 
 #include <algorithm>
+#include <climits>
 #include <tuple>
 
 namespace paldera {
@@ -112,6 +113,58 @@ std::uint32_t choose_destination_device(const RepairResources& resources, const 
   });
 }
 
+// The domains of a segment's chunks. Unavailable ones count too, because they may return.
+class DestinationCrowding {
+ public:
+  DestinationCrowding(const RepairResources& resources, const TrackedSegment& segment)
+      : resources_(resources),
+        segment_(segment),
+        spread_(resources.get_domains(), resources.get_domains().get_chunk_limits()) {
+    for (const TrackedChunk& chunk : segment.chunks) {
+      spread_.add_member(resources.get_device_server(chunk.device_index).server_id);
+    }
+  }
+
+  int get_crowding(const Server& destination, std::uint32_t chunk_index) const {
+    const Server& holder = resources_.get_device_server(segment_.chunks[chunk_index].device_index);
+    return spread_.get_crowding(destination.server_id, holder.server_id);
+  }
+
+  // Includes busy destinations, which are worth waiting for, but not the one that failed last.
+  int find_min_crowding(TimePoint grace_cutoff) const {
+    int min_crowding = resources_.get_domains().has_shared_domains() ? INT_MAX : 0;
+    for (const Server& server : resources_.get_servers()) {
+      if (min_crowding == 0) break;
+      if (server.writable_devices.empty() || server.server_id == segment_.failed_destination) continue;
+      const std::optional<std::uint32_t> chunk_index = choose_chunk(resources_, segment_, server, grace_cutoff);
+      if (chunk_index) min_crowding = std::min(min_crowding, get_crowding(server, *chunk_index));
+    }
+    return min_crowding;
+  }
+
+ private:
+  const RepairResources& resources_;
+  const TrackedSegment& segment_;
+  Spread spread_;
+};
+
+void assess_domain_loss(const RepairResources& resources, const TrackedSegment& segment,
+                        SegmentAssessment& assessment) {
+  int host_chunk_count = 1;
+  int rack_chunk_count = 1;
+  if (resources.get_domains().has_shared_domains()) {
+    boost::container::small_vector<DomainLocation, 16> locations;
+    for (const TrackedChunk& chunk : segment.chunks) {
+      const Server& server = resources.get_device_server(chunk.device_index);
+      if (!chunk.is_damaged && server.state == pb::SERVER_STATE_UP) locations.push_back(server.location);
+    }
+    host_chunk_count = count_largest_domain({locations.data(), locations.size()}, &DomainLocation::host_index);
+    rack_chunk_count = count_largest_domain({locations.data(), locations.size()}, &DomainLocation::rack_index);
+  }
+  assessment.host_margin = static_cast<std::int8_t>(assessment.margin - host_chunk_count);
+  assessment.rack_margin = static_cast<std::int8_t>(assessment.margin - rack_chunk_count);
+}
+
 }  // namespace
 
 Duration get_grace_period(const RepairOptions& options, int missing_count) {
@@ -150,6 +203,7 @@ SegmentAssessment assess_segment(const RepairOptions& options, const RepairResou
   const auto parity_count = static_cast<int>(options.parity_chunk_count);
   SegmentAssessment assessment{.margin = static_cast<std::int16_t>(parity_count - missing_count - unverified_count),
                                .missing_count = static_cast<std::int16_t>(missing_count)};
+  assess_domain_loss(resources, segment, assessment);
   const bool has_destination = can_rebuild_in_place || destination_member_count < resources.get_destination_count();
   if (missing_count + unverified_count == 0) {
     assessment.condition = SegmentCondition::kHealthy;
@@ -176,6 +230,8 @@ std::optional<RepairPlan> plan_repair(const RepairOptions& options, const Repair
   const auto missing_count = static_cast<int>(segment.chunks.size() - source_indexes.size());
   const TimePoint grace_cutoff = now - get_grace_period(options, missing_count);
 
+  const DestinationCrowding crowding(resources, segment);
+  const int min_crowding = crowding.find_min_crowding(grace_cutoff);
   std::optional<RepairPlan> plan;
   std::tuple<bool, bool, int, int> best_cost;
   for (const Server& server : resources.get_servers()) {
@@ -184,7 +240,7 @@ std::optional<RepairPlan> plan_repair(const RepairOptions& options, const Repair
     std::tuple cost(server.server_id == segment.failed_destination, now < server.penalty_end, server_task_count, 0);
     if (plan && cost >= best_cost) continue;
     const std::optional<std::uint32_t> chunk_index = choose_chunk(resources, segment, server, grace_cutoff);
-    if (!chunk_index) continue;
+    if (!chunk_index || crowding.get_crowding(server, *chunk_index) > min_crowding) continue;
     const std::uint32_t device_index = choose_destination_device(resources, server, priority);
     const Device& device = resources.get_device(device_index);
     std::get<3>(cost) = device.load.get_task_count(priority);

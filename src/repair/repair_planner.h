@@ -55,6 +55,9 @@ enum class SegmentCondition : std::uint8_t {
 struct SegmentAssessment {
   SegmentCondition condition = SegmentCondition::kHealthy;
   std::int16_t margin = 0;
+  // The margin after the loss of the host, or rack, that holds the most of its available chunks.
+  std::int8_t host_margin = 0;
+  std::int8_t rack_margin = 0;
   std::int16_t missing_count = 0;  // Chunks that are damaged or on a server that is down.
   // Of a lost segment: k chunks are on working devices, so it is decodable if their damage is at different offsets.
   bool may_be_decodable = false;
@@ -75,8 +78,8 @@ Duration get_grace_period(const RepairOptions& options, int missing_count);
 SegmentAssessment assess_segment(const RepairOptions& options, const RepairResources& resources,
                                  const TrackedSegment& segment, TimePoint now);
 
-// For a segment that is repairable or may be decodable. Empty if too many of its sources, or all destinations, are at
-// their limit for `priority`.
+// For a segment that is repairable or may be decodable. Empty if too many of its sources, or all of the least crowded
+// destinations, are at their limit for `priority`.
 std::optional<RepairPlan> plan_repair(const RepairOptions& options, const RepairResources& resources,
                                       const TrackedSegment& segment, std::uint32_t priority, TimePoint now);
 

@@ -42,6 +42,13 @@ bool RepairResources::update_health(const std::vector<ServerHealth>& servers) {
   return has_changed;
 }
 
+bool RepairResources::update_domains(const FailureDomains& domains) {
+  if (domains == domains_) return false;
+  domains_ = domains;
+  for (Server& server : servers_) server.location = domains_.get_location(server.server_id);
+  return true;
+}
+
 std::uint32_t RepairResources::get_device_index(ServerId server_id, DeviceId device_id, pb::Tier tier) {
   const auto [position, is_new] = device_indexes_.try_emplace({server_id, device_id}, devices_.size());
   if (is_new) {
@@ -58,7 +65,9 @@ void RepairResources::reset_assigned_bytes() {
 
 std::uint32_t RepairResources::get_server_index(ServerId server_id) {
   const auto [position, is_new] = server_indexes_.try_emplace(server_id, servers_.size());
-  if (is_new) servers_.push_back({.server_id = server_id, .load = RepairLoad(priority_count_)});
+  if (is_new)
+    servers_.push_back(
+        {.server_id = server_id, .load = RepairLoad(priority_count_), .location = domains_.get_location(server_id)});
   return position->second;
 }
 

@@ -6,7 +6,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
-#include "proto/topology.pb.h"
+#include "topology/failure_domains.h"
 
 namespace paldera {
 
@@ -63,12 +63,15 @@ class RepairResources {
     std::vector<std::uint32_t> writable_devices;  // Empty if the server cannot be a destination.
     RepairLoad load;
     TimePoint penalty_end;  // It failed a repair recently.
+    DomainLocation location;
   };
 
   explicit RepairResources(std::size_t priority_count) : priority_count_(priority_count) {}
 
   // Returns true if a server changed its state or its ability to be a destination, or a device came or went.
   bool update_health(const std::vector<ServerHealth>& servers);
+  // Returns true if they have changed.
+  bool update_domains(const FailureDomains& domains);
   // Adds the device, and its server as down, if they are unknown.
   std::uint32_t get_device_index(ServerId server_id, DeviceId device_id, pb::Tier tier);
   void reset_assigned_bytes();
@@ -80,12 +83,14 @@ class RepairResources {
     return servers_[devices_[device_index].server_index];
   }
   const std::vector<Server>& get_servers() const { return servers_; }
+  const FailureDomains& get_domains() const { return domains_; }
   std::size_t get_destination_count() const { return destination_count_; }
 
  private:
   std::uint32_t get_server_index(ServerId server_id);
 
   std::size_t priority_count_;
+  FailureDomains domains_;
   std::vector<Server> servers_;
   std::vector<Device> devices_;
   std::map<ServerId, std::uint32_t> server_indexes_;

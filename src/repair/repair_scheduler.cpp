@@ -14,7 +14,9 @@ constexpr int kMaxBackoffDoublings = 5;
 }  // namespace
 
 RepairScheduler::RepairScheduler(const RepairOptions& options)
-    : options_(options), resources_(options.parity_chunk_count), queues_(options.parity_chunk_count) {}
+    : options_(options),
+      resources_(options.parity_chunk_count),
+      queues_(std::size_t{options.parity_chunk_count} * options.parity_chunk_count) {}
 
 void RepairScheduler::update_health(const std::vector<ServerHealth>& servers) {
   if (!resources_.update_health(servers)) return;
@@ -27,6 +29,10 @@ void RepairScheduler::update_health(const std::vector<ServerHealth>& servers) {
     return true;
   });
   start_sort();
+}
+
+void RepairScheduler::update_domains(const FailureDomains& domains) {
+  if (resources_.update_domains(domains)) start_sort();
 }
 
 void RepairScheduler::update_segment(const pb::Segment& segment, TimePoint now) {
@@ -72,9 +78,12 @@ void RepairScheduler::set_assessment(Entry& entry, SegmentAssessment assessment,
 void RepairScheduler::add_to_counters(const Entry& entry, std::int64_t count) {
   const SegmentAssessment& assessment = entry.assessment;
   if (assessment.condition == SegmentCondition::kHealthy) return;
-  if ((counters_.segments_by_margin[assessment.margin] += count) == 0) {
-    counters_.segments_by_margin.erase(assessment.margin);
-  }
+  const auto add_count = [count](std::map<int, std::uint64_t>& counts, int margin) {
+    if ((counts[margin] += count) == 0) counts.erase(margin);
+  };
+  add_count(counters_.segments_by_margin, assessment.margin);
+  add_count(counters_.segments_by_host_margin, assessment.host_margin);
+  add_count(counters_.segments_by_rack_margin, assessment.rack_margin);
   if (assessment.condition == SegmentCondition::kBlocked ||
       (assessment.condition == SegmentCondition::kRepairable && entry.was_refused)) {
     counters_.blocked_segment_count += count;
@@ -104,14 +113,14 @@ void RepairScheduler::classify_entry(EntryMap::iterator position, TimePoint now)
   const bool is_repairable = assessment.condition == SegmentCondition::kRepairable ||
                              (assessment.may_be_decodable && entry.failure_count < kMaxBackoffDoublings);
   const bool is_waiting = is_repairable && entry.task_id == 0 && !entry.is_backing_off;
-  const std::uint32_t priority = get_priority(assessment.margin);
-  if (!is_waiting || priority != get_priority(previous.margin)) entry.unlink();
+  const std::size_t queue_index = get_queue_index(assessment);
+  if (!is_waiting || queue_index != get_queue_index(previous)) entry.unlink();
   if (!is_waiting || entry.is_linked()) return;
   // A conventional array finishes the stripe that it has reached.
   if (options_.policy == RepairPolicy::kConventional && entry.segment.preferred_index) {
-    queues_[priority].push_front(entry);
+    queues_[queue_index].push_front(entry);
   } else {
-    queues_[priority].push_back(entry);
+    queues_[queue_index].push_back(entry);
   }
 }
 
@@ -166,10 +175,14 @@ std::uint32_t RepairScheduler::get_priority(int margin) const {
   return options_.policy == RepairPolicy::kConventional ? last_priority : std::clamp(margin, 0, last_priority);
 }
 
+std::size_t RepairScheduler::get_queue_index(const SegmentAssessment& assessment) const {
+  return get_priority(assessment.margin) * options_.parity_chunk_count + get_priority(assessment.rack_margin + 1);
+}
+
 std::optional<RepairTask> RepairScheduler::start_task(TimePoint now) {
   const auto queue = std::ranges::find_if_not(queues_, &Queue::empty);
   if (sort_cursor_ || queue == queues_.end()) return std::nullopt;
-  const auto priority = static_cast<std::uint32_t>(queue - queues_.begin());
+  const auto priority = static_cast<std::uint32_t>(queue - queues_.begin()) / options_.parity_chunk_count;
   auto position = queue->begin();
   for (int count = 0; count < kLookaheadCount && position != queue->end(); ++count, ++position) {
     const std::optional<RepairPlan> plan = plan_repair(options_, resources_, position->segment, priority, now);

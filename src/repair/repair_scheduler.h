@@ -23,6 +23,8 @@ struct RepairTask {
 
 struct RepairCounters {
   std::map<int, std::uint64_t> segments_by_margin;  // Degraded segments only; no entry is zero.
+  std::map<int, std::uint64_t> segments_by_host_margin;
+  std::map<int, std::uint64_t> segments_by_rack_margin;
   std::uint64_t blocked_segment_count = 0;
   std::uint64_t lost_segment_count = 0;
   std::uint64_t remaining_bytes = 0;
@@ -36,6 +38,7 @@ class RepairScheduler {
   explicit RepairScheduler(const RepairOptions& options);
 
   void update_health(const std::vector<ServerHealth>& servers);
+  void update_domains(const FailureDomains& domains);
   // Adds, updates or, if it is healthy or empty, drops the segment. A chunk never goes back to an older generation.
   void update_segment(const pb::Segment& segment, TimePoint now);
   void remove_segment(SegmentId segment_id);
@@ -85,13 +88,15 @@ class RepairScheduler {
   void start_sort();
   Deadline find_next_grace_end(TimePoint now) const;
   std::uint32_t get_priority(int margin) const;
+  std::size_t get_queue_index(const SegmentAssessment& assessment) const;
   RepairTask create_task(Entry& entry, const RepairPlan& plan, std::uint32_t priority);
   void add_task_load(const RunningTask& task, int task_count);
   void start_backoff(Entry& entry, TimePoint now);
 
   RepairOptions options_;
   RepairResources resources_;
-  std::vector<Queue> queues_;  // By priority, which is the margin; holds the repairable segments that are waiting.
+  // The repairable segments that are waiting: by priority, which is the margin, and then by rack margin.
+  std::vector<Queue> queues_;
   EntryMap entries_;
   std::map<std::uint64_t, RunningTask> tasks_;
   std::set<std::pair<TimePoint, SegmentId>> backoffs_;

@@ -7,6 +7,8 @@
 
 #include "io/random.h"
 #include "rpc/conversions.h"
+#include "support/server_fixture.h"
+#include "support/test_racks.h"
 
 namespace paldera {
 namespace {
@@ -33,6 +35,12 @@ class Scheduler : public testing::Test {
       servers_.push_back({.server_id = ServerId{id}, .devices = {{.device_id = DeviceId{id}}}});
     }
     scheduler_->update_health(servers_);
+  }
+
+  void assign_racks(std::uint32_t rack_size) {
+    pb::ClusterMap map = make_test_cluster_map(servers_.size(), kDataCount, kParityCount);
+    assign_server_groups(*map.mutable_settings()->mutable_racks(), servers_.size(), rack_size);
+    scheduler_->update_domains(FailureDomains(map));
   }
 
   void set_state(std::uint32_t server_id, pb::ServerState state) {
@@ -104,6 +112,33 @@ TEST_F(Scheduler, CountsASegmentAsBlockedWhileItsDestinationsRefuseIt) {
   now_ += 1min;
   commit_task(start_only_task());
   EXPECT_EQ(get_counters().blocked_segment_count, 0);
+}
+
+TEST_F(Scheduler, RepairsTheSegmentThatARackEndangersFirstWithinItsMargin) {
+  create_site(16, 100);
+  add_segment(1, 1, {1, 2, 5, 6, 9, 10, 13});
+  add_segment(2, 1, {1, 5, 6, 7, 8, 9, 13});
+  add_segment(3, 2, {1, 2, 3, 5, 9, 10, 13});
+  assign_racks(4);
+  std::vector<std::uint64_t> segment_ids;
+  for (const RepairTask& task : start_tasks()) segment_ids.push_back(task.request.chunk_id().segment_id());
+  EXPECT_THAT(segment_ids, ElementsAre(3, 2, 1));
+  EXPECT_THAT(get_counters().segments_by_rack_margin, ElementsAre(Pair(-1, 1), Pair(0, 1), Pair(1, 1)));
+}
+
+TEST_F(Scheduler, RebuildsIntoTheRackThatHasRoom) {
+  create_site(16, 4);
+  assign_racks(4);
+  for (std::uint32_t server_id = 1; server_id <= 4; ++server_id) servers_[server_id - 1].devices[0].has_space = false;
+  scheduler_->update_health(servers_);
+  for (int segment_id = 1; segment_id <= 20; ++segment_id) add_segment(segment_id, 1, {1, 2, 5, 6, 9, 10, 13});
+  for (auto tasks = start_tasks(); !tasks.empty(); tasks = start_tasks()) {
+    for (const RepairTask& task : tasks) {
+      EXPECT_GT(task.destination_server_id, ServerId{13});
+      commit_task(task);
+    }
+  }
+  EXPECT_EQ(scheduler_->get_segment_count(), 0);
 }
 
 TEST_F(Scheduler, RepairsOneChunkAtATimeInMarginOrder) {

@@ -10,6 +10,44 @@ std::size_t get_etcd_member_count(std::uint32_t parity_chunk_count, std::size_t 
   return std::min<std::size_t>(2 * parity_chunk_count - 1, server_count);
 }
 
+std::vector<ServerId> choose_initial_etcd_members(const pb::ClusterMap& configured_map, std::size_t member_count) {
+  const FailureDomains domains(configured_map);
+  std::vector<ServerId> server_ids = domains.get_interleaved_servers();
+  std::ranges::sort(server_ids);
+  server_ids = Spread(domains, domains.compute_even_limits(static_cast<int>(member_count)))
+                   .add_best_candidates(std::move(server_ids), member_count);
+  std::ranges::sort(server_ids);
+  return server_ids;
+}
+
+std::vector<ServerId> rank_etcd_candidates(const ClusterView& view, std::vector<ServerId> server_ids,
+                                           const std::vector<ServerId>& member_ids, std::size_t member_count,
+                                           ServerId own_id) {
+  Spread spread(view.get_domains(), view.get_domains().compute_even_limits(static_cast<int>(member_count)));
+  for (const ServerId server_id : member_ids) {
+    if (!view.is_server_down(server_id) && !view.is_server_evacuating(server_id)) spread.add_member(server_id);
+  }
+  std::erase_if(server_ids, [&](ServerId server_id) {
+    return std::ranges::count(member_ids, server_id) > 0 || (server_id != own_id && view.is_server_down(server_id)) ||
+           !view.is_server_active(server_id);
+  });
+  std::ranges::sort(server_ids, {},
+                    [&](ServerId server_id) { return std::pair(spread.get_crowding(server_id), server_id); });
+  return server_ids;
+}
+
+std::optional<ServerId> find_crowded_etcd_voter(const FailureDomains& domains, const std::vector<ServerId>& voters,
+                                                ServerId leader_id, ServerId candidate_id) {
+  const Spread spread(domains, domains.compute_even_limits(static_cast<int>(voters.size())), voters);
+  std::optional<ServerId> crowded_id;
+  int best_gain = 0;
+  for (const ServerId voter_id : voters) {
+    const int gain = spread.get_crowding(voter_id) - spread.get_crowding(candidate_id, voter_id);
+    if (voter_id != leader_id && gain > best_gain) std::tie(crowded_id, best_gain) = std::tuple(voter_id, gain);
+  }
+  return crowded_id;
+}
+
 std::optional<std::string> compute_bootstrap_token(const EtcdSurvey& survey,
                                                    const std::vector<ServerId>& initial_members) {
   std::string nonces;

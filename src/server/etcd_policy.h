@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "io/coordinator.h"
 #include "proto/etcd_supervisor.pb.h"
+#include "topology/cluster_view.h"
 
 // The decisions of the etcd supervisor, as pure functions.
 namespace paldera {
@@ -17,6 +18,20 @@ using EtcdSurvey = std::map<ServerId, pb::EtcdHostState>;
 
 // 2m-1, or every server if there are fewer.
 std::size_t get_etcd_member_count(std::uint32_t parity_chunk_count, std::size_t server_count);
+
+// The first servers of the configuration that are spread over its hosts and racks, in the order of their ids.
+std::vector<ServerId> choose_initial_etcd_members(const pb::ClusterMap& configured_map, std::size_t member_count);
+
+// The servers that would take a vacancy or the place of a failed member, best first: those of `server_ids` that are up,
+// active and not in `member_ids`, by their crowding among the members that are neither down nor evacuating. `own_id`
+// counts as up, whatever the map says.
+std::vector<ServerId> rank_etcd_candidates(const ClusterView& view, std::vector<ServerId> server_ids,
+                                           const std::vector<ServerId>& member_ids, std::size_t member_count,
+                                           ServerId own_id);
+
+// A voter other than `leader_id` in whose place `candidate_id` would be less crowded.
+std::optional<ServerId> find_crowded_etcd_voter(const FailureDomains& domains, const std::vector<ServerId>& voters,
+                                                ServerId leader_id, ServerId candidate_id);
 
 // The token of a new etcd cluster on `initial_members`, if every one of them proves with a nonce that the site is new.
 // Member ids derive from the token, so a server that has lost its directory cannot resume an earlier identity.

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "support/server_fixture.h"
+#include "support/test_racks.h"
+
 namespace paldera {
 namespace {
 
@@ -61,6 +64,27 @@ TEST(EtcdPolicy, LeavingMemberDoesNotCountTowardQuorum) {
   EXPECT_TRUE(has_quorum_without(make_survey("rrr"), kThreeServers, ServerId{1}));
   EXPECT_TRUE(has_quorum_without(make_survey("-rr"), kThreeServers, ServerId{1}));
   EXPECT_FALSE(has_quorum_without(make_survey("rrsr"), kThreeServers, ServerId{1}));
+}
+
+std::vector<ServerId> make_ids(const std::vector<std::uint32_t>& numbers) {
+  std::vector<ServerId> server_ids;
+  for (const std::uint32_t number : numbers) server_ids.push_back(ServerId{number});
+  return server_ids;
+}
+
+TEST(EtcdPolicy, MembersAreSpreadOverRacks) {
+  pb::ClusterMap map = make_test_cluster_map(40, 10, 4);
+  const std::vector<ServerId> first_ids = make_ids({1, 2, 3, 4, 5, 6, 7});
+  EXPECT_EQ(choose_initial_etcd_members(map, 7), first_ids);
+  assign_server_groups(*map.mutable_settings()->mutable_racks(), 40, 5);
+  const std::vector<ServerId> spread_ids = make_ids({1, 6, 11, 16, 21, 26, 31});
+  EXPECT_EQ(choose_initial_etcd_members(map, 7), spread_ids);
+
+  map.mutable_servers(5)->set_state(pb::SERVER_STATE_DOWN);
+  const ClusterView view(map);
+  EXPECT_EQ(rank_etcd_candidates(view, make_ids({1, 2, 6, 7, 36}), spread_ids, 7, ServerId{2}), make_ids({7, 36, 2}));
+  EXPECT_EQ(find_crowded_etcd_voter(view.get_domains(), first_ids, ServerId{1}, ServerId{11}), ServerId{2});
+  EXPECT_EQ(find_crowded_etcd_voter(view.get_domains(), spread_ids, ServerId{1}, ServerId{36}), std::nullopt);
 }
 
 }  // namespace

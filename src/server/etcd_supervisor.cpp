@@ -13,7 +13,7 @@ constexpr int kRetryDelay = 4;
 constexpr int kQuorumWait = 8;  // Before a cold start, if the members that kept running might still elect a leader.
 constexpr int kUnconditionalColdStartWait = 120;  // The cluster may have had fewer voters than its full size.
 constexpr int kUnhealthyMemberWait = 40;
-constexpr int kEvacuationStagger = 40;  // Between the candidates for the member of an evacuating server.
+constexpr int kEvacuationStagger = 40;  // Between the candidates for an evacuating or crowded member.
 
 constexpr int kMaxReplacementCandidates = 3;
 constexpr Duration kWarningPeriod = 30s;
@@ -30,6 +30,7 @@ EtcdSupervisor::EtcdSupervisor(ServerContext context, EtcdClient& client, EtcdMe
       membership_(clock_, client, context.coordinator, site, server),
       failure_timeout_(site.settings.failure_timeout_ns()),
       member_count_(get_etcd_member_count(site.settings.parity_chunk_count(), site.servers.size())),
+      initial_members_(choose_initial_etcd_members(make_configured_map(site, ""), member_count_)),
       no_quorum_since_(clock_.get_time()) {
   context_.rpc_server.register_method<pb::GetEtcdHostState>(
       Access::kServer,
@@ -75,7 +76,7 @@ Task<Result<pb::ListEtcdMembers::Response>> EtcdSupervisor::list_members() {
 Task<void> EtcdSupervisor::run_supervision() {
   while (true) {
     const pb::EtcdHostState state = member_.get_state();
-    const bool may_bootstrap = !state.bootstrap_nonce().empty() && server_.id <= list_server_ids(member_count_).back();
+    const bool may_bootstrap = !state.bootstrap_nonce().empty() && std::ranges::count(initial_members_, server_.id) > 0;
     if (no_quorum_since_ && !state.is_running() && (state.has_directory() || may_bootstrap)) {
       const EtcdSurvey survey = co_await survey_servers(membership_.list_server_ids());
       const Status status = co_await start_without_quorum(survey);
@@ -139,10 +140,12 @@ void EtcdSupervisor::report_missing_quorum(std::string_view cause) {
 
 Task<Status> EtcdSupervisor::start_without_quorum(const EtcdSurvey& survey) {
   if (!member_.get_state().has_directory()) {
-    const std::optional<std::string> token = compute_bootstrap_token(survey, list_server_ids(member_count_));
+    const std::optional<std::string> token = compute_bootstrap_token(survey, initial_members_);
     if (!token) co_return Status{};
     std::vector<const ServerConfig*> members;
-    for (std::size_t index = 0; index < member_count_; ++index) members.push_back(&site_.servers[index]);
+    for (const ServerConfig& server : site_.servers) {
+      if (std::ranges::count(initial_members_, server.id) > 0) members.push_back(&server);
+    }
     co_await wait_for_bootstrap_turn();
     log_info("bootstrapping etcd with {} members", members.size());
     co_return co_await member_.bootstrap_cluster(std::move(members), *token);
@@ -160,10 +163,10 @@ Task<Status> EtcdSupervisor::start_without_quorum(const EtcdSurvey& survey) {
 
 // A new member waits 1 s for each peer that has opened its port but is still starting, so they start in turn.
 Task<void> EtcdSupervisor::wait_for_bootstrap_turn() {
-  const auto index = &server_ - site_.servers.data();
+  const auto index = std::ranges::find(initial_members_, server_.id) - initial_members_.begin();
   const Deadline deadline = clock_.get_deadline(index * 2 * failure_timeout_);
   while (index > 0 && clock_.get_time() < deadline) {
-    const ServerId predecessor_id = site_.servers[index - 1].id;
+    const ServerId predecessor_id = initial_members_[index - 1];
     const auto reply = co_await context_.rpc_client.call_method<pb::GetEtcdHostState>(predecessor_id, {}, deadline);
     if (reply.is_ok() && reply->state().has_directory()) break;
     co_await clock_.sleep_for(failure_timeout_ / 25);
@@ -284,14 +287,36 @@ Task<std::optional<std::string>> EtcdSupervisor::find_member_to_replace(const Et
         is_evacuating ? rank * kEvacuationStagger * failure_timeout_ : (rank + 1) * site_.etcd_replacement_delay;
     if (measure_downtime(record.member_id) >= delay) replaced_member_id = record.member_id;
   }
+  const auto is_healthy = [](const auto& entry) { return entry.second.is_healthy_voter(); };
+  if (!down_since_.empty() || std::cmp_less(std::ranges::count_if(survey, is_healthy), member_count_)) {
+    co_return replaced_member_id;
+  }
+  replaced_member_id = co_await find_crowded_member(list);
+  if (replaced_member_id && measure_downtime(*replaced_member_id) < rank * kEvacuationStagger * failure_timeout_) {
+    replaced_member_id.reset();
+  }
   co_return replaced_member_id;
 }
 
+// The leader stays, because its removal would interrupt etcd.
+Task<std::optional<std::string>> EtcdSupervisor::find_crowded_member(const EtcdMemberList& list) {
+  const FailureDomains& domains = context_.view.get_domains();
+  if (!find_crowded_etcd_voter(domains, list.list_voters(), ServerId{}, server_.id)) co_return std::nullopt;
+  const Result<std::string> leader_id = co_await membership_.fetch_leader_id(list);
+  if (!leader_id.is_ok()) co_return std::nullopt;
+  const auto leader = std::ranges::find(list.members, *leader_id, &EtcdMemberRecord::member_id);
+  if (leader == list.members.end()) co_return std::nullopt;
+  const std::optional<ServerId> server_id =
+      find_crowded_etcd_voter(domains, list.list_voters(), leader->get_server_id(), server_.id);
+  co_return server_id ? std::optional(list.find_member(*server_id)->member_id) : std::nullopt;
+}
+
 std::size_t EtcdSupervisor::get_candidate_rank(const EtcdMemberList& list) const {
-  return std::ranges::count_if(membership_.list_server_ids(), [&](ServerId server_id) {
-    return server_id < server_.id && list.find_member(server_id) == nullptr &&
-           !context_.view.is_server_down(server_id) && context_.view.is_server_active(server_id);
-  });
+  std::vector<ServerId> member_ids;
+  for (const EtcdMemberRecord& record : list.members) member_ids.push_back(record.get_server_id());
+  const std::vector<ServerId> candidates =
+      rank_etcd_candidates(context_.view, membership_.list_server_ids(), member_ids, member_count_, server_.id);
+  return std::ranges::find(candidates, server_.id) - candidates.begin();
 }
 
 Task<EtcdSurvey> EtcdSupervisor::survey_servers(std::vector<ServerId> server_ids) {
@@ -308,12 +333,6 @@ Task<EtcdSurvey> EtcdSupervisor::survey_servers(std::vector<ServerId> server_ids
   co_await calls.join_tasks();
   survey[server_.id] = get_host_state();
   co_return survey;
-}
-
-std::vector<ServerId> EtcdSupervisor::list_server_ids(std::size_t count) const {
-  std::vector<ServerId> server_ids;
-  for (std::size_t index = 0; index < count; ++index) server_ids.push_back(site_.servers[index].id);
-  return server_ids;
 }
 
 }  // namespace paldera

@@ -10,7 +10,7 @@
 
 namespace paldera {
 
-// Runs on every server and keeps the site's etcd cluster at full size.
+// Runs on every server and keeps the site's etcd cluster at full size, and spread over hosts and racks.
 //
 // etcd cannot tell an old directory from a clean restart. A member whose process has ended therefore rejoins under a
 // new identity whenever the others have a quorum; only a cold start uses the directories as they are.
@@ -46,9 +46,9 @@ class EtcdSupervisor {
   Task<Status> rejoin_under_lock(std::string replaced_member_id);
   // Returns the id of the member that this server should replace now, or an empty id to fill a vacancy.
   Task<std::optional<std::string>> find_member_to_replace(const EtcdMemberList& list);
+  Task<std::optional<std::string>> find_crowded_member(const EtcdMemberList& list);
   std::size_t get_candidate_rank(const EtcdMemberList& list) const;
   Task<EtcdSurvey> survey_servers(std::vector<ServerId> server_ids);
-  std::vector<ServerId> list_server_ids(std::size_t count) const;
 
   ServerContext context_;
   Clock& clock_;
@@ -58,6 +58,7 @@ class EtcdSupervisor {
   EtcdMembership membership_;
   Duration failure_timeout_;
   std::size_t member_count_;
+  std::vector<ServerId> initial_members_;
   bool is_healthy_voter_ = false;
   std::optional<TimePoint> no_quorum_since_;
   std::optional<TimePoint> unhealthy_since_;  // The site has had a quorum, but this member has not served.

@@ -102,6 +102,8 @@ ServerInputs merge_reloadable_inputs(const ServerInputs& running, const ServerIn
   merged.site.servers = loaded.site.servers;
   merged.server_index = loaded.server_index;
   ServerConfig& server = merged.site.servers[merged.server_index] = running.get_server();
+  server.host = loaded.get_server().host;
+  server.rack = loaded.get_server().rack;
   server.flash_devices = loaded.get_server().flash_devices;
   server.capacity_devices = loaded.get_server().capacity_devices;
   return merged;

@@ -9,6 +9,7 @@
 #include "rpc/rpc_client.h"
 #include "s3/cors.h"
 #include "server/host_files.h"
+#include "topology/failure_domains.h"
 #include "topology/map_entries.h"
 
 namespace paldera {
@@ -144,6 +145,8 @@ ServerConfig read_server_table(const TomlReader& table, const path& base_directo
   ServerConfig server{.id = ServerId{read_server_id(table)},
                       .name = read_text(table, "name", Presence::kRequired),
                       .address = read_address(table, "address", Presence::kRequired),
+                      .host = read_text(table, "host", Presence::kOptional),
+                      .rack = read_text(table, "rack", Presence::kOptional),
                       .wan_addresses = read_addresses(table, "wan_addresses"),
                       .etcd_client_address = read_address(table, "etcd_client_address", Presence::kRequired),
                       .etcd_peer_address = read_address(table, "etcd_peer_address", Presence::kRequired),
@@ -258,6 +261,8 @@ pb::ClusterMap make_configured_map(const SiteConfig& config, const std::string& 
     info.set_name(server.name);
     info.set_address(server.address);
     info.set_s3_endpoint(server.s3_endpoint);
+    add_to_server_group(*map.mutable_settings()->mutable_hosts(), server.host, server.id);
+    add_to_server_group(*map.mutable_settings()->mutable_racks(), server.rack, server.id);
   }
   if (config.role != pb::SITE_ROLE_STANDALONE) {
     *map.mutable_peer() = config.peer;

@@ -24,6 +24,8 @@ struct ServerConfig {
   ServerId id{};
   std::string name;
   std::string address;
+  std::string host;                        // Empty: that of `address`.
+  std::string rack;                        // Empty: its host is a failure domain of its own.
   std::vector<std::string> wan_addresses;  // Listeners for the peer site.
   std::string etcd_client_address;
   std::string etcd_peer_address;

@@ -4,6 +4,7 @@
 #include "base/path.h"
 #include "io/host_and_port.h"
 #include "server/site_config.h"
+#include "topology/failure_domains.h"
 
 namespace paldera {
 namespace {
@@ -31,7 +32,7 @@ class OwnerTable {
   std::map<std::string, const ServerConfig*> owners_;
 };
 
-// Site and server names appear in file names, etcd arguments and metrics.
+// Site, server and rack names appear in file names, etcd arguments and metrics.
 Status check_name(std::string_view kind, const std::string& name) {
   constexpr std::string_view kAllowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_.";
   if (name.size() <= 63 && !name.starts_with('.') && name.find_first_not_of(kAllowed) == name.npos) return {};
@@ -135,6 +136,19 @@ Status claim_server_resources(const ServerConfig& server, OwnerTable& owners) {
                                server);
 }
 
+Status check_racks(const SiteConfig& config) {
+  std::map<std::string, const ServerConfig*> host_servers;
+  for (const ServerConfig& server : config.servers) {
+    RETURN_IF_ERROR(check_name("rack", server.rack));
+    const std::string host = get_host_name(server.host, server.address);
+    const ServerConfig& first = *host_servers.try_emplace(host, &server).first->second;
+    if (host.empty() || first.rack == server.rack) continue;
+    return make_config_error("servers {} and {} are both on host {}, but have rack '{}' and '{}'", first.name,
+                             server.name, host, first.rack, server.rack);
+  }
+  return {};
+}
+
 }  // namespace
 
 Status validate_site_config(const SiteConfig& config) {
@@ -147,7 +161,7 @@ Status validate_site_config(const SiteConfig& config) {
     RETURN_IF_ERROR(check_gateway(server, config.security));
     RETURN_IF_ERROR(claim_server_resources(server, owners));
   }
-  return {};
+  return check_racks(config);
 }
 
 }  // namespace paldera

@@ -66,6 +66,8 @@ void write_server_table(const ServerConfig& server, TomlWriter& writer) {
   writer.write_literal("id", server.id);
   writer.write_string("name", server.name);
   writer.write_string("address", server.address);
+  writer.write_string("host", server.host);
+  writer.write_string("rack", server.rack);
   writer.write_strings("wan_addresses", server.wan_addresses);
   writer.write_string("etcd_client_address", server.etcd_client_address);
   writer.write_string("etcd_peer_address", server.etcd_peer_address);

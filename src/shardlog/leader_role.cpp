@@ -157,8 +157,9 @@ bool LeaderRole::needs_new_segment() const {
   }
   // A leader that is not active hands the shard over instead, and its successor opens a log segment anyway.
   const ClusterView& view = host_.server.view;
-  return host_.clock.get_time() >= next_log_move_time_ && view.is_server_active(host_.server.server_id) &&
-         std::ranges::any_of(record_.chain().rbegin()->chunks(), [&](const pb::LogChunk& chunk) {
+  if (host_.clock.get_time() < next_log_move_time_ || !view.is_server_active(host_.server.server_id)) return false;
+  const LogChunks& chunks = record_.chain().rbegin()->chunks();
+  return can_spread_log_chunks(host_, chunks) || std::ranges::any_of(chunks, [&](const pb::LogChunk& chunk) {
            const ServerId server_id{chunk.server_id()};
            return !view.is_server_active(server_id) ||
                   view.is_device_evacuating(server_id, DeviceId{chunk.device_id()});
@@ -249,7 +250,7 @@ Task<Result<LogChunks>> LeaderRole::copy_closed_segment(int segment_index) {
   for (const pb::LogChunk& chunk : segment.chunks()) {
     if (is_chunk_lost(chunk)) continue;
     *intact_chunks.Add() = chunk;
-    creation.excluded_servers.insert(ServerId{chunk.server_id()});
+    creation.member_servers.push_back(ServerId{chunk.server_id()});
   }
   creation.chunk_count = segment.chunks_size() - intact_chunks.size();
   const std::uint64_t length = get_closed_length(record_, segment_index);

@@ -1,6 +1,7 @@
 #include "shardlog/log_chunks.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/first_error.h"
 #include "rpc/conversions.h"
@@ -65,20 +66,39 @@ Task<Result<pb::LogChunk>> create_chunk(HostContext& host, ServerId server_id, C
   co_return chunk;
 }
 
-// Takes the next server from `creation`, so that none is returned twice.
-std::optional<ServerId> take_next_server(HostContext& host, ChunkCreation& creation) {
-  for (const ServerId server_id : creation.preferred_servers) {
-    if (host.peers.is_avoided(server_id) || !host.server.view.is_server_active(server_id)) continue;
-    if (creation.excluded_servers.insert(server_id).second) return server_id;
+// Returns a preferred server unless another is less crowded.
+std::optional<ServerId> choose_next_server(HostContext& host, const ChunkCreation& creation,
+                                           const std::set<ServerId>& tried_servers) {
+  const ClusterView& view = host.server.view;
+  std::vector<ServerId> candidates = creation.preferred_servers;
+  std::erase_if(candidates, [&](ServerId server_id) {
+    return host.peers.is_avoided(server_id) || !view.is_server_active(server_id) || tried_servers.contains(server_id);
+  });
+  Spread spread(view.get_domains(), view.get_domains().get_copy_limits(), creation.member_servers);
+  if (std::ranges::all_of(candidates, [&](ServerId server_id) { return spread.get_crowding(server_id) > 0; })) {
+    const PlacementRequest request{.server_count = 1,
+                                   .uses_reserve = true,
+                                   .member_servers = creation.member_servers,
+                                   .excluded_servers = tried_servers,
+                                   .avoided_servers = host.peers.get_avoided_servers()};
+    const auto servers = choose_servers(view, request, host.server.runtime.random);
+    if (servers.is_ok() &&
+        (candidates.empty() || (!view.is_server_down(servers->front()) && view.is_server_active(servers->front()) &&
+                                !host.peers.is_avoided(servers->front())))) {
+      candidates.push_back(servers->front());
+    }
   }
-  const PlacementRequest request{.server_count = 1,
-                                 .uses_reserve = true,
-                                 .excluded_servers = creation.excluded_servers,
-                                 .avoided_servers = host.peers.get_avoided_servers()};
-  const auto servers = choose_servers(host.server.view, request, host.server.runtime.random);
-  if (!servers.is_ok()) return std::nullopt;
-  creation.excluded_servers.insert(servers->front());
-  return servers->front();
+  if (candidates.empty()) return std::nullopt;
+  return spread.add_best_candidates(std::move(candidates), 1).front();
+}
+
+// A server counts as a member from the start of its attempt until that fails.
+Task<Result<pb::LogChunk>> create_member_chunk(HostContext& host, ChunkCreation& creation, ServerId server_id,
+                                               std::uint32_t chunk_index, Deadline deadline) {
+  Result<pb::LogChunk> chunk =
+      co_await create_chunk(host, server_id, {creation.segment_id, chunk_index, creation.generation}, deadline);
+  if (!chunk.is_ok()) std::erase(creation.member_servers, server_id);
+  co_return chunk;
 }
 
 Task<Result<Buffer>> read_chunk(HostContext& host, const pb::LogChunk& chunk, std::uint64_t offset,
@@ -115,13 +135,25 @@ Task<Status> copy_to_chunk(HostContext& host, const pb::LogChunk& chunk, std::ui
 
 Task<Result<LogChunks>> create_log_chunks(HostContext& host, ChunkCreation creation, Deadline deadline) {
   std::uint32_t next_index = 0;
+  std::set<ServerId> tried_servers(creation.member_servers.begin(), creation.member_servers.end());
   const auto start_attempt = [&]() -> std::optional<Task<Result<pb::LogChunk>>> {
-    const std::optional<ServerId> server_id = take_next_server(host, creation);
+    const std::optional<ServerId> server_id = choose_next_server(host, creation, tried_servers);
     if (!server_id) return std::nullopt;
-    return create_chunk(host, *server_id, {creation.segment_id, next_index++, creation.generation}, deadline);
+    tried_servers.insert(*server_id);
+    creation.member_servers.push_back(*server_id);
+    return create_member_chunk(host, creation, *server_id, next_index++, deadline);
   };
   CO_ASSIGN_OR_RETURN(const auto chunks, co_await run_hedged<pb::LogChunk>(host, creation.chunk_count, start_attempt));
   co_return LogChunks(chunks.begin(), chunks.end());
+}
+
+bool can_spread_log_chunks(HostContext& host, const LogChunks& chunks) {
+  const ClusterView& view = host.server.view;
+  if (!make_member_spread(view.get_domains(), view.get_domains().get_copy_limits(), chunks).is_crowded()) return false;
+  std::vector<ServerId> server_ids;
+  for (const pb::LogChunk& chunk : chunks) server_ids.push_back(ServerId{chunk.server_id()});
+  return find_less_crowded_server(view, server_ids, host.peers.get_avoided_servers(), host.server.runtime.random)
+      .has_value();
 }
 
 Task<Status> append_to_chunk(HostContext& host, const pb::LogChunk& chunk, std::uint64_t offset, Buffer bytes,

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <set>
 #include <vector>
 
 #include "proto/shardlog.pb.h"
@@ -17,11 +16,15 @@ struct ChunkCreation {
   std::uint32_t generation = 0;
   std::size_t chunk_count = 0;
   std::vector<ServerId> preferred_servers;
-  std::set<ServerId> excluded_servers;
+  std::vector<ServerId> member_servers;  // They already hold a chunk of the log segment.
 };
 
-// Creates empty chunks on distinct servers, and tries further servers in place of those that fail or are slow.
+// Creates empty chunks on distinct servers, spread over hosts and racks, and tries further servers in place of those
+// that fail or are slow.
 Task<Result<LogChunks>> create_log_chunks(HostContext& host, ChunkCreation creation, Deadline deadline);
+
+// True if the chunks exceed the limits of a host or rack, and new ones need not.
+bool can_spread_log_chunks(HostContext& host, const LogChunks& chunks);
 
 Task<Status> append_to_chunk(HostContext& host, const pb::LogChunk& chunk, std::uint64_t offset, Buffer bytes,
                              Checksum checksum, Deadline deadline);

@@ -57,7 +57,7 @@ TEST(ShardRecordTest, KeepsChunksThatALaterRecordMayReference) {
 }
 
 TEST(ShardRecordTest, RejectsLaterFormatAndMalformedValue) {
-  pb::ShardLogRecord record = make_initial_record(make_test_cluster_map(8), ShardId{0});
+  pb::ShardLogRecord record = make_initial_record(ClusterView(make_test_cluster_map(8)), ShardId{0});
   EXPECT_TRUE(is_ok(parse_record(record.SerializeAsString())));
   record.add_chain();
   EXPECT_TRUE(has_error(parse_record(record.SerializeAsString()), ErrorCode::kInvalidArgument));

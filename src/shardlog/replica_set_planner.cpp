@@ -17,7 +17,7 @@ constexpr int kNewHomeReportDelay = 2;
 bool ReplicaSetPlanner::update_home_servers() {
   const pb::ClusterMap& map = host_.server.view.get_map();
   if (std::exchange(map_version_, map.version()) == map.version()) return false;
-  std::vector<ServerId> home_servers = get_home_servers(map, shard_id_);
+  std::vector<ServerId> home_servers = get_home_servers(host_.server.view, shard_id_);
   if (home_servers == home_servers_) return false;
   home_servers_ = std::move(home_servers);
   home_change_time_ = host_.clock.get_time();
@@ -102,23 +102,39 @@ std::vector<ServerId> ReplicaSetPlanner::find_lost_replicas(const std::vector<Se
   return lost;
 }
 
-std::optional<ServerId> ReplicaSetPlanner::choose_new_replica(const pb::ShardLogRecord& record, bool is_required) {
+Spread ReplicaSetPlanner::make_spread(const std::vector<ServerId>& servers) const {
+  const FailureDomains& domains = host_.server.view.get_domains();
+  return {domains, domains.get_copy_limits(), servers};
+}
+
+std::optional<ServerId> ReplicaSetPlanner::choose_new_replica(const pb::ShardLogRecord& record,
+                                                              std::vector<ServerId> kept_replicas, bool is_required) {
   for (const ServerId server_id : home_servers_) {
     const bool is_usable = is_required ? get_report(server_id).is_healthy : is_stable(server_id);
     if (is_usable && !has_replica(record, server_id)) return server_id;
   }
-  if (!is_required) return std::nullopt;
-  PlacementRequest request{.server_count = 1, .uses_reserve = true};
-  for (const pb::ServerInfo& server : host_.server.view.get_map().servers()) {
+  const ClusterView& view = host_.server.view;
+  // Home servers that are up will end the crowding.
+  const auto is_down = [&](ServerId server_id) { return view.is_server_down(server_id); };
+  if (!is_required && (std::ranges::none_of(home_servers_, is_down) || !make_spread(kept_replicas).is_crowded())) {
+    return std::nullopt;
+  }
+  PlacementRequest request{.server_count = 1, .uses_reserve = true, .member_servers = std::move(kept_replicas)};
+  for (const pb::ServerInfo& server : view.get_map().servers()) {
     const ServerId server_id{server.server_id()};
     if (has_replica(record, server_id) || host_.peers.is_suspected(server_id)) {
       request.excluded_servers.insert(server_id);
     }
   }
-  const auto servers = choose_servers(host_.server.view, request, host_.server.runtime.random);
-  if (!servers.is_ok()) return std::nullopt;
-  reports_.erase(servers->front());
-  return servers->front();
+  Random& random = host_.server.runtime.random;
+  std::optional<ServerId> new_replica;
+  if (!is_required) {
+    new_replica = find_less_crowded_server(view, request.member_servers, request.excluded_servers, random);
+  } else if (const auto servers = choose_servers(view, request, random); servers.is_ok()) {
+    new_replica = servers->front();
+  }
+  if (new_replica) reports_.erase(*new_replica);
+  return new_replica;
 }
 
 void ReplicaSetPlanner::sort_by_preference(std::vector<ServerId>& servers) const {
@@ -134,21 +150,28 @@ std::vector<ServerId> ReplicaSetPlanner::plan_replicas(const pb::ShardLogRecord&
   if (replicas.size() > copy_count) {
     std::vector<ServerId> ready = replicas;
     std::erase_if(ready, [&](ServerId server_id) { return !is_ready(server_id, record); });
-    // A home server that is still being seeded stays, unless it has failed.
-    const bool awaits_home_server = std::ranges::any_of(home_servers_, [&](ServerId server_id) {
-      return has_replica(record, server_id) && get_report(server_id).is_healthy && !is_ready(server_id, record);
-    });
     sort_by_preference(ready);
-    if (ready.size() >= copy_count && !awaits_home_server &&
-        !host_.server.view.is_server_evacuating(ready[copy_count - 1])) {
-      ready.resize(copy_count);
+    std::erase_if(ready, [&](ServerId server_id) { return host_.server.view.is_server_evacuating(server_id); });
+    ready = make_spread({}).add_best_candidates(std::move(ready), copy_count);
+    sort_by_preference(ready);
+    // A home server that is still being seeded stays, unless it has failed. So does one that may end a crowding.
+    const bool is_crowded = make_spread(ready).is_crowded();
+    const bool awaits_replica = std::ranges::any_of(replicas, [&](ServerId server_id) {
+      const Report& report = get_report(server_id);
+      if (is_ready(server_id, record)) return false;
+      if (std::ranges::count(home_servers_, server_id) > 0) return report.is_healthy;
+      return is_crowded && report.is_new_replica && get_failure_duration(server_id) == Duration{};
+    });
+    if (ready.size() == copy_count && !awaits_replica) {
       return std::ranges::count(ready, host_.server.server_id) > 0 ? ready : replicas;
     }
   }
   const std::vector<ServerId> lost = find_lost_replicas(replicas, is_log_large);
   const bool is_required = replicas.size() - lost.size() < copy_count;
   if (!is_required && replicas.size() > copy_count) return replicas;
-  if (const std::optional<ServerId> new_replica = choose_new_replica(record, is_required)) {
+  std::vector<ServerId> kept = replicas;
+  std::erase_if(kept, [&](ServerId server_id) { return std::ranges::count(lost, server_id) > 0; });
+  if (const std::optional<ServerId> new_replica = choose_new_replica(record, std::move(kept), is_required)) {
     // Replacements that fail in turn must not grow the set without bound.
     if (replicas.size() >= 2 * copy_count) std::erase(replicas, lost.back());
     reports_[*new_replica].is_new_replica = true;

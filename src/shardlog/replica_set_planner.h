@@ -46,7 +46,9 @@ class ReplicaSetPlanner {
   Duration get_failure_duration(ServerId server_id) const;
   bool is_stable(ServerId server_id) const;
   std::vector<ServerId> find_lost_replicas(const std::vector<ServerId>& replicas, bool is_log_large) const;
-  std::optional<ServerId> choose_new_replica(const pb::ShardLogRecord& record, bool is_required);
+  Spread make_spread(const std::vector<ServerId>& servers) const;
+  std::optional<ServerId> choose_new_replica(const pb::ShardLogRecord& record, std::vector<ServerId> kept_replicas,
+                                             bool is_required);
   void sort_by_preference(std::vector<ServerId>& servers) const;
 
   HostContext& host_;

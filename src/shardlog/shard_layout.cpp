@@ -17,23 +17,24 @@ constexpr std::uint64_t kSegmentsPerPressureLimit = 8;
 
 }  // namespace
 
-std::vector<ServerId> get_home_servers(const pb::ClusterMap& map, ShardId shard_id) {
-  std::vector<ServerId> site_servers;
-  for (const pb::ServerInfo& server : map.servers()) {
-    if (server.mode() != pb::SERVER_MODE_EVACUATING) site_servers.push_back(ServerId{server.server_id()});
-  }
-  const std::uint64_t server_count = site_servers.size();
-  if (server_count == 0) return {};
+std::vector<ServerId> get_home_servers(const ClusterView& view, ShardId shard_id) {
+  const FailureDomains& domains = view.get_domains();
+  std::vector<ServerId> site_servers = domains.get_interleaved_servers();
+  if (site_servers.empty()) return {};
+  // Servers of format 1 know no domains, and leaders that disagree on the home servers hand a shard back and forth.
+  const bool is_spread = view.get_format_version() >= 2;
+  if (!is_spread) std::ranges::sort(site_servers, {}, [&](ServerId server_id) { return view.find_server(server_id); });
+  const pb::SiteSettings& settings = view.get_settings();
   const std::uint64_t shard_index = to_integer(shard_id);
-  const std::uint64_t leader_index = shard_index * server_count / std::max(map.settings().shard_count(), 1U);
-  const std::uint64_t follower_count = std::min<std::uint64_t>(map.settings().parity_chunk_count(), server_count - 1);
-  const auto get_server = [&](std::uint64_t distance) {
-    return site_servers[(leader_index + distance) % server_count];
-  };
-  std::vector<ServerId> servers{get_server(0)};
+  const std::uint64_t leader_index = shard_index * site_servers.size() / std::max(settings.shard_count(), 1U);
+  std::ranges::rotate(site_servers,
+                      site_servers.begin() + static_cast<std::ptrdiff_t>(leader_index % site_servers.size()));
+  std::vector<ServerId> servers = Spread(domains, is_spread ? domains.get_copy_limits() : SpreadLimits())
+                                      .add_best_candidates(std::move(site_servers), settings.parity_chunk_count() + 1);
   // The rotation spreads the shards of a failed leader over its followers.
-  for (std::uint64_t rank = 0; rank < follower_count; ++rank) {
-    servers.push_back(get_server(1 + (shard_index + rank) % follower_count));
+  const std::span followers = std::span(servers).subspan(1);
+  if (!followers.empty()) {
+    std::ranges::rotate(followers, followers.begin() + static_cast<std::ptrdiff_t>(shard_index % followers.size()));
   }
   return servers;
 }

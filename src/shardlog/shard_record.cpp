@@ -26,10 +26,10 @@ Task<Result<std::int64_t>> attempt_swap(ServerContext context, std::string key, 
 
 std::string get_shard_key(ShardId shard_id) { return fmt::format("{}{:05}", kShardKeyPrefix, to_integer(shard_id)); }
 
-pb::ShardLogRecord make_initial_record(const pb::ClusterMap& map, ShardId shard_id) {
+pb::ShardLogRecord make_initial_record(const ClusterView& view, ShardId shard_id) {
   pb::ShardLogRecord record;
   record.set_format_version(kRecordFormatVersion);
-  for (const ServerId server_id : get_home_servers(map, shard_id)) record.add_replica_ids(to_integer(server_id));
+  for (const ServerId server_id : get_home_servers(view, shard_id)) record.add_replica_ids(to_integer(server_id));
   record.set_leader_id(record.replica_ids(0));
   return record;
 }
@@ -90,7 +90,7 @@ bool is_chunk_garbage(const pb::ShardLogRecord& record, ChunkId chunk_id) {
 Task<Result<pb::ShardLogRecord>> read_record(ServerContext context, ShardId shard_id, Deadline deadline) {
   CO_ASSIGN_OR_RETURN(const CoordinatorEntry entry,
                       co_await context.coordinator.get_entry(get_shard_key(shard_id), deadline));
-  if (entry.revision == 0) co_return make_initial_record(context.view.get_map(), shard_id);
+  if (entry.revision == 0) co_return make_initial_record(context.view, shard_id);
   CO_ASSIGN_OR_RETURN(pb::ShardLogRecord record, parse_record(entry.value));
   record.set_revision(entry.revision);
   co_return record;

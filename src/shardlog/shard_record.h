@@ -14,7 +14,7 @@ namespace paldera::shardlog {
 inline constexpr const char* kShardKeyPrefix = "shards/";
 std::string get_shard_key(ShardId shard_id);
 // Stands for a key that does not exist: revision 0, the home servers and an empty chain. The first takeover creates it.
-pb::ShardLogRecord make_initial_record(const pb::ClusterMap& map, ShardId shard_id);
+pb::ShardLogRecord make_initial_record(const ClusterView& view, ShardId shard_id);
 Status validate_record(const pb::ShardLogRecord& record);
 Result<pb::ShardLogRecord> parse_record(std::string_view bytes);
 

@@ -109,7 +109,7 @@ class LeaderRouter final : public ShardRouter {
                         shard_id, shard_count, view_.get_map().servers_size());
     }
     Route& route = routes_[shard_id];
-    route.replica_ids = get_home_servers(view_.get_map(), shard_id);
+    route.replica_ids = get_home_servers(view_, shard_id);
     const auto first_up =
         std::ranges::find_if(route.replica_ids, [&](ServerId id) { return !view_.is_server_down(id); });
     route.leader_id = first_up == route.replica_ids.end() ? route.replica_ids.front() : *first_up;

@@ -34,7 +34,7 @@ bool is_older(const pb::ShardLogRecord& record, const pb::ShardLogRecord& other)
 ShardState::ShardState(HostContext& host, ShardId shard_id)
     : host_(host),
       store_(host.store, host.bucket_cache, host.state_machine, shard_id),
-      record_(make_initial_record(host.server.view.get_map(), shard_id)) {}
+      record_(make_initial_record(host.server.view, shard_id)) {}
 
 bool ShardState::is_replica() const { return has_replica(record_, host_.server.server_id); }
 

@@ -157,7 +157,7 @@ std::vector<LocalChunk> SiteFixture::list_log_chunks(int server) {
 
 pb::ShardLogRecord SiteFixture::get_record(int shard) {
   const auto found = etcd.entries.find(get_shard_key(ShardId(shard)));
-  if (found == etcd.entries.end()) return make_initial_record(map_, ShardId(shard));
+  if (found == etcd.entries.end()) return make_initial_record(ClusterView(map_), ShardId(shard));
   return require_value(parse_record(found->second.value));
 }
 
@@ -262,7 +262,7 @@ void SiteFixture::report_violation(std::string description) {
 std::string SiteFixture::find_divergence(int shard) {
   const auto shard_id = static_cast<ShardId>(shard);
   const pb::ShardLogRecord record = get_record(shard);
-  const std::vector<ServerId> home_servers = get_home_servers(map_, shard_id);
+  const std::vector<ServerId> home_servers = get_home_servers(ClusterView(map_), shard_id);
   const auto leader = static_cast<int>(home_servers[0]);
   if (get_replicas(record) != home_servers || record.chain_size() != 1 || !find_leader(leader, shard).is_ok()) {
     return fmt::format("shard {} has the record {}", shard, record.ShortDebugString());

@@ -87,6 +87,22 @@ void add_health_metrics(MetricSet& metrics, const pb::SiteStatus& status, const 
   metrics.add_gauge("repair_remaining_seconds", "Estimated duration of the rebuild.", repair.remaining_seconds());
 }
 
+void add_domain_metrics(MetricSet& metrics, const pb::DomainStatus& domains) {
+  const std::string help = "Disks that may fail together with any one host or rack without a loss of data.";
+  if (domains.has_disks_after_host_loss()) {
+    metrics.add_gauge("survivable_disks", help, domains.disks_after_host_loss(), {{"domain", "host"}});
+  }
+  if (domains.has_disks_after_rack_loss()) {
+    metrics.add_gauge("survivable_disks", help, domains.disks_after_rack_loss(), {{"domain", "rack"}});
+  }
+  metrics.add_gauge("too_few_hosts", "1 if the site cannot survive the loss of a host and two disks.",
+                    domains.has_too_few_hosts());
+  metrics.add_gauge("crowded_segments", "Segments with too many chunks in a host or rack.",
+                    domains.crowded_segment_count());
+  metrics.add_gauge("crowded_shards", "Shards with too many copies in a host or rack.", domains.crowded_shard_count());
+  metrics.add_gauge("etcd_crowded", "1 if a host or rack has too many etcd members.", domains.is_etcd_crowded());
+}
+
 void add_change_metrics(MetricSet& metrics, const pb::SiteStatus& status) {
   const auto count_servers = [&](pb::ServerMode mode) {
     return std::ranges::count(status.servers(), mode, &pb::ServerStatus::mode);
@@ -184,6 +200,7 @@ std::string format_metrics(const pb::SiteStatus* status, const pb::SiteSettings&
   metrics.add_gauge("manager_reachable", "1 if the site's manager answered this server.", status != nullptr);
   if (status != nullptr) {
     add_health_metrics(metrics, *status, settings);
+    add_domain_metrics(metrics, status->domains());
     add_change_metrics(metrics, *status);
     add_flow_metrics(metrics, *status, settings);
     for (const pb::BeamlineStatus& beamline : status->beamlines()) add_beamline_metrics(metrics, beamline);

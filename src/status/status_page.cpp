@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/text_format.h"
+#include "status/domain_summary.h"
 #include "status/forecast.h"
 #include "status/html.h"
 #include "status/page_style.h"
@@ -63,6 +64,9 @@ Html render_health(const pb::SiteStatus& status) {
   add_count("critical", "Segments that cannot be rebuilt for lack of space", status.repair().blocked_segment_count());
   const SpaceAlerts alerts = collect_space_alerts(status);
   add_count("critical", "Full state directories", alerts.full_server_names.size());
+  for (const DomainAlert& alert : list_domain_alerts(status.domains())) {
+    lines += render_line(alert.is_critical ? "critical" : "warning", alert.text);
+  }
   add_count("warning", "Quarantined chunks", alerts.quarantined_chunk_count);
   add_count("critical", "Datasets whose histories differ between the sites", status.diverged_dataset_count());
   add_count("warning", "Datasets whose replication is held back", status.held_back_datasets().size());
@@ -72,6 +76,7 @@ Html render_health(const pb::SiteStatus& status) {
   add_count("warning", "Slow devices", status.slow_device_count());
   add_count("warning", "Degraded segments", status.degraded_segment_count());
   if (lines.get_markup().empty()) lines = render_line("ok", "All servers and devices work, and no segment is degraded");
+  lines += render_line("", "Survives: " + describe_survival(status.domains()));
   return render_section("health", "Health", lines);
 }
 

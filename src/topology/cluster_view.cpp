@@ -47,6 +47,7 @@ void ClusterView::update_map(pb::ClusterMap map) {
 }
 
 void ClusterView::index_servers() {
+  domains_ = FailureDomains(map_);
   server_indexes_.clear();
   format_version_ = kProgramFormatVersion;
   for (int index = 0; index < map_.servers_size(); ++index) {

@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "proto/topology.pb.h"
+#include "topology/failure_domains.h"
 
 namespace paldera {
 
@@ -22,6 +23,7 @@ class ClusterView {
   Duration get_failure_timeout() const { return Duration(get_settings().failure_timeout_ns()); }
   // The newest format that every server of the site supports. It lags behind this program's during an upgrade.
   std::uint32_t get_format_version() const { return format_version_; }
+  const FailureDomains& get_domains() const { return domains_; }
   const pb::ServerInfo* find_server(ServerId server_id) const;
   bool is_server_down(ServerId server_id) const;
   // False in maintenance, during an evacuation and for a server that is not in the map.
@@ -43,6 +45,7 @@ class ClusterView {
   pb::ClusterMap map_;
   std::map<ServerId, int> server_indexes_;
   std::uint32_t format_version_ = 0;
+  FailureDomains domains_;
   std::map<ServerId, pb::ServerLoad> loads_;
   Condition map_changed_;
 };

@@ -18,6 +18,8 @@ void print_rebuild(const SegmentLayout& layout, const RebuildOptions& options) {
                                       {"is_complete", result.is_complete},
                                       {"first_repair_fraction", result.first_repair_fraction},
                                       {"peak_read_ratio", result.peak_read_ratio},
+                                      {"reading_disk_count", result.reading_disk_count},
+                                      {"writing_disk_count", result.writing_disk_count},
                                       {"client_p99_ms", result.client_p99 / 1ms},
                                       {"undisturbed_client_p99_ms", baseline.client_p99 / 1ms},
                                       {"drain_bytes_per_second", result.drain_bytes_per_second},
@@ -36,6 +38,7 @@ int run_benchmark(int argument_count, char** arguments) {
   std::uint64_t slice_mib = options.slice_bytes / kMiB;
   double limit_seconds = to_seconds(options.time_limit);
   std::uint64_t chunks_per_disk = kChunksPerDisk;
+  std::uint32_t rack_count = 0;
   bool measures_sort = false;
 
   const std::map<std::string, LayoutKind> layouts{{"segments", LayoutKind::kPerSegment},
@@ -46,6 +49,7 @@ int run_benchmark(int argument_count, char** arguments) {
   CLI::App app("Models a rebuild on 960 disks of 16 TB, until no segment misses a chunk from every failure.");
   app.add_option("--failed-disks", options.failures.disk_count)->check(CLI::Range(1, 4));
   app.add_option("--failed-servers", options.failures.server_count)->check(CLI::Range(0, 1));
+  app.add_option("--racks", rack_count, "Server i is in rack i mod N")->check(CLI::Range(7U, kModelServerCount));
   app.add_option("--layout", layout_kind)->transform(CLI::CheckedTransformer(layouts));
   app.add_option("--policy", options.repair.policy)->transform(CLI::CheckedTransformer(policies));
   app.add_option("--client-load", options.workload.client_time_fraction, "Fraction of each disk's time")
@@ -70,7 +74,7 @@ int run_benchmark(int argument_count, char** arguments) {
   options.slice_bytes = slice_mib * kMiB;
   options.time_limit = from_seconds(limit_seconds);
 
-  const SegmentLayout layout = create_layout(layout_kind, chunks_per_disk, options.seed);
+  const SegmentLayout layout = create_layout(layout_kind, chunks_per_disk, options.seed, rack_count);
   if (measures_sort) {
     fmt::print("segments={} sort_seconds={:.3f}\n", layout.segments.size(), to_seconds(measure_sort_time(layout)));
   } else {

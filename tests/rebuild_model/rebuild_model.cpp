@@ -84,6 +84,7 @@ class RebuildModel {
         1 - static_cast<double>(unrepaired_segment_ids_.size()) / static_cast<double>(damaged_count);
     result.elapsed_time = now_ - kStartTime;
     result.client_p99 = latencies_.get_quantile(0.99);
+    result.writing_disk_count = destination_disks_.size();
     summarize_disks(result);
     return result;
   }
@@ -110,6 +111,7 @@ class RebuildModel {
       is_server_affected_[server_index] = true;
       if (index >= options_.failures.disk_count) servers[server_index].state = pb::SERVER_STATE_DOWN;
     }
+    scheduler_.update_domains(layout.domains);
     scheduler_.update_health(servers);
     const auto is_unavailable = [&](std::uint16_t disk) {
       return is_disk_failed[disk] || servers[disk / kDisksPerServer].state == pb::SERVER_STATE_DOWN;
@@ -183,6 +185,7 @@ class RebuildModel {
     while (std::optional<RepairTask> task = scheduler_.start_task(now_)) {
       Repair& repair = repairs_[task->task_id];
       repair.destination_disk = task->request.device_id() - 1;
+      destination_disks_.insert(repair.destination_disk);
       repair.task = *std::move(task);
       read_slice(repair);
     }
@@ -255,6 +258,7 @@ class RebuildModel {
     for (std::uint32_t disk = 0; disk < kModelDiskCount; ++disk) {
       if (!disks_[disk]) continue;
       const DiskCounters& counters = disks_[disk]->get_counters();
+      result.reading_disk_count += counters.repair_read_bytes > 0 ? 1 : 0;
       drain_bytes += static_cast<double>(counters.drain_bytes);
       repair_seconds += to_seconds(counters.repair_transfer_time);
       seek_seconds += to_seconds(counters.seek_time);
@@ -284,6 +288,7 @@ class RebuildModel {
   bool is_finished_ = false;
   std::vector<Stripe> segments_;  // The degraded ones, by segment id.
   std::set<std::uint64_t> unrepaired_segment_ids_;
+  std::set<std::uint32_t> destination_disks_;
   std::array<bool, kModelServerCount> is_server_affected_{};
   std::array<std::unique_ptr<ModelDisk>, kModelDiskCount> disks_;
   std::array<TimePoint, kModelDiskCount> disk_start_times_;
@@ -303,6 +308,7 @@ Duration measure_sort_time(const SegmentLayout& layout) {
   RepairScheduler scheduler(RebuildOptions().repair);
   const std::vector<bool> is_disk_failed(kModelDiskCount);
   std::vector<ServerHealth> servers = make_health(layout, is_disk_failed);
+  scheduler.update_domains(layout.domains);
   scheduler.update_health(servers);
   for (std::size_t index = 0; index < layout.segments.size(); ++index) {
     pb::Segment segment = make_segment(index, layout.segments[index], kModelChunkBytes, is_disk_failed);

@@ -32,6 +32,8 @@ struct RebuildResult {
   double first_repair_fraction = 0;  // Of the segments with a chunk on a failed disk, those that have had a repair.
   Duration elapsed_time{};
   double peak_read_ratio = 0;  // The busiest disk's repair reads over the mean of the disks on unaffected servers.
+  std::uint32_t reading_disk_count = 0;
+  std::uint32_t writing_disk_count = 0;
   // These five cover the disks that take part in the rebuild.
   Duration client_p99{};
   double drain_bytes_per_second = 0;  // Of one disk.

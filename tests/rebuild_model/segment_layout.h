@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "io/emulated_disk.h"
+#include "topology/failure_domains.h"
 
 // The campus site: 40 servers with 24 disks of 16 TB, 80% full, at 10+4. Disk d is on the server with index d / 24.
 namespace paldera {
@@ -33,8 +34,11 @@ using Stripe = std::array<std::uint16_t, kModelChunkCount>;  // The disk of each
 struct SegmentLayout {
   std::vector<Stripe> segments;
   std::vector<bool> is_destination;  // By disk.
+  FailureDomains domains;
 };
 
-SegmentLayout create_layout(LayoutKind kind, std::uint64_t chunks_per_disk, std::uint64_t seed);
+// The server with index i is in rack i mod `rack_count`, unless that is 0.
+SegmentLayout create_layout(LayoutKind kind, std::uint64_t chunks_per_disk, std::uint64_t seed,
+                            std::uint32_t rack_count);
 
 }  // namespace paldera

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/log.h"
+#include "simulation/rack_faults.h"
 
 namespace paldera {
 namespace {
@@ -34,6 +35,7 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
   static const std::vector<FaultKind> kinds{
       {"kill_server", 4, false, &FaultInjector::kill_server},
       {"cut_server_power", 8, false, &FaultInjector::cut_server_power},
+      {"cut_rack_power", 24, false, &FaultInjector::cut_rack_power},
       {"cut_site_power", 4, false, &FaultInjector::cut_site_power},
       {"pause_server", 6, false, &FaultInjector::pause_server},
       {"pause_loop", 4, false, &FaultInjector::pause_loop},
@@ -95,6 +97,7 @@ const FaultInjector::FaultKind& FaultInjector::choose_fault_kind(const Simulated
   std::vector<const FaultKind*> weighted_kinds;
   for (const FaultKind& kind : get_fault_kinds()) {
     if (kind.destroys_data && damage_counts_[site.get_name()] >= kMaxDamagedDevicesPerSite) continue;
+    if (kind.inject == &FaultInjector::cut_rack_power && site.get_configured_map().settings().racks().empty()) continue;
     weighted_kinds.insert(weighted_kinds.end(), kind.weight, &kind);
   }
   return *weighted_kinds[random_.generate_below(weighted_kinds.size())];
@@ -130,6 +133,15 @@ Task<void> FaultInjector::cut_server_power(Target target) {
   network_.set_isolated(host_name, true);
   co_await stop_and_restart(target, [&] { network_.reset_connections(host_name); });
   network_.set_isolated(host_name, false);
+}
+
+Task<void> FaultInjector::cut_rack_power(Target target) {
+  co_await wait_for_flash_write(target.server);
+  TaskGroup outages;
+  for (SimulatedServer* server : list_rack_servers(target.site, target.server.get_id())) {
+    outages.spawn_task(cut_server_power({target.site, *server}));
+  }
+  co_await outages.join_tasks();
 }
 
 Task<void> FaultInjector::cut_site_power(Target target) {

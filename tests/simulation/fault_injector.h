@@ -41,6 +41,7 @@ class FaultInjector {
 
   Task<void> kill_server(Target target);
   Task<void> cut_server_power(Target target);
+  Task<void> cut_rack_power(Target target);
   Task<void> cut_site_power(Target target);
   Task<void> pause_server(Target target);
   Task<void> pause_loop(Target target);

@@ -5,6 +5,7 @@
 #include "base/scope_exit.h"
 #include "erasure/row_layout.h"
 #include "metadata/service/authorization.h"
+#include "metadata/service/crowded_segments.h"
 #include "metadata/state/limits.h"
 #include "metadata/state/site_role_checks.h"
 #include "topology/datasets.h"
@@ -92,14 +93,19 @@ void record_grant(OpenSegmentState& state, bool is_partial, TimePoint now) {
 
 // With too few servers, the last attempt names only one of those that are down.
 std::string describe_open_failure(const ShardSession& session, const Error& error) {
-  const auto up_count =
-      std::ranges::count_if(session.get_context().view.get_map().servers(), [](const pb::ServerInfo& server) {
-        return server.state() != pb::SERVER_STATE_DOWN && server.mode() != pb::SERVER_MODE_EVACUATING;
-      });
+  const ClusterView& view = session.get_context().view;
+  std::vector<ServerId> up_servers = view.get_domains().get_interleaved_servers();
+  std::erase_if(up_servers, [&](ServerId server_id) { return view.is_server_down(server_id); });
+  const std::size_t slot_count = view.get_domains().count_chunk_slots(up_servers);
   const std::uint32_t needed_count =
       session.get_settings().data_chunk_count() + session.get_settings().parity_chunk_count();
-  if (std::cmp_greater_equal(up_count, needed_count)) return error.message;
-  return fmt::format("a write needs {} servers, but only {} are up and accept chunks", needed_count, up_count);
+  if (slot_count >= needed_count) return error.message;
+  const std::string host_limit =
+      slot_count < up_servers.size()
+          ? fmt::format(", counting at most {} on a host", view.get_domains().get_chunk_limits().max_per_host)
+          : "";
+  return fmt::format("a write needs {} servers, but only {} are up and accept chunks{}", needed_count, slot_count,
+                     host_limit);
 }
 
 // Each leadership starts at a serial number that follows the wall clock. A shard that has lost or rolled back its state
@@ -238,6 +244,7 @@ Task<Result<pb::Segment>> SegmentAllocator::assign_segment(ShardSession& session
   if (creation.is_ok() && !idle_id) {
     creation = co_await messenger_.create_chunks(outcome.segment(), request.is_relocation());
   }
+  if (creation.is_ok() && !idle_id) record_segment_crowding(session, outcome.segment());
   if (creation.is_ok()) co_return outcome.segment();
   CO_RETURN_IF_ERROR(co_await session.submit_operation(make_seal_operation(outcome.segment().segment_id()),
                                                        CommandPriority::kMaintenance, call.deadline));

@@ -1,5 +1,6 @@
 #include "metadata/service/segment_methods.h"
 
+#include "metadata/service/crowded_segments.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/state/dataset_reader.h"
 #include "metadata/state/limits.h"
@@ -62,6 +63,7 @@ std::uint64_t add_indexed_segments(const ShardSession& session, const std::strin
 pb::ShardSummary read_shard_summary(const ShardSession& session) {
   pb::ShardSummary summary = session.read_shard().summary();
   summary.set_shard_id(to_integer(session.get_shard_id()));
+  if (session.crowding.domain_digest() != 0) *summary.mutable_crowding() = session.crowding;
   if (!has_replica_site(session.get_role())) {
     summary.clear_backlog_bytes();
     summary.clear_backlog_event_count();
@@ -143,6 +145,7 @@ Task<Result<pb::CommitRepair::Response>> serve_commit_repair(ShardSession& sessi
   pb::Operation operation;
   *operation.mutable_commit_repair() = std::move(request);
   CO_ASSIGN_OR_RETURN(const auto outcome, co_await submit_maintenance(session, call, std::move(operation)));
+  record_segment_crowding(session, outcome.segment());
   pb::CommitRepair::Response response;
   *response.mutable_segment() = outcome.segment();
   co_return response;

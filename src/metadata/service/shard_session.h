@@ -77,6 +77,8 @@ class ShardSession {
   std::optional<std::uint64_t> minimum_segment_serial;  // Chosen at the first creation of a segment.
   std::set<std::string> datasets_in_creation;
   std::map<std::uint64_t, TimePoint> draft_renewal_times;
+  pb::CrowdingSummary crowding;
+  std::uint64_t crowded_placement_count = 0;  // Of new segments and moved chunks, in this leadership.
 
  private:
   struct DatasetWaiters {

@@ -5,12 +5,14 @@
 #include "base/log.h"
 #include "proto/replication.pb.h"
 #include "simulation/fault_injector.h"
+#include "simulation/rack_faults.h"
 #include "simulation/simulator/name_workload.h"
 #include "simulation/simulator/operator_workload.h"
 #include "simulation/simulator/reader_workload.h"
 #include "simulation/simulator/rollback_phase.h"
 #include "simulation/simulator/storage_audit.h"
 #include "simulation/simulator/writer_workload.h"
+#include "support/test_racks.h"
 
 namespace paldera {
 namespace {
@@ -29,16 +31,20 @@ struct Topology {
   std::uint32_t parity_chunk_count;
   std::uint32_t server_count;
   std::uint64_t cumulative_percent;
+  std::uint32_t rack_size = 0;
 };
 
 constexpr auto kTopologies =
     std::to_array<Topology>({{3, 3, 8, 72}, {4, 4, 10, 88}, {6, 3, 12, 94}, {10, 4, 16, 97}, {10, 4, 20, 100}});
 
-SimulatedClusterOptions choose_cluster_options(Random& random) {
+constexpr auto kRackTopologies = std::to_array<Topology>({{4, 4, 12, 60, 2}, {3, 3, 14, 90, 2}, {10, 4, 24, 100, 3}});
+
+bool has_racks(std::uint64_t seed) { return seed % 7 == 3; }
+
+SimulatedClusterOptions choose_cluster_options(Random& random, std::span<const Topology> topologies) {
   const std::uint64_t percentile = random.generate_below(100);
-  const Topology& topology = *std::find_if(kTopologies.begin(), kTopologies.end(), [&](const Topology& candidate) {
-    return percentile < candidate.cumulative_percent;
-  });
+  const Topology& topology = *std::ranges::find_if(
+      topologies, [&](const Topology& candidate) { return percentile < candidate.cumulative_percent; });
   SimulatedClusterOptions options{.seed = random.generate_uint64(),
                                   .has_north = random.generate_below(2) == 0,
                                   .server_count = topology.server_count,
@@ -51,13 +57,15 @@ SimulatedClusterOptions choose_cluster_options(Random& random) {
     options.wan_bytes_per_second = 150'000;
     options.disk_model = {.seek_time = 2ms, .transfer_bytes_per_second = 20'000'000, .drain_bytes_per_second = 30'000};
   }
-  options.adjust_settings = [is_overloaded, shard_count = 1 + random.generate_below(4),
+  options.adjust_settings = [is_overloaded, topology, shard_count = 1 + random.generate_below(4),
                              chunk_size = 64 * kKiB << random.generate_below(2),
                              grace_seconds = 1 + random.generate_below(15)](pb::SiteSettings& settings) {
     settings.set_shard_count(shard_count);
     settings.set_chunk_size_bytes(chunk_size);
     settings.set_repair_grace_ns(Duration(std::chrono::seconds(grace_seconds)).count());
     settings.set_retention_ns(Duration(5s).count());
+    if (topology.rack_size > 0)
+      assign_server_groups(*settings.mutable_racks(), topology.server_count, topology.rack_size);
     if (is_overloaded) settings.set_backlog_limit_bytes(2 * kMiB);
   };
   return options;
@@ -66,7 +74,11 @@ SimulatedClusterOptions choose_cluster_options(Random& random) {
 class Scenario {
  public:
   explicit Scenario(std::uint64_t seed)
-      : seed_(seed), random_(seed), options_(choose_cluster_options(random_)), cluster_(options_) {}
+      : seed_(seed),
+        random_(seed),
+        options_(choose_cluster_options(random_,
+                                        has_racks(seed) ? std::span<const Topology>(kRackTopologies) : kTopologies)),
+        cluster_(options_) {}
 
   ScenarioReport run_phases() {
     const TimePoint start_time = clock_.get_time();
@@ -80,10 +92,15 @@ class Scenario {
       if (has_no_violation()) finish_datasets();
       if (has_no_violation()) wait_for_convergence();
       if (has_no_violation()) verify_files();
-      if (has_no_violation() && options_.has_north && seed_ % 2 == 0) run_rollback_phase(cluster_, model_, random_);
+      if (has_no_violation() && has_racks(seed_)) {
+        lose_rack();
+      } else if (has_no_violation() && options_.has_north && seed_ % 2 == 0) {
+        run_rollback_phase(cluster_, model_, random_);
+      }
     }
-    return {fmt::format("{}+{} on {} x {}{}", options_.data_chunk_count, options_.parity_chunk_count,
-                        cluster_.get_sites().size(), options_.server_count, loses_primary_ ? ", primary lost" : ""),
+    return {fmt::format("{}+{} on {} x {}{}{}", options_.data_chunk_count, options_.parity_chunk_count,
+                        cluster_.get_sites().size(), options_.server_count, has_racks(seed_) ? " in racks" : "",
+                        loses_primary_ ? ", primary lost" : ""),
             count_closes(),
             injector.get_fault_counts(),
             clock_.get_time() - start_time,
@@ -195,6 +212,22 @@ class Scenario {
     }
     wait_for_tasks(verifications, "the final reads");
     model_.check_against_events();
+  }
+
+  // Destroys a rack and two disks of the primary, which must rebuild every cell of every file.
+  void lose_rack() {
+    SimulatedSite& site = cluster_.get_primary();
+    const auto choose_server = [&]() -> SimulatedServer& {
+      return site.get_server(random_.generate_below(options_.server_count));
+    };
+    destroy_rack(world_, site, choose_server().get_id());
+    choose_server().get_disk(0).is_dead = true;
+    choose_server().get_disk(1).is_dead = true;
+    world_.run_for(2 * kScrubPeriod);
+    const auto is_rebuilt = [](const pb::SiteStatus& status) { return status.degraded_segment_count() == 0; };
+    model_.check_property(cluster_.wait_for_status(site, is_rebuilt, kConvergenceTimeout), "{} did not rebuild a rack",
+                          site.get_name());
+    if (has_no_violation()) verify_files();
   }
 
   // Destroys the primary under load, then two devices and a server at North, which must still have every file that was

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "proto/relocation.pb.h"
+#include "simulation/rack_faults.h"
 
 namespace paldera {
 namespace {
@@ -72,6 +73,14 @@ Task<Status> audit_space(Client& client, const pb::Segment& segment) {
                        segment_id, segment.length(), recorded_length, live_length);
 }
 
+// Every simulated site has enough racks to survive the loss of one and two disks.
+Status audit_racks(SimulatedSite& site, const pb::Segment& segment) {
+  if (segment.length() == 0) return {};
+  std::vector<ServerId> server_ids;
+  for (const pb::ChunkLocation& chunk : segment.chunks()) server_ids.push_back(ServerId{chunk.server_id()});
+  return check_rack_limit(site, server_ids, site.get_configured_map().settings().parity_chunk_count() - 2);
+}
+
 Task<Status> audit_servers(Runtime runtime, SimulatedSite& site) {
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<Client> client,
                       co_await Client::connect(runtime, site.make_client_options(kServerAccessKey)));
@@ -81,6 +90,7 @@ Task<Status> audit_servers(Runtime runtime, SimulatedSite& site) {
     for (const pb::Segment& segment : segments) {
       if (ServerId{segment.chunks(0).server_id()} != server.get_id()) continue;
       CO_RETURN_IF_ERROR(co_await audit_space(*client, segment));
+      CO_RETURN_IF_ERROR(audit_racks(site, segment));
     }
     const ChunkStore& store = server.get_node()->get_chunk_store();
     std::set<ChunkId> referenced_chunks;
@@ -113,6 +123,7 @@ Status audit_storage(SimulatedCluster& cluster, SimulatedSite& site) {
     summary.clear_beamlines();
     return make_error(ErrorCode::kInternal, "the status is {}", summary.ShortDebugString());
   }
+  RETURN_IF_ERROR(check_shards_are_spread(site));
   SimulatedWorld& world = cluster.get_world();
   return world.run_task(audit_servers(world.get_host("operator").get_runtime(), site));
 }

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+
+#include "hardware/site_inspector.h"
+#include "manager/manager_service.h"
+
+namespace paldera {
+
+// Adds to the manager's status what the site survives now, and what is still to be spread over hosts and racks.
+class DomainMonitor {
+ public:
+  // Start it after repair's manager task, whose part of the status it completes.
+  static Task<void> run_as_manager(ServerContext context, SiteInspector& inspector, ActiveManager& manager);
+
+  DomainMonitor(ServerContext context, SiteInspector& inspector, ActiveManager& manager)
+      : context_(context), inspector_(inspector), manager_(manager) {}
+
+ private:
+  Task<void> poll_etcd();
+  void fill_status(pb::SiteStatus& status) const;
+
+  ServerContext context_;
+  SiteInspector& inspector_;
+  ActiveManager& manager_;
+  // Read only at a site with shared domains.
+  std::optional<std::vector<pb::ShardLogRecord>> shard_records_;
+  std::vector<pb::ListEtcdMembers::Member> etcd_members_;
+};
+
+}  // namespace paldera
