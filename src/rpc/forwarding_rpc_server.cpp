@@ -6,20 +6,20 @@ namespace paldera {
 
 void ForwardingRpcServer::register_serialized(MethodId method_id, std::string name, Access access,
                                               SerializedHandler handler) {
-  server_.register_serialized(
-      method_id, std::move(name), access,
-      std::bind_front(&ForwardingRpcServer::forward_call, this, std::cref(handlers_.emplace_back(std::move(handler)))));
+  server_.register_serialized(method_id, std::move(name), access,
+                              std::bind_front(&ForwardingRpcServer::forward_call, this, method_id,
+                                              std::cref(handlers_.emplace_back(std::move(handler)))));
 }
 
-Task<Result<std::string>> ForwardingRpcServer::forward_call(const SerializedHandler& handler, CallContext& call,
-                                                            Buffer request) {
+Task<Result<std::string>> ForwardingRpcServer::forward_call(MethodId method_id, const SerializedHandler& handler,
+                                                            CallContext& call, Buffer request) {
   if (queued_bytes_ >= options_.max_queued_bytes) {
     co_return make_error(ErrorCode::kUnavailable, "the server is overloaded: {} bytes of calls wait for its metadata",
                          queued_bytes_.load());
   }
   const std::uint64_t size_bytes = RequestMemory::get_request_bytes({request.size(), call.request_payload.size()});
   queued_bytes_ += size_bytes;
-  options_.prepare_call();
+  options_.prepare_call(method_id, request, call);
   // The handler owns a copy, because stop_serving() destroys `call` while it may still run.
   CallContext forwarded_call = call;
   forwarded_call.audit_log = &options_.audit_log;

@@ -20,7 +20,8 @@ class ForwardingRpcServer final : public RpcServer {
     AuditLog& audit_log;  // For use on the target.
     // Calls are refused while this much has not started, so that a blocked target leaves memory for other methods.
     std::uint64_t max_queued_bytes;
-    std::function<void()> prepare_call;  // Runs on the loop of `server` before each call is forwarded.
+    // Runs on the loop of `server` before each call is forwarded.
+    std::function<void(MethodId, const Buffer& request, CallContext&)> prepare_call;
   };
 
   ForwardingRpcServer(RpcServer& server, Options options) : server_(server), options_(std::move(options)) {}
@@ -38,7 +39,8 @@ class ForwardingRpcServer final : public RpcServer {
     BufferList payload;
   };
 
-  Task<Result<std::string>> forward_call(const SerializedHandler& handler, CallContext& call, Buffer request);
+  Task<Result<std::string>> forward_call(MethodId method_id, const SerializedHandler& handler, CallContext& call,
+                                         Buffer request);
 
   RpcServer& server_;
   const Options options_;

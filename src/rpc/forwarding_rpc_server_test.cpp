@@ -21,7 +21,7 @@ class ForwardingRpcServerTest : public testing::Test {
           co_return pb::ProbeReplica::Response();
         });
   }
-  ~ForwardingRpcServerTest() override {
+  void TearDown() override {
     server_.stop_serving();
     channel_.close_channel();
   }
@@ -45,8 +45,9 @@ class ForwardingRpcServerTest : public testing::Test {
   ServerContext context_ = fixture_.get_context();
   SimulatedLoop& target_ = fixture_.get_host().add_loop();
   LoopChannel channel_{context_.runtime.loop, target_};
-  ForwardingRpcServer server_{context_.rpc_server,
-                              {channel_, get_text_audit_log(), 4 * kKiB* kMaxQueuedCallCount, [] {}}};
+  ForwardingRpcServer server_{
+      context_.rpc_server,
+      {channel_, get_text_audit_log(), 4 * kKiB* kMaxQueuedCallCount, [](MethodId, const Buffer&, CallContext&) {}}};
   std::vector<std::uint32_t> started_indexes_;
   std::vector<Status> outcomes_;
   TaskGroup calls_;

@@ -4,6 +4,7 @@
 #include "replication/replication_service.h"
 #include "rpc/forwarding_rpc_server.h"
 #include "server/main_loop_proxies.h"
+#include "shardlog/local_chunks.h"
 #include "shardlog/store_layout.h"
 
 namespace paldera {
@@ -39,9 +40,15 @@ struct MetadataHost::LoopContext {
         coordinator(runtime.clock, host.to_main_loop_, main.context.coordinator),
         admission_gate(runtime.clock, host.to_main_loop_, main.admission_gate),
         audit_log(host.to_main_loop_, main.environment.audit_log),
-        rpc_server(main.context.rpc_server,
-                   {host.to_metadata_loop_, audit_log, main.rpc_limits.memory_bytes / kQueuedCallMemoryDivisor,
-                    [&host] { host.publish_map(); }}),
+        rpc_server(
+            main.context.rpc_server,
+            {host.to_metadata_loop_, audit_log, main.rpc_limits.memory_bytes / kQueuedCallMemoryDivisor,
+             [&host, &chunk_store = main.chunk_store](MethodId method_id, const Buffer& request, CallContext& call) {
+               host.publish_map();
+               if (method_id == get_method_id<pb::ShardHeartbeat>()) {
+                 shardlog::attach_chunk_statuses(chunk_store, request, call);
+               }
+             }}),
         rpc_client(RpcClient::create(runtime, {key_ring.get_credentials(kServerAccessKey)})),
         router(ShardRouter::create(runtime, *rpc_client, view)),
         context{runtime,    main.context.server_id, main.context.incarnation, view, key_ring, rpc_server, *rpc_client,

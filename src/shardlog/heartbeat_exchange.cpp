@@ -1,7 +1,6 @@
 #include "shardlog/heartbeat_exchange.h"
 
 #include "base/scope_exit.h"
-#include "rpc/conversions.h"
 
 namespace paldera::shardlog {
 
@@ -31,7 +30,7 @@ Task<void> HeartbeatExchange::exchange_heartbeat(ServerId server_id, pb::ShardHe
   host_.peers.record_request(server_id);
   Result<pb::ShardHeartbeat::Response> response = pb::ShardHeartbeat::Response();
   if (server_id == host_.server.server_id) {
-    response = co_await answer_heartbeat(request);
+    response = process_heartbeat(request, co_await host_.local_chunks.describe_chunks(request));
   } else {
     response = co_await host_.server.rpc_client.call_method<pb::ShardHeartbeat>(
         server_id, request, host_.clock.get_deadline(2 * host_.get_failure_timeout()));
@@ -51,39 +50,21 @@ Task<void> HeartbeatExchange::exchange_heartbeat(ServerId server_id, pb::ShardHe
   }
 }
 
-// The chunks are read after the request has arrived, and the replicas after that suspension.
-Task<Result<pb::ShardHeartbeat::Response>> HeartbeatExchange::answer_heartbeat(
-    const pb::ShardHeartbeat::Request& request) {
-  std::vector<ChunkId> chunk_ids;
-  for (const pb::ShardHeartbeat::Shard& heartbeat : request.shards()) {
-    for (const pb::ChunkId& chunk_id : heartbeat.chunk_ids()) chunk_ids.push_back(from_proto(chunk_id));
-  }
-  const std::vector<std::optional<LocalChunk>> chunks = co_await host_.local_chunks.find_chunks(std::move(chunk_ids));
-  if (is_stopped_) co_return Error{ErrorCode::kNotLeader, "the shard replicas have stopped"};
-  auto next_chunk = chunks.begin();
+pb::ShardHeartbeat::Response HeartbeatExchange::process_heartbeat(const pb::ShardHeartbeat::Request& request,
+                                                                  pb::ShardHeartbeat::Response response) {
   const ServerId sender_id{request.sender_id()};
-  pb::ShardHeartbeat::Response response;
-  for (const pb::ShardHeartbeat::Shard& heartbeat : request.shards()) {
-    pb::ShardHeartbeat::ShardReply& reply = *response.add_shards();
-    if (heartbeat.shard_id() < replicas_.size()) {
-      Replica& replica = replicas_[heartbeat.shard_id()];
-      replica.process_heartbeat(sender_id, !request.is_unanswered(), heartbeat);
-      *reply.mutable_status() = replica.get_status(heartbeat.revision());
-    }
-    while (reply.chunks_size() < heartbeat.chunk_ids_size()) {
-      pb::ShardHeartbeat::ChunkStatus& status = *reply.add_chunks();
-      const std::optional<LocalChunk>& chunk = *next_chunk++;
-      if (!chunk || chunk->is_damaged) continue;
-      status.set_is_intact(true);
-      status.set_is_open(chunk->accepts_appends);
-      status.set_length(chunk->length);
-    }
+  for (int index = 0; index < request.shards_size(); ++index) {
+    const pb::ShardHeartbeat::Shard& heartbeat = request.shards(index);
+    if (heartbeat.shard_id() >= replicas_.size()) continue;
+    Replica& replica = replicas_[heartbeat.shard_id()];
+    replica.process_heartbeat(sender_id, !request.is_unanswered(), heartbeat);
+    *response.mutable_shards(index)->mutable_status() = replica.get_status(heartbeat.revision());
   }
   const bool is_peer = sender_id != host_.server.server_id && host_.server.view.find_server(sender_id) != nullptr;
   if (is_peer && !replicas_.empty() && watched_servers_.insert(sender_id).second) {
     tasks_.spawn_task(watch_sender(sender_id));
   }
-  co_return response;
+  return response;
 }
 
 // Keeps one call outstanding, whose failure reports a crash of the sender without waiting for a timeout.

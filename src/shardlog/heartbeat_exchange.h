@@ -17,11 +17,10 @@ class HeartbeatExchange {
 
   // To every peer that has no heartbeat outstanding.
   void send_heartbeats();
-  Task<Result<pb::ShardHeartbeat::Response>> answer_heartbeat(const pb::ShardHeartbeat::Request& request);
-  void stop_heartbeats() {
-    is_stopped_ = true;
-    tasks_.cancel_tasks();
-  }
+  // Adds the replicas' statuses to `response`, whose chunks must have been read after `request` arrived.
+  pb::ShardHeartbeat::Response process_heartbeat(const pb::ShardHeartbeat::Request& request,
+                                                 pb::ShardHeartbeat::Response response);
+  void stop_heartbeats() { tasks_.cancel_tasks(); }
 
  private:
   struct Link {
@@ -36,7 +35,6 @@ class HeartbeatExchange {
   std::deque<Replica>& replicas_;
   std::map<ServerId, Link> links_;
   std::set<ServerId> watched_servers_;
-  bool is_stopped_ = false;
   TaskGroup tasks_;
 };
 

@@ -1,6 +1,34 @@
 #include "shardlog/local_chunks.h"
 
+#include "rpc/conversions.h"
+
 namespace paldera::shardlog {
+namespace {
+
+pb::ShardHeartbeat::Response read_chunk_statuses(const ChunkStore& chunk_store,
+                                                 const pb::ShardHeartbeat::Request& request) {
+  pb::ShardHeartbeat::Response response;
+  for (const pb::ShardHeartbeat::Shard& heartbeat : request.shards()) {
+    pb::ShardHeartbeat::ShardReply& reply = *response.add_shards();
+    for (const pb::ChunkId& chunk_id : heartbeat.chunk_ids()) {
+      pb::ShardHeartbeat::ChunkStatus& status = *reply.add_chunks();
+      const std::optional<LocalChunk> chunk = chunk_store.find_chunk(from_proto(chunk_id));
+      if (!chunk || chunk->is_damaged) continue;
+      status.set_is_intact(true);
+      status.set_is_open(chunk->accepts_appends);
+      status.set_length(chunk->length);
+    }
+  }
+  return response;
+}
+
+}  // namespace
+
+void attach_chunk_statuses(const ChunkStore& chunk_store, const Buffer& request, CallContext& call) {
+  const auto parsed = parse_message<pb::ShardHeartbeat::Request>(request);
+  if (!parsed.is_ok()) return;  // The handler reports it.
+  call.request_payload = Buffer::copy_from(read_chunk_statuses(chunk_store, *parsed).SerializeAsString());
+}
 
 std::uint64_t LocalChunks::sum_flash_bytes(const ChunkStore& chunk_store) {
   std::uint64_t flash_bytes = 0;
@@ -14,14 +42,16 @@ Task<std::uint64_t> LocalChunks::get_flash_bytes() {
   return channel_.call_function([&store = chunk_store_] { return sum_flash_bytes(store); });
 }
 
-Task<std::vector<std::optional<LocalChunk>>> LocalChunks::find_chunks(std::vector<ChunkId> chunk_ids) {
-  if (chunk_ids.empty()) co_return {};
-  co_return co_await channel_.call_function([&store = chunk_store_, owned_ids = std::move(chunk_ids)] {
-    std::vector<std::optional<LocalChunk>> chunks;
-    chunks.reserve(owned_ids.size());
-    for (const ChunkId chunk_id : owned_ids) chunks.push_back(store.find_chunk(chunk_id));
-    return chunks;
-  });
+Task<pb::ShardHeartbeat::Response> LocalChunks::describe_chunks(const pb::ShardHeartbeat::Request& request) {
+  if (channel_.is_direct()) co_return read_chunk_statuses(chunk_store_, request);
+  co_return co_await channel_.call_function(
+      [request, &store = chunk_store_] { return read_chunk_statuses(store, request); });
+}
+
+Task<Result<pb::ShardHeartbeat::Response>> LocalChunks::describe_chunks(const pb::ShardHeartbeat::Request& request,
+                                                                        const CallContext& call) {
+  if (channel_.is_direct() || call.request_payload.empty()) co_return co_await describe_chunks(request);
+  co_return parse_message<pb::ShardHeartbeat::Response>(call.request_payload);
 }
 
 Task<std::vector<LocalChunk>> LocalChunks::list_chunks(ChunkId first_chunk_id, std::size_t limit) {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "chunkstore/chunk_store.h"
 #include "io/loop_channel.h"
+#include "proto/shardlog.pb.h"
 
 namespace paldera::shardlog {
 
@@ -17,7 +17,11 @@ class LocalChunks {
 
   static std::uint64_t sum_flash_bytes(const ChunkStore& chunk_store);
   Task<std::uint64_t> get_flash_bytes();
-  Task<std::vector<std::optional<LocalChunk>>> find_chunks(std::vector<ChunkId> chunk_ids);
+  // The response to `request`, with only the statuses of its chunks.
+  Task<pb::ShardHeartbeat::Response> describe_chunks(const pb::ShardHeartbeat::Request& request);
+  // The same for a received heartbeat. It needs no message if attach_chunk_statuses() has run for `call`.
+  Task<Result<pb::ShardHeartbeat::Response>> describe_chunks(const pb::ShardHeartbeat::Request& request,
+                                                             const CallContext& call);
   Task<std::vector<LocalChunk>> list_chunks(ChunkId first_chunk_id, std::size_t limit);
   Task<Status> delete_chunk(ChunkId chunk_id);
 
@@ -31,5 +35,8 @@ class LocalChunks {
   TimePoint probe_time_{};
   TaskGroup probe_;
 };
+
+// On the chunk store's loop, which a heartbeat passes anyway. Puts the statuses of its chunks into the call's payload.
+void attach_chunk_statuses(const ChunkStore& chunk_store, const Buffer& request, CallContext& call);
 
 }  // namespace paldera::shardlog

@@ -28,7 +28,8 @@ class ReplicaHost final : public ShardHost {
               LoopChannel chunk_store_channel)
       : host_{context, {context.runtime.clock, chunk_store, std::move(chunk_store_channel)}, store, state_machine},
         largest_flash_bytes_(LocalChunks::sum_flash_bytes(chunk_store)) {
-    register_method<pb::ShardHeartbeat>(Access::kServer, &ReplicaHost::handle_heartbeat);
+    context.rpc_server.register_method<pb::ShardHeartbeat>(Access::kServer,
+                                                           std::bind_front(&ReplicaHost::handle_heartbeat, this));
     register_method<pb::WatchShardHost>(Access::kServer, &ReplicaHost::handle_watch);
     register_method<pb::ProbeReplica>(Access::kServer, &ReplicaHost::handle_probe);
     register_method<pb::ReadShardSnapshot>(Access::kServer, &ReplicaHost::handle_snapshot_read);
@@ -112,8 +113,10 @@ class ReplicaHost final : public ShardHost {
     return &replicas_[shard_index];
   }
 
-  Task<Result<pb::ShardHeartbeat::Response>> handle_heartbeat(pb::ShardHeartbeat::Request request) {
-    co_return co_await heartbeats_.answer_heartbeat(request);
+  Task<Result<pb::ShardHeartbeat::Response>> handle_heartbeat(CallContext& call, pb::ShardHeartbeat::Request request) {
+    CO_ASSIGN_OR_RETURN(auto chunk_statuses, co_await host_.local_chunks.describe_chunks(request, call));
+    if (is_stopped_) co_return find_replica(0).get_error();
+    co_return heartbeats_.process_heartbeat(request, std::move(chunk_statuses));
   }
 
   Task<Result<pb::WatchShardHost::Response>> handle_watch(pb::WatchShardHost::Request request) {
