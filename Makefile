@@ -8,19 +8,19 @@ limit_count = $(shell echo $$(( $(1) < $(2) ? ($(1) > 0 ? $(1) : 1) : ($(2) > 0 
 # A compiler needs up to 1.5 GiB. A test cluster needs about 6 cores and 8 GiB.
 JOBS ?= $(call limit_count,$(CORE_COUNT),$(MEMORY_MIB) / 1536)
 CLUSTER_JOBS ?= $(call limit_count,$(CORE_COUNT) / 6,$(MEMORY_MIB) / 8192)
-# The sanitizer build doubles the compile time, so `make test` includes it and the mutations from 8 cores on.
+# Each sanitizer needs a build of its own, so `make test` includes them and the mutations from 8 cores on.
 SANITIZE ?= $(shell [ $(CORE_COUNT) -ge 8 ] && echo 1)
 
 CXX_FILES = $(shell find examples src tests -name '*.cpp' -o -name '*.h')
 PYTHON_DIRECTORIES := python tools tests
 
 .NOTPARALLEL:
-.PHONY: build test demo bench package package-test lint format fuzz sanitize unit-test mutation-test cluster-test dependencies clean
+.PHONY: build test demo bench package package-test lint format fuzz sanitize race-test unit-test mutation-test cluster-test dependencies clean
 
 build: dependencies build/release/build.ninja
 	ninja -C build/release -j$(JOBS) paldera
 
-test: unit-test lint $(if $(SANITIZE),sanitize mutation-test) cluster-test
+test: unit-test lint $(if $(SANITIZE),sanitize race-test mutation-test) cluster-test
 
 demo: build
 	$(PYTHON) tools/demo.py
@@ -41,6 +41,12 @@ unit-test: dependencies build/release/build.ninja
 sanitize: dependencies build/asan/build.ninja
 	ninja -C build/asan -j$(JOBS)
 	ctest --preset asan -j$(JOBS)
+
+# Only what runs threads: the simulator and most unit tests have one.
+race-test: dependencies build/tsan/build.ninja
+	ninja -C build/tsan -j$(JOBS) paldera io_test
+	ctest --preset tsan -R '^io_test'
+	PALDERA_BINARY=$(CURDIR)/build/tsan/bin/paldera $(PYTHON) -m pytest tests/interop/test_threads.py
 
 mutation-test: dependencies build/release/build.ninja
 	ninja -C build/release -j$(JOBS)

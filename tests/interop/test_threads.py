@@ -8,13 +8,15 @@ import pytest
 from cluster_factory import open_cluster_factory
 from fault_helpers import assert_files_intact, store_files
 from hardware_helpers import list_audit_records
-from local_cluster import destroy_device, kill_servers, wait_until
+from local_cluster import REPOSITORY, destroy_device, kill_servers, wait_until
 from local_mount import open_mount
 from mount_helpers import requires_fuse
 from s3_helpers import BUCKET, create_bucket_gateway
+from site_helpers import count_files
 
 SITE = ("--servers", 6, "--code", "2+3", "--shards", 4, "--failure-timeout", "3s", "--repair-grace", "6s", "--tls")
 IO_LOOP_COUNT = 2
+SUPPRESSIONS = REPOSITORY / "tests/support/tsan_suppressions.txt"
 
 
 @pytest.fixture(scope="module")
@@ -22,7 +24,7 @@ def threaded_cluster(tmp_path_factory):
     """Fails if any process, also one that has exited, has written a report of ThreadSanitizer."""
     report_directory = tmp_path_factory.mktemp("races")
     with pytest.MonkeyPatch.context() as patch, open_cluster_factory() as factory:
-        patch.setenv("TSAN_OPTIONS", f"log_path={report_directory}/report second_deadlock_stack=1")
+        patch.setenv("TSAN_OPTIONS", f"log_path={report_directory}/report suppressions={SUPPRESSIONS}")
         cluster = factory(*SITE)
         cluster.stop_cluster()
         for site in ("primary", "north"):
@@ -74,16 +76,22 @@ def check_s3_over_tls(cluster):
 
 def check_repair_and_restart(cluster):
     files = store_files(cluster, "repaired")
-    cluster.wait_until_drained()
     servers = cluster.get_servers()
-    kill_servers(servers[-1:])
     destroy_device(servers[0].capacity_devices[0])
+    destroy_device(servers[1].flash_devices[0])
+    kill_servers(servers[-1:])
     wait_until(cluster.list_repair_starts, "a repair has started")
     assert_files_intact(cluster, files)
     cluster.start_cluster()
     cluster.wait_for_status(lambda status: status["degraded_segment_count"] == 0, "full protection")
-    steps = cluster.run_json_lines_command("admin", "restart", site="north")
-    assert [step["state"] for step in steps] == ["restarted"] * len(servers)
+    # The servers shut down while a client keeps all their loops busy.
+    bench = cluster.start_command("bench", "ingest", "--writers", 4, "--file-size", "256KiB", "--rate", "8MB/s")
+    file_count = count_files(cluster.get_status())
+    cluster.wait_for_status(lambda status: count_files(status) > file_count, "the client writes")
+    cluster.stop_cluster()
+    bench.kill()
+    assert all("stops on a signal" in server.read_log() for server in servers)
+    cluster.start_cluster()
     assert_files_intact(cluster, files)
 
 
