@@ -7,7 +7,7 @@
 
 #include "base/eviction_queue.h"
 #include "base/log.h"
-#include "http/socket_connection.h"
+#include "http/offloading_connection.h"
 
 namespace paldera::http {
 namespace {
@@ -17,9 +17,9 @@ constexpr Duration kDrainTimeout = 2s;
 
 class SocketServer final : public Server {
  public:
-  SocketServer(Clock& clock, ServerOptions options, std::shared_ptr<TcpAcceptor> acceptor,
+  SocketServer(Runtime runtime, ServerOptions options, std::shared_ptr<TcpAcceptor> acceptor,
                std::shared_ptr<boost::asio::ssl::context> tls_context)
-      : clock_(clock),
+      : runtime_(runtime),
         options_(std::move(options)),
         tls_context_(std::move(tls_context)),
         connections_(options_.max_connection_count) {
@@ -45,9 +45,10 @@ class SocketServer final : public Server {
   }
 
   Task<Status> serve_socket(TcpSocket socket, EvictionQueue::Entry& entry) {
-    CO_ASSIGN_OR_RETURN(const std::unique_ptr<Connection> connection,
+    CO_ASSIGN_OR_RETURN(std::unique_ptr<MovableConnection> accepted,
                         co_await accept_connection(clock_, std::move(socket), tls_context_.get(),
                                                    clock_.get_deadline(options_.header_timeout), options_.io_timeout));
+    const std::unique_ptr<Connection> connection = assign_io_loop(std::move(accepted));
     for (bool is_reusable = true; is_reusable;) {
       Result<Request> request = co_await connection->read_request(clock_.get_deadline(options_.header_timeout));
       if (!request.is_ok()) {
@@ -65,6 +66,12 @@ class SocketServer final : public Server {
     co_return Status{};
   }
 
+  std::unique_ptr<Connection> assign_io_loop(std::unique_ptr<MovableConnection> connection) {
+    const std::size_t loop_count = runtime_.io_loops.get_loop_count();
+    if (loop_count == 0) return connection;
+    return create_offloading_connection(std::move(connection), runtime_, accepted_count_++ % loop_count);
+  }
+
   Task<void> refuse_request(Connection& connection, Error error) {
     Exchange exchange(connection, {});
     if (options_.handle_invalid_request) co_return co_await options_.handle_invalid_request(exchange, error);
@@ -72,10 +79,12 @@ class SocketServer final : public Server {
     static_cast<void>(co_await exchange.send_response({status, {{"Content-Type", "text/plain"}}}, error.message));
   }
 
-  Clock& clock_;
+  Runtime runtime_;
+  Clock& clock_ = runtime_.clock;
   ServerOptions options_;
   std::shared_ptr<boost::asio::ssl::context> tls_context_;
   EvictionQueue connections_;
+  std::size_t accepted_count_ = 0;
   TaskGroup tasks_;
 };
 
@@ -145,7 +154,7 @@ Result<std::unique_ptr<Server>> Server::start(EventLoop& loop, ServerOptions opt
     ASSIGN_OR_RETURN(tls_context, create_tls_context(options.tls));
   }
   ASSIGN_OR_RETURN(auto acceptor, open_acceptor(loop.get_io_context(), options.address));
-  return std::make_unique<SocketServer>(loop.get_runtime().clock, std::move(options), std::move(acceptor),
+  return std::make_unique<SocketServer>(loop.get_runtime(), std::move(options), std::move(acceptor),
                                         std::move(tls_context));
 }
 

@@ -67,7 +67,8 @@ struct ServerOptions {
   std::function<Task<void>(Exchange&, Error)> handle_invalid_request;
 };
 
-// An HTTP/1.1 server on the thread of `loop`. Destroying it cancels the handlers and closes all connections.
+// An HTTP/1.1 server whose handlers run on `loop`, and whose large bodies pass through the I/O loops of `loop`.
+// Destroying it cancels the handlers and closes all connections.
 class Server {
  public:
   static Result<std::unique_ptr<Server>> start(EventLoop& loop, ServerOptions options);

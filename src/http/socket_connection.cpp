@@ -8,6 +8,7 @@
 #include "base/scope_exit.h"
 #include "http/chunk_decoder.h"
 #include "io/asio_operation.h"
+#include "io/detached_socket.h"
 #include "io/host_and_port.h"
 #include "io/tls_stream.h"
 
@@ -26,10 +27,10 @@ constexpr std::size_t kRateIntervalBytes = 256 * kKiB;
 constexpr Duration kRateInterval = 2s;
 constexpr Duration kRateCheckInterval = 500ms;
 
-class SocketConnection final : public Connection {
+class SocketConnection final : public MovableConnection {
  public:
   SocketConnection(Clock& clock, TcpSocket socket, Duration io_timeout)
-      : clock_(clock), socket_(std::make_shared<TcpSocket>(std::move(socket))), io_timeout_(io_timeout) {
+      : clock_(&clock), socket_(std::make_shared<TcpSocket>(std::move(socket))), io_timeout_(io_timeout) {
     boost::system::error_code ignored;
     const asio::ip::tcp::endpoint endpoint = socket_->remote_endpoint(ignored);
     peer_address_ = format_host_and_port(endpoint.address().to_string(), endpoint.port());
@@ -44,9 +45,16 @@ class SocketConnection final : public Connection {
   Task<Status> start_tls(asio::ssl::context& context, std::optional<std::string> server_host, Deadline deadline) {
     tls_ = std::make_shared<TlsStream>(std::move(*socket_), context);
     socket_ = {tls_, &tls_->lowest_layer()};
-    const Status status = co_await run_with_deadline(clock_, deadline, tls_->run_handshake(std::move(server_host)));
+    const Status status = co_await run_with_deadline(*clock_, deadline, tls_->run_handshake(std::move(server_host)));
     if (status.is_ok()) co_return status;
     co_return add_context(status.get_error(), fmt::format("TLS handshake with {} failed", peer_address_));
+  }
+
+  void detach_socket() override { detached_socket_.detach_from(*socket_); }
+
+  void attach_socket(EventLoop& loop) override {
+    clock_ = &loop.get_runtime().clock;
+    *socket_ = detached_socket_.attach_to(loop.get_io_context());
   }
 
   Task<Result<Request>> read_request(Deadline deadline) override {
@@ -61,7 +69,7 @@ class SocketConnection final : public Connection {
 
   Task<Result<Response>> read_response(bool is_head_response) override {
     beast::response_parser<beast::empty_body> parser;
-    CO_ASSIGN_OR_RETURN(Fields fields, co_await read_header(parser, clock_.get_deadline(io_timeout_)));
+    CO_ASSIGN_OR_RETURN(Fields fields, co_await read_header(parser, clock_->get_deadline(io_timeout_)));
     if (is_head_response) {
       chunk_decoder_.reset();
       remaining_body_bytes_ = 0;
@@ -73,7 +81,7 @@ class SocketConnection final : public Connection {
     while (!is_body_complete()) {
       if (input_.empty()) {
         const std::size_t size = chunk_decoder_ ? chunked_read_bytes_ : std::min(kBodyReadBytes, remaining_body_bytes_);
-        CO_ASSIGN_OR_RETURN(input_, co_await read_some(size, clock_.get_deadline(io_timeout_)));
+        CO_ASSIGN_OR_RETURN(input_, co_await read_some(size, clock_->get_deadline(io_timeout_)));
         chunked_read_bytes_ = std::clamp(std::bit_ceil(2 * input_.size()), kTlsRecordBytes, kBodyReadBytes);
       }
       if (!chunk_decoder_) {
@@ -104,7 +112,7 @@ class SocketConnection final : public Connection {
       for (const Buffer& buffer : buffers) views.emplace_back(buffer.data(), buffer.size());
       CO_ASSIGN_OR_RETURN(
           std::size_t size,
-          co_await run_operation("write to", buffers, clock_.get_deadline(io_timeout_), [&](auto handler) {
+          co_await run_operation("write to", buffers, clock_->get_deadline(io_timeout_), [&](auto handler) {
             if (tls_) return tls_->async_write_some(views, std::move(handler));
             socket_->async_write_some(views, std::move(handler));
           }));
@@ -120,7 +128,7 @@ class SocketConnection final : public Connection {
     boost::system::error_code ignored;
     socket_->shutdown(TcpSocket::shutdown_send, ignored);
     minimum_rate_ = {};
-    while (clock_.get_time() < deadline && (co_await read_some(kTlsRecordBytes, deadline)).is_ok()) {
+    while (clock_->get_time() < deadline && (co_await read_some(kTlsRecordBytes, deadline)).is_ok()) {
     }
   }
 
@@ -134,13 +142,13 @@ class SocketConnection final : public Connection {
   // Cancels the operation at `check_time` if the minimum rate is required then, and at `deadline` in any case.
   // The timer repeats, because a TLS operation has several steps and a cancellation between two of them has no effect.
   void start_cancellation_timer(TimePoint check_time, Deadline deadline, TimerId& timer_id) {
-    timer_id = clock_.start_timer(std::min(check_time, deadline), [this, deadline, &timer_id] {
-      if (clock_.get_time() < deadline && !minimum_rate_.is_required()) {
-        return start_cancellation_timer(clock_.get_deadline(kRateCheckInterval), deadline, timer_id);
+    timer_id = clock_->start_timer(std::min(check_time, deadline), [this, deadline, &timer_id] {
+      if (clock_->get_time() < deadline && !minimum_rate_.is_required()) {
+        return start_cancellation_timer(clock_->get_deadline(kRateCheckInterval), deadline, timer_id);
       }
       boost::system::error_code ignored;
       socket_->cancel(ignored);
-      start_cancellation_timer(kNoDeadline, clock_.get_deadline(kCancellationInterval), timer_id);
+      start_cancellation_timer(kNoDeadline, clock_->get_deadline(kCancellationInterval), timer_id);
     });
   }
 
@@ -148,12 +156,12 @@ class SocketConnection final : public Connection {
   Task<Result<std::size_t>> run_operation(std::string_view name, BufferList buffers, Deadline deadline,
                                           Initiate initiate) {
     TimerId timer_id;
-    const TimePoint start_time = clock_.get_time();
+    const TimePoint start_time = clock_->get_time();
     const TimePoint check_time = start_time + kRateInterval - minimum_rate_.wait_duration;
     start_cancellation_timer(minimum_rate_.is_required ? check_time : kNoDeadline, deadline, timer_id);
-    const ScopeExit cancel_timer([&] { clock_.cancel_timer(timer_id); });
+    const ScopeExit cancel_timer([&] { clock_->cancel_timer(timer_id); });
     const AsioOutcome outcome = co_await await_asio_operation(std::pair(socket_, std::move(buffers)), initiate);
-    minimum_rate_.wait_duration += clock_.get_time() - start_time;
+    minimum_rate_.wait_duration += clock_->get_time() - start_time;
     minimum_rate_.transferred_bytes += outcome.byte_count;
     if (outcome.error || minimum_rate_.transferred_bytes >= kRateIntervalBytes) {
       minimum_rate_ = {std::move(minimum_rate_.is_required)};
@@ -161,7 +169,7 @@ class SocketConnection final : public Connection {
     if (!outcome.error) co_return outcome.byte_count;
     if (outcome.error == asio::error::operation_aborted) {
       co_return make_error(ErrorCode::kTimeout, "{} {} timed out{}", name, peer_address_,
-                           clock_.get_time() < deadline ? ": the peer is slow, and memory is short" : "");
+                           clock_->get_time() < deadline ? ": the peer is slow, and memory is short" : "");
     }
     co_return make_error(ErrorCode::kUnavailable, "{} {} failed: {}", name, peer_address_, outcome.error.message());
   }
@@ -218,9 +226,10 @@ class SocketConnection final : public Connection {
     co_return fields;
   }
 
-  Clock& clock_;
+  Clock* clock_;
   std::shared_ptr<TlsStream> tls_;     // Null without TLS.
   std::shared_ptr<TcpSocket> socket_;  // Shares the ownership of tls_.
+  DetachedSocket detached_socket_;
   Duration io_timeout_;
   std::string peer_address_;
   Buffer input_;  // Received and not yet parsed.
@@ -234,9 +243,9 @@ class SocketConnection final : public Connection {
 
 }  // namespace
 
-Task<Result<std::unique_ptr<Connection>>> accept_connection(Clock& clock, TcpSocket socket,
-                                                            asio::ssl::context* tls_context,
-                                                            Deadline handshake_deadline, Duration io_timeout) {
+Task<Result<std::unique_ptr<MovableConnection>>> accept_connection(Clock& clock, TcpSocket socket,
+                                                                   asio::ssl::context* tls_context,
+                                                                   Deadline handshake_deadline, Duration io_timeout) {
   auto connection = std::make_unique<SocketConnection>(clock, std::move(socket), io_timeout);
   if (tls_context != nullptr)
     CO_RETURN_IF_ERROR(co_await connection->start_tls(*tls_context, std::nullopt, handshake_deadline));

@@ -7,8 +7,8 @@
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 
-#include "base/file_descriptor.h"
 #include "io/asio_operation.h"
+#include "io/detached_socket.h"
 #include "io/frame_sender.h"
 #include "io/transport.h"
 
@@ -50,21 +50,11 @@ class FramedConnection final : public AsioConnection {
 
   Task<void> prepare_move() override {
     co_await sender_->wait_for_writes();
-    // The endpoint of a broken connection is unknown, and only its address family is needed.
-    boost::system::error_code error;
-    auto& socket = sender_->get_stream().lowest_layer();
-    detached_protocol_ = socket.local_endpoint(error).protocol();
-    if (socket.is_open()) detached_socket_ = FileDescriptor(socket.release(error));
+    detached_socket_.detach_from(sender_->get_stream().lowest_layer());
   }
 
-  // After a failure the socket is closed, which the next receive reports.
   void attach_socket(boost::asio::io_context& io_context) override {
-    boost::asio::ip::tcp::socket socket(io_context);
-    boost::system::error_code error;
-    if (detached_socket_.is_open()) socket.assign(detached_protocol_, detached_socket_.get(), error);
-    if (socket.is_open()) std::ignore = detached_socket_.release();
-    socket.non_blocking(true, error);
-    static_cast<boost::asio::ip::tcp::socket&>(sender_->get_stream().lowest_layer()) = std::move(socket);
+    static_cast<TcpSocket&>(sender_->get_stream().lowest_layer()) = detached_socket_.attach_to(io_context);
   }
 
   Task<Result<FrameSizes>> peek_frame_sizes() override {
@@ -141,8 +131,7 @@ class FramedConnection final : public AsioConnection {
   std::shared_ptr<FrameSender<Stream>> sender_;
   std::string peer_address_;
   std::string channel_binding_;
-  FileDescriptor detached_socket_;
-  boost::asio::ip::tcp detached_protocol_ = boost::asio::ip::tcp::v4();
+  DetachedSocket detached_socket_;
   Buffer prefix_ = Buffer::allocate(kPrefixBytes);
   Buffer staging_ = Buffer::allocate(kStagingBytes);
   ByteSpan staged_;

@@ -24,8 +24,9 @@ std::optional<std::string_view> get_checksum_algorithm_name(std::string_view fie
 
 Result<BodyDecoder> BodyDecoder::create(const http::Fields& fields, const Authorization& authorization,
                                         const Signer& signer, bool verifies_checksum_fields) {
-  BodyDecoder decoder(signer);
+  BodyDecoder decoder;
   RETURN_IF_ERROR(decoder.configure_framing(fields, authorization));
+  if (decoder.chunk_digest_) decoder.signer_.emplace(signer);
   for (const auto& [name, value] : fields) {
     if (name == "content-md5") RETURN_IF_ERROR(decoder.add_check(name, "md5", value));
     const std::optional<std::string_view> algorithm_name = get_checksum_algorithm_name(name);

@@ -13,12 +13,13 @@ namespace paldera::s3 {
 // checksum and signature that the client sent. The payload is unverified until finish_body() has succeeded.
 class BodyDecoder {
  public:
-  // `signer` must outlive the decoder. With `verifies_checksum_fields` false, the x-amz-checksum-* header fields
-  // describe something other than the body.
+  // With `verifies_checksum_fields` false, the x-amz-checksum-* header fields describe something other than the body.
   static Result<BodyDecoder> create(const http::Fields& fields, const Authorization& authorization,
                                     const Signer& signer, bool verifies_checksum_fields);
 
   std::optional<std::uint64_t> get_declared_size() const { return declared_size_; }
+  // Whether decode_bytes() reads every byte.
+  bool reads_payload() const { return chunk_decoder_ || !checks_.empty(); }
   Result<BufferList> decode_bytes(Buffer input);
   // Returns the verified x-amz-checksum-* fields.
   Result<http::Fields> finish_body();
@@ -30,7 +31,7 @@ class BodyDecoder {
     std::optional<std::string> expected_value;  // Unset: in the trailer.
   };
 
-  explicit BodyDecoder(const Signer& signer) : signer_(&signer) {}
+  BodyDecoder() = default;
 
   Status configure_framing(const http::Fields& fields, const Authorization& authorization);
   Status add_check(std::string field_name, std::string_view algorithm_name, std::optional<std::string_view> base64);
@@ -38,9 +39,9 @@ class BodyDecoder {
   Status verify_chunk_signature();
   Status verify_trailer() const;
 
-  const Signer* signer_;
   std::optional<http::ChunkDecoder> chunk_decoder_;
-  std::optional<Digest> chunk_digest_;  // Set if the chunks are signed.
+  std::optional<Signer> signer_;  // These two are set if the chunks are signed.
+  std::optional<Digest> chunk_digest_;
   std::string previous_signature_;
   std::vector<Check> checks_;
   std::optional<std::uint64_t> declared_size_;

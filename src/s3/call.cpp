@@ -1,6 +1,7 @@
 #include "s3/call.h"
 
 #include "base/path.h"
+#include "io/io_loops.h"
 #include "topology/datasets.h"
 
 namespace paldera::s3 {
@@ -41,17 +42,24 @@ Result<std::uint64_t> Call::parse_number(std::string_view parameter_name, std::u
 
 Task<Result<http::Fields>> Call::receive_payload(std::uint64_t max_bytes, PayloadConsumer consumer,
                                                  bool verifies_checksum_fields) {
-  CO_ASSIGN_OR_RETURN(BodyDecoder decoder,
+  CO_ASSIGN_OR_RETURN(BodyDecoder created,
                       BodyDecoder::create(get_fields(), authorization, signer, verifies_checksum_fields));
-  for (std::uint64_t size = 0; std::max(size, decoder.get_declared_size().value_or(0)) <= max_bytes;) {
+  // An I/O loop may still use it after this task was cancelled.
+  const auto decoder = std::make_shared<BodyDecoder>(std::move(created));
+  for (std::uint64_t size = 0; std::max(size, decoder->get_declared_size().value_or(0)) <= max_bytes;) {
     Result<Buffer> input = co_await exchange.read_body();
     if (!input.is_ok()) co_return translate_read_error(input.get_error());
-    if (input->empty()) co_return decoder.finish_body();
-    CO_ASSIGN_OR_RETURN(const BufferList payload, decoder.decode_bytes(*std::move(input)));
-    size += get_total_size(payload);
+    if (input->empty()) co_return decoder->finish_body();
+    const IoWork work = decoder->reads_payload() ? describe_io_work(*input) : IoWork{};
+    const auto decode = [decoder, bytes = *std::move(input)]() -> Result<Buffer> {
+      ASSIGN_OR_RETURN(const BufferList pieces, decoder->decode_bytes(bytes));
+      // Small chunks would each keep the whole input buffer alive.
+      return concatenate_buffers(pieces);
+    };
+    CO_ASSIGN_OR_RETURN(Buffer payload, co_await gateway.io_loops.run_function(work, decode));
+    size += payload.size();
     if (size > max_bytes) break;
-    // Small chunks would each keep the whole input buffer alive.
-    if (!payload.empty()) CO_RETURN_IF_ERROR(co_await consumer(concatenate_buffers(payload)));
+    if (!payload.empty()) CO_RETURN_IF_ERROR(co_await consumer(std::move(payload)));
   }
   co_return make_error(kEntityTooLarge, "the body exceeds the limit of {} bytes for this request", max_bytes);
 }

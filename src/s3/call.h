@@ -15,6 +15,7 @@ class Md5Cache;
 // What the requests of one gateway share.
 struct GatewayContext {
   Clock& clock;
+  IoLoops& io_loops;
   KeySessions& sessions;
   FeedTails& feed_tails;
   Md5Cache& md5_cache;

@@ -19,12 +19,14 @@ struct GatewayOptions {
   GatewayLimits limits;
 };
 
-// The S3 endpoint of one server. It runs on a thread of its own as a client of the site, and uses the server's thread
-// only to look up access keys and to sample its load.
+// The S3 endpoint of one server. It is a client of the site on a loop of its own, which holds all limits and budgets,
+// with as many I/O loops as the server has. It uses the server's loop only to look up access keys and to sample its
+// load.
 class Gateway {
  public:
   // Call it, and destroy the gateway, on the thread of `server_loop`. Returns once the address accepts connections.
-  static Result<std::unique_ptr<Gateway>> start(EventLoop& server_loop, KeyRing& key_ring, GatewayOptions options);
+  static Result<std::unique_ptr<Gateway>> start(EventLoop& server_loop, KeyRing& key_ring,
+                                                const GatewayOptions& options);
   virtual ~Gateway() = default;
 };
 

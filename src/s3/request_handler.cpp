@@ -32,6 +32,7 @@ RequestHandler::RequestHandler(EventLoop& loop, HandlerOptions options, KeyLooku
       read_pacer_(loop.get_runtime().clock, static_cast<double>(options.read_bytes_per_second),
                   std::move(options.get_server_load)),
       context_{.clock = loop.get_runtime().clock,
+               .io_loops = loop.get_runtime().io_loops,
                .sessions = sessions_,
                .feed_tails = feed_tails_,
                .md5_cache = md5_cache_,

@@ -39,7 +39,7 @@ class Signer {
  private:
   std::string sign_lines(std::string_view algorithm, std::string_view lines) const;
 
-  const Authorization& authorization_;
+  Authorization authorization_;
   Hmac signing_key_;
 };
 
