@@ -56,10 +56,22 @@ TEST_P(ManagerFaultTest, ManagerIsReplacedOnceAndMarkedDown) {
   host.get_clock().set_paused(false);
   site.world.get_network().heal_partitions();
   if (GetParam() == Fault::kKill) site.start_server(manager_index, site.options.map);
-  const std::uint64_t map_version = site.get_map(observer_index).version();
-  site.world.run_for(5s);
+  const pb::ClusterMap down_map = site.get_map(observer_index);
+  const auto get_entry = [&] { return site.get_map(observer_index).servers(static_cast<int>(manager_index)); };
+  // Peers that report the former process as unreachable stop only when the map has the new incarnation.
+  bool has_incarnation_update = false;
+  const TimePoint end_time = site.world.get_clock().get_deadline(5s);
+  ASSERT_TRUE(site.world.run_until(
+      [&] {
+        if (get_entry().state() != pb::SERVER_STATE_DOWN) return true;
+        has_incarnation_update =
+            get_entry().incarnation() != down_map.servers(static_cast<int>(manager_index)).incarnation();
+        return false;
+      },
+      5s));
+  site.world.run_for(end_time - site.world.get_clock().get_time());
   EXPECT_EQ(site.get_status(manager_index).servers_up(), 16);
-  EXPECT_EQ(site.get_map(observer_index).version(), map_version + 1);
+  EXPECT_EQ(site.get_map(observer_index).version(), down_map.version() + (has_incarnation_update ? 2 : 1));
   EXPECT_EQ(site.get_term(), term);
 }
 

@@ -105,6 +105,11 @@ class ModelSite {
     kill_server(index);
     Server& server = servers.at(index);
     server.fixture = std::make_unique<ServerFixture>(world, etcd, configured_map, ServerId(index + 1));
+    // A node follows its map with the addresses of its RPC client.
+    const pb::ServerInfo& info = configured_map.servers(static_cast<int>(index));
+    for (const Server& other : servers) {
+      if (other.fixture) other.fixture->get_context().rpc_client.set_addresses(ServerId(index + 1), {info.address()});
+    }
     server.service = ManagerService::create(server.fixture->get_context(), server.chunk_store, shards);
     server.service->start_service({.get_shard_summaries = [this, index] { return list_led_shards(index); },
                                    .is_reconciled = [&server] { return server.is_reconciled; }});

@@ -108,7 +108,9 @@ def test_names_that_changed_only_at_the_primary_are_not_known_at_north(create_cl
     cluster.run_command("wait", DATASET, "--remote-safe")
     cluster.cut_wan()
     cluster.run_command("rm", f"{DATASET}/replaced")
-    cluster.put_bytes(f"{DATASET}/replaced/file", b"new")
+    # North's mount would answer ENOTDIR for the new file.
+    refusal = cluster.run_command("put", "-", f"{DATASET}/replaced/file", stdin=b"new", expected_status=1)
+    assert b"until the replica site acknowledges" in refusal.stderr
     for command in ("stat", "ls"):
         cluster.run_command(command, f"{DATASET}/replaced/file", site="north", expected_status=4)
     cluster.get_bytes(f"{DATASET}/replaced/file", site="north", expected_status=4)
@@ -123,3 +125,6 @@ def test_names_that_changed_only_at_the_primary_are_not_known_at_north(create_cl
     for path in new_paths:
         cluster.run_command("wait", path, "--remote-safe")
         assert cluster.get_bytes(path, site="north") == b"content"
+    cluster.put_bytes(f"{DATASET}/replaced/file", b"new")
+    cluster.run_command("wait", f"{DATASET}/replaced/file", "--remote-safe")
+    assert cluster.get_bytes(f"{DATASET}/replaced/file", site="north") == b"new"

@@ -91,7 +91,7 @@ def test_remote_safe_files_survive_the_primary_and_failures_at_north(create_clus
         for device in (*server.flash_devices, server.capacity_devices[0]):
             destroy_device(device)
 
-    cluster.run_command("get", "-r", "--replicated-prefix", "/", tmp_path, site="north")
+    cluster.run_command("get", "-r", "--no-redirect", "--replicated-prefix", "/", tmp_path, site="north")
     assert checksums.items() <= {(entry["path"], entry["checksum"]) for entry in list_files(cluster, "north")}
     assert [path for path in checksums if not (tmp_path / path[1:]).is_file()] == []
 

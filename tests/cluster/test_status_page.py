@@ -60,7 +60,7 @@ def test_token_shows_what_its_key_can_read_until_the_key_is_revoked(lagging_clus
     metrics = wait_for_document(server, "/metrics", 'beamline="mx1"', token=token)
     assert "tomo" not in page + metrics
 
-    lagging_cluster.run_command("key", "revoke", key["access_key"])
+    lagging_cluster.run_command("key", "revoke", key["access_key"], expected_status=4)  # North is cut off.
     wait_until(lambda: fetch_document(server, "/", token)[0] == 401, "the token is refused")
 
 
