@@ -14,7 +14,7 @@ With the WAN cut and one of three files at North, `get -r`, `verify` and `manife
 
 The check waits up to 3 s for the missing events, or `get -r` of a dataset that is being written would hardly ever succeed. After the first incomplete dataset it stops waiting, and after the first timeout it stops asking, so a cut costs one timeout and not one for each dataset.
 
-During a cut a finished dataset counts as complete, unless it has restorable files or can hold datasets. It may still lack a later rename or a recovered draft.
+During a cut a dataset counts as complete if its [names are sealed](remote-safe.md#absent-names) and it has no restorable file.
 
 A manifest records the answer, because a pipeline may ignore the exit status of the export.
 

@@ -14,7 +14,15 @@
 | Make a move one event in two shards | `mv` never tells the mount that the copy and the deletion belong together. Not built |
 | Report the deletions, keep the bytes, and let an admin restore them | Chosen |
 
-The report has every restorable file, so "recent" means the retention period. A source that was purged before its target replicated is gone; that takes `admin purge`, or a backlog older than the retention period. The target's dataset or its parent is then still reported as unfinished.
+The report has every restorable file, so "recent" means the retention period. That leaves a source that is purged before its target replicates, by `admin purge` or behind a backlog older than the retention period.
+
+| Option | Result |
+|---|---|
+| Report recent purges too | Names the file, but it is gone. Not built |
+| North keeps purged bytes, or the primary purges nothing, while any older event is unreplicated | A full North is freed by purges, so it would stay full. Not built |
+| Before a purge, ask every shard for an unacknowledged file of the same size and checksum that was closed during the source's lifetime | Chosen. A false match only delays a purge. The search ends at the time of the deletion, so for an ended retention period it normally reads one event of each dataset with a backlog |
+
+A deleted copy still counts, because it may have been moved on. Only a newer file counts, so no two files hold each other back.
 
 Finishing the dataset before the restore was the first plan. It fails for a scan that was moved as a whole, because a removed dataset cannot be finished.
 

@@ -38,7 +38,16 @@ At North it took 0.093 s. `ls -r /` took 6.8 s with the directories' values and 
 
 The new bytes were stored under the old id, without an event, so North never got them. They also only had to match a CRC. A new event type for "the bytes are back" would have stopped a North of the previous version, and kept the CRC as an identity. The write is now a deletion, a close and a purge in one command, which every replicator, follower and export already handles.
 
-If North had acknowledged the lost file, it may still serve it, so the write waits for the acknowledgement of the loss. One case stays open by choice: North published the file, its acknowledgement was lost in a cut, the primary lost the bytes, and other bytes of the same size and CRC are put during that cut. North then serves the original until the WAN returns. Refusing all such writes during a cut would leave the only copy of a lost file unsaved.
+North may have the lost file and serve it. The first version waited for the acknowledgement of the loss, and only if North had acknowledged the file. That was wrong twice: the file's acknowledgement can be lost in the cut, and North keeps serving its copy after a loss, because it may be the only one.
+
+| Option | Result |
+|---|---|
+| North stops serving at the loss | Makes the only good copy unreadable although nobody may ever write the name again. Not built |
+| Delete first, and wait as for a vacated name | A refused put would remove the name, and the directory would then count as remote-safe. Not built |
+| Compare the new bytes with the recorded cell checksums | More checksums are still no identity. Not built |
+| The put announces itself with a second `lost` event and waits for its acknowledgement | Chosen. North then redirects users' reads of that file, and still serves the primary's restoration and, after a promotion, everyone |
+
+The price is that such a put fails during a cut; its message says to use another name.
 
 ## Vacated names
 
@@ -50,7 +59,9 @@ A Zarr reader probes for files that do not exist, and each probe failed during a
 
 The lookup and the test of the seal are one read at the shard. As two reads, the file and the finish could arrive between them.
 
-The argument assumes that North has what it acknowledged. A new, empty North that replays a dataset which was renamed in or created again after its finish passes through the old seal, until it applies the next event.
+The argument assumes that North has what it acknowledged. A new, empty North passes through seals that have ended since. The [comparison of the sites](site-rollback.md) gives it the event up to which it must catch up, and before that no seal counts. That event came from acknowledgements alone, so it missed the history of a promoted or standalone site, which waits for nobody; such a site now records its last rename, deletion or recovery.
+
+The completeness of a [copy](complete-copies.md) had a second definition, "finished", and so ignored an ended seal and recovered drafts. Both now use the seal. Exempting `.recovered` would have made no copy complete during a cut, so a recovery ends the seal as a rename does. The acknowledgement's own command publishes the draft: with the next check of leases, `wait` would have succeeded for up to 5 s without it. An abort with open files does not seal, or their bytes would stay invisible for a whole cut.
 
 ## Tests
 

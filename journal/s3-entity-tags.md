@@ -18,4 +18,6 @@ For the conditions:
 | Add it if the site's format was 2 when it stored the entry | A replaced replica would give old files other tags than the primary |
 | Add it if the file's event says so | Chosen. The sites differ only for files that North stored before its own upgrade |
 
+`If-Modified-Since` had the same fault: an older file that was renamed onto a name, alone or with a directory, kept the time of its close. Checking the ancestors in the gateway would have added calls to every read, and would not have fixed listings, which `aws s3 sync` compares. The shard now returns the last rename along the path, and reads the ancestors only if a directory of the dataset was renamed after the file got its name.
+
 An old tag never matches a new file, so only two files of format 1 can still share a tag. Equal bytes under two names no longer have equal ETags; `x-paldera-checksum` and the MD5 serve that comparison.

@@ -3,6 +3,9 @@
 #include "cli/commands.h"
 #include "cli/quarantine_commands.h"
 #include "cli/session.h"
+#include "client/deleted_files.h"
+#include "metadata/service/read_methods.h"
+#include "metadata/service/unreplicated_copies.h"
 #include "proto/repair.pb.h"
 #include "replication/dataset_positions.h"
 #include "topology/datasets.h"
@@ -11,9 +14,12 @@
 namespace paldera {
 namespace {
 
+constexpr Duration kCopySearchTimeout = 60s;
+
 struct AdminOptions {
   std::string path;
   bool is_confirmed = false;
+  bool is_forced = false;
 };
 
 Task<Status> purge_in_dataset(Client& client, std::string dataset_path, std::string path, std::uint64_t& purged_count) {
@@ -23,6 +29,33 @@ Task<Status> purge_in_dataset(Client& client, std::string dataset_path, std::str
   CO_ASSIGN_OR_RETURN(const pb::MutationResult result, co_await client.apply_mutation(std::move(mutation)));
   purged_count += result.affected_count();
   co_return Status{};
+}
+
+// Fails if a deleted file at or below `path` is the source of a move whose target the replica site lacks.
+Task<Status> check_moved_files(Client& client, std::string path) {
+  const ClusterView& view = client.get_view();
+  if (view.get_map().role() != pb::SITE_ROLE_PRIMARY || view.get_format_version() < 2) co_return Status{};
+  std::vector<pb::DeletedFile> files;
+  const auto check_files = [&]() -> Task<Status> {
+    const Deadline deadline = client.get_runtime().clock.get_deadline(kCopySearchTimeout);
+    CO_ASSIGN_OR_RETURN(const auto copy_paths,
+                        co_await metadata::find_unreplicated_copies(view, client.get_router(), files, path, deadline));
+    if (!copy_paths.empty()) {
+      const auto& [index, copy_path] = *copy_paths.begin();
+      co_return make_error(ErrorCode::kConflict,
+                           "{} may have been moved to {}, which is not remote-safe, so a purge would remove the only "
+                           "copy at the replica site (--force accepts that); nothing was purged",
+                           files[index].entry().path(), copy_path);
+    }
+    files.clear();
+    co_return Status{};
+  };
+  CO_RETURN_IF_ERROR(co_await visit_deleted_files(client, path, [&](pb::DeletedFile file) -> Task<Status> {
+    files.push_back(std::move(file));
+    if (files.size() < metadata::kMaxPageItemCount) co_return Status{};
+    co_return co_await check_files();
+  }));
+  co_return co_await check_files();
 }
 
 Task<Status> purge_files(Session& session, const AdminOptions& options) {
@@ -35,6 +68,7 @@ Task<Status> purge_files(Session& session, const AdminOptions& options) {
       fmt::format("Purge the deleted files at or below {}, so that they cannot be restored?", options.path),
       options.is_confirmed));
   Client& client = session.get_client();
+  if (!options.is_forced) CO_RETURN_IF_ERROR(co_await check_moved_files(client, options.path));
   const pb::SiteSettings settings = client.get_view().get_settings();
   const std::string entry_dataset(get_entry_dataset(settings, options.path));
   std::uint64_t purged_count = 0;
@@ -91,6 +125,7 @@ void add_admin_commands(Command admin) {
   Command purge = admin.add_command("purge", "End the retention of the deleted files at or below PATH");
   purge.add_argument("PATH", "Store path", store_parsed(options.path, normalize_path));
   purge.add_flag("-y,--yes", "Do not ask for confirmation", options.is_confirmed);
+  purge.add_flag("--force", "Also purge files whose copy in another dataset is not remote-safe", options.is_forced);
   purge.set_client_action([&options](Session& session) { return purge_files(session, options); });
 
   Command record_lost =

@@ -19,7 +19,7 @@ struct ListingOptions {
 // The states of the datasets that a listing has met, as this site has them.
 class DatasetStates {
  public:
-  explicit DatasetStates(StoreReader& reader) : reader_(reader) {}
+  explicit DatasetStates(Session& session) : session_(session), reader_(session.get_reader()) {}
 
   // The dataset that `entry` is, or else the one that holds it.
   std::string get_dataset_path(const pb::Entry& entry) const {
@@ -39,13 +39,14 @@ class DatasetStates {
       co_return states_[dataset_path] = std::nullopt;
     }
     CO_RETURN_IF_ERROR(response);
-    // A dataset that was created again keeps its tombstone until its first event.
-    const pb::DatasetState state = response->dataset().state();
-    co_return states_[dataset_path] = state == pb::DATASET_STATE_REMOVED ? pb::DATASET_STATE_OPEN : state;
+    co_return record_state(dataset_path, response->dataset().state());
   }
 
   // Reads the states of the datasets among `page` concurrently. read_state() reports any error.
   Task<void> prefetch_states(const pb::ListDirectory::Response& page) {
+    if (session_.has_client() && session_.get_client().get_view().get_format_version() >= 2) {
+      co_await prefetch_by_shard(page);
+    }
     std::vector<Task<Result<std::optional<pb::DatasetState>>>> reads;
     for (const pb::Entry& entry : page.entries()) {
       if (get_dataset_path(entry) == entry.path()) reads.push_back(read_state(entry));
@@ -56,7 +57,40 @@ class DatasetStates {
 
  private:
   static constexpr std::size_t kMaxConcurrentReadCount = 16;
+  static constexpr Duration kPrefetchTimeout = 10s;
 
+  // A dataset that was created again keeps its tombstone until its first event.
+  std::optional<pb::DatasetState> record_state(const std::string& dataset_path, pb::DatasetState state) {
+    return states_[dataset_path] = state == pb::DATASET_STATE_REMOVED ? pb::DATASET_STATE_OPEN : state;
+  }
+
+  Task<void> prefetch_by_shard(const pb::ListDirectory::Response& page) {
+    std::map<ShardId, pb::ReadEvents::Request> requests;
+    for (const pb::Entry& entry : page.entries()) {
+      if (get_dataset_path(entry) != entry.path()) continue;
+      const ShardId shard_id = get_dataset_shard(reader_.get_settings(), entry.path());
+      pb::ReadEvents::Request& request = requests[shard_id];
+      request.set_shard_id(to_integer(shard_id));
+      request.set_dataset_path(std::string(get_parent_path(entry.path())));
+      request.add_child_names(std::string(get_base_name(entry.path())));
+    }
+    std::vector<Task<Status>> calls;
+    calls.reserve(requests.size());
+    for (auto& [shard_id, request] : requests) calls.push_back(read_shard_states(std::move(request)));
+    co_await wait_for_all(std::move(calls));
+  }
+
+  Task<Status> read_shard_states(pb::ReadEvents::Request request) {
+    Client& client = session_.get_client();
+    CO_ASSIGN_OR_RETURN(const auto response, co_await client.get_router().call_leader<pb::ReadEvents>(
+                                                 request, client.get_runtime().clock.get_deadline(kPrefetchTimeout)));
+    for (int index = 0; index < std::min(response.child_names_size(), response.child_states_size()); ++index) {
+      record_state(join_path(request.dataset_path(), response.child_names(index)), response.child_states(index));
+    }
+    co_return Status{};
+  }
+
+  Session& session_;
   StoreReader& reader_;
   std::map<std::string, std::optional<pb::DatasetState>> states_;
 };
@@ -129,7 +163,7 @@ Task<Status> run_ls(Session& session, const ListingOptions& options) {
   if (options.lists_deleted_files) co_return co_await list_deleted_files(session, options);
   StoreReader& client = session.get_reader();
   CO_ASSIGN_OR_RETURN(pb::Entry root, co_await client.look_up_entry(options.path));
-  DatasetStates states(client);
+  DatasetStates states(session);
   CO_ASSIGN_OR_RETURN(const std::optional<pb::DatasetState> state, co_await states.read_state(root));
   if (state == pb::DATASET_STATE_ABORTED) print_aborted_notice(states.get_dataset_path(root));
   if (root.type() != pb::ENTRY_TYPE_DIRECTORY) co_return co_await print_entry(session, states, std::move(root));
@@ -151,7 +185,7 @@ Task<Status> run_stat(Session& session, const ListingOptions& options) {
   StoreReader& client = session.get_reader();
   CO_ASSIGN_OR_RETURN(pb::Entry entry, co_await client.look_up_entry(options.path));
   entry.set_is_remote_safe(co_await client.compute_remote_safety(entry));
-  DatasetStates states(client);
+  DatasetStates states(session);
   CO_ASSIGN_OR_RETURN(const std::optional<pb::DatasetState> state, co_await states.read_state(entry));
   JsonObject json = describe_entry(entry, state);
   std::string text;

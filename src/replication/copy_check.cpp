@@ -4,7 +4,6 @@
 #include "client/dataset_copy.h"
 #include "client/deleted_files.h"
 #include "rpc/conversions.h"
-#include "topology/datasets.h"
 
 namespace paldera {
 namespace {
@@ -21,15 +20,14 @@ Task<Result<pb::Dataset>> read_primary_dataset(SiteClients& clients, std::string
   co_return co_await read_local_dataset(*peer_client, std::move(dataset_path));
 }
 
-// A dataset that has ended can still gain child datasets and restored files.
+// A sealed dataset can still gain restored files.
 Task<Status> check_without_primary(Client& client, pb::Dataset dataset) {
   const std::string& path = dataset.path();
   const Error error = make_error(ErrorCode::kPrimaryUnreachable,
                                  "dataset {} may be incomplete: the primary site is unreachable, and this site has "
                                  "its events up to sequence {}",
                                  path, dataset.last_sequence());
-  const bool has_ended = dataset.state() == pb::DATASET_STATE_FINISHED || dataset.state() == pb::DATASET_STATE_ABORTED;
-  if (!has_ended || get_path_depth(path) < get_dataset_depth(client.get_settings(), path)) co_return error;
+  if (!dataset.is_sealed()) co_return error;
   co_return co_await visit_deleted_files(client, path, [&](pb::DeletedFile) -> Task<Status> { co_return error; });
 }
 

@@ -6,6 +6,7 @@
 #include "base/path.h"
 #include "proto/replication.pb.h"
 #include "s3/errors.h"
+#include "s3/object_metadata.h"
 
 namespace paldera::s3 {
 namespace {
@@ -31,7 +32,7 @@ bool LinkTrail::is_cyclic(std::string_view path) const {
 }
 
 UnixSeconds LinkTrail::get_last_modified(const pb::Entry& file) const {
-  return to_unix_seconds(std::max(file.creation_unix_ns(), creation_unix_ns));
+  return std::max(s3::get_last_modified(file), last_modified);
 }
 
 Task<Result<pb::Entry>> LinkResolver::resolve_path(std::string path, LinkTrail& trail) {
@@ -44,7 +45,7 @@ Task<Result<pb::Entry>> LinkResolver::resolve_link(pb::Entry link, LinkTrail& tr
   }
   const std::string parent(get_parent_path(link.path()));
   trail.directories.push_back(parent);
-  trail.creation_unix_ns = std::max(trail.creation_unix_ns, link.creation_unix_ns());
+  trail.last_modified = trail.get_last_modified(link);
   trail.is_remote_safe = trail.is_remote_safe && link.is_remote_safe();
   const std::string& target = link.symlink_target();
   Result<pb::Entry> entry = co_await resolve_relative_path(target.starts_with('/') ? "/" : parent, target, trail);

@@ -10,7 +10,7 @@ namespace paldera::s3 {
 // The symbolic links that were followed to reach an entry.
 struct LinkTrail {
   std::vector<std::string> directories;  // The parent of each link.
-  std::int64_t creation_unix_ns = 0;     // Of the newest link.
+  UnixSeconds last_modified;             // Of the newest link.
   bool is_remote_safe = true;            // All links are.
 
   bool has_links() const { return !directories.empty(); }

@@ -20,7 +20,10 @@ std::optional<pb::Attributes> plan_metadata_change(const pb::Attributes& current
 
 EntityTag get_entity_tag(const pb::Entry& entry);
 // The time of the close.
-inline UnixSeconds get_last_modified(const pb::Entry& entry) { return to_unix_seconds(entry.creation_unix_ns()); }
+// Since when `entry` has been at its path.
+inline UnixSeconds get_last_modified(const pb::Entry& entry) {
+  return to_unix_seconds(std::max(entry.creation_unix_ns(), entry.binding_unix_ns()));
+}
 // ETag, sequence number, checksum and replication status. `role` is that of the site which returned the entry.
 http::Fields describe_object(const pb::Entry& entry, pb::SiteRole role);
 

@@ -159,6 +159,17 @@ def test_every_report_shows_the_state_of_a_dataset(cluster, dataset, tmp_path):
     assert {entry["path"]: entry["dataset_state"] for entry in datasets} == states | {proposal: "open"}
 
 
+def test_ls_shows_the_state_of_each_dataset_in_every_shard(cluster, dataset):
+    proposal = dataset.rpartition("/")[0]
+    expected_states = {f"{proposal}/{index}": ("open", "finished", "aborted")[index % 3] for index in range(18)}
+    for path, state in expected_states.items():
+        cluster.run_command("mkdir", "-p", path)
+        if state != "open":
+            cluster.run_command("finish", path, *(["--aborted"] if state == "aborted" else []))
+    entries = cluster.run_json_lines_command("ls", proposal)
+    assert {entry["path"]: entry["dataset_state"] for entry in entries} == expected_states
+
+
 def test_deleted_files_are_listed_and_restored_across_datasets(cluster, dataset, tmp_path):
     proposal = os.path.dirname(dataset)
     contents = {f"scan/d{index % 3}/f{index}": b"%d" % index for index in range(600)} | {"top": b"", "scan-2/f": b"2"}

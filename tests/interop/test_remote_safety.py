@@ -120,3 +120,20 @@ def test_reader_that_probes_for_optional_files_works_at_north(cluster):
         with expect_error(errno.EHOSTUNREACH):
             mount.get_path(f"{dataset}/.recovered").stat()
     cluster.run_command("mv", f"{dataset}/volume.zarr/c/1", f"{dataset}/volume.zarr/c/2", expected_status=1)
+
+
+def test_purge_refuses_the_source_of_a_move_whose_target_is_not_remote_safe(cluster):
+    source, target = (make_dataset_path() + "/frame" for _ in range(2))
+    cluster.put_bytes(source, b"moved bytes")
+    cut_wan_when_remote_safe(cluster)
+    cluster.put_bytes(target, b"moved bytes")
+    cluster.run_command("rm", source)
+    message = cluster.run_command("admin", "purge", source, "--yes", expected_status=1).stderr.decode()
+    assert f"{source} may have been moved to {target}" in message
+    assert cluster.run_json_command("admin", "purge", source, "--yes", "--force")["purged_count"] == 1
+
+    # A copy that the same command purges holds nothing back.
+    cluster.put_bytes(source + "2", b"moved bytes")
+    cluster.run_command("rm", target, source + "2")
+    cluster.run_command("admin", "purge", target, "--yes", expected_status=1)
+    assert cluster.run_json_command("admin", "purge", "/", "--yes")["purged_count"] >= 2

@@ -3,6 +3,7 @@
 import base64
 import hashlib
 import random
+import time
 import zlib
 
 import pytest
@@ -248,3 +249,26 @@ def test_mount_and_gateway_read_the_files_of_each_other(gateway):
         mount.get_path(dataset + "/written").write_bytes(content)
         response = gateway.send_request("GET", dataset + "/written")
     assert (response.body, response.headers["ETag"].split("-")[:2]) == (content, tag.split("-")[:2])
+
+
+def test_last_modified_advances_when_an_older_file_takes_a_name(gateway):
+    client, dataset = gateway.create_boto3_client(), make_dataset_path()
+    names = ("file", "directory/sub/file", "restored")
+    for name in ("old file", "old directory/sub/file", "old", "unchanged/file"):
+        gateway.cluster.put_bytes(f"{dataset}/{name}", b"older")
+    gateway.cluster.run_command("mv", f"{dataset}/old", f"{dataset}/restored")
+    gateway.cluster.run_command("rm", f"{dataset}/restored")
+    gateway.cluster.put_bytes(f"{dataset}/newer", b"newer")
+    condition = {"if-modified-since": gateway.send_request("HEAD", f"{dataset}/newer").headers["Last-Modified"]}
+    time.sleep(1.1)  # HTTP dates have whole seconds.
+    for name in ("file", "directory"):
+        gateway.cluster.run_command("mv", f"{dataset}/old {name}", f"{dataset}/{name}")
+    gateway.cluster.run_command("restore", f"{dataset}/restored")
+
+    assert gateway.send_request("GET", f"{dataset}/unchanged/file", headers=condition).status == 304
+    listing = client.list_objects_v2(Bucket=BUCKET, Prefix=get_object_key(dataset) + "/")["Contents"]
+    listed_times = {item["Key"]: item["LastModified"] for item in listing}
+    for path in (f"{dataset}/{name}" for name in names):
+        assert gateway.send_request("GET", path, headers=condition).status == 200, path
+        key = get_object_key(path)
+        assert listed_times[key] == client.head_object(Bucket=BUCKET, Key=key)["LastModified"]

@@ -161,6 +161,36 @@ TEST_F(RemoteSafetyTest, LostFileThatNorthHasAcceptsNoBytesDuringACut) {
   EXPECT_TRUE(has_error(run_task(primary_->put_file("/a/p/d/f", new_bytes_)), ErrorCode::kNameNotReleased));
 }
 
+TEST_F(RemoteSafetyTest, LostFileWhoseAcknowledgementWasLostAcceptsNoBytesDuringACut) {
+  const pb::Entry lost = require_value(run_task(primary_->put_file("/a/p/d/f", old_bytes_)));
+  cut_wan_when_remote_safe();
+  require_task(acknowledge_position(*connect_as_server(cluster_.get_primary()), "/a/p/d", 0, 0, true));
+  record_lost_file(lost);
+  EXPECT_TRUE(has_error(run_task(primary_->put_file("/a/p/d/f", new_bytes_)), ErrorCode::kNameNotReleased));
+}
+
+TEST_F(RemoteSafetyTest, NorthStopsServingALostFileBeforeOtherBytesTakeItsName) {
+  const auto cut_wan_after_replication = [&] {
+    cluster_.set_wan_cut(false);
+    ASSERT_TRUE(cluster_.wait_for_status(
+        cluster_.get_primary(), [](const pb::SiteStatus& status) { return status.backlog_event_count() == 0; }));
+    cluster_.set_wan_cut(true);
+  };
+  const pb::Entry lost = require_value(run_task(primary_->put_file("/a/p/d/f", old_bytes_)));
+  wait_until_remote_safe("/");
+  record_lost_file(lost);
+  cut_wan_after_replication();
+  EXPECT_TRUE(has_error(run_task(primary_->put_file("/a/p/d/f", new_bytes_)), ErrorCode::kNameNotReleased));
+  EXPECT_EQ(read_at_north("/a/p/d/f").as_string_view(), old_bytes_.as_string_view());
+
+  cut_wan_after_replication();
+  require_task(primary_->put_file("/a/p/d/f", new_bytes_));
+  EXPECT_TRUE(has_error(run_task(north_->open_file("/a/p/d/f", RedirectPolicy::kRefuse)), ErrorCode::kNotReplicated));
+  EXPECT_TRUE(has_error(run_task(north_->open_file_by_id("/a/p/d", lost.sequence())), ErrorCode::kNotReplicated));
+  heal_wan();
+  EXPECT_EQ(read_at_north("/a/p/d/f").as_string_view(), new_bytes_.as_string_view());
+}
+
 TEST_F(RemoteSafetyTest, VacatedNameAcceptsEqualBytesButNotAnEqualChecksum) {
   ASSERT_EQ(compute_checksum(old_bytes_), compute_checksum(new_bytes_));
   require_task(primary_->put_file("/a/p/d/f", old_bytes_));
@@ -200,10 +230,10 @@ TEST_F(RemoteSafetyTest, NorthKnowsWhichNamesAFinishedDatasetCannotGain) {
   require_task(primary_->remove_directory("/a/p/d/t"));
   for (const char* path : {"/a/p/d", "/a/p"}) require_task(primary_->finish_dataset(path, false));
   cut_wan_when_remote_safe();
-  for (const char* path : {"/a/p/d/absent", "/a/p/d/s/absent", "/a/p/d/s/f/below", "/a/p/d/u/v"}) {
+  for (const char* path : {"/a/p/d/absent", "/a/p/d/s/absent", "/a/p/d/s/f/below", "/a/p/d/u/v", "/a/p/d/.recovered"}) {
     EXPECT_TRUE(has_error(look_up_at_north(path), ErrorCode::kNotFound)) << path;
   }
-  for (const char* path : {"/a/p/d/t", "/a/p/d/t/deleted", "/a/p/d/.recovered/f", "/a/p/open/g", "/a/p/new"}) {
+  for (const char* path : {"/a/p/d/t", "/a/p/d/t/deleted", "/a/p/open/g", "/a/p/new"}) {
     EXPECT_TRUE(has_error(look_up_at_north(path), ErrorCode::kPrimaryUnreachable)) << path;
   }
   require_task(restore_file("/a/p/d/t/deleted"));

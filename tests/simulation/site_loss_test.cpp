@@ -26,11 +26,21 @@ class SiteLossTest : public ReplicationFixture {
     return require_value(run_task(list_surviving_datasets(*north_, response.map_version())));
   }
 
-  Status check_copy_at_north(const std::string& dataset_path) {
+  Status check_copy(Client& client, const std::string& dataset_path) {
     pb::CheckDatasetCopy::Request request;
     request.set_dataset_path(dataset_path);
-    ASSIGN_OR_RETURN(const auto response, run_task(check_dataset_copy(*north_, request)));
+    ASSIGN_OR_RETURN(const auto response, run_task(check_dataset_copy(client, request)));
     return from_proto(response.incompleteness());
+  }
+  Status check_copy_at_north(const std::string& dataset_path) { return check_copy(*north_, dataset_path); }
+
+  // Returns a file that has bytes, and whose dataset has been finished before the shard knew of it.
+  std::unique_ptr<FileWriter> finish_with_open_file(Client& client, const std::string& dataset_path) {
+    put_file(dataset_path + "/first", 0, &client);
+    auto writer = require_value(run_task(client.create_file(dataset_path + "/open", {})));
+    EXPECT_TRUE(is_ok(run_task(writer->append_data(Buffer::copy_from("bytes")))));
+    EXPECT_TRUE(is_ok(run_task(client.finish_dataset(dataset_path, false))));
+    return writer;
   }
 
   std::set<std::string> list_deleted_paths_at_north() {
@@ -101,6 +111,58 @@ TEST_F(SiteLossTest, NorthCallsOnlyAWholeDatasetComplete) {
   EXPECT_TRUE(is_ok(check_copy_at_north("/a/p/new")));
 }
 
+TEST_F(SiteLossTest, DatasetWhoseSealHasEndedIsNotCompleteDuringACut) {
+  put_file("/a/p/d/old", 1000);
+  ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/a/p/d", false))));
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  EXPECT_TRUE(has_error(run_task(primary_->rename_entry("/a/p/d/old", "/a/p/d/new")), ErrorCode::kNameNotReleased));
+  EXPECT_TRUE(is_ok(check_copy_at_north("/a/p/d")));
+  cluster_.set_wan_cut(false);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  ASSERT_TRUE(is_ok(run_task(primary_->rename_entry("/a/p/d/old", "/a/p/d/new"))));
+  EXPECT_TRUE(has_error(check_copy_at_north("/a/p/d"), ErrorCode::kPrimaryUnreachable));
+}
+
+TEST_F(SiteLossTest, SealedDatasetGainsARecoveredFileOnlyAfterNorthKnows) {
+  const std::unique_ptr<FileWriter> connected_writer = finish_with_open_file(*primary_, "/a/p/connected");
+  EXPECT_TRUE(has_error(run_task(connected_writer->close_file()), ErrorCode::kDatasetFinished));
+  EXPECT_TRUE(is_ok(run_task(primary_->look_up_entry("/a/p/connected/.recovered/open"))));
+
+  const std::unique_ptr<FileWriter> writer = finish_with_open_file(*primary_, "/a/p/d");
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  EXPECT_TRUE(has_error(run_task(writer->close_file()), ErrorCode::kDatasetFinished));
+  world_.run_for(2min);
+  EXPECT_TRUE(is_ok(check_copy_at_north("/a/p/d")));
+  EXPECT_TRUE(has_error(run_task(primary_->look_up_entry("/a/p/d/.recovered")), ErrorCode::kNotFound));
+
+  cluster_.set_wan_cut(false);
+  wait_until_remote_safe("/a/p/d");
+  cluster_.set_wan_cut(true);
+  EXPECT_EQ(require_value(run_task(north_->look_up_entry("/a/p/d/.recovered/open"))).size(), 5);
+  EXPECT_TRUE(is_ok(check_copy_at_north("/a/p/d")));
+}
+
+TEST_F(SiteLossTest, DatasetThatWasAbortedWithAnOpenFileIsCompleteOnlyAfterItsRecovery) {
+  const auto writer = require_value(run_task(primary_->create_file("/a/p/d/open", {})));
+  writer->keep_draft_current([] {});
+  ASSERT_TRUE(is_ok(run_task(writer->append_data(Buffer::copy_from("bytes")))));
+  world_.run_for(2s);
+  ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/a/p/d", true))));
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  EXPECT_TRUE(has_error(run_task(writer->close_file()), ErrorCode::kDatasetFinished));
+  EXPECT_TRUE(is_ok(run_task(primary_->look_up_entry("/a/p/d/.recovered/open"))));
+  EXPECT_TRUE(has_error(check_copy_at_north("/a/p/d"), ErrorCode::kPrimaryUnreachable));
+  EXPECT_TRUE(has_error(run_task(north_->look_up_entry("/a/p/d/.recovered/open")), ErrorCode::kPrimaryUnreachable));
+  cluster_.set_wan_cut(false);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  EXPECT_TRUE(is_ok(check_copy_at_north("/a/p/d")));
+}
+
 TEST_F(SiteLossTest, DatasetOfWhichNorthHasOnlyTheEntryIsReportedAndUnknown) {
   put_file("/a/p/retaken/a", 1000);
   ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/a/p/retaken/a"))));
@@ -145,6 +207,38 @@ TEST_F(SiteLossTest, PurgesAreSuspendedUntilTheOperatorResumesThem) {
   EXPECT_THAT(list_deleted_paths_at_north(), testing::ElementsAre("/a/p/d/deleted"));
   ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::ResumePurges>({}))));
   world_.run_for(5s);
+  EXPECT_THAT(list_deleted_paths_at_north(), testing::IsEmpty());
+}
+
+// An unreadable file holds the target's dataset back.
+TEST_F(SiteLossTest, SourceOfAMoveIsPurgedOnlyWhenNorthHasItsTarget) {
+  const auto put_bytes = [&](const std::string& path, std::string_view bytes) {
+    ASSERT_TRUE(is_ok(run_task(primary_->put_file(path, Buffer::copy_from(bytes)))));
+  };
+  put_bytes("/a/p/source/moved", "first");
+  put_bytes("/a/p/source/moved twice", "second");
+  put_bytes("/a/p/source/deleted", "third");
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  const pb::Entry unreadable = put_file("/a/p/target/unreadable", 1000);
+  destroy_stored_data(cluster_.get_primary());
+  put_bytes("/a/p/target/moved", "first");
+  put_bytes("/a/p/between/moved twice", "second");
+  for (const char* name : {"moved", "moved twice", "deleted"}) {
+    ASSERT_TRUE(is_ok(run_task(primary_->delete_file(fmt::format("/a/p/source/{}", name)))));
+  }
+  put_bytes("/a/p/target/moved twice", "second");
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/a/p/between/moved twice"))));
+  cluster_.set_wan_cut(false);
+  world_.run_for(3 * kRetention);
+  EXPECT_THAT(list_deleted_paths_at_north(),
+              testing::ElementsAre("/a/p/between/moved twice", "/a/p/source/moved", "/a/p/source/moved twice"));
+
+  pb::Mutation loss;
+  loss.set_dataset_path("/a/p/target");
+  loss.mutable_record_lost_file()->set_file_id(unreadable.sequence());
+  ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(loss))));
+  world_.run_for(kRetention);
   EXPECT_THAT(list_deleted_paths_at_north(), testing::IsEmpty());
 }
 
@@ -216,6 +310,27 @@ TEST_F(SiteLossTest, EmptySiteIsFilledFromThePromotedSurvivor) {
   for (Client* client : {primary_.get(), north_.get()}) {
     EXPECT_TRUE(has_error(run_task(client->look_up_entry("/a/p/open/unreplicated")), ErrorCode::kPrimaryUnreachable));
   }
+}
+
+// The new replica stops at the unreadable recovered file, after a finish whose seal ended without an announcement.
+TEST_F(SiteLossTest, NewReplicaDoesNotTrustASealThatHasEndedSince) {
+  lose_primary();
+  EXPECT_TRUE(has_error(run_task(finish_with_open_file(*north_, "/a/p/d")->close_file()), ErrorCode::kDatasetFinished));
+  ASSERT_TRUE(is_ok(run_task(north_->rename_entry("/a/p/d/first", "/a/p/d/renamed"))));
+  destroy_stored_data(cluster_.get_north());
+  restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, true);
+  restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
+  cluster_.set_wan_cut(false);
+  world_.run_for(30s);
+  Client& replica = *primary_;
+  ASSERT_EQ(require_value(run_task(read_dataset(replica, "/a/p/d"))).state(), pb::DATASET_STATE_FINISHED);
+
+  EXPECT_TRUE(has_error(run_task(replica.look_up_entry("/a/p/d/renamed")), ErrorCode::kNotReplicated));
+  pb::ResolveAtPrimary::Request request;
+  request.set_path("/a/p/d/renamed");
+  EXPECT_TRUE(is_ok(run_task(replica.call_site<pb::ResolveAtPrimary>(request))));
+  cluster_.set_wan_cut(true);
+  EXPECT_TRUE(has_error(check_copy(replica, "/a/p/d"), ErrorCode::kPrimaryUnreachable));
 }
 
 TEST_F(SiteLossTest, EmptyReplacementOfNorthIsFilledAgain) {

@@ -10,6 +10,7 @@ class DatasetLifecycle {
  public:
   explicit DatasetLifecycle(ShardRouter& router) : router_(router) {}
 
+  ShardRouter& get_router() const { return router_; }
   // Gives the dataset a live record, on behalf of `principal`. Unless `creates_entry` is set, its parent must already
   // have its entry.
   Task<Status> ensure_dataset(ShardSession& session, const Principal& principal, std::string path, bool creates_entry,

@@ -106,15 +106,25 @@ Task<Result<pb::RenewDrafts::Response>> serve_renew_drafts(ShardSession& session
   // A renewal at a deposed leader would let the lease run out at its successor.
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
   std::vector<std::uint64_t> ended_ids;
+  std::set<std::string> ended_datasets;
   for (const std::uint64_t draft_id : request.draft_ids()) {
     const auto draft = read_record<pb::DraftRecord>(session.get_state(), make_key(Table::kDraft, draft_id));
     if (!draft || draft->key_id() != get_key_id(*call.principal)) continue;
     session.draft_renewal_times[draft_id] =
         session.get_clock().get_time() - (request.ends_leases() ? kDraftLease : Duration{});
-    if (request.ends_leases()) ended_ids.push_back(draft_id);
+    if (!request.ends_leases()) continue;
+    ended_ids.push_back(draft_id);
+    ended_datasets.insert(draft->dataset_path());
   }
   // Before the response, so that a wait for the replica site that follows a failed close covers the recovered file.
   CO_RETURN_IF_ERROR(co_await DraftLeases(session).expire_due_drafts(std::move(ended_ids), call.deadline));
+  const TimePoint now = session.get_clock().get_time();
+  const Deadline recovery_deadline = now + std::min(session.get_failure_timeout(), (call.deadline - now) / 2);
+  for (const std::string& path : ended_datasets) {
+    while (!session.read_dataset(path).value_or(pb::DatasetRecord{}).deferred_recoveries().empty() &&
+           co_await session.wait_for_dataset_change(path, recovery_deadline)) {
+    }
+  }
   co_return pb::RenewDrafts::Response{};
 }
 

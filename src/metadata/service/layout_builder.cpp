@@ -67,6 +67,11 @@ Result<pb::Layout> LayoutBuilder::build_file_layout(const LocatedFile& file, std
   }
   const pb::Inode& inode = file.creation.inode();
   if (!inode.has_content()) return pb::Layout{};
+  if (file.record.rewrite_announcement_sequence() != 0 && session_.get_role() == pb::SITE_ROLE_REPLICA &&
+      !principal_.is_server()) {
+    return make_error(ErrorCode::kNotReplicated, "'{}' was lost at the primary site, which may have replaced it",
+                      file.path);
+  }
   return build_layout(inode.content(), file.record.entry().size(), offset, max_extent_count);
 }
 

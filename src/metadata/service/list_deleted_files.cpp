@@ -63,12 +63,7 @@ class DeletedFileScan {
   void add_file(const DatasetReader& reader, std::uint64_t file_id) {
     const Result<LocatedFile> file = reader.find_file(file_id);
     if (!file.is_ok()) return;
-    pb::DeletedFile& deleted_file = *response_.add_files();
-    *deleted_file.mutable_entry() = file->record.entry();
-    deleted_file.mutable_entry()->set_path(file->path);
-    deleted_file.set_deletion_sequence(file->creation.inode().deletion().sequence());
-    deleted_file.set_deletion_unix_ns(file->creation.inode().deletion().time_unix_ns());
-    size_bytes_ += deleted_file.ByteSizeLong();
+    size_bytes_ += (*response_.add_files() = describe_deleted_file(*file)).ByteSizeLong();
   }
 
   const ShardSession& session_;
@@ -80,6 +75,15 @@ class DeletedFileScan {
 };
 
 }  // namespace
+
+pb::DeletedFile describe_deleted_file(const LocatedFile& file) {
+  pb::DeletedFile deleted_file;
+  *deleted_file.mutable_entry() = file.record.entry();
+  deleted_file.mutable_entry()->set_path(file.path);
+  deleted_file.set_deletion_sequence(file.creation.inode().deletion().sequence());
+  deleted_file.set_deletion_unix_ns(file.creation.inode().deletion().time_unix_ns());
+  return deleted_file;
+}
 
 Task<Result<pb::ListDeletedFiles::Response>> serve_list_deleted_files(ShardSession& session, const CallContext& call,
                                                                       pb::ListDeletedFiles::Request request) {

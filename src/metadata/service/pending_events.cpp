@@ -5,12 +5,13 @@
 #include "base/path.h"
 #include "metadata/service/authorization.h"
 #include "metadata/service/read_methods.h"
+#include "metadata/service/sliced_scanner.h"
+#include "metadata/service/unreplicated_copies.h"
 #include "topology/datasets.h"
 
 namespace paldera::metadata {
 namespace {
 
-constexpr std::size_t kScanSliceKeyCount = 1024;
 constexpr std::size_t kMaxIndexedDirectoryCount = 65536;
 
 // The directories below the dataset's root that hold the event's paths, or the root for an event of the whole dataset.
@@ -42,7 +43,7 @@ void add_target(const pb::DatasetRecord& record, std::uint64_t sequence, pb::Pen
 class PendingEventFinder::Search {
  public:
   Search(ShardSession& session, Deadline deadline, std::shared_ptr<DirectoryIndex>& cached_index)
-      : session_(session), deadline_(deadline), cached_index_(cached_index) {}
+      : session_(session), scanner_(session, deadline), cached_index_(cached_index) {}
 
   Task<Status> search_path(std::string path, pb::PendingEvents& pending) {
     const pb::SiteSettings& settings = session_.get_settings();
@@ -62,7 +63,7 @@ class PendingEventFinder::Search {
     if (path != "/") add_dataset(session_.read_dataset(path).value_or(pb::DatasetRecord{}));
     if (is_shallow_dataset(session_.get_settings(), path)) {
       const std::string prefix = make_key(Table::kDataset, path, path == "/" ? "" : "/");
-      CO_RETURN_IF_ERROR(co_await scan_in_slices(prefix, get_prefix_end(prefix), [&](std::string_view value) {
+      CO_RETURN_IF_ERROR(co_await scan_values(prefix, get_prefix_end(prefix), [&](std::string_view value) {
         add_dataset(parse_record<pb::DatasetRecord>(value));
       }));
     }
@@ -101,7 +102,7 @@ class PendingEventFinder::Search {
     std::vector<std::string>& lost_paths = position->second;
     if (is_new) {
       const std::string prefix = make_key(Table::kEntry, record.dataset_id());
-      CO_RETURN_IF_ERROR(co_await scan_in_slices(prefix, get_prefix_end(prefix), [&](std::string_view value) {
+      CO_RETURN_IF_ERROR(co_await scan_values(prefix, get_prefix_end(prefix), [&](std::string_view value) {
         const auto entry = parse_record<pb::EntryRecord>(value);
         if (!may_lack_remote_copy(entry)) return;
         const auto file = DatasetReader(session_.get_state(), record).find_file(entry.entry().sequence());
@@ -140,9 +141,9 @@ class PendingEventFinder::Search {
         index->end_digest = event.digest();
       }
     };
-    CO_RETURN_IF_ERROR(co_await scan_in_slices(
-        make_key(Table::kEvent, record.dataset_id(), index->end_sequence + 1),
-        make_key(Table::kEvent, record.dataset_id(), dataset.last_sequence() + 1), visit_event));
+    CO_RETURN_IF_ERROR(co_await scan_values(make_key(Table::kEvent, record.dataset_id(), index->end_sequence + 1),
+                                            make_key(Table::kEvent, record.dataset_id(), dataset.last_sequence() + 1),
+                                            visit_event));
     co_return last_change;
   }
 
@@ -158,28 +159,18 @@ class PendingEventFinder::Search {
     return cached_index_;
   }
 
-  // Visits the values of a key range, and lets the event loop run in between.
-  Task<Status> scan_in_slices(std::string begin, std::string end, std::function<void(std::string_view)> visitor) {
-    while (true) {
-      std::optional<std::string> resume_key;
-      session_.get_state().scan_range(begin, end, [&](std::string_view key, std::string_view value) {
-        visitor(value);
-        if (++scanned_key_count_ % kScanSliceKeyCount == 0) resume_key = get_key_successor(key);
-        return !resume_key;
-      });
-      if (!resume_key || *resume_key >= end) co_return Status{};
-      begin = std::move(*resume_key);
-      co_await yield_execution();
-      CO_RETURN_IF_ERROR(session_.check_active());
-      if (session_.get_clock().get_time() >= deadline_) co_return Error{ErrorCode::kTimeout, "deadline exceeded"};
-    }
+  Task<Status> scan_values(std::string begin, std::string end, std::function<void(std::string_view)> visitor) {
+    return scanner_.scan_range(std::move(begin), std::move(end),
+                               [visitor = std::move(visitor)](std::string_view, std::string_view value) {
+                                 visitor(value);
+                                 return true;
+                               });
   }
 
   ShardSession& session_;
-  Deadline deadline_;
+  SlicedScanner scanner_;
   std::shared_ptr<DirectoryIndex>& cached_index_;
   std::map<std::uint64_t, std::vector<std::string>> lost_paths_;  // By dataset id.
-  std::size_t scanned_key_count_ = 0;
 };
 
 Status check_pending_event_paths(const Principal& principal,
@@ -217,6 +208,7 @@ Task<Result<pb::GetPendingEvents::Response>> PendingEventFinder::serve_request(S
     CO_RETURN_IF_ERROR(co_await search.search_path(path, pending));
     redact_pending_events(*call.principal, path, pending);
   }
+  CO_RETURN_IF_ERROR(co_await search_shard_for_copies(session, call, request, response));
   co_return response;
 }
 

@@ -62,14 +62,14 @@ Result<bool> extend_listing(const ShardSession& session, const Principal& princi
                            ? reader.read_directory_page(directory_id, request.name_prefix(), request.start_after(),
                                                         at_sequence, scan_limit)
                            : read_granted_entries(principal, reader, directory_id, request, at_sequence);
-  const std::uint64_t pending_binding = reader.find_pending_binding(request.path(), at_sequence);
+  const ParentBinding parent_binding = reader.find_parent_binding(request.path(), at_sequence);
   std::size_t size_bytes = response.ByteSizeLong();
   for (auto& [sort_key, record] : page.records) {
     response.set_has_more(response.entries_size() == limit || size_bytes > kMaxPageBytes);
     if (response.has_more()) return true;
     const std::string path = join_path(request.path(), std::string_view(sort_key).substr(0, sort_key.find('/')));
     pb::Entry& entry = *response.add_entries();
-    entry = reader.make_entry(std::move(record), path, session.get_role(), pending_binding);
+    entry = reader.make_entry(std::move(record), path, session.get_role(), parent_binding);
     size_bytes += entry.ByteSizeLong();
   }
   if (page.resume_after) request.set_start_after(*page.resume_after);

@@ -1,3 +1,4 @@
+#include "base/path.h"
 #include "metadata/service/authorization.h"
 #include "metadata/service/layout_builder.h"
 #include "metadata/service/read_methods.h"
@@ -22,10 +23,12 @@ pb::Dataset describe_dataset(const pb::DatasetRecord& record, pb::SiteRole role)
   dataset.clear_recent_directory_ids();
   dataset.clear_recent_directory_unix_ns();
   dataset.clear_end_clock_ns();
+  dataset.set_is_sealed(is_dataset_sealed(record));
   if (has_replica_site(role)) {
-    dataset.set_released_name_sequence(
+    const std::uint64_t announced_sequence =
         std::min(std::max(record.last_vacating_sequence(), record.unsealing_sequence()),
-                 std::max(dataset.remote_safe_sequence(), dataset.withdrawn_sequence())));
+                 std::max(dataset.remote_safe_sequence(), dataset.withdrawn_sequence()));
+    dataset.set_released_name_sequence(std::max(announced_sequence, record.unannounced_sequence()));
     return dataset;
   }
   dataset.set_remote_safe_sequence(role == pb::SITE_ROLE_REPLICA ? dataset.last_sequence() : 0);
@@ -141,10 +144,35 @@ pb::ListDatasets::Response read_dataset_page(const ShardSession& session, const 
   return response;
 }
 
+Task<Result<pb::ReadEvents::Response>> read_child_states(ShardSession& session, const CallContext& call,
+                                                         pb::ReadEvents::Request request) {
+  CO_RETURN_IF_ERROR(validate_path(request.dataset_path()));
+  if (!is_directory_visible(*call.principal, request.dataset_path())) {
+    CO_RETURN_IF_ERROR(call.principal->check_permission(pb::PERMISSION_READ, request.dataset_path()));
+  }
+  if (std::cmp_greater(request.child_names_size(), kMaxPageItemCount)) {
+    co_return make_error(ErrorCode::kLimitExceeded, "the request has {} child_names; the limit is {}",
+                         request.child_names_size(), kMaxPageItemCount);
+  }
+  CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
+  pb::ReadEvents::Response response;
+  for (const std::string& name : request.child_names()) {
+    const std::string path = join_path(request.dataset_path(), name);
+    CO_RETURN_IF_ERROR(session.check_dataset_path(path));
+    if (!is_directory_visible(*call.principal, path)) continue;
+    const pb::DatasetRecord record = session.read_dataset(path).value_or(pb::DatasetRecord{});
+    if (record.dataset().is_diverged()) continue;
+    response.add_child_names(name);
+    response.add_child_states(record.dataset().state());
+  }
+  co_return response;
+}
+
 }  // namespace
 
 Task<Result<pb::ReadEvents::Response>> serve_read_events(ShardSession& session, const CallContext& call,
                                                          pb::ReadEvents::Request request) {
+  if (!request.child_names().empty()) co_return co_await read_child_states(session, call, std::move(request));
   const Principal& principal = *call.principal;
   const std::string& dataset_path = request.dataset_path();
   CO_RETURN_IF_ERROR(session.check_dataset_path(dataset_path));

@@ -2,7 +2,9 @@
 
 #include "base/log.h"
 #include "metadata/service/draft_leases.h"
+#include "metadata/service/list_deleted_files.h"
 #include "metadata/service/removal_backfill.h"
+#include "metadata/service/unreplicated_copies.h"
 #include "metadata/state/dataset_trimming.h"
 #include "metadata/state/limits.h"
 #include "topology/purge_suspension.h"
@@ -13,6 +15,7 @@ namespace {
 constexpr Duration kSealPeriod = 250ms;
 constexpr Duration kCollectionPeriod = 1s;
 constexpr Duration kLeasePeriod = 5s;
+constexpr Duration kHeldPurgePeriod = 10s;
 constexpr Duration kClockPeriod = 1min;
 constexpr Duration kTrimPeriod = 1min;
 constexpr Duration kCommandTimeout = 30s;
@@ -137,6 +140,9 @@ class ShardMaintenance {
 
   // By the shard clock, because a purge cannot be undone and a leader's wall clock may be years ahead.
   Task<Status> end_retention_periods() {
+    if (first_held_purge_key_ && session_.get_clock().get_time() >= held_purge_retry_time_) {
+      retention_cursor_ = std::min(retention_cursor_, *std::exchange(first_held_purge_key_, std::nullopt));
+    }
     const std::uint64_t now_ns = session_.get_shard_clock_ns();
     const std::uint64_t retention_ns = session_.get_settings().retention_ns();
     if (is_read_only_site(session_.get_role()) || retention_ns >= now_ns) co_return Status{};
@@ -153,9 +159,34 @@ class ShardMaintenance {
   }
 
   Task<Status> purge_files(const KeyValues& items) {
+    Clock& clock = session_.get_clock();
+    const TimePoint start_time = clock.get_time();
+    std::vector<std::string> keys;
+    std::vector<pb::DeletedFile> files;
+    for (const auto& [key, value] : items) {
+      const auto reference = parse_record<pb::FileReference>(value);
+      const pb::DatasetRecord record = session_.read_dataset(reference.dataset_path()).value_or(pb::DatasetRecord{});
+      const Result<LocatedFile> file = DatasetReader(session_.get_state(), record).find_file(reference.file_id());
+      if (!file.is_ok()) continue;
+      keys.push_back(key);
+      files.push_back(describe_deleted_file(*file));
+    }
+    CO_ASSIGN_OR_RETURN(const auto copy_paths,
+                        co_await find_unreplicated_copies(session_.get_context().view, lifecycle_.get_router(), files,
+                                                          "", get_deadline()));
+    // The search reads the part of the backlog that is older than the deletions, and gets at most half of the time.
+    co_await clock.sleep_for(clock.get_time() - start_time);
     std::vector<pb::Operation> operations;
-    for (const auto& [key, value] : items) operations.emplace_back().set_end_retention_key(key);
-    return submit_operations(std::move(operations));
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      const std::string& key = keys[index];
+      if (!copy_paths.contains(index)) {
+        operations.emplace_back().set_end_retention_key(key);
+        continue;
+      }
+      if (!first_held_purge_key_) held_purge_retry_time_ = clock.get_deadline(kHeldPurgePeriod);
+      first_held_purge_key_ = std::min(key, first_held_purge_key_.value_or(key));
+    }
+    co_return co_await submit_operations(std::move(operations));
   }
 
   bool has_due_release(std::string_view dataset_path) const {
@@ -254,6 +285,9 @@ class ShardMaintenance {
   std::string expiry_cursor_;
   std::string retention_cursor_;
   std::string discard_cursor_;
+  // Of the files behind retention_cursor_ that were not purged because they have unreplicated copies.
+  std::optional<std::string> first_held_purge_key_;
+  TimePoint held_purge_retry_time_;
 };
 
 }  // namespace

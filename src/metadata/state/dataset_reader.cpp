@@ -29,6 +29,13 @@ bool is_shallow_dataset(const pb::SiteSettings& settings, std::string_view datas
   return get_path_depth(dataset_path) < get_dataset_depth(settings, dataset_path);
 }
 
+bool is_dataset_sealed(const pb::DatasetRecord& record) {
+  const pb::Dataset& dataset = record.dataset();
+  const bool has_ended = dataset.state() == pb::DATASET_STATE_FINISHED || dataset.state() == pb::DATASET_STATE_ABORTED;
+  return record.has_sealed_names() && has_ended && !dataset.is_diverged() &&
+         dataset.last_sequence() >= dataset.catch_up_sequence();
+}
+
 std::vector<std::string_view> DatasetReader::split_relative_path(std::string_view path) const {
   return split_path(path.substr(std::min(path.size(), get_path().size())));
 }
@@ -91,21 +98,23 @@ Result<PathLocation> DatasetReader::find_entry(std::string_view path) const {
   return location;
 }
 
-std::uint64_t DatasetReader::find_pending_binding(std::string_view path, std::uint64_t at_sequence) const {
-  if (get_if_pending(record_.dataset().last_sequence()) == 0) return 0;
-  std::uint64_t sequence = 0;
+ParentBinding DatasetReader::find_parent_binding(std::string_view directory, std::uint64_t at_sequence) const {
+  ParentBinding binding;
+  if (get_if_pending(record_.dataset().last_sequence()) == 0 && record_.directory_rename_unix_ns() == 0) return binding;
   std::uint64_t directory_id = kRootDirectoryId;
-  for (const std::string_view name : split_relative_path(path)) {
+  for (const std::string_view name : split_relative_path(directory)) {
     const auto record = find_version(directory_id, make_sort_key(name, pb::ENTRY_TYPE_DIRECTORY), at_sequence);
     if (!record) break;
-    sequence = std::max(sequence, get_binding_sequence(*record));
+    binding.pending_sequence = std::max(binding.pending_sequence, get_if_pending(get_binding_sequence(*record)));
+    binding.time_unix_ns = std::max(binding.time_unix_ns, record->entry().binding_unix_ns());
     directory_id = record->entry().sequence();
   }
-  return get_if_pending(sequence);
+  return binding;
 }
 
 std::uint64_t DatasetReader::find_pending_sequence(const pb::EntryRecord& record, std::string_view path) const {
-  return std::max(get_if_pending(record.version_sequence()), find_pending_binding(get_parent_path(path)));
+  return std::max(get_if_pending(record.version_sequence()),
+                  find_parent_binding(get_parent_path(path)).pending_sequence);
 }
 
 Result<std::uint64_t> DatasetReader::find_directory(std::string_view path, std::uint64_t at_sequence) const {
@@ -242,20 +251,22 @@ std::optional<pb::EntryRecord> DatasetReader::find_vacating_file(std::string_vie
 }
 
 bool DatasetReader::is_name_excluded(std::string_view path) const {
-  const pb::DatasetState state = record_.dataset().state();
-  const std::vector<std::string_view> names = split_relative_path(path);
-  return record_.has_sealed_names() && (state == pb::DATASET_STATE_FINISHED || state == pb::DATASET_STATE_ABORTED) &&
-         !names.empty() && !names.front().starts_with(".recovered") && list_deleted_files(path, true, 1).empty();
+  return is_dataset_sealed(record_) && path.size() > get_path().size() && list_deleted_files(path, true, 1).empty();
 }
 
 pb::Entry DatasetReader::make_entry(pb::EntryRecord record, std::string_view path, pb::SiteRole role,
-                                    std::optional<std::uint64_t> pending_parent_binding) const {
+                                    std::optional<ParentBinding> parent) const {
+  // The outcome of a close needs neither value, so the ancestors are read only on demand.
+  const auto get_parent = [&] { return parent ? *parent : parent.emplace(find_parent_binding(get_parent_path(path))); };
   bool is_remote_safe = record.entry().type() != pb::ENTRY_TYPE_DIRECTORY && !may_lack_remote_copy(record);
   if (role != pb::SITE_ROLE_REPLICA) {
     is_remote_safe = is_remote_safe && has_replica_site(role) && get_if_pending(record.version_sequence()) == 0 &&
-                     (pending_parent_binding ? *pending_parent_binding : find_pending_sequence(record, path)) == 0;
+                     get_parent().pending_sequence == 0;
   }
   pb::Entry entry = std::move(*record.mutable_entry());
+  if (record_.directory_rename_unix_ns() > std::max(entry.creation_unix_ns(), entry.binding_unix_ns())) {
+    entry.set_binding_unix_ns(std::max(entry.binding_unix_ns(), get_parent().time_unix_ns));
+  }
   entry.set_path(std::string(path));
   entry.set_is_remote_safe(is_remote_safe);
   entry.set_content_change_unix_ns(get_content_change_time(record_.dataset(), entry));

@@ -33,6 +33,12 @@ struct DirectoryPage {
   std::optional<std::string> resume_after;         // Unset at the end of the directory.
 };
 
+// What the entries of a directory inherit from it and from its ancestors.
+struct ParentBinding {
+  std::uint64_t pending_sequence = 0;  // The last event that bound one of them, or 0 if it is acknowledged.
+  std::int64_t time_unix_ns = 0;       // Of the last rename, or 0.
+};
+
 // The last directory that one command resolved, which its next mutation probably needs too.
 struct DirectoryCache {
   std::string path;  // Empty: none.
@@ -47,6 +53,10 @@ bool is_shallow_dataset(const pb::SiteSettings& settings, std::string_view datas
 inline bool is_live_dataset(const pb::DatasetRecord& record) {
   return record.dataset().state() != pb::DATASET_STATE_REMOVED;
 }
+
+// True if the dataset gains no name, except by a restore, before the replica site acknowledges a later event. A replica
+// that has lost events passes through seals that have ended since.
+bool is_dataset_sealed(const pb::DatasetRecord& record);
 
 // True for a file that no acknowledgement makes remote-safe. The replica site may have lost a lost file too.
 inline bool may_lack_remote_copy(const pb::EntryRecord& record) {
@@ -67,10 +77,9 @@ class DatasetReader {
 
   // kNotDirectory if an ancestor is not a directory.
   Result<PathLocation> resolve_path(std::string_view path) const;
-  // The last event up to `at_sequence` that bound a component of the directory `path`, or 0 if it is acknowledged.
-  std::uint64_t find_pending_binding(std::string_view path, std::uint64_t at_sequence = kLatestSequence) const;
-  // The same for the entry `record` at `path`, including the changes of its own attributes.
+  // The last event that bound a component of `path` or changed the attributes of its entry, or 0 if it is acknowledged.
   std::uint64_t find_pending_sequence(const pb::EntryRecord& record, std::string_view path) const;
+  ParentBinding find_parent_binding(std::string_view directory, std::uint64_t at_sequence = kLatestSequence) const;
   // As resolve_path(), but kNotFound unless the entry exists, also below a file.
   Result<PathLocation> find_entry(std::string_view path) const;
   Result<std::uint64_t> find_directory(std::string_view path, std::uint64_t at_sequence) const;
@@ -100,9 +109,9 @@ class DatasetReader {
   bool is_name_excluded(std::string_view path) const;
 
   // Sets is_remote_safe, except for a directory, whose value depends on everything below it. A caller with many entries
-  // of one directory passes its find_pending_binding().
+  // of one directory passes its find_parent_binding().
   pb::Entry make_entry(pb::EntryRecord record, std::string_view path, pb::SiteRole role,
-                       std::optional<std::uint64_t> pending_parent_binding = std::nullopt) const;
+                       std::optional<ParentBinding> parent = std::nullopt) const;
 
  protected:
   pb::VacatedName read_vacated_name(std::string_view path) const;

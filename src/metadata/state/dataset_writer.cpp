@@ -93,6 +93,15 @@ void DatasetWriter::update_name_seal(const pb::Event& event) {
     record_.set_unsealing_sequence(event.sequence());
   }
   if (event.name_seal() == pb::NAME_SEAL_BEGINS) record_.set_has_sealed_names(true);
+  const bool needs_announcement = event.type() == pb::EVENT_TYPE_RENAME || event.type() == pb::EVENT_TYPE_DELETE ||
+                                  event.type() == pb::EVENT_TYPE_REMOVE_DIRECTORY ||
+                                  event.type() == pb::EVENT_TYPE_RECOVERED;
+  if (needs_announcement && !has_replica_site(update_.get_role())) record_.set_unannounced_sequence(event.sequence());
+}
+
+// A shallow dataset gains new datasets after its finish.
+bool DatasetWriter::supports_name_seal() const {
+  return update_.get_format_version() >= 2 && !is_shallow_dataset(update_.get_settings(), get_path());
 }
 
 std::int64_t DatasetWriter::append_entry_event(pb::Event event, const pb::Entry& entry) {
@@ -124,6 +133,16 @@ void DatasetWriter::record_status_change(pb::EntryRecord& record, bool sets_modi
   time_unix_ns = std::max(time_unix_ns, get_content_change_time(record_.dataset(), entry));
   entry.set_change_unix_ns(time_unix_ns);
   if (sets_modification_time) entry.set_modification_set_unix_ns(time_unix_ns);
+}
+
+void DatasetWriter::record_new_binding(pb::EntryRecord& record) {
+  record.clear_binding_sequence();
+  record_status_change(record);
+  if (update_.get_format_version() < 2) return;
+  record.mutable_entry()->set_binding_unix_ns(last_event_unix_ns_);
+  if (record.entry().type() == pb::ENTRY_TYPE_DIRECTORY) {
+    record_.set_directory_rename_unix_ns(std::max(record_.directory_rename_unix_ns(), last_event_unix_ns_));
+  }
 }
 
 void DatasetWriter::bind_name(std::uint64_t directory_id, std::string_view path, pb::EntryRecord& record) {
@@ -223,9 +242,8 @@ pb::EntryRecord DatasetWriter::rename_entry(pb::Event event, const PathLocation&
   append_entry_event(event, record.entry());
   unbind_name(source.directory_id, event.old_path(), record);
   record_vacated_name(event.old_path(), record.entry(), is_directory);
-  record.clear_binding_sequence();
   record.mutable_entry()->clear_is_implicit();
-  record_status_change(record);
+  record_new_binding(record);
   bind_name(destination.directory_id, event.path(), record);
   if (std::optional<pb::EventRecord> creation = read_event(record.entry().sequence())) {
     set_inode_location(*creation, destination.directory_id, event.path());
@@ -300,8 +318,7 @@ pb::EntryRecord DatasetWriter::restore_file(pb::Event event, LocatedFile file, c
   file.creation.mutable_inode()->clear_deletion();
   set_inode_location(file.creation, directory_id, file.path);
   store_inode(file.creation);
-  file.record.clear_binding_sequence();
-  record_status_change(file.record);
+  record_new_binding(file.record);
   bind_name(directory_id, file.path, file.record);
   record_name_change(directory_id);
   update_usage(file.record.entry(), 1);
@@ -339,12 +356,15 @@ void DatasetWriter::store_file_entry(LocatedFile& file) {
 // The flag describes this site's bytes, so it is not versioned, and a replica keeps serving a copy that it has.
 void DatasetWriter::record_lost_file(pb::Event event, LocatedFile file) {
   const bool is_local = event.sequence() == 0;
+  const bool announces_rewrite = event.announces_rewrite() && update_.get_format_version() >= 2;
   append_entry_event(std::move(event), file.record.entry());
-  if (update_.get_format_version() >= 2) {
-    file.record.set_loss_sequence(get_last_sequence());
-    record_.mutable_dataset()->set_has_unreplicated_loss(true);
+  if (update_.get_format_version() >= 2) record_.mutable_dataset()->set_has_unreplicated_loss(true);
+  if (announces_rewrite) {
+    file.record.set_rewrite_announcement_sequence(get_last_sequence());
+    store_file_entry(file);
+  } else if (is_local) {
+    mark_file_lost(std::move(file));
   }
-  if (is_local) mark_file_lost(std::move(file));
 }
 
 // The purge comes last: until the close, a replica must see the name as one that its sealed dataset can gain.

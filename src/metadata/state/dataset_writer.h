@@ -48,6 +48,7 @@ class DatasetWriter : public DatasetReader {
   void release_acknowledged_events();
   // The sequence number that the peer must acknowledge before `path` may be bound to `entry`; 0 if none (I10).
   std::uint64_t get_blocking_sequence(std::string_view path, const pb::Entry& entry) const;
+  bool supports_name_seal() const;
   // As make_entry(), for the outcome of a mutation, which is stored and so depends on the format.
   pb::Entry make_outcome_entry(pb::EntryRecord record, std::string_view path) const;
 
@@ -58,9 +59,10 @@ class DatasetWriter : public DatasetReader {
   std::uint64_t get_last_sequence() const { return record_.dataset().last_sequence(); }
   std::uint64_t create_missing_directories(std::string_view path, const PathLocation& location);
   std::string make_entry_key(std::uint64_t directory_id, std::string_view path, const pb::EntryRecord& record) const;
-  // These two record the time of the last event. `record` is that of a renamed, restored or changed entry.
+  // These three record the time of the last event. `record` is that of a renamed, restored or changed entry.
   void record_name_change(std::uint64_t directory_id);
   void record_status_change(pb::EntryRecord& record, bool sets_modification_time = false);
+  void record_new_binding(pb::EntryRecord& record);
   // These begin and end a version at the last event.
   void bind_name(std::uint64_t directory_id, std::string_view path, pb::EntryRecord& record);
   void unbind_name(std::uint64_t directory_id, std::string_view path, const pb::EntryRecord& record);

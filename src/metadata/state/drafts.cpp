@@ -1,8 +1,11 @@
 #include "metadata/state/drafts.h"
 
+#include <algorithm>
+
 #include "base/path.h"
 #include "metadata/state/dataset_writer.h"
 #include "metadata/state/file_content.h"
+#include "metadata/state/limits.h"
 
 namespace paldera::metadata {
 namespace {
@@ -23,11 +26,32 @@ std::vector<std::string> list_recovery_paths(const pb::SiteSettings& settings, c
   return paths;
 }
 
+// The replica site must stop taking a sealed dataset for complete before it gains a recovered file. A repetition of the
+// dataset's last state tells it. Returns true until that is acknowledged.
+bool defer_recovery(DatasetWriter& writer, pb::DatasetRecord& record, const pb::Operation::ExpireDraft& operation) {
+  if (is_dataset_sealed(record)) {
+    const bool is_aborted = record.dataset().state() == pb::DATASET_STATE_ABORTED;
+    pb::Event event = make_event(is_aborted ? pb::EVENT_TYPE_ABORTED : pb::EVENT_TYPE_FINISHED, writer.get_path());
+    event.set_name_seal(pb::NAME_SEAL_ENDS);
+    writer.change_state(std::move(event));
+  }
+  if (record.unsealing_sequence() <= record.dataset().remote_safe_sequence()) return false;
+  auto& recoveries = *record.mutable_deferred_recoveries();
+  const auto known = std::ranges::find(recoveries, operation.draft_id(), &pb::Operation::ExpireDraft::draft_id);
+  if (known != recoveries.end()) {
+    *known = operation;
+  } else if (std::cmp_less(recoveries.size(), kMaxStepItemCount)) {  // The others follow at the next check of leases.
+    *recoveries.Add() = operation;
+  }
+  return true;
+}
+
 // If every candidate path is taken, the draft stays, and the next attempt has other candidates.
 void recover_draft(ShardUpdate& update, const pb::Operation::ExpireDraft& operation, const pb::DraftRecord& draft) {
   pb::DatasetRecord* dataset = update.find_dataset(draft.dataset_path());
   if (dataset == nullptr) return;
   DatasetWriter writer(update, *dataset);
+  if (update.get_role() == pb::SITE_ROLE_PRIMARY && defer_recovery(writer, *dataset, operation)) return;
   pb::Entry entry;
   entry.set_size(draft.size());
   entry.set_checksum(operation.checksum());
@@ -41,6 +65,10 @@ void recover_draft(ShardUpdate& update, const pb::Operation::ExpireDraft& operat
     event.set_checksum(entry.checksum());
     if (draft.has_attributes()) *event.mutable_attributes() = draft.attributes();
     consume_draft(update, operation.draft_id(), draft);
+    if (writer.supports_name_seal() && dataset->dataset().state() != pb::DATASET_STATE_OPEN &&
+        dataset->acknowledged_draft_count() == 0) {
+      event.set_name_seal(pb::NAME_SEAL_BEGINS);
+    }
     writer.create_entry(std::move(event), *location, get_draft_content(draft));
     return;
   }
@@ -79,6 +107,14 @@ void expire_draft(ShardUpdate& update, const pb::Operation::ExpireDraft& operati
   } else if (update.get_role() != pb::SITE_ROLE_REPLICA) {
     recover_draft(update, operation, *draft);
   }
+}
+
+void resume_deferred_recoveries(ShardUpdate& update, pb::DatasetRecord& record) {
+  if (record.deferred_recoveries().empty()) return;
+  for (const auto& operation : std::exchange(*record.mutable_deferred_recoveries(), {})) {
+    expire_draft(update, operation);
+  }
+  record.set_last_rewrite_sequence(record.dataset().last_sequence());
 }
 
 }  // namespace paldera::metadata

@@ -13,5 +13,7 @@ void consume_draft(ShardUpdate& update, std::uint64_t draft_id, const pb::DraftR
 void discard_draft(ShardUpdate& update, std::uint64_t draft_id, const pb::DraftRecord& draft);
 // Publishes an acknowledged draft as a recovered file, and discards any other.
 void expire_draft(ShardUpdate& update, const pb::Operation::ExpireDraft& operation);
+// Call it in the command of each acknowledgement, so that the dataset is not remote-safe in between.
+void resume_deferred_recoveries(ShardUpdate& update, pb::DatasetRecord& record);
 
 }  // namespace paldera::metadata

@@ -65,12 +65,6 @@ Status check_directory_rename(const MutationContext& context, const DatasetWrite
                     kMaxPathBytes, kMaxPathDepth);
 }
 
-// A shallow dataset gains new datasets after its finish, so it has no seal.
-bool supports_name_seal(const MutationContext& context) {
-  const ShardUpdate& update = context.get_update();
-  return update.get_format_version() >= 2 && !is_shallow_dataset(update.get_settings(), context.get_dataset_path());
-}
-
 // The replica site must stop calling the new name absent before the rename binds it. The event that tells it changes
 // no attribute of the source.
 Status end_name_seal(const MutationContext& context, DatasetWriter& writer, const pb::DatasetRecord& dataset,
@@ -101,7 +95,7 @@ Status rename_entry(const MutationContext& context, DatasetWriter& writer, const
   RETURN_IF_ERROR(context.check_binding(writer, request.new_path(), destination, false, &entry));
   pb::Event event = make_event(pb::EVENT_TYPE_RENAME, request.new_path());
   event.set_old_path(request.old_path());
-  if (dataset.dataset().state() != pb::DATASET_STATE_OPEN && supports_name_seal(context)) {
+  if (dataset.dataset().state() != pb::DATASET_STATE_OPEN && writer.supports_name_seal()) {
     RETURN_IF_ERROR(end_name_seal(context, writer, dataset, request.old_path(), source));
     event.set_name_seal(pb::NAME_SEAL_BEGINS);
   }
@@ -173,10 +167,11 @@ Status check_files_closed(const pb::DatasetRecord& record) {
 }
 
 // A repetition succeeds, and seals the names if they are not sealed. The other outcome does not succeed, because
-// followers have already been told the first.
+// followers have already been told the first. If files are still open, the recovery of the last one seals the names.
 Status finish_dataset(const MutationContext& context, DatasetWriter& writer, const pb::DatasetRecord& record,
                       bool is_aborted) {
-  const bool seals_names = supports_name_seal(context) && !record.has_sealed_names();
+  const bool seals_names =
+      writer.supports_name_seal() && !record.has_sealed_names() && record.acknowledged_draft_count() == 0;
   if (record.dataset().state() != (is_aborted ? pb::DATASET_STATE_ABORTED : pb::DATASET_STATE_FINISHED)) {
     RETURN_IF_ERROR(check_dataset_open(record));
     if (!is_aborted && context.get_update().get_format_version() >= 2) RETURN_IF_ERROR(check_files_closed(record));
@@ -184,7 +179,7 @@ Status finish_dataset(const MutationContext& context, DatasetWriter& writer, con
     return {};
   }
   pb::Event event = make_event(is_aborted ? pb::EVENT_TYPE_ABORTED : pb::EVENT_TYPE_FINISHED, writer.get_path());
-  if (supports_name_seal(context)) event.set_name_seal(pb::NAME_SEAL_BEGINS);
+  if (seals_names) event.set_name_seal(pb::NAME_SEAL_BEGINS);
   writer.change_state(std::move(event));
   return {};
 }

@@ -190,6 +190,7 @@ Status acknowledge_events(const MutationContext& context, const pb::Mutation::Ac
   }
   dataset.set_remote_safe_sequence(request.sequence());
   dataset.set_backlog_bytes(record->published_bytes() - acknowledged_bytes);
+  resume_deferred_recoveries(context.get_update(), *record);
   return {};
 }
 

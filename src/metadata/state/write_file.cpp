@@ -188,18 +188,29 @@ class FileWrite {
     return {};
   }
 
+  // The replica site may serve a copy of the lost file, even one whose acknowledgement never arrived.
+  Status announce_rewrite(DatasetWriter& writer, const pb::Dataset& dataset, const pb::EntryRecord& lost) {
+    if (!has_replica_site(update_.get_role())) return {};
+    std::uint64_t sequence = lost.rewrite_announcement_sequence();
+    if (sequence == 0) {
+      ASSIGN_OR_RETURN(LocatedFile file, writer.find_file(lost.entry().sequence()));
+      pb::Event event = make_event(pb::EVENT_TYPE_LOST, write_.path());
+      event.set_announces_rewrite(true);
+      writer.record_lost_file(std::move(event), std::move(file));
+      sequence = dataset.last_sequence();
+    }
+    if (sequence <= dataset.remote_safe_sequence()) return {};
+    return context_.request_acknowledgement(
+        sequence, make_error(ErrorCode::kNameNotReleased,
+                             "'{}' is lost here, but the replica site may have a copy; it cannot be written until that "
+                             "site acknowledges event {}. Until then, save the bytes under another name",
+                             write_.path(), sequence));
+  }
+
   // The bytes cannot be compared with the lost ones, so they become another file, which replicates like any other.
   Status rewrite_lost_file(DatasetWriter& writer, const pb::Dataset& dataset, const PathLocation& location) {
     const pb::EntryRecord& lost = *location.record;
-    if (has_replica_site(update_.get_role()) && !lost.lacks_remote_copy() &&
-        lost.loss_sequence() > dataset.remote_safe_sequence()) {
-      return context_.request_acknowledgement(
-          lost.loss_sequence(),
-          make_error(ErrorCode::kNameNotReleased,
-                     "'{}' is lost here, and the replica site has a copy; it cannot be written until that site "
-                     "acknowledges event {}",
-                     write_.path(), lost.loss_sequence()));
-    }
+    RETURN_IF_ERROR(announce_rewrite(writer, dataset, lost));
     RETURN_IF_ERROR(check_extents());
     pb::Event event = make_close_event();
     if (event.attributes().ByteSizeLong() == 0) *event.mutable_attributes() = lost.entry().attributes();
