@@ -159,11 +159,10 @@ Task<void> FaultInjector::pause_server(Target target) {
   target.server.set_paused(false);
 }
 
-// Pausing the first loop pauses the server.
 Task<void> FaultInjector::pause_loop(Target target) {
   auto& loops = target.server.get_host().get_loops();
   HostClock& loop_clock = loops[random_.generate_below(loops.size())].get_clock();
-  loop_clock.set_paused(true);
+  loop_clock.pause_own_loop();
   co_await wait_for_fault_end();
   loop_clock.set_paused(false);
 }

@@ -29,10 +29,16 @@ SimulatedMedium& FaultInjector::choose_medium(SimulatedServer& server) {
 }
 
 // Without either superblock copy a device cannot be identified and is never formatted, so an operator replaces it.
+// That includes a blank device on which the block of one copy is unreadable.
 void FaultInjector::replace_unidentifiable_devices() {
   for_each_device([](SimulatedDevices& devices, const std::string& path) {
     const SimulatedMedium& medium = devices.get_medium(path);
-    if (is_block_damaged(medium, 0) && is_block_damaged(medium, 1)) devices.create_medium(path, medium.size_bytes);
+    const auto lacks_copy = [&](std::uint64_t index) {
+      return is_block_damaged(medium, index) || !medium.contents.contains(index);
+    };
+    if (lacks_copy(0) && lacks_copy(1) && (is_block_damaged(medium, 0) || is_block_damaged(medium, 1))) {
+      devices.create_medium(path, medium.size_bytes);
+    }
   });
 }
 

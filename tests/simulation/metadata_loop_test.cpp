@@ -34,7 +34,7 @@ class MetadataLoopTest : public ClientFixture {
   void expect_takeover(const std::string& dataset, const Buffer& first_data) {
     const TimePoint start_time = get_time();
     const Buffer second_data = put_random_file(dataset + "/second", 1000);
-    EXPECT_LT(get_time() - start_time, 10 * failure_timeout_);
+    EXPECT_LT(get_time() - start_time, 5 * failure_timeout_);
     EXPECT_TRUE(has_contents(dataset + "/first", first_data));
     EXPECT_TRUE(has_contents(dataset + "/second", second_data));
   }
