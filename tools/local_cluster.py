@@ -114,13 +114,13 @@ class Server:
     def send_signal(self, signal_number: int) -> None:
         os.kill(self.pid, signal_number)
 
-    def start_process(self, **options: Any) -> None:
+    def start_process(self, is_detached: bool = True, **options: Any) -> None:
         """Start this server alone, without waiting. `cluster down` stops it. `options` are those of Popen."""
         directory = self.state_directory.parent
         command = [str(PALDERA), "server", "--config", str(directory.parent / "site.toml"), "--name", self.name]
         with open(directory / "server.log", "ab") as log:
             subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True, **options
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=is_detached, **options
             )
 
     def read_log(self) -> str:

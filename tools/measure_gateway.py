@@ -72,8 +72,11 @@ def main() -> None:
     with open_temporary_cluster(CLUSTER_OPTIONS, sys.argv[1:]) as cluster:
         cluster.stop_cluster()
         cluster.replace_setting("primary", "s3_read_rate", "0B/s")
-        cluster.start_cluster()
+        # In this session, they share its scheduling group, so the kernel does not limit each server to one share.
+        for server in cluster.get_servers():
+            server.start_process(is_detached=False)
         cluster.wait_for_status(lambda status: status["servers_reconciling"] == 0, "all servers have reconciled")
+        cluster.start_cluster()  # Records the new process ids.
         prefault_memory(6 << 30)
         content, path = os.urandom(OBJECT_BYTES), cluster.directory / "object"
         path.write_bytes(content)
