@@ -48,6 +48,7 @@ Task<Status> BufferedFileWriter::write_data(std::uint64_t offset, Buffer data) {
 }
 
 Task<Status> BufferedFileWriter::write_row(std::uint64_t row_index, std::size_t offset, Buffer data) {
+  if (should_write_tiles(row_index, data.size())) co_return co_await write_tiles(row_index, offset, std::move(data));
   const std::uint64_t old_length = get_row_length(row_index);
   const bool replaces_row = offset == 0 && data.size() >= old_length;
   CO_ASSIGN_OR_RETURN(DirtyRow* const row, co_await load_row(row_index, replaces_row ? 0 : old_length));
@@ -57,6 +58,7 @@ Task<Status> BufferedFileWriter::write_row(std::uint64_t row_index, std::size_t 
   context_.dirty_bytes += row->buffer.get_memory_bytes();
   row->fragments.record_write({offset, offset + data.size()});
   schedule_save(row->save_time);
+  row->written_bytes += data.size();
   row->is_overwritten = !replaces_row && (row->is_overwritten || offset != old_length);
   size_ = std::max(size_, row_index * context_.row_bytes + offset + data.size());
 
@@ -85,6 +87,7 @@ Task<Result<BufferList>> BufferedFileWriter::read_row(std::uint64_t row_index, s
   if (const PendingRow* pending = committer_.find_row(row_offset)) {
     co_return slice_buffers(pending->encoded.cells, offset, size);
   }
+  CO_RETURN_IF_ERROR(co_await committer_.wait_for_fragments(row_offset, row_offset + 1));
   if (!draft_reader_ || draft_reader_commit_count_ != committer_.get_commit_count()) {
     draft_reader_commit_count_ = committer_.get_commit_count();
     draft_reader_ = StoredFileReader::open_draft(read_context_, committer_.get_dataset_path(), committer_.get_path(),
@@ -153,7 +156,7 @@ void BufferedFileWriter::submit_row(std::uint64_t row_index, Semaphore::Permit p
   erase_dirty_row(dirty);
   RowSummary& summary = summaries_[row_index];
   row->unreported_bytes = std::max(row->encoded.length, summary.length) - summary.length;
-  summary.length = row->encoded.length;
+  summary = {.length = row->encoded.length};
   committer_.add_row(row);
   encoder_.submit_row(std::move(row));
 }
@@ -254,6 +257,8 @@ Task<Result<pb::Entry>> BufferedFileWriter::commit_file(pb::DraftKind kind, bool
   CO_RETURN_IF_ERROR(check_open());
   while (!dirty_rows_.empty()) co_await flush_row(dirty_rows_.begin()->first);
   co_await encoder_.wait_for_rows();
+  // The rows have superseded all fragments except tiles.
+  CO_RETURN_IF_ERROR(co_await committer_.wait_for_fragments(0, kMaxFileBytes));
   size_save_time_ = kNoDeadline;
   pb::WriteFile write;
   write.set_size(size_);
@@ -338,7 +343,7 @@ Task<void> BufferedFileWriter::save_fragments(std::uint64_t row_index) {
     fragment->file_offset = row_offset + range.begin;
   }
   if (!fragments.empty()) fragments.front()->memory_permit = std::move(permit);
-  committer_.add_fragments(row_offset, std::move(fragments), [this, row_index] {
+  committer_.add_fragments(row_offset, std::move(fragments), [this, row_index](const Error&) {
     if (const auto failed = dirty_rows_.find(row_index); failed != dirty_rows_.end()) {
       failed->second.fragments = RowFragments();
       schedule_save(failed->second.save_time);

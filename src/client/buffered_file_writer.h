@@ -7,6 +7,7 @@
 #include "client/row_committer.h"
 #include "client/row_encoder.h"
 #include "client/row_fragments.h"
+#include "client/row_tiles.h"
 #include "client/stored_file_reader.h"
 
 namespace paldera {
@@ -14,6 +15,7 @@ namespace paldera {
 // Cuts a file into rows on a fixed grid. The newest version of a row is dirty (in memory and writable), pending
 // (encoded and owned by the committer) or committed to the draft. Changing a row that is not dirty loads it first.
 // After keep_draft_current(), the changes of a row that stays dirty are also committed, as fragments.
+// Scattered overwrites of committed rows bypass memory (row_tiles.h, buffered_file_writer_tiles.cpp).
 class BufferedFileWriter final : public FileWriter {
  public:
   BufferedFileWriter(WriteContext& context, ReadContext& read_context, std::string path, CreateOptions options);
@@ -35,6 +37,7 @@ class BufferedFileWriter final : public FileWriter {
   struct DirtyRow {
     RowBuffer buffer;
     bool is_overwritten = false;  // It is likely to change again, so it is not sent as soon as it is full.
+    std::uint64_t written_bytes = 0;
     std::list<WriteContext::DirtyRowKey>::iterator eviction_position;
     FairBudget::Permit shared_permit;
     RowFragments fragments;
@@ -42,6 +45,7 @@ class BufferedFileWriter final : public FileWriter {
   };
   struct RowSummary {
     std::uint32_t length = 0;
+    bool is_tiled = false;
     Checksum checksum = 0;
   };
   using DirtyRowMap = std::map<std::uint64_t, DirtyRow>;
@@ -53,6 +57,9 @@ class BufferedFileWriter final : public FileWriter {
   // Makes the row dirty. Its first `kept_size` bytes are loaded if it was not.
   Task<Result<DirtyRow*>> load_row(std::uint64_t row_index, std::size_t kept_size);
   Task<Status> write_row(std::uint64_t row_index, std::size_t offset, Buffer data);
+  bool should_write_tiles(std::uint64_t row_index, std::size_t size) const;
+  // Reads the tiles that the write changes, or the whole row if it has none yet, and stores them in the background.
+  Task<Status> write_tiles(std::uint64_t row_index, std::size_t offset, Buffer data);
   void erase_dirty_row(DirtyRowMap::iterator row);
   // The data of a row and its cells, which may refer to the data.
   std::uint64_t get_shared_bytes(std::uint64_t row_length) const;
@@ -83,6 +90,7 @@ class BufferedFileWriter final : public FileWriter {
   boost::container::flat_map<std::uint64_t, RowSummary> summaries_;
   RowCommitter committer_;
   RowEncoder encoder_;
+  TileWriteHistory tile_history_;
   std::unique_ptr<FileReader> draft_reader_;
   std::uint64_t draft_reader_commit_count_ = 0;
   bool keeps_draft_current_ = false;

@@ -1,5 +1,6 @@
 #include "client/row_committer.h"
 
+#include "base/scope_exit.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
 
@@ -51,18 +52,29 @@ void RowCommitter::add_row(std::shared_ptr<PendingRow> row) {
   start_commits();
 }
 
-void RowCommitter::add_fragments(std::uint64_t row_offset, RowList fragments, std::function<void()> on_failure) {
+void RowCommitter::add_fragments(std::uint64_t row_offset, RowList fragments,
+                                 std::function<void(const Error&)> on_failure) {
   if (!status_.is_ok() || fragments.empty()) return;
   for (const std::shared_ptr<PendingRow>& fragment : fragments) {
     fragment->continues_file = true;
     fragment->on_change = [this, row_offset, on_failure](PendingRow& changed) {
       rows_changed_.notify_all();
-      if (!changed.status.is_ok() && fragments_.erase(row_offset) > 0) on_failure();
+      if (!changed.status.is_ok() && fragments_.erase(row_offset) > 0) on_failure(changed.status.get_error());
     };
     context_.row_store.store_row(dataset_path_, fragment);
   }
   fragments_[row_offset] = std::move(fragments);
   start_commits();
+}
+
+Task<Status> RowCommitter::wait_for_fragments(std::uint64_t begin_offset, std::uint64_t end_offset) {
+  const ScopeExit reset([this] { has_fragment_waiter_ = false; });
+  while (fragments_.lower_bound(begin_offset) != fragments_.lower_bound(end_offset)) {
+    has_fragment_waiter_ = true;
+    rows_changed_.notify_all();
+    co_await commit_ended_.wait();
+  }
+  co_return status_;
 }
 
 const PendingRow* RowCommitter::find_row(std::uint64_t file_offset) const {
@@ -144,7 +156,7 @@ Deadline RowCommitter::get_commit_time(const RowList& stored_rows) const {
   const SharedBudgets* const shared = context_.site.get_options().shared_budgets;
   const bool is_memory_low = context_.pending_memory.get_available_count() < 2 * context_.row_bytes ||
                              (shared != nullptr && shared->writes.has_waiters());
-  const bool is_due = stored_rows.size() >= kCommitRowCount || (is_memory_low && !request_);
+  const bool is_due = stored_rows.size() >= kCommitRowCount || has_fragment_waiter_ || (is_memory_low && !request_);
   Deadline time = needs_draft_ || requested_size_ > draft_size_ ? TimePoint::min() : kNoDeadline;
   for (const auto& row : stored_rows) time = std::min(time, row->store_time + (is_due ? 0ms : kCommitDelay));
   return time;

@@ -31,8 +31,10 @@ class RowCommitter {
   void add_row(std::shared_ptr<PendingRow> row);
   void store_row(const std::shared_ptr<PendingRow>& row) { context_.row_store.store_row(dataset_path_, row); }
   // Parts of the row at `row_offset`, which enter the draft together. A later add_row() of that row supersedes them. If
-  // they cannot be stored, they are dropped and `on_failure` is called; the file does not fail.
-  void add_fragments(std::uint64_t row_offset, RowList fragments, std::function<void()> on_failure);
+  // they cannot be stored, they are dropped and `on_failure` is called; that does not fail the file.
+  void add_fragments(std::uint64_t row_offset, RowList fragments, std::function<void(const Error&)> on_failure);
+  // Commits without delay until no row that starts in the range has uncommitted fragments. Returns get_status().
+  Task<Status> wait_for_fragments(std::uint64_t begin_offset, std::uint64_t end_offset);
   // Whether the row at this offset, or fragments of it, are not committed yet.
   bool has_pending_change(std::uint64_t row_offset) const {
     return rows_.contains(row_offset) || fragments_.contains(row_offset);
@@ -101,6 +103,7 @@ class RowCommitter {
   std::uint64_t draft_size_ = 0;
   std::uint64_t commit_count_ = 0;
   bool has_stored_row_ = false;
+  bool has_fragment_waiter_ = false;
   Status status_;
   Condition rows_changed_;
   Condition commit_ended_;

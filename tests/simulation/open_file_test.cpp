@@ -71,6 +71,57 @@ TEST_F(OpenFile, AStreamIsStoredOnceAndASlowFileOnlyAFewTimes) {
   EXPECT_LT(stored_bytes, 6 * 200'000);
 }
 
+struct ServerLinks {
+  SimulatedLink to_servers;
+  SimulatedLink from_servers;
+};
+
+class ScatteredOverwrites : protected ServerLinks, public OpenFile {
+ protected:
+  static constexpr std::size_t kFileBytes = 40 * kRowBytes;
+
+  ScatteredOverwrites() {
+    for (const pb::ServerInfo& server : client_->get_view().get_map().servers()) {
+      world_.get_network().route_address(server.address(), to_servers, from_servers);
+    }
+    set_memory_budget(16 * kMiB);
+    writer_ = create_saved_file("/b/p/d/f");
+    write_random_bytes(*writer_, expected_, 0, kFileBytes);
+    world_.run_for(1s);
+  }
+  // Returns the duration of the slowest write.
+  Duration overwrite_blocks(int write_count) {
+    Duration max_duration{};
+    for (int index = 0; index < write_count; ++index) {
+      const TimePoint start_time = get_time();
+      write_random_bytes(*writer_, expected_, world_.get_random().generate_below(kFileBytes - 4096), 4096);
+      max_duration = std::max(max_duration, get_time() - start_time);
+    }
+    return max_duration;
+  }
+
+  std::unique_ptr<FileWriter> writer_;
+  std::string expected_;
+};
+
+TEST_F(ScatteredOverwrites, StoreEachRowOnceMoreAndThenOnlyTiles) {
+  constexpr int kWriteCount = 1000;
+  to_servers.transferred_bytes = 0;
+  EXPECT_LT(overwrite_blocks(kWriteCount), 90ms);
+  EXPECT_EQ(require_value(run_task(writer_->close_file())).checksum(), compute_checksum(as_byte_span(expected_)));
+  EXPECT_TRUE(has_contents("/b/p/d/f", Buffer::copy_from(expected_)));
+  // A tenth of a row for each write, with as much parity as data.
+  EXPECT_LT(to_servers.transferred_bytes, 2 * kWriteCount * kRowBytes / 10);
+}
+
+TEST_F(ScatteredOverwrites, AreDurableAfterOneSecond) {
+  overwrite_blocks(150);
+  world_.run_for(1s);
+  writer_.reset();
+  world_.run_for(70s);
+  EXPECT_TRUE(has_contents("/b/p/d/.recovered/f", Buffer::copy_from(expected_)));
+}
+
 TEST_F(OpenFile, FinishIsRefusedWhileAFileHasAnAcknowledgedDraft) {
   const std::unique_ptr<FileWriter> writer = create_saved_file("/b/p/d/f");
   ASSERT_TRUE(is_ok(run_task(writer->append_data(generate_data(100)))));
