@@ -27,6 +27,7 @@ foreach(module base io http security rpc topology erasure chunkstore shardlog me
   add_subdirectory(src/${module})
 endforeach()
 include(cmake/client_package.cmake)
+add_subdirectory(src/capi)
 add_subdirectory(examples/detector_writer)
 add_subdirectory(tests/support)
 add_subdirectory(tests/simulation)

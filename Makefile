@@ -15,10 +15,13 @@ CXX_FILES = $(shell find examples src tests -name '*.cpp' -o -name '*.h')
 PYTHON_DIRECTORIES := python tools tests
 
 .NOTPARALLEL:
-.PHONY: build test demo bench package package-test lint format fuzz sanitize race-test unit-test mutation-test cluster-test dependencies clean
+.PHONY: build c-library test demo bench package package-test lint format fuzz sanitize race-test unit-test mutation-test cluster-test dependencies clean
 
 build: dependencies build/release/build.ninja
 	ninja -C build/release -j$(JOBS) paldera
+
+c-library: dependencies build/release/build.ninja
+	ninja -C build/release -j$(JOBS) paldera_c
 
 test: unit-test lint $(if $(SANITIZE),sanitize race-test mutation-test) cluster-test
 
@@ -28,7 +31,7 @@ demo: build
 bench: build
 	$(PYTHON) tools/benchmark.py $(BENCH_ARGUMENTS)
 
-package: build
+package: build c-library
 	$(PYTHON) tools/package.py
 
 package-test: package
@@ -58,7 +61,7 @@ fuzz: dependencies build/fuzz/build.ninja
 	mkdir -p build/fuzz/corpus
 	cd build/fuzz && bin/s3_fuzzer -max_total_time=$(FUZZ_SECONDS) -max_len=2048 corpus $(CURDIR)/tests/fuzz/seeds
 
-cluster-test: build
+cluster-test: build c-library
 	ninja -C build/release faulty_file
 	$(PYTHON) -m pytest --numprocesses=$(CLUSTER_JOBS) $(PYTEST_ARGUMENTS)
 

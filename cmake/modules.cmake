@@ -2,12 +2,15 @@ set(PALDERA_WARNINGS -Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializ
 
 # Builds the library paldera_<name> from the sources below the current directory, and the test program <name>_test
 # from the *_test.cpp files among them. main.cpp and *_benchmark.cpp belong to neither. CTest runs the tests in
-# TEST_SHARD_COUNT processes.
+# TEST_SHARD_COUNT processes. The files that match EXCLUDED_SOURCES are left to another library.
 function(paldera_add_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 MODULE "" "TEST_SHARD_COUNT" "DEPENDS;TEST_DEPENDS")
+  cmake_parse_arguments(PARSE_ARGV 1 MODULE "" "TEST_SHARD_COUNT;EXCLUDED_SOURCES" "DEPENDS;TEST_DEPENDS")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS *_test.cpp)
   list(FILTER sources EXCLUDE REGEX "(_test|_benchmark|/main)\\.cpp$")
+  if(MODULE_EXCLUDED_SOURCES)
+    list(FILTER sources EXCLUDE REGEX ${MODULE_EXCLUDED_SOURCES})
+  endif()
 
   if(sources)
     add_library(paldera_${name} STATIC ${sources})

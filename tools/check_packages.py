@@ -9,7 +9,7 @@ import zipfile
 from pathlib import Path
 
 from local_cluster import LocalCluster
-from package import OUTPUT_DIRECTORY, run_tool
+from package import OUTPUT_DIRECTORY, compile_c_program, run_tool
 
 COMPLETION_SCRIPT = 'source "$1"; COMP_WORDS=("$2" admin fs); COMP_CWORD=2; _paldera_complete_word "$2" fs admin'
 
@@ -27,7 +27,7 @@ def build_example(prefix: Path, build_directory: Path) -> Path:
     return build_directory / "detector_writer"
 
 
-def check_installation(prefix: Path, example: Path, cluster_directory: Path) -> None:
+def check_installation(prefix: Path, example: Path, c_example: Path, cluster_directory: Path) -> None:
     program = prefix / "bin/paldera"
     require_text(".SS admin fsck", run_tool("zcat", prefix / "share/man/man1/paldera.1.gz"))
     completion = prefix / "share/bash-completion/completions/paldera"
@@ -38,6 +38,7 @@ def check_installation(prefix: Path, example: Path, cluster_directory: Path) -> 
         run_tool(program, "--config", config, "bench", "beamtime", "--rate", "20MB/s", "--duration", "5s")
         run_tool(example, config, "/example/p1/scan")
         require_text("100 files", run_tool(program, "--config", config, "verify", "/example/p1/scan"))
+        require_text("read 3 frames", run_tool(c_example, config, "/example/p1/c", 3, "--remote-safe"))
         print(f"{program}: {run_tool(program, '--config', config, 'admin', 'fsck').splitlines()[-1]}")
 
 
@@ -52,8 +53,10 @@ def check_packages() -> None:
             wheel.extractall(root)
         require_text(directory, run_tool(sys.executable, "-c", "import paldera; print(paldera.__file__)"))
         example = build_example(root / "debian/usr", root / "example")
+        c_source = root / "debian/usr/share/doc/libpaldera-c/examples/c_writer/c_writer.c"
+        c_example = compile_c_program(c_source, root / "debian/usr", root / "c_writer")
         for index, prefix in enumerate([root / "debian/usr", next(root.glob("paldera-*/bin")).parent]):
-            check_installation(prefix, example, root / f"cluster-{index}")
+            check_installation(prefix, example, c_example, root / f"cluster-{index}")
 
 
 if __name__ == "__main__":

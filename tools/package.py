@@ -68,6 +68,15 @@ def install_license(bundled_file: Path, destination: Path) -> None:
         install_file(copyright_file, destination / package)
 
 
+def compile_c_program(source: Path, prefix: Path, program: Path) -> Path:
+    """Build `source` with GCC against the C library that is installed under `prefix`."""
+    description = next(prefix.rglob("paldera.pc"))
+    flags = run_tool("pkg-config", "--cflags", "--libs", description).split()
+    options = ["-O2", "-Wall", "-Wextra", "-Wpedantic", "-Werror", f"-Wl,-rpath,{description.parent.parent}"]
+    run_tool("gcc", "-std=c11", *options, source, *flags, "-o", program)
+    return program
+
+
 def build_tarball(staging_directory: Path, version: str, architecture: str) -> Path:
     root = staging_directory / f"paldera-{version}"
     run_tool("patchelf", "--set-rpath", "$ORIGIN/../lib", install_program(root / "bin/paldera"))
@@ -99,6 +108,11 @@ def archive_debian_package(root: Path, version: str, architecture: str, library_
     return package
 
 
+def list_dependencies(binary: Path, staging_directory: Path) -> str:
+    (staging_directory / "debian/control").touch()  # dpkg-shlibdeps requires the file.
+    return run_tool("dpkg-shlibdeps", "-O", binary, working_directory=staging_directory).partition("=")[2]
+
+
 def build_debian_package(staging_directory: Path, version: str, architecture: str) -> Path:
     root = staging_directory / "debian/paldera"
     program = install_program(root / "usr/bin/paldera")
@@ -106,17 +120,28 @@ def build_debian_package(staging_directory: Path, version: str, architecture: st
     install_shared_files(root / "usr/share", version)
     for script in ("postinst", "prerm"):
         install_file(PACKAGING_DIRECTORY / script, root / "DEBIAN" / script, 0o755)
-    (staging_directory / "debian/control").touch()  # dpkg-shlibdeps requires the file.
-    dependencies = run_tool("dpkg-shlibdeps", "-O", program, working_directory=staging_directory).partition("=")[2]
-    return archive_debian_package(root, version, architecture, dependencies)
+    return archive_debian_package(root, version, architecture, list_dependencies(program, staging_directory))
 
 
 def build_library_package(staging_directory: Path, version: str, architecture: str) -> Path:
     root = staging_directory / "debian/libpaldera-dev"
     run_tool("cmake", "--install", REPOSITORY / "build/release", "--prefix", root / "usr")
     run_tool("llvm-strip-19", "--strip-debug", *root.rglob("*.a"))
-    shutil.copytree(REPOSITORY / "examples", root / "usr/share/doc/libpaldera-dev/examples")
+    shutil.copytree(
+        REPOSITORY / "examples/detector_writer", root / "usr/share/doc/libpaldera-dev/examples/detector_writer"
+    )
     return archive_debian_package(root, version, architecture)
+
+
+def build_c_library_package(staging_directory: Path, version: str, architecture: str) -> Path:
+    root = staging_directory / "debian/libpaldera-c"
+    run_tool("cmake", "--install", REPOSITORY / "build/release", "--component", "c", "--prefix", root / "usr")
+    library = next(root.rglob("libpaldera.so")).resolve()
+    run_tool("llvm-strip-19", "--strip-debug", library)
+    shutil.copytree(REPOSITORY / "examples/c_writer", root / "usr/share/doc/libpaldera-c/examples/c_writer")
+    (root / "DEBIAN").mkdir()
+    (root / "DEBIAN/triggers").write_text("activate-noawait ldconfig\n")
+    return archive_debian_package(root, version, architecture, list_dependencies(library, staging_directory))
 
 
 def build_wheel(staging_directory: Path) -> Path:
@@ -134,7 +159,7 @@ def build_packages() -> None:
     shutil.rmtree(OUTPUT_DIRECTORY, ignore_errors=True)
     OUTPUT_DIRECTORY.mkdir(parents=True)
     with tempfile.TemporaryDirectory() as staging_directory:
-        for build_package in (build_tarball, build_debian_package, build_library_package):
+        for build_package in (build_tarball, build_debian_package, build_library_package, build_c_library_package):
             print(build_package(Path(staging_directory), version, architecture))
         print(build_wheel(Path(staging_directory)))
 

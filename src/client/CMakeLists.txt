@@ -1,1 +1,1 @@
-paldera_add_module(client DEPENDS paldera_metadata paldera_erasure)
+paldera_add_module(client DEPENDS paldera_shard_routing paldera_erasure)

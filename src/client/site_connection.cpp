@@ -1,8 +1,8 @@
 #include "client/site_connection.h"
 
-#include "metadata/admission_gate.h"
 #include "topology/datasets.h"
 #include "topology/map_entries.h"
+#include "topology/write_refusals.h"
 
 namespace paldera {
 namespace {

@@ -1,14 +1,13 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
 #include "base/task.h"
 #include "base/units.h"
-#include "proto/topology.pb.h"
+#include "topology/write_refusals.h"
 
 namespace paldera {
 
@@ -25,9 +24,6 @@ struct GrantRequest {
   bool starts_file = false;  // False for a writer that may be in the middle of a file.
   GrantKind kind = GrantKind::kWholeRow;
 };
-
-// kFull if one of `refusals` covers a new file at `path`.
-Status check_refusals(std::span<const pb::WriteRefusal> refusals, std::string_view path);
 
 // Paces the write capabilities that the shard leaders of one server issue. Sizes are bytes of user data.
 class AdmissionGate {

@@ -1,4 +1,4 @@
-#include "metadata/admission_gate.h"
+#include "topology/write_refusals.h"
 
 #include "topology/datasets.h"
 

@@ -1,0 +1,33 @@
+#include "capi/client_thread.h"
+
+#include <csignal>
+
+namespace paldera {
+
+// The library's threads inherit a full mask, so the host program's signals go to its own threads.
+ClientThread::ClientThread() {
+  sigset_t all_signals;
+  sigset_t previous_mask;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+  thread_.emplace("paldera");
+  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
+}
+
+ClientThread::~ClientThread() {
+  run_task([this]() -> Task<bool> {
+    if (client_) co_await client_->release_segments();
+    client_.reset();
+    co_return true;
+  });
+}
+
+Result<std::shared_ptr<ClientThread>> ClientThread::connect(ClientOptions options) {
+  auto thread = std::make_shared<ClientThread>();
+  ASSIGN_OR_RETURN(thread->client_, thread->run_task([&] {
+    return Client::connect(thread->thread_->get_loop().get_runtime(), std::move(options));
+  }));
+  return thread;
+}
+
+}  // namespace paldera

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <future>
+#include <memory>
+#include <optional>
+
+#include "client/client.h"
+#include "io/loop_thread.h"
+
+namespace paldera {
+
+// A client on a thread of its own, for callers that block. It must not be destroyed on that thread.
+class ClientThread {
+ public:
+  static Result<std::shared_ptr<ClientThread>> connect(ClientOptions options);
+  ClientThread();
+  ~ClientThread();
+
+  // Only for the client's thread.
+  Client& get_client() const { return *client_; }
+
+  // Calls `function` on the client's thread, and returns the result of its task, which must not be void.
+  template <typename Function, typename T = CallResult<Function>>
+  T run_task(Function function) {
+    std::promise<T> promise;
+    std::future<T> result = promise.get_future();
+    Loop& loop = thread_->get_loop();
+    loop.post_function([&, owned = std::move(promise)]() mutable {
+      loop.get_detached_tasks().spawn_task([](Function& start, std::promise<T> output) -> Task<void> {
+        T value = co_await start();
+        output.set_value(std::move(value));
+      }(function, std::move(owned)));
+    });
+    return result.get();
+  }
+
+  // For an object that belongs to the client's thread.
+  template <typename T>
+  void destroy_object(std::unique_ptr<T> object) {
+    run_task([&]() -> Task<bool> {
+      object.reset();
+      co_return true;
+    });
+  }
+
+ private:
+  std::optional<LoopThread> thread_;
+  std::unique_ptr<Client> client_;
+};
+
+}  // namespace paldera

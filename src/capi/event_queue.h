@@ -1,0 +1,33 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <variant>
+
+#include "client/client.h"
+
+namespace paldera {
+
+// Follows a dataset in the background, for a caller that asks for one event at a time.
+class EventQueue {
+ public:
+  // An event, or the state in which the dataset has ended.
+  using Item = std::variant<pb::Event, pb::DatasetState>;
+
+  EventQueue(Client& client, std::string dataset_path, std::uint64_t from_sequence);
+
+  // kTimeout at the deadline. The end of the dataset and any other error are repeated.
+  Task<Result<Item>> read_item(Deadline deadline);
+
+ private:
+  Task<void> follow_dataset(std::uint64_t from_sequence);
+
+  Client& client_;
+  std::string dataset_path_;
+  std::deque<pb::Event> events_;
+  std::optional<Result<pb::DatasetState>> outcome_;
+  Condition changed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace paldera

@@ -1,0 +1,246 @@
+#include "capi/paldera.h"
+
+#include <mutex>
+
+#include "base/semaphore.h"
+#include "capi/client_thread.h"
+#include "capi/event_queue.h"
+#include "client/client_config.h"
+#include "io/io_loops.h"
+#include "io/monotonic_time.h"
+#include "topology/datasets.h"
+
+namespace paldera {
+namespace {
+
+// A write is copied in pieces that end at multiples of this offset, where cells end too.
+constexpr std::size_t kPieceBytes = kMiB;
+// A larger write reaches the client's thread in several calls, so that it stays within the memory budget.
+constexpr std::size_t kMaxPieceCount = 8;
+constexpr std::uint64_t kMaxPendingCopyBytes = 16 * kMiB;
+
+static_assert(PALDERA_LIMIT_EXCEEDED == static_cast<int>(ErrorCode::kLimitExceeded));
+
+// Owns an object that lives on the client's thread, and keeps that thread running.
+template <typename T>
+struct Handle {
+  ~Handle() { thread->destroy_object(std::move(object)); }
+
+  std::shared_ptr<ClientThread> thread;
+  std::unique_ptr<T> object;
+};
+
+thread_local std::string last_error_message;
+
+// Runs `operation` unless one of `required_arguments` is null.
+template <typename Operation>
+paldera_status run_operation(std::initializer_list<const void*> required_arguments, Operation operation) noexcept {
+  const Status status = std::ranges::count(required_arguments, nullptr) > 0
+                            ? Error{ErrorCode::kInvalidArgument, "a required argument is NULL"}
+                            : operation();
+  if (status.is_ok()) return PALDERA_OK;
+  last_error_message = status.get_error().message;
+  return static_cast<paldera_status>(status.get_error().code);
+}
+
+Deadline make_deadline(std::int64_t timeout_ms) {
+  constexpr std::int64_t kMaxTimeoutMs = std::chrono::milliseconds(std::chrono::years(100)).count();
+  if (timeout_ms < 0 || timeout_ms > kMaxTimeoutMs) return kNoDeadline;
+  return get_monotonic_time() + std::chrono::milliseconds(timeout_ms);
+}
+
+// Copies the first pieces of `bytes`, which go to `offset` in the file.
+BufferList copy_pieces(std::uint64_t offset, ByteSpan bytes) {
+  BufferList pieces;
+  while (!bytes.empty() && pieces.size() < kMaxPieceCount) {
+    const std::size_t size = std::min(bytes.size(), kPieceBytes - offset % kPieceBytes);
+    pieces.push_back(Buffer::copy_from(bytes.first(size)));
+    bytes = bytes.subspan(size);
+    offset += size;
+  }
+  return pieces;
+}
+
+Task<Status> write_pieces(FileWriter& writer, std::uint64_t offset, BufferList pieces) {
+  for (Buffer& piece : pieces) {
+    const std::uint64_t piece_offset = std::exchange(offset, offset + piece.size());
+    CO_RETURN_IF_ERROR(co_await writer.write_data(piece_offset, std::move(piece)));
+  }
+  co_return Status{};
+}
+
+Task<void> copy_buffer(IoLoops& io_loops, Buffer buffer, std::uint8_t* destination, Semaphore::Permit /*permit*/) {
+  co_await io_loops.run_function(describe_io_work(buffer),
+                                 [=] { return std::ranges::copy(ByteSpan(buffer), destination).out; });
+}
+
+Task<Result<std::size_t>> read_into(IoLoops& io_loops, FileReader& reader, std::uint64_t offset,
+                                    std::span<std::uint8_t> destination) {
+  std::size_t read_size = 0;
+  Semaphore copy_budget(kMaxPendingCopyBytes);
+  TaskGroup copies;
+  const Status status = co_await reader.stream_range(offset, destination.size(), [&](Buffer buffer) -> Task<Status> {
+    Semaphore::Permit permit = co_await copy_budget.acquire_permit(buffer.size());
+    std::uint8_t* const position = destination.data() + std::exchange(read_size, read_size + buffer.size());
+    copies.spawn_task(copy_buffer(io_loops, std::move(buffer), position, std::move(permit)));
+    co_return Status{};
+  });
+  // Also after a failure, because the caller may free `destination`.
+  co_await copies.join_tasks();
+  CO_RETURN_IF_ERROR(status);
+  co_return read_size;
+}
+
+paldera_event_type get_event_type(const pb::Event& event) {
+  if (is_file_event(event)) return PALDERA_EVENT_FILE;
+  if (event.type() == pb::EVENT_TYPE_RENAME) return PALDERA_EVENT_RENAME;
+  return event.type() == pb::EVENT_TYPE_DELETE ? PALDERA_EVENT_DELETE : PALDERA_EVENT_OTHER;
+}
+
+}  // namespace
+}  // namespace paldera
+
+using namespace paldera;
+
+// NOLINTBEGIN(readability-identifier-naming)
+struct paldera_client {
+  std::shared_ptr<ClientThread> thread;
+};
+struct paldera_writer : Handle<FileWriter> {
+  std::mutex mutex;  // A FileWriter takes one call at a time.
+};
+struct paldera_reader : Handle<FileReader> {};
+struct paldera_follower : Handle<EventQueue> {};
+// NOLINTEND(readability-identifier-naming)
+
+namespace {
+
+// Stores a new handle of the object that `create_object` makes from the client.
+template <typename HandleType, typename Function>
+paldera_status create_handle(paldera_client* client, const char* path, HandleType** output, Function create_object) {
+  if (output != nullptr) *output = nullptr;
+  return run_operation({client, path, output}, [&]() -> Status {
+    ASSIGN_OR_RETURN(auto object,
+                     client->thread->run_task([&] { return create_object(client->thread->get_client()); }));
+    *output = new HandleType;
+    (*output)->thread = client->thread;
+    (*output)->object = std::move(object);
+    return {};
+  });
+}
+
+}  // namespace
+
+const char* paldera_get_error_message() { return last_error_message.c_str(); }
+
+paldera_status paldera_connect(const char* config_path, paldera_client** client) {
+  if (client != nullptr) *client = nullptr;
+  return run_operation({config_path, client}, [&]() -> Status {
+    ASSIGN_OR_RETURN(ClientOptions options, load_client_config(config_path));
+    ASSIGN_OR_RETURN(std::shared_ptr<ClientThread> thread, ClientThread::connect(std::move(options)));
+    *client = new paldera_client{std::move(thread)};
+    return {};
+  });
+}
+
+void paldera_disconnect(paldera_client* client) { delete client; }
+
+paldera_status paldera_create_file(paldera_client* client, const char* path, paldera_writer** writer) {
+  return create_handle(client, path, writer, [&](Client& connected) { return connected.create_file(path, {}); });
+}
+
+paldera_status paldera_write_at(paldera_writer* writer, std::uint64_t offset, const void* data, std::size_t size) {
+  return run_operation({writer, size > 0 ? data : writer}, [&]() -> Status {
+    if (offset > kMaxFileBytes || size > kMaxFileBytes - offset) {
+      return make_error(ErrorCode::kLimitExceeded, "offset {} and size {} exceed the file size limit of {} bytes",
+                        offset, size, kMaxFileBytes);
+    }
+    const ByteSpan bytes(static_cast<const std::uint8_t*>(data), size);
+    for (std::size_t position = 0; position < size;) {
+      BufferList pieces = copy_pieces(offset + position, bytes.subspan(position));
+      const std::uint64_t pieces_offset = offset + std::exchange(position, position + get_total_size(pieces));
+      const std::lock_guard lock(writer->mutex);
+      RETURN_IF_ERROR(
+          writer->thread->run_task([&] { return write_pieces(*writer->object, pieces_offset, std::move(pieces)); }));
+    }
+    return {};
+  });
+}
+
+paldera_status paldera_close_writer(paldera_writer* writer) {
+  const std::unique_ptr<paldera_writer> owned(writer);
+  return run_operation(
+      {writer}, [&] { return to_status(writer->thread->run_task([&] { return writer->object->close_file(); })); });
+}
+
+void paldera_discard_writer(paldera_writer* writer) { delete writer; }
+
+paldera_status paldera_finish_dataset(paldera_client* client, const char* dataset_path) {
+  return run_operation({client, dataset_path}, [&] {
+    return client->thread->run_task([&] { return client->thread->get_client().finish_dataset(dataset_path, false); });
+  });
+}
+
+paldera_status paldera_wait_until_remote_safe(paldera_client* client, const char* path, std::int64_t timeout_ms) {
+  return run_operation({client, path}, [&] {
+    return client->thread->run_task(
+        [&] { return client->thread->get_client().wait_until_remote_safe(path, make_deadline(timeout_ms)); });
+  });
+}
+
+paldera_status paldera_open_file(paldera_client* client, const char* path, paldera_reader** reader) {
+  return create_handle(client, path, reader,
+                       [&](Client& connected) { return connected.open_file(path, RedirectPolicy::kFollow); });
+}
+
+paldera_status paldera_open_file_by_id(paldera_client* client, const char* dataset_path, std::uint64_t file_id,
+                                       paldera_reader** reader) {
+  return create_handle(client, dataset_path, reader,
+                       [&](Client& connected) { return connected.open_file_by_id(dataset_path, file_id); });
+}
+
+std::uint64_t paldera_get_file_size(const paldera_reader* reader) {
+  return reader == nullptr ? 0 : reader->object->get_entry().size();
+}
+
+paldera_status paldera_read_at(paldera_reader* reader, std::uint64_t offset, void* data, std::size_t size,
+                               std::size_t* read_size) {
+  if (read_size != nullptr) *read_size = 0;
+  return run_operation({reader, size > 0 ? data : reader, read_size}, [&]() -> Status {
+    ASSIGN_OR_RETURN(*read_size, reader->thread->run_task([&] {
+      return read_into(reader->thread->get_client().get_runtime().io_loops, *reader->object, offset,
+                       {static_cast<std::uint8_t*>(data), size});
+    }));
+    return {};
+  });
+}
+
+void paldera_close_reader(paldera_reader* reader) { delete reader; }
+
+paldera_status paldera_follow_dataset(paldera_client* client, const char* dataset_path, std::uint64_t from_sequence,
+                                      paldera_follower** follower) {
+  return create_handle(client, dataset_path, follower,
+                       [&](Client& connected) -> Task<Result<std::unique_ptr<EventQueue>>> {
+                         co_return std::make_unique<EventQueue>(connected, dataset_path, from_sequence);
+                       });
+}
+
+paldera_status paldera_read_event(paldera_follower* follower, std::int64_t timeout_ms, paldera_event* event) {
+  return run_operation({follower, event}, [&]() -> Status {
+    ASSIGN_OR_RETURN(EventQueue::Item item, follower->thread->run_task([&] {
+      return follower->object->read_item(make_deadline(timeout_ms));
+    }));
+    if (const auto* state = std::get_if<pb::DatasetState>(&item)) {
+      const bool is_finished = *state == pb::DATASET_STATE_FINISHED;
+      *event = {.type = is_finished ? PALDERA_EVENT_FINISHED : PALDERA_EVENT_ABORTED, .path = "", .old_path = ""};
+      return {};
+    }
+    thread_local pb::Event last_event;
+    last_event = std::get<pb::Event>(std::move(item));
+    *event = {get_event_type(last_event),    last_event.sequence(), last_event.path().c_str(),
+              last_event.old_path().c_str(), last_event.file_id(),  last_event.size()};
+    return {};
+  });
+}
+
+void paldera_close_follower(paldera_follower* follower) { delete follower; }
