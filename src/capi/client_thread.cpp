@@ -2,6 +2,9 @@
 
 #include <csignal>
 
+#include "base/buffer_pool.h"
+#include "io/memory_release.h"
+
 namespace paldera {
 
 // The library's threads inherit a full mask, so the host program's signals go to its own threads.
@@ -12,6 +15,10 @@ ClientThread::ClientThread() {
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
   thread_.emplace("paldera");
   pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
+  // glibc's malloc returns large blocks to the kernel at once, so that every reuse costs page faults.
+  enable_buffer_pool();
+  Loop& loop = thread_->get_loop();
+  loop.post_function([&loop] { loop.get_detached_tasks().spawn_task(run_memory_release(loop.get_runtime().clock)); });
 }
 
 ClientThread::~ClientThread() {
@@ -20,6 +27,9 @@ ClientThread::~ClientThread() {
     client_.reset();
     co_return true;
   });
+  thread_.reset();
+  // The first call only marks the slabs that have been used.
+  for (int count = 0; count < 2; ++count) find_buffer_pool()->release_idle_slabs();
 }
 
 Result<std::shared_ptr<ClientThread>> ClientThread::connect(ClientOptions options) {

@@ -5,10 +5,6 @@
 namespace paldera {
 namespace {
 
-// Data is collected up to this size for one call on a worker thread. A smaller file takes a single call, and holds no
-// descriptor outside it.
-constexpr std::uint64_t kWriteBatchBytes = 2 * kMiB;
-
 // Creates the file if `file` is null.
 Result<std::shared_ptr<PendingFile>> write_batch(const OutputDirectory& directory, const std::string& local_path,
                                                  std::shared_ptr<PendingFile> file, const BufferList& batch) {

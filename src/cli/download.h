@@ -7,6 +7,10 @@
 
 namespace paldera {
 
+// Data is collected up to this size for one call on a worker thread. A smaller file takes a single call, and holds no
+// descriptor outside it.
+inline constexpr std::uint64_t kWriteBatchBytes = 2 * kMiB;
+
 struct DownloadItem {
   std::string dataset_path;
   std::uint64_t file_id = 0;

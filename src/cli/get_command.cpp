@@ -23,10 +23,16 @@ struct GetOptions {
 };
 
 Task<Status> stream_to_descriptor(Session& session, TransferPool& pool, FileReader& reader, int descriptor) {
-  CO_RETURN_IF_ERROR(co_await reader.stream_range(0, reader.get_entry().size(), [&](Buffer buffer) {
+  BufferList batch;
+  const Status status = co_await reader.stream_range(0, reader.get_entry().size(), [&](Buffer buffer) -> Task<Status> {
     pool.count_bytes(buffer.size());
-    return session.write_stream(descriptor, std::move(buffer));
-  }));
+    batch.push_back(std::move(buffer));
+    if (get_total_size(batch) < kWriteBatchBytes) co_return Status{};
+    co_return co_await session.write_stream(descriptor, std::exchange(batch, {}));
+  });
+  // The verified bytes before a failure are written too.
+  if (!batch.empty()) CO_RETURN_IF_ERROR(co_await session.write_stream(descriptor, std::move(batch)));
+  CO_RETURN_IF_ERROR(status);
   pool.count_file();
   co_return Status{};
 }

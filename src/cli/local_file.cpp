@@ -38,6 +38,13 @@ int write_fully(int descriptor, ByteSpan bytes) {
   return 0;
 }
 
+int write_buffers(int descriptor, const BufferList& buffers) {
+  for (const Buffer& buffer : buffers) {
+    if (const int error_number = write_fully(descriptor, buffer)) return error_number;
+  }
+  return 0;
+}
+
 std::int64_t get_modification_unix_ns(const struct stat& status) {
   constexpr std::int64_t kNanosecondsPerSecond = 1'000'000'000;
   constexpr std::int64_t kMaxSeconds = INT64_MAX / kNanosecondsPerSecond - 1;

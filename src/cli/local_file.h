@@ -18,6 +18,7 @@ namespace paldera {
 Error make_system_error(int error_number, std::string_view context);
 // Returns 0 or the error number.
 int write_fully(int descriptor, ByteSpan bytes);
+int write_buffers(int descriptor, const BufferList& buffers);
 
 struct ContentSummary {
   std::uint64_t size = 0;

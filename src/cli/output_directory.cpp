@@ -78,11 +78,7 @@ PendingFile::~PendingFile() {
 }
 
 Status PendingFile::append_data(const BufferList& buffers) {
-  for (const Buffer& buffer : buffers) {
-    if (const int error_number = write_fully(file_.get(), buffer)) {
-      return make_system_error(error_number, display_path_);
-    }
-  }
+  if (const int error_number = write_buffers(file_.get(), buffers)) return make_system_error(error_number, display_path_);
   return {};
 }
 

@@ -97,8 +97,8 @@ Task<void> Session::print_result(const JsonObject& json, std::string text) {
   if (!text.empty()) co_await print_line(std::move(text));
 }
 
-Task<Status> Session::write_stream(int descriptor, Buffer data) {
-  const int error_number = co_await loop_.run_blocking([descriptor, data] { return write_fully(descriptor, data); });
+Task<Status> Session::write_stream(int descriptor, BufferList buffers) {
+  const int error_number = co_await loop_.run_blocking([descriptor, buffers] { return write_buffers(descriptor, buffers); });
   if (error_number == EPIPE) stop_session(SIGPIPE);
   if (error_number != 0) co_return make_system_error(error_number, "cannot write the output");
   co_return Status{};
@@ -139,7 +139,7 @@ Task<void> Session::write_queued_output() {
     while (queued_output_.empty()) co_await output_changed_.wait();
     if (is_terminal) show_progress("");
     is_writing_output_ = true;
-    const Status status = co_await write_stream(STDOUT_FILENO, Buffer::copy_from(std::exchange(queued_output_, {})));
+    const Status status = co_await write_stream(STDOUT_FILENO, {Buffer::copy_from(std::exchange(queued_output_, {}))});
     is_writing_output_ = false;
     output_changed_.notify_all();
     report_status(status);

@@ -43,7 +43,7 @@ class Session {
   // Prints `json` with --json, and otherwise `text` unless it is empty.
   Task<void> print_result(const JsonObject& json, std::string text);
   // Writes to an open descriptor on a worker thread. A closed pipe ends the command.
-  Task<Status> write_stream(int descriptor, Buffer data);
+  Task<Status> write_stream(int descriptor, BufferList buffers);
   // Prints the error, if any, and makes the exit status nonzero. The command continues.
   void report_status(const Status& status);
   // Unless `is_confirmed`, asks `question` on the terminal. Fails without a terminal, or unless the answer is yes.

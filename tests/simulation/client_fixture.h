@@ -28,6 +28,7 @@ class ClientFixture : public testing::Test {
   }
 
   Result<std::unique_ptr<Client>> connect_client(ClientOptions options, const std::string& host_name = "client") {
+    world_.get_host(host_name).add_io_loops_on_demand(2, 256 * kKiB);
     return run_task(Client::connect(world_.get_host(host_name).get_runtime(), std::move(options)));
   }
   void set_memory_budget(std::uint64_t budget_bytes) {

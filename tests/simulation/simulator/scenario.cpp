@@ -133,6 +133,8 @@ class Scenario {
   Client& connect_client(SimulatedSite& site, const std::string& host_name) {
     ClientOptions options = site.make_client_options();
     options.operation_timeout = kOperationTimeout;
+    // Client hosts have no I/O loop, one or two, from the middle of their first transfers on.
+    world_.get_host(host_name).add_io_loops_on_demand(clients_.size() % 3, 256 * kKiB);
     client_host_names_.push_back(host_name);
     return *clients_.emplace_back(*world_.run_task(Client::connect(world_.get_host(host_name).get_runtime(), options)));
   }
