@@ -78,7 +78,8 @@ PendingFile::~PendingFile() {
 }
 
 Status PendingFile::append_data(const BufferList& buffers) {
-  if (const int error_number = write_buffers(file_.get(), buffers)) return make_system_error(error_number, display_path_);
+  if (const int error_number = write_buffers(file_.get(), buffers))
+    return make_system_error(error_number, display_path_);
   return {};
 }
 

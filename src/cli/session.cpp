@@ -98,7 +98,8 @@ Task<void> Session::print_result(const JsonObject& json, std::string text) {
 }
 
 Task<Status> Session::write_stream(int descriptor, BufferList buffers) {
-  const int error_number = co_await loop_.run_blocking([descriptor, buffers] { return write_buffers(descriptor, buffers); });
+  const int error_number =
+      co_await loop_.run_blocking([descriptor, buffers] { return write_buffers(descriptor, buffers); });
   if (error_number == EPIPE) stop_session(SIGPIPE);
   if (error_number != 0) co_return make_system_error(error_number, "cannot write the output");
   co_return Status{};
