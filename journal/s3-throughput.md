@@ -20,8 +20,27 @@ CPU seconds of the gateway threads for each GB, two runs each on a busy machine.
 
 The expected gain of the last was 10%. The copy that it removed probably runs in the cache, and the kernel then writes to cold memory instead.
 
-Several threads for each gateway were not built. Sixteen gateways and sixteen servers already have a thread for each of the 32 cores. One gateway over TLS takes about 0.6 GB/s, which is about half of a campus server's share of 45 GB/s; that would matter only if all detectors wrote through HTTPS.
+One thread took about 0.6 GB/s over TLS, which is about half of a campus server's share of 45 GB/s. [Several cores](#several-cores) remove that limit.
 
 ## Result
 
 On an idle machine, three runs each, alternating, at `561180d` (which still read by rows): 4.37 GB/s (4.36 to 4.53) against MinIO's 3.61 (3.54 to 3.73). That is 1.2 times, and a miss. It is 88% of the native rate of an earlier run, so the rest of the gap is that of [the write path](write-path-tuning.md). Downloads reach 6.18 GB/s (5.87 to 6.23) against 8.22 (8.02 to 8.34); the default `s3_read_rate` caps 16 gateways at 8 GB/s.
+
+## Several cores
+
+Several independent gateway loops would each need a share of the budgets, sessions, feeds and download rate, or shared ones with locks. One loop therefore keeps every request and limit, and I/O loops move the bytes. They are the gateway's own, because the server's run at a higher priority. A connection moves to one at its first body of 64 KiB, so small objects and feeds pay for no messages. Nothing is read ahead, so the memory bounds stay. The check for slow peers reads the budgets, and the I/O loop gets a sample of it every 250 ms.
+
+`TMPDIR=/dev/shm python3 tools/measure_gateway.py --tls`: one gateway of five servers at 2+3, 16 connections, 2 MiB objects, no `s3_read_rate`. Three alternating runs at a load average of 63 to 79 on 32 cores. The second column includes the client library's encoding on I/O loops; the two changes were not measured apart.
+
+| | One thread | Five I/O loops |
+|---|---|---|
+| PUT, GB/s | 0.28; 0.27; 0.27 | 0.78; 0.74; 0.84 |
+| GET, GB/s | 0.32; 0.40; 0.35 | 1.09; 1.10; 1.27 |
+| CPU s/GB of the loop that holds the state, PUT | 2.33; 2.47; 2.35 | 0.44; 0.46; 0.42 |
+| The same, GET | 1.40; 1.23; 1.36 | 0.29; 0.29; 0.26 |
+| CPU s/GB of all its threads, PUT | The same | 2.40; 2.42; 2.31 |
+| The same, GET | The same | 1.56; 1.47; 1.47 |
+
+The first runs showed no gain, and a loss of up to a third over HTTP (PUT 0.25 to 0.17 GB/s, GET 0.55 to 0.43). `cluster up` starts each server in a session of its own, and on the overloaded machine the kernel gave each session one share, however many threads it had. Without spare cores the messages only cost: over HTTP, a GET took 1.0 instead of 0.62 CPU s/GB.
+
+Sixteen servers on 32 cores have no I/O loops, so this does not change the comparison with MinIO. A profile of one such gateway over HTTP found no large pass to remove. For GET, the kernel has 73% of the samples, of which its copies in and out are 12% each, and CRC-64 has 3%. For PUT, pinning pages for the sends has 9%, assembling rows 6%, encoding 6%, the copy from the client 5% and CRC-64 5%. Splicing a download would save one copy, but an HTTP client sends no acknowledgement after which the buffer could be reused.
