@@ -64,6 +64,27 @@ TEST_F(RpcTest, CallsStartInOrderAndCarryPayloads) {
   EXPECT_THAT(arrived_offsets_, testing::ElementsAre(0, 1, 2, 3));
 }
 
+TEST_F(RpcTest, AConnectionMovesToALaterIoLoopWithItsCallsInOrder) {
+  const auto client = create_client(admin_);
+  std::vector<std::uint64_t> expected_offsets;
+  std::vector<LoopTag> loop_tags;
+  TaskGroup calls;
+  for (std::uint64_t offset = 0; offset < 40; ++offset) {
+    if (offset == 20) world_.get_host("client").add_io_loops(1);
+    expected_offsets.push_back(offset);
+    calls.spawn_task([&, offset]() -> Task<void> {
+      const Buffer payload = require_value(co_await call_echo(*client, offset, 5)).payload;
+      EXPECT_EQ(payload.as_string_view(), "abc");
+      loop_tags.push_back(payload.get_loop_tag());
+    });
+    world_.run_for(1ms);
+  }
+  world_.run_task(calls.join_tasks());
+  EXPECT_EQ(arrived_offsets_, expected_offsets);
+  EXPECT_EQ(loop_tags.front(), kNoLoopTag);
+  EXPECT_EQ(loop_tags.back(), LoopTag{1});
+}
+
 TEST_F(RpcTest, RequestsOfAllClientsShareOneMemoryLimitAndDoNotBlockServers) {
   constexpr std::size_t kClientCount = 40;
   constexpr std::uint64_t kPayloadBytes = 16 * kMiB;
