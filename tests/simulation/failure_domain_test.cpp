@@ -67,6 +67,18 @@ TEST_F(FailureDomainTest, FilesSurviveAHostOfSeveralServersAndTwoDisks) {
   expect_intact_files();
 }
 
+// After a restart of all servers, a takeover needs replies from m of the m+1 chunks of the open log segment.
+TEST_F(FailureDomainTest, SiteRestartsWithoutARack) {
+  start_cluster(make_options(assign_racks));
+  write_files(10);
+  destroy_rack(get_world(), get_site(), ServerId{1});
+  get_site().cut_power();
+  for (std::size_t index = 3; index < get_site().get_server_count(); ++index) get_server(index).start_process();
+  write_files(10);
+  ASSERT_TRUE(wait_until_protected(0, 3min));
+  expect_intact_files();
+}
+
 TEST_F(FailureDomainTest, StatusReportsTooFewHosts) {
   start_cluster(
       make_options([](pb::SiteSettings& settings) { assign_server_groups(*settings.mutable_hosts(), 18, 6); }));
@@ -129,7 +141,8 @@ TEST_F(FailureDomainTest, RepairAndEvacuationKeepTheSpreadWithoutFurtherMoves) {
   expect_intact_files();
 }
 
-// The campus: 8 racks of 5 servers at 10+4. The parameter is the rack that is lost.
+// The campus: 8 racks of 5 servers at 10+4. The parameter is the rack that is lost. All start alike, so one loses the
+// manager.
 class RackLossTest : public FailureDomainTest, public testing::WithParamInterface<std::uint32_t> {
  protected:
   static constexpr int kBeamlineCount = 8;
@@ -176,8 +189,7 @@ class RackLossTest : public FailureDomainTest, public testing::WithParamInterfac
 INSTANTIATE_TEST_SUITE_P(Racks, RackLossTest, testing::Range(0U, 8U));
 
 TEST_P(RackLossTest, LosesNothingAndStallsNoBeamlineWithTwoMoreDisks) {
-  start_cluster({.seed = GetParam() + 1,
-                 .server_count = 40,
+  start_cluster({.server_count = 40,
                  .data_chunk_count = 10,
                  .parity_chunk_count = 4,
                  .adjust_settings = [](pb::SiteSettings& settings) {
