@@ -51,3 +51,13 @@ One site with 7 servers and 2+3, 0.1.0 and this version alternately, on a machin
 | The same again, all skipped | 219, 198, 187 | 304, 212, 231 |
 
 The load hides the cost of the attribute in the third row. At North each dataset also costs a WAN round trip, which was not measured.
+
+`ls` read each dataset's state with a call of its own. It now asks each shard once for a page. With 2,000 datasets in one directory, on 2 x 7 servers at a load average near 80, three clients ran alternately against the same servers, and the last two printed the same lines:
+
+| Client | Four runs, ms |
+|---|---|
+| 0.1.0, which shows no state and a wrong `remote_safe` | 66, 54, 67, 38 |
+| A call for each dataset | 636, 455, 484, 449 |
+| A call for each shard | 149, 191, 105, 108 |
+
+The rest is two further rounds of calls for each page, and three reads of the store for each dataset. Keeping the parent's record across the paths of a request saved a fourth read; the load hid its gain.

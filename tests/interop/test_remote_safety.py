@@ -108,6 +108,8 @@ def test_reader_that_probes_for_optional_files_works_at_north(cluster):
     """Zarr looks for the metadata of other versions, and takes an absent chunk for the fill value."""
     dataset = make_dataset_path()
     files = put_files(cluster, [f"{dataset}/volume.zarr/{name}" for name in ("zarr.json", "c/0", "c/1")], size=100)
+    cluster.put_bytes(f"{dataset}/restorable", b"content")
+    cluster.run_command("rm", f"{dataset}/restorable")
     cluster.run_command("finish", dataset)
     cut_wan_when_remote_safe(cluster)
     gateway = Gateway.create_for_admin(cluster).select_server("north")
@@ -118,7 +120,7 @@ def test_reader_that_probes_for_optional_files_works_at_north(cluster):
             assert gateway.send_request("GET", path).status == 404
             cluster.run_command("stat", path, site="north", expected_status=3)
         with expect_error(errno.EHOSTUNREACH):
-            mount.get_path(f"{dataset}/.recovered").stat()
+            mount.get_path(f"{dataset}/restorable").stat()
     cluster.run_command("mv", f"{dataset}/volume.zarr/c/1", f"{dataset}/volume.zarr/c/2", expected_status=1)
 
 

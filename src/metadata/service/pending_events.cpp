@@ -76,7 +76,10 @@ class PendingEventFinder::Search {
  private:
   // The entry itself, and what lies below it in the same dataset.
   Task<Status> search_entry(std::string dataset_path, std::string path, bool is_dataset, pb::PendingEvents& pending) {
-    const pb::DatasetRecord record = session_.read_dataset(dataset_path).value_or(pb::DatasetRecord{});
+    if (!is_dataset || entry_dataset_.dataset().path() != dataset_path) {
+      entry_dataset_ = session_.read_dataset(dataset_path).value_or(pb::DatasetRecord{});
+    }
+    const pb::DatasetRecord& record = entry_dataset_;
     const DatasetReader reader(session_.get_state(), record);
     const bool is_live = record.has_dataset() && is_live_dataset(record);
     const Result<PathLocation> location = is_live ? reader.find_entry(path) : PathLocation{};
@@ -170,6 +173,8 @@ class PendingEventFinder::Search {
   ShardSession& session_;
   SlicedScanner scanner_;
   std::shared_ptr<DirectoryIndex>& cached_index_;
+  pb::DatasetRecord
+      entry_dataset_;  // Of the last entry. The datasets of a listing share it, and have no ancestors in it.
   std::map<std::uint64_t, std::vector<std::string>> lost_paths_;  // By dataset id.
 };
 

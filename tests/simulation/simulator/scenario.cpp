@@ -8,6 +8,7 @@
 #include "simulation/rack_faults.h"
 #include "simulation/simulator/name_workload.h"
 #include "simulation/simulator/operator_workload.h"
+#include "simulation/simulator/quarantine_audit.h"
 #include "simulation/simulator/reader_workload.h"
 #include "simulation/simulator/rollback_phase.h"
 #include "simulation/simulator/storage_audit.h"
@@ -92,6 +93,9 @@ class Scenario {
       if (has_no_violation()) finish_datasets();
       if (has_no_violation()) wait_for_convergence();
       if (has_no_violation()) verify_files();
+      if (has_no_violation()) {
+        model_.require_success(audit_quarantine(cluster_, cluster_.get_primary()), "the quarantine of", "primary");
+      }
       if (has_no_violation() && has_racks(seed_)) {
         lose_rack();
       } else if (has_no_violation() && options_.has_north && seed_ % 2 == 0) {
