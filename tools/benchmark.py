@@ -136,10 +136,10 @@ def measure_beamtime(settings: Settings) -> Figures:
         return {"gb_per_s": report["gb_per_s"]}
 
 
-def measure_mount(settings: Settings) -> Figures:
-    """Four mounts stand for four detector hosts."""
+def measure_mount(settings: Settings, mount_count: int = 4) -> Figures:
+    """Each mount stands for a detector host."""
     with open_site(settings.scale_bytes(48)) as cluster, contextlib.ExitStack() as stack:
-        mounts = [stack.enter_context(open_mount(cluster)) for _ in range(4)]
+        mounts = [stack.enter_context(open_mount(cluster)) for _ in range(mount_count)]
         options = [option for mount in mounts for option in ("--mount", mount.root)]
         figures = write_files(cluster, *options, "--max-bytes", settings.scale_bytes(26))
         read_files(cluster)
@@ -344,6 +344,7 @@ WORKLOADS: dict[str, Callable[[Settings], Figures]] = {
     "s3": measure_s3,
     "s3-tls": lambda settings: measure_s3(settings, "--tls"),
     "mount": measure_mount,
+    "one-mount": lambda settings: measure_mount(settings, 1),
     "real-disk": measure_real_disk,
     "small-files": measure_small_files,
     "rebuild": measure_rebuild,
@@ -369,16 +370,19 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
+def print_figures(workload: str, runs: list[Figures]) -> None:
+    for name in runs[0]:
+        values = [run[name] for run in runs]
+        value_range = f" ({min(values):.5g} to {max(values):.5g})" if len(values) > 1 else ""
+        print(f"{workload} {name} {statistics.median(values):.5g}{value_range}", flush=True)
+
+
 def main() -> None:
     arguments = parse_arguments()
     tempfile.tempdir = arguments.memory_directory
     settings = Settings(arguments.scale, arguments.paced_gb_per_s, arguments.disk_directory)
     for workload in arguments.workloads or WORKLOADS:
-        runs = [WORKLOADS[workload](settings) for _ in range(arguments.runs)]
-        for name in runs[0]:
-            values = [run[name] for run in runs]
-            value_range = f" ({min(values):.5g} to {max(values):.5g})" if len(values) > 1 else ""
-            print(f"{workload} {name} {statistics.median(values):.5g}{value_range}", flush=True)
+        print_figures(workload, [WORKLOADS[workload](settings) for _ in range(arguments.runs)])
 
 
 if __name__ == "__main__":

@@ -132,6 +132,11 @@ Task<Status> FileSystem::change_attributes(Worker& worker, const NodeState& node
 }
 
 void FileSystem::set_attributes(Request request, NodeId id, const struct stat& values, int field_mask) {
+  if (const std::shared_ptr<WritableFile> file = nodes_.find_file(id);
+      file && (field_mask & FUSE_SET_ATTR_SIZE) == 0 &&
+      file->change_basic_attributes(make_attribute_change(values, field_mask))) {
+    return reply_attributes(request, nodes_.get_node(id));
+  }
   post_node_operation(id, [=, this](Worker& worker, NodeState node) -> Task<void> {
     if ((field_mask & FUSE_SET_ATTR_SIZE) != 0 && !co_await resize_file(worker, request, node, values.st_size))
       co_return;

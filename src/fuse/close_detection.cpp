@@ -8,31 +8,40 @@ namespace {
 
 // On a host that creates processes faster than they are inspected, the decision is left to RELEASE.
 constexpr int kMaxRoundCount = 16;
+// A table of up to this many descriptors is searched within a millisecond, without the cache.
+constexpr int kMaxSmallTableCapacity = 256;
 
 class HolderSearch {
  public:
-  HolderSearch(const FileUsers& users, CloseVerdict& verdict) : users_(users), verdict_(verdict) {}
+  // Without `cache` the search does not block, and assumes a holder where it would have to.
+  HolderSearch(const FileUsers& users, CloseVerdict& verdict, DescriptorCache* cache)
+      : users_(users), verdict_(verdict), cache_(cache) {}
 
-  bool has_holder(pid_t closer_id, const ThreadStatus& closer) {
-    if (closer.has_memory && is_held_by_thread(closer_id, closer)) return true;
+  bool has_holder(const Closer& closer) {
+    if (closer.status.has_memory && is_held_by_closer(closer)) return true;
+    const pid_t closer_process_id = closer.status.process_id;
     std::vector<pid_t> ids(users_.writer_ids.begin(), users_.writer_ids.end());
-    std::erase(ids, closer.process_id);
+    std::erase(ids, closer_process_id);
     ProcessEpoch epoch = users_.creation_epoch;
     // A holder may fork and close while it is inspected, so the search ends only after a round without candidates.
     for (int round = 0; round < kMaxRoundCount; ++round) {
       const ProcessEpoch previous_epoch = std::exchange(epoch, ProcessEpoch::get_current());
-      std::vector<pid_t> new_ids = list_new_processes(previous_epoch, epoch);
-      std::erase_if(new_ids, [&](pid_t id) { return !new_ids_.insert(id).second || id == closer.process_id; });
-      if (!new_ids.empty() && lineage_ids_.empty()) collect_lineage(closer.process_id);
+      auto listed_ids =
+          may_block() ? list_new_processes(previous_epoch, epoch) : probe_new_processes(previous_epoch, epoch);
+      if (!listed_ids) return true;
+      std::vector<pid_t>& new_ids = *listed_ids;
+      std::erase_if(new_ids, [&](pid_t id) { return !new_ids_.insert(id).second || id == closer_process_id; });
+      if (!new_ids.empty() && lineage_ids_.empty()) collect_lineage(closer_process_id);
       std::ranges::copy_if(new_ids, std::back_inserter(ids), [this](pid_t id) { return may_have_inherited(id); });
       if (ids.empty()) return false;
-      if (std::ranges::any_of(ids, [this](pid_t id) { return is_held_by_process(id); })) return true;
+      if (!may_block() || std::ranges::any_of(ids, [this](pid_t id) { return is_held_by_process(id); })) return true;
       ids.clear();
     }
     return true;
   }
 
  private:
+  bool may_block() const { return cache_ != nullptr; }
   bool is_writer(pid_t process_id) const { return users_.writer_ids.contains(process_id); }
 
   // An orphan becomes the child of an ancestor, so a process that inherits a descriptor descends from one of these.
@@ -72,8 +81,20 @@ class HolderSearch {
     });
   }
 
+  bool is_held_by_closer(const Closer& closer) {
+    const bool is_table_small = closer.status.descriptor_capacity <= kMaxSmallTableCapacity;
+    // Another thread could enter execve(), or lock the mappings while it waits for this mount.
+    if (!may_block() && (!is_table_small || closer.status.thread_count != 1 || users_.may_be_mapped)) return true;
+    if (is_table_small) return is_held_by_thread(closer.thread_id, closer.status);
+    return has_reference(closer.thread_id, closer.status,
+                         cache_->find_writable_descriptor(closer.table_id, closer.thread_id, users_.file));
+  }
+
   bool is_held_by_thread(pid_t thread_id, const ThreadStatus& status) {
-    const Reference descriptor = find_writable_descriptor(thread_id, users_.file);
+    return has_reference(thread_id, status, find_writable_descriptor(thread_id, users_.file));
+  }
+
+  bool has_reference(pid_t thread_id, const ThreadStatus& status, Reference descriptor) {
     // Another user's process can have the descriptor only from a writer that started a set-user-ID program.
     if (descriptor == Reference::kInaccessible) return is_writer(status.process_id) || is_writer(status.parent_id);
     if (descriptor == Reference::kPresent) return true;
@@ -84,21 +105,28 @@ class HolderSearch {
 
   const FileUsers& users_;
   CloseVerdict& verdict_;
+  DescriptorCache* cache_;
   std::set<pid_t> new_ids_;
   std::set<pid_t> lineage_ids_;  // The closer, the writers and their ancestors.
 };
 
 }  // namespace
 
-CloseVerdict inspect_close(const FileUsers& users, pid_t closer_id, const ThreadStatus& closer) {
+CloseVerdict inspect_close(const FileUsers& users, const Closer& closer, DescriptorCache& cache) {
   CloseVerdict verdict;
-  if (!closer.has_memory) verdict.closer_state = read_exit_state(closer_id);
-  if (verdict.closer_state == ExitState::kUnknown && users.writer_ids.contains(closer.process_id)) {
-    verdict.watched_ids.push_back(closer.process_id);
+  if (!closer.status.has_memory) verdict.closer_state = read_exit_state(closer.thread_id);
+  if (verdict.closer_state == ExitState::kUnknown && users.writer_ids.contains(closer.status.process_id)) {
+    verdict.watched_ids.push_back(closer.status.process_id);
     return verdict;
   }
-  verdict.is_last = !HolderSearch(users, verdict).has_holder(closer_id, closer);
+  verdict.is_last = !HolderSearch(users, verdict, &cache).has_holder(closer);
   return verdict;
+}
+
+bool is_evident_last_close(const FileUsers& users, const Closer& closer) {
+  CloseVerdict verdict;
+  return closer.status.has_memory && !closer.status.is_in_exec &&
+         !HolderSearch(users, verdict, nullptr).has_holder(closer);
 }
 
 }  // namespace paldera::mount

@@ -2,10 +2,10 @@
 
 #include <set>
 
-#include "fuse/process_inspection.h"
+#include "fuse/descriptor_cache.h"
 
 // FUSE reports every close() as FLUSH, and the last one only afterwards, as RELEASE. These functions decide during the
-// FLUSH. They block. journal/last-close-detection.md has the reasoning.
+// FLUSH. journal/last-close-detection.md has the reasoning.
 namespace paldera::mount {
 
 // What is known about the processes that use a file which is open for writing.
@@ -23,7 +23,16 @@ struct CloseVerdict {
   std::vector<pid_t> watched_ids;
 };
 
-// `closer` is the status of the thread `closer_id`, which is waiting for the reply to its FLUSH.
-CloseVerdict inspect_close(const FileUsers& users, pid_t closer_id, const ThreadStatus& closer);
+// A thread that is waiting for the reply to its FLUSH.
+struct Closer {
+  pid_t thread_id = 0;
+  ThreadStatus status;
+  DescriptorTableId table_id{};
+};
+
+// Blocks.
+CloseVerdict inspect_close(const FileUsers& users, const Closer& closer, DescriptorCache& cache);
+// Does not block. Whether the close is the last one, and that is certain without the inspection of any running thread.
+bool is_evident_last_close(const FileUsers& users, const Closer& closer);
 
 }  // namespace paldera::mount

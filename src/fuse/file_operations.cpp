@@ -14,21 +14,22 @@ constexpr Duration kFreeNameLifetime = 100ms;
 
 // One open() of a file.
 struct FileHandle {
+  std::uint64_t inode_number = 0;
   std::shared_ptr<WritableFile> file;  // Set if it was opened for writing.
   ReadStream stream;
 };
 
 FileHandle& get_handle(const fuse_file_info& info) { return *reinterpret_cast<FileHandle*>(info.fh); }
 
-// Bypassing the page cache saves a copy, and excludes shared mappings, which need O_RDWR anyway.
-FileHandle& create_handle(fuse_file_info& info, std::shared_ptr<WritableFile> file, bool may_bypass_cache = false) {
-  info.direct_io = may_bypass_cache && (info.flags & O_ACCMODE) == O_WRONLY;
-  info.noflush = file == nullptr;
-  info.fh = reinterpret_cast<std::uint64_t>(new FileHandle{std::move(file)});
+bool is_writing_open(int flags) { return (flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC) != 0; }
+
+// Bypassing the page cache saves a writer the allocation of pages and a copy.
+FileHandle& create_handle(fuse_file_info& info, const NodeState& node, std::shared_ptr<WritableFile> file = nullptr,
+                          bool may_bypass_cache = false) {
+  info.direct_io = may_bypass_cache && (info.flags & O_ACCMODE) != O_RDONLY;
+  info.fh = reinterpret_cast<std::uint64_t>(new FileHandle{node.attributes.inode_number, std::move(file)});
   return get_handle(info);
 }
-
-bool is_writing_open(int flags) { return (flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC) != 0; }
 
 void refuse_change(Worker& worker, const Request& request, const NodeState& node) {
   const pb::SiteRole role = worker.get_client().get_view().get_map().role();
@@ -104,13 +105,13 @@ void FileSystem::create_file(Request request, NodeId parent_id, std::string name
     NodeAttributes attributes = make_new_attributes(request, parent_id, mode);
     attributes.inode_number = inode_number;
     const std::optional<NodeState> node = nodes_.add_open_file(parent_id, name, attributes, [&](NodeId id) {
-      return std::make_shared<WritableFile>(nodes_, worker, id, FileIdentity{device_, attributes.inode_number},
-                                            *std::move(writer));
+      return std::make_shared<WritableFile>(nodes_, descriptors_, worker, id,
+                                            FileIdentity{device_, attributes.inode_number}, *std::move(writer));
     });
     if (!node) co_return request.refuse_operation(is_exclusive ? EEXIST : EBUSY, path, "another process is writing it");
     worker.add_open_file(node->file);
     node->file->add_handle(request.get_caller().pid, info.flags);
-    create_handle(info, node->file, has_coherent_direct_writes_);
+    create_handle(info, *node, node->file, has_coherent_direct_writes_);
     const fuse_entry_param entry = make_entry_reply(*node);
     fuse_reply_create(request.get_handle(), &entry, &info);
   });
@@ -124,7 +125,7 @@ void FileSystem::open_file(Request request, NodeId id, fuse_file_info info) {
   }
   post_node_operation(id, [=, this](Worker& worker, NodeState node) mutable -> Task<void> {
     if (!is_writing_open(info.flags)) {
-      create_handle(info, nullptr);
+      create_handle(info, node);
       fuse_reply_open(request.get_handle(), &info);
     } else if (node.file && node.file->add_handle(request.get_caller().pid, info.flags)) {
       co_await open_writable_file(request, node, info);
@@ -139,7 +140,7 @@ void FileSystem::open_file(Request request, NodeId id, fuse_file_info info) {
 Task<void> FileSystem::open_writable_file(Request request, NodeState node, fuse_file_info info) {
   // The writer repeats the error of a truncation in every later call.
   if ((info.flags & O_TRUNC) != 0) static_cast<void>(co_await node.file->truncate_file(0));
-  create_handle(info, node.file, has_coherent_direct_writes_);
+  create_handle(info, node, node.file, has_coherent_direct_writes_);
   fuse_reply_open(request.get_handle(), &info);
 }
 
@@ -151,7 +152,7 @@ Task<void> FileSystem::open_closed_file(Worker& worker, Request request, NodeSta
                                : reader.has_error(ErrorCode::kNotFound);
   if (is_replaced) co_return request.reply_error_number(ESTALE);
   if (!reader.is_ok()) co_return request.reply_status(reader.get_error(), node.path);
-  FileHandle& handle = create_handle(info, nullptr);
+  FileHandle& handle = create_handle(info, node);
   handle.stream.file = make_stored_file(worker, node);
   worker.get_cache().add_reader(*handle.stream.file, *std::move(reader));
   info.keep_cache = !nodes_.take_written_flag(node.id);
@@ -208,8 +209,10 @@ Task<bool> FileSystem::resize_file(Worker& worker, Request request, const NodeSt
 }
 
 void FileSystem::flush_file(Request request, const fuse_file_info& info) {
+  const DescriptorTableId table_id{info.lock_owner};
+  descriptors_.record_close(table_id, get_handle(info).inode_number);
   const std::shared_ptr<WritableFile> file = get_handle(info).file;
-  file ? file->flush_file(request) : request.reply_error_number(0);
+  file ? file->flush_file(request, table_id) : request.reply_error_number(0);
 }
 
 void FileSystem::synchronize_file(Request request, NodeId id) {

@@ -22,24 +22,26 @@ std::uint64_t choose_first_inode_number() {
 }  // namespace
 
 fuse_entry_param make_entry_reply(const NodeState& node) {
-  // Only some processes see an open file, so the kernel must ask for each of them.
-  const double timeout_seconds = node.file || node.is_detached ? 0 : to_seconds(kAttributeLifetime);
+  const double timeout_seconds = node.is_detached ? 0 : to_seconds(kAttributeLifetime);
+  // Only some processes see the name of an open file, so the kernel must ask for each of them.
   return {.ino = node.id,
           .attr = to_file_status(node.attributes),
           .attr_timeout = timeout_seconds,
-          .entry_timeout = timeout_seconds};
+          .entry_timeout = node.file ? 0 : timeout_seconds};
 }
 
-FileSystem::FileSystem(std::vector<std::unique_ptr<Worker>> workers, const FileSystemOptions& options)
-    : next_inode_number_(choose_first_inode_number()),
+FileSystem::FileSystem(EventLoop& owner, std::vector<std::unique_ptr<Worker>> workers, const FileSystemOptions& options)
+    : owner_(owner),
+      next_inode_number_(choose_first_inode_number()),
       nodes_(make_root_attributes(options.root_owner), options.node_limit, options.inheritance),
       workers_(std::move(workers)),
       read_path_(workers_, options.max_read_ahead_bytes) {}
 
 FileSystem::~FileSystem() {
+  std::vector<Task<Status>> stops;
+  for (const std::unique_ptr<Worker>& worker : workers_) stops.push_back(worker->stop_tasks(owner_));
   // Workers post tasks to each other, so none is destroyed before all have stopped.
-  for (const std::unique_ptr<Worker>& worker : workers_) worker->request_stop();
-  for (const std::unique_ptr<Worker>& worker : workers_) worker->join_thread();
+  owner_.run_task(wait_for_all(std::move(stops)));
 }
 
 void FileSystem::post_node_operation(NodeId id, NodeOperation operation) {

@@ -25,7 +25,8 @@ struct FileSystemOptions {
 // attribute_operations.cpp.
 class FileSystem {
  public:
-  FileSystem(std::vector<std::unique_ptr<Worker>> workers, const FileSystemOptions& options);
+  // `owner` is the loop of the thread that destroys this object.
+  FileSystem(EventLoop& owner, std::vector<std::unique_ptr<Worker>> workers, const FileSystemOptions& options);
   // No operation may be called any more.
   ~FileSystem();
 
@@ -108,10 +109,12 @@ class FileSystem {
   Task<void> open_writable_file(Request request, NodeState node, fuse_file_info info);
   Task<void> open_closed_file(Worker& worker, Request request, NodeState node, fuse_file_info info);
 
+  EventLoop& owner_;
   std::atomic<std::uint64_t> next_inode_number_;  // Of a file that is created here.
   dev_t device_ = 0;
   std::atomic<bool> has_coherent_direct_writes_ = false;
   NodeTable nodes_;
+  DescriptorCache descriptors_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::atomic<std::size_t> next_worker_index_ = 0;
   ReadPath read_path_;

@@ -1,6 +1,7 @@
 #include "fuse/kernel_session.h"
 
 #include <fcntl.h>
+#include <linux/fuse.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
 
@@ -29,6 +30,21 @@ struct PruneNotification {
   std::array<std::uint32_t, 3> padding{};
 };
 
+// FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6, which libfuse 3.14 does not know either. Older kernels ignore it.
+constexpr std::uint32_t kDirectIoMappingFlag = 1U << (36 - 32);
+
+// Whether this thread is processing FUSE_INIT.
+thread_local bool is_negotiating = false;
+
+ssize_t write_library_message(int descriptor, iovec* pieces, int count, void* /*user_data*/) {
+  if (is_negotiating && count == 2 && pieces[1].iov_len == sizeof(fuse_init_out)) {
+    auto& reply = *static_cast<fuse_init_out*>(pieces[1].iov_base);
+    reply.flags |= FUSE_INIT_EXT;
+    reply.flags2 |= kDirectIoMappingFlag;
+  }
+  return write_kernel_message(descriptor, {pieces, static_cast<std::size_t>(count)});
+}
+
 void install_wake_handler() {
   struct sigaction action{};
   action.sa_handler = [](int /*signal_number*/) {};
@@ -54,13 +70,10 @@ fuse_session* create_session(FileSystem& file_system, const std::vector<std::str
 
 // Every reply of libfuse then passes through write_kernel_message().
 Status install_message_writer(fuse_session* session) {
-  const fuse_custom_io functions{.writev =
-                                     [](int descriptor, iovec* pieces, int count, void* /*user_data*/) {
-                                       return write_kernel_message(descriptor,
-                                                                   {pieces, static_cast<std::size_t>(count)});
-                                     },
-                                 .read = [](int descriptor, void* data, std::size_t size,
-                                            void* /*user_data*/) { return read(descriptor, data, size); }};
+  const fuse_custom_io functions{.writev = write_library_message,
+                                 .read = [](int descriptor, void* data, std::size_t size, void* /*user_data*/) {
+                                   return read(descriptor, data, size);
+                                 }};
   const int result = fuse_session_custom_io(session, &functions, fuse_session_fd(session));
   if (result == 0) return {};
   return make_error(ErrorCode::kIoError, "fuse_session_custom_io failed: {}", std::strerror(-result));
@@ -125,6 +138,7 @@ void KernelSession::receive_requests() {
     const ssize_t size = read(fuse_session_fd(session_), buffer.data(), buffer.size());
     if (size >= 0) {
       const fuse_buf request{.size = static_cast<std::size_t>(size), .mem = buffer.data()};
+      is_negotiating = static_cast<const fuse_in_header*>(request.mem)->opcode == FUSE_INIT;
       fuse_session_process_buf(session_, &request);
     } else if (errno != EINTR && errno != EAGAIN && errno != ENOENT) {
       if (errno != ENODEV) log_error("cannot read from /dev/fuse: {}", std::strerror(errno));

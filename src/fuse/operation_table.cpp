@@ -14,7 +14,8 @@ constexpr std::size_t kReceiveBufferBytes = kMaxWriteBytes + kBlockSize;
 constexpr std::size_t kMinSharedWriteBytes = kMaxWriteBytes / 8 * 7;
 // Bounds the kernel's read-ahead and write-back requests in flight.
 constexpr unsigned kMaxBackgroundCount = 64;
-// Linux 6.6. Before it, a direct write leaves stale pages in the cache of the file's other descriptors.
+// Linux 6.6. Before it, a direct write leaves stale pages in the cache of the file's other descriptors, and a
+// descriptor that bypasses the cache cannot be mapped.
 constexpr unsigned kCoherentProtocolVersion = 39;
 
 FileSystem& get_file_system(fuse_req_t request) { return *static_cast<FileSystem*>(fuse_req_userdata(request)); }

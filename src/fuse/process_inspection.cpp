@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <cstddef>
 #include <ctime>
 #include <memory>
 #include <string>
@@ -31,6 +32,14 @@ constexpr std::int64_t kExitingFlag = 0x4;
 // Process ids are reused, so their range identifies the new processes only over a short time.
 constexpr Duration kMaxIdRangeDuration = 2s;
 constexpr pid_t kMaxIdRangeSize = 8192;
+
+// The position of descriptor N in /proc/PID/fd is N plus this, for "." and "..".
+constexpr off_t kFirstDescriptorPosition = 2;
+// The size of a dirent64 whose name has up to 12 digits.
+constexpr std::size_t kMaxDescriptorEntryBytes = 32;
+constexpr std::size_t kMaxListedDescriptorCount = 256;
+// Bounds the memory of one DescriptorInodes.
+constexpr std::size_t kMaxKnownDescriptorCount = 1 << 17;
 
 // The first version of struct pidfd_info, which the headers of Debian 12 lack.
 struct ProcessInformation {
@@ -98,6 +107,25 @@ Reference classify_inspection_error() {
   return errno == ENOENT || errno == ESRCH ? Reference::kAbsent : Reference::kInaccessible;
 }
 
+// The lowest open descriptors from `first_number` on, about `count` of them. Unset on failure, with errno set.
+std::optional<std::vector<std::size_t>> list_descriptors(int directory, std::size_t first_number, std::size_t count) {
+  alignas(dirent64) std::array<char, kMaxListedDescriptorCount * kMaxDescriptorEntryBytes> block;
+  if (lseek(directory, kFirstDescriptorPosition + static_cast<off_t>(first_number), SEEK_SET) < 0) return std::nullopt;
+  const ssize_t size = getdents64(directory, block.data(), count * kMaxDescriptorEntryBytes);
+  if (size < 0) return std::nullopt;
+  std::vector<std::size_t> numbers;
+  for (ssize_t offset = 0; offset < size; offset += reinterpret_cast<const dirent64*>(&block[offset])->d_reclen) {
+    numbers.push_back(parse_leading_integer(&block[offset + offsetof(dirent64, d_name)]));
+  }
+  return numbers;
+}
+
+// The permission bits of the link are the access mode of the descriptor, and 0 for O_PATH.
+mode_t read_access_mode(int directory, const std::string& name) {
+  struct stat link{};
+  return fstatat(directory, name.c_str(), &link, AT_SYMLINK_NOFOLLOW) == 0 ? link.st_mode & (S_IRUSR | S_IWUSR) : 0;
+}
+
 }  // namespace
 
 std::optional<ThreadStatus> read_thread_status(pid_t thread_id) {
@@ -107,6 +135,7 @@ std::optional<ThreadStatus> read_thread_status(pid_t thread_id) {
   return ThreadStatus{.process_id = static_cast<pid_t>(get_status_value(*status, "\nTgid:")),
                       .parent_id = static_cast<pid_t>(get_status_value(*status, "\nPPid:")),
                       .thread_count = static_cast<int>(get_status_value(*status, "\nThreads:")),
+                      .descriptor_capacity = static_cast<int>(get_status_value(*status, "\nFDSize:")),
                       .is_zombie = status->find("\nState:\tZ") != std::string::npos,
                       .has_memory = program_size >= 0,
                       .is_in_exec = program_size == 0};
@@ -152,17 +181,23 @@ ProcessEpoch ProcessEpoch::get_current() {
           static_cast<pid_t>(parse_leading_integer(last_id))};
 }
 
-std::vector<pid_t> list_new_processes(const ProcessEpoch& begin, const ProcessEpoch& end) {
+std::optional<std::vector<pid_t>> probe_new_processes(const ProcessEpoch& begin, const ProcessEpoch& end) {
   const pid_t range_size = end.last_process_id - begin.last_process_id;
-  std::vector<pid_t> ids;
-  if (begin.last_process_id >= 0 && range_size >= 0 && range_size <= kMaxIdRangeSize &&
-      end.boot_time - begin.boot_time < kMaxIdRangeDuration) {
-    for (pid_t id = begin.last_process_id + 1; id <= end.last_process_id; ++id) {
-      // Signal 0 is not sent. The call fails with ESRCH for an unused id and for any thread but the first of a process.
-      if (syscall(SYS_tgkill, id, id, 0) == 0 || errno != ESRCH) ids.push_back(id);
-    }
-    return ids;
+  if (begin.last_process_id < 0 || range_size < 0 || range_size > kMaxIdRangeSize ||
+      end.boot_time - begin.boot_time >= kMaxIdRangeDuration) {
+    return std::nullopt;
   }
+  std::vector<pid_t> ids;
+  for (pid_t id = begin.last_process_id + 1; id <= end.last_process_id; ++id) {
+    // Signal 0 is not sent. The call fails with ESRCH for an unused id and for any thread but the first of a process.
+    if (syscall(SYS_tgkill, id, id, 0) == 0 || errno != ESRCH) ids.push_back(id);
+  }
+  return ids;
+}
+
+std::vector<pid_t> list_new_processes(const ProcessEpoch& begin, const ProcessEpoch& end) {
+  if (std::optional<std::vector<pid_t>> probed_ids = probe_new_processes(begin, end)) return *std::move(probed_ids);
+  std::vector<pid_t> ids;
   const std::int64_t begin_tick = begin.boot_time / (Duration(1s) / sysconf(_SC_CLK_TCK));
   for (const pid_t id : list_numeric_names("/proc")) {
     const std::optional<std::string> stat = read_text(fmt::format("/proc/{}/stat", id));
@@ -173,27 +208,43 @@ std::vector<pid_t> list_new_processes(const ProcessEpoch& begin, const ProcessEp
 
 std::optional<FileIdentity> read_file_identity(int directory_descriptor, const char* path) {
   struct statx status{};
-  if (statx(directory_descriptor, path, AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) return std::nullopt;
-  return FileIdentity{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
+  if (statx(directory_descriptor, path, AT_STATX_DONT_SYNC, STATX_INO | STATX_TYPE, &status) != 0) return std::nullopt;
+  return FileIdentity{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino, S_ISREG(status.stx_mode)};
 }
 
-Reference find_writable_descriptor(pid_t thread_id, const FileIdentity& file) {
-  const DirectoryStream directory = open_directory(fmt::format("/proc/{}/fd", thread_id));
-  if (!directory) return classify_inspection_error();
+Reference find_writable_descriptor(pid_t thread_id, const FileIdentity& file, DescriptorInodes* known_inodes) {
+  const FileDescriptor directory(open(fmt::format("/proc/{}/fd", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+  if (directory.get() < 0) return classify_inspection_error();
+  const auto is_skipped = [&](std::size_t number) {
+    if (known_inodes == nullptr || number >= known_inodes->size()) return false;
+    return (*known_inodes)[number] != 0 && (*known_inodes)[number] != file.inode_number;
+  };
   // The links need ptrace access, which the directory does not. A link can also fail because of its target.
   bool has_refused_link = false;
   bool has_followed_link = false;
-  while (const dirent* entry = readdir(directory.get())) {
-    if (entry->d_name[0] == '.') continue;
-    const std::optional<FileIdentity> identity = read_file_identity(dirfd(directory.get()), entry->d_name);
-    has_followed_link |= identity.has_value();
-    has_refused_link |= !identity && errno == EACCES;
-    if (identity != file) continue;
-    // The permission bits of the link are the access mode of the descriptor.
-    struct stat link{};
-    if (fstatat(dirfd(directory.get()), entry->d_name, &link, AT_SYMLINK_NOFOLLOW) == 0 &&
-        (link.st_mode & S_IWUSR) != 0) {
-      return Reference::kPresent;
+  for (std::size_t first_number = 0;;) {
+    while (is_skipped(first_number)) ++first_number;
+    std::size_t count = 1;
+    while (count < kMaxListedDescriptorCount && !is_skipped(first_number + count)) ++count;
+    const std::optional<std::vector<std::size_t>> numbers = list_descriptors(directory.get(), first_number, count);
+    if (!numbers) return classify_inspection_error();
+    if (numbers->empty()) break;
+    first_number = numbers->back() + 1;
+    for (const std::size_t number : *numbers) {
+      if (is_skipped(number)) continue;
+      const std::string name = std::to_string(number);
+      const std::optional<FileIdentity> identity = read_file_identity(directory.get(), name.c_str());
+      has_followed_link |= identity.has_value();
+      has_refused_link |= !identity && errno == EACCES;
+      if (!identity || identity->device != file.device || !identity->is_regular) continue;
+      if (identity == file) {
+        if ((read_access_mode(directory.get(), name) & S_IWUSR) != 0) return Reference::kPresent;
+      } else if (known_inodes != nullptr && number < kMaxKnownDescriptorCount &&
+                 read_access_mode(directory.get(), name) != 0 &&
+                 read_file_identity(directory.get(), name.c_str()) == identity) {
+        known_inodes->resize(std::max(known_inodes->size(), number + 1));
+        (*known_inodes)[number] = identity->inode_number;
+      }
     }
   }
   return has_refused_link && !has_followed_link ? Reference::kInaccessible : Reference::kAbsent;

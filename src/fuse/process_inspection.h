@@ -9,14 +9,15 @@
 #include "base/file_descriptor.h"
 #include "base/units.h"
 
-// Reads the state of other processes from /proc. Only read_thread_status() and ProcessEpoch::get_current() never
-// block: the other functions wait while the inspected process is in execve().
+// Reads the state of other processes from /proc. Only read_thread_status(), ProcessEpoch::get_current() and
+// probe_new_processes() never block: the other functions wait while the inspected process is in execve().
 namespace paldera::mount {
 
 struct ThreadStatus {
   pid_t process_id = 0;
   pid_t parent_id = 0;
   int thread_count = 0;
+  int descriptor_capacity = 0;  // Above its highest descriptor.
   bool is_zombie = false;
   bool has_memory = false;  // False once it is exiting.
   bool is_in_exec = false;  // It has a new address space without a program yet.
@@ -56,10 +57,13 @@ struct ProcessEpoch {
 
 // Includes every process that was created between the epochs, and possibly threads, unused ids and older processes.
 std::vector<pid_t> list_new_processes(const ProcessEpoch& begin, const ProcessEpoch& end);
+// The same, or unset if the epochs are too far apart to tell from the ids alone.
+std::optional<std::vector<pid_t>> probe_new_processes(const ProcessEpoch& begin, const ProcessEpoch& end);
 
 struct FileIdentity {
   dev_t device = 0;
   std::uint64_t inode_number = 0;
+  bool is_regular = true;
 
   bool operator==(const FileIdentity&) const = default;
 };
@@ -69,8 +73,12 @@ std::optional<FileIdentity> read_file_identity(int directory_descriptor, const c
 
 enum class Reference { kAbsent, kPresent, kInaccessible };
 
-// Whether the thread has a descriptor of the file that is open for writing.
-Reference find_writable_descriptor(pid_t thread_id, const FileIdentity& file);
+// By descriptor: the inode number of the open regular file that it refers to, or 0 if that is unknown.
+using DescriptorInodes = std::vector<std::uint64_t>;
+
+// Whether the thread has a descriptor of the file that is open for writing. Skips the descriptors that `known_inodes`
+// assigns to other files, and adds to it those that it finds on the file's device.
+Reference find_writable_descriptor(pid_t thread_id, const FileIdentity& file, DescriptorInodes* known_inodes = nullptr);
 Reference find_shared_mapping(pid_t thread_id, const FileIdentity& file);
 std::vector<pid_t> list_threads(pid_t process_id);
 

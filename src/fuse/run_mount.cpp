@@ -1,7 +1,5 @@
 #include "fuse/run_mount.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <csignal>
 
@@ -9,6 +7,8 @@
 #include "base/log.h"
 #include "base/number_parsing.h"
 #include "fuse/kernel_session.h"
+#include "io/core_count.h"
+#include "io/memory_release.h"
 
 namespace paldera {
 namespace {
@@ -65,9 +65,7 @@ Status parse_mount_option(std::string_view option, MountOptions& options) {
 }
 
 std::size_t choose_thread_count(std::uint64_t memory_bytes) {
-  cpu_set_t cores;
-  const std::size_t core_count = sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-  return std::clamp<std::size_t>(std::min(core_count / 2, memory_bytes / kDefaultWorkerBytes), 1,
+  return std::clamp<std::size_t>(std::min(count_usable_cores() / 2, memory_bytes / kDefaultWorkerBytes), 1,
                                  kMaxDefaultThreadCount);
 }
 
@@ -77,7 +75,7 @@ mount::InheritanceOptions make_inheritance_options(const MountOptions& options) 
   return {options.user_id.value_or(geteuid()), options.group_id.value_or(getegid()), options.umask};
 }
 
-Result<std::unique_ptr<mount::FileSystem>> create_file_system(const ClientOptions& client_options,
+Result<std::unique_ptr<mount::FileSystem>> create_file_system(EventLoop& loop, const ClientOptions& client_options,
                                                               const MountOptions& options, std::uint64_t memory_bytes,
                                                               std::size_t thread_count) {
   const std::uint64_t worker_bytes = memory_bytes / thread_count;
@@ -90,10 +88,11 @@ Result<std::unique_ptr<mount::FileSystem>> create_file_system(const ClientOption
   const mount::WorkerBudget budget{11 * share_bytes, share_bytes, 3 * share_bytes};
   std::vector<std::unique_ptr<mount::Worker>> workers(thread_count);
   for (std::unique_ptr<mount::Worker>& worker : workers) {
-    ASSIGN_OR_RETURN(worker, mount::Worker::start(client_options, budget));
+    worker = std::make_unique<mount::Worker>(budget);
+    RETURN_IF_ERROR(loop.run_task(worker->connect_client(loop, client_options)));
   }
   return std::make_unique<mount::FileSystem>(
-      std::move(workers),
+      loop, std::move(workers),
       mount::FileSystemOptions{
           .root_owner = {options.user_id.value_or(geteuid()), options.group_id.value_or(getegid())},
           .inheritance = make_inheritance_options(options),
@@ -151,15 +150,19 @@ Status run_mount(const ClientOptions& client_options, const MountOptions& option
   disable_huge_heap_pages();
   const std::uint64_t memory_bytes = options.memory_bytes.value_or(client_options.memory_budget_bytes);
   const std::size_t thread_count = options.thread_count.value_or(choose_thread_count(memory_bytes));
-  ASSIGN_OR_RETURN(auto file_system, create_file_system(client_options, options, memory_bytes, thread_count));
-  ASSIGN_OR_RETURN(const auto session, mount::KernelSession::start(
-                                           std::move(file_system), mount_point, list_kernel_options(options),
-                                           thread_count + 1, [main = pthread_self()] { pthread_kill(main, SIGHUP); }));
+  const std::unique_ptr<EventLoop> loop = EventLoop::create(1);
+  ASSIGN_OR_RETURN(auto file_system, create_file_system(*loop, client_options, options, memory_bytes, thread_count));
+  ASSIGN_OR_RETURN(const auto session,
+                   mount::KernelSession::start(std::move(file_system), mount_point, list_kernel_options(options),
+                                               thread_count + 1, [] { kill(getpid(), SIGHUP); }));
   on_ready();
   log_info("mounted on {} with {} threads and {} of memory", mount_point.string(), thread_count,
            format_size(memory_bytes));
-  int signal_number = 0;
-  sigwait(&stop_signals, &signal_number);
+  loop->get_detached_tasks().spawn_task(run_memory_release(loop->get_runtime().clock));
+  loop->run_task(loop->run_blocking([stop_signals] {
+    int signal_number = 0;
+    return sigwait(&stop_signals, &signal_number);
+  }));
   return {};
 }
 

@@ -1,7 +1,6 @@
 #include "fuse/worker.h"
 
 #include "fuse/writable_file.h"
-#include "io/memory_release.h"
 #include "topology/datasets.h"
 
 namespace paldera::mount {
@@ -12,42 +11,30 @@ constexpr Duration kShutdownTimeout = 20s;
 
 }  // namespace
 
-Result<std::unique_ptr<Worker>> Worker::start(ClientOptions options, const WorkerBudget& budget) {
-  std::unique_ptr<Worker> worker(new Worker(budget));
-  options.memory_budget_bytes = budget.client_bytes;
-  std::promise<Status> started;
-  std::future<Status> status = started.get_future();
-  worker->thread_ = std::thread([self = worker.get(), options, promise = std::move(started)]() mutable {
-    self->loop_->run_task(self->serve_tasks(std::move(options), std::move(promise)));
-  });
-  RETURN_IF_ERROR(status.get());
-  return worker;
-}
-
 Worker::~Worker() {
-  request_stop();
-  join_thread();
+  get_loop().post_function([this] { destroy_client(); });
+  thread_.stop_thread();
 }
 
-void Worker::join_thread() {
-  if (thread_.joinable()) thread_.join();
+Task<Status> Worker::connect_client(Loop& caller, ClientOptions options) {
+  options.memory_budget_bytes = budget_.client_bytes;
+  return call_on_loop(caller, get_loop(), [this, owned = std::move(options)]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(client_, co_await Client::connect(get_loop().get_runtime(), owned));
+    cache_.emplace(*client_, budget_.cache_bytes);
+    co_return Status{};
+  });
 }
 
-void Worker::request_stop() {
-  loop_->post_function([this] { stop_request_.set_value(true); });
+Task<Status> Worker::stop_tasks(Loop& caller) {
+  return call_on_loop(caller, get_loop(), [this]() -> Task<Status> {
+    Clock& clock = get_clock();
+    const Status status = co_await run_with_deadline(clock, clock.get_deadline(kShutdownTimeout), finish_work());
+    destroy_client();
+    co_return status;
+  });
 }
 
-Task<void> Worker::serve_tasks(ClientOptions options, std::promise<Status> started) {
-  Result<std::unique_ptr<Client>> client = co_await Client::connect(loop_->get_runtime(), std::move(options));
-  if (!client.is_ok()) co_return started.set_value(client.get_error());
-  client_ = *std::move(client);
-  cache_.emplace(*client_, budget_.cache_bytes);
-  started.set_value({});
-
-  TaskGroup background_tasks;
-  background_tasks.spawn_task(run_memory_release(get_clock()));
-  co_await stop_request_.take_value();
-  static_cast<void>(co_await run_with_deadline(get_clock(), get_clock().get_deadline(kShutdownTimeout), finish_work()));
+void Worker::destroy_client() {
   // Everything that refers to the client must be destroyed on this thread, before it.
   tasks_.cancel_tasks();
   for (const std::shared_ptr<WritableFile>& file : std::exchange(open_files_, {})) file->destroy_writer();
@@ -66,7 +53,7 @@ Task<Status> Worker::finish_work() {
 }
 
 void Worker::post_task(std::function<Task<void>()> function) {
-  loop_->post_function([this, owned = std::move(function)]() mutable {
+  get_loop().post_function([this, owned = std::move(function)]() mutable {
     if (client_) tasks_.spawn_task(std::move(owned));
   });
 }

@@ -1,12 +1,10 @@
 #pragma once
 
 #include <atomic>
-#include <future>
 #include <set>
-#include <thread>
 
 #include "fuse/block_cache.h"
-#include "io/event_loop.h"
+#include "io/loop_thread.h"
 
 namespace paldera::mount {
 
@@ -22,8 +20,13 @@ struct WorkerBudget {
 // A thread with an event loop and a client. Only the methods marked thread-safe may be called from other threads.
 class Worker {
  public:
-  static Result<std::unique_ptr<Worker>> start(ClientOptions options, const WorkerBudget& budget);
+  explicit Worker(const WorkerBudget& budget) : budget_(budget) {}
   ~Worker();
+
+  // Both are awaited on `caller`, another loop. No other method may be called before the client has connected.
+  Task<Status> connect_client(Loop& caller, ClientOptions options);
+  // Gives the tasks a limited time to finish, and abandons the files that are still open. Later tasks are not run.
+  Task<Status> stop_tasks(Loop& caller);
 
   // Thread-safe. Tasks start in the order of these calls.
   void post_task(std::function<Task<void>()> function);
@@ -37,34 +40,25 @@ class Worker {
   void add_open_file(std::shared_ptr<WritableFile> file);
   void remove_open_file(const std::shared_ptr<WritableFile>& file);
 
-  EventLoop& get_loop() { return *loop_; }
-  Clock& get_clock() { return loop_->get_runtime().clock; }
+  EventLoop& get_loop() { return thread_.get_loop(); }
+  Clock& get_clock() { return get_loop().get_runtime().clock; }
   Client& get_client() { return *client_; }
   BlockCache& get_cache() { return *cache_; }
   // The dataset that holds the entry of `path`. The view points into the argument.
   std::string_view get_dataset_path(std::string_view path) const;
 
-  // Thread-safe. The worker gives its tasks a limited time to finish, and abandons the files that are still open.
-  void request_stop();
-  // For the owner's thread.
-  void join_thread();
-
  private:
-  explicit Worker(const WorkerBudget& budget) : budget_(budget) {}
-
-  Task<void> serve_tasks(ClientOptions options, std::promise<Status> started);
   Task<Status> finish_work();
+  void destroy_client();
 
   const WorkerBudget budget_;
-  std::unique_ptr<EventLoop> loop_ = EventLoop::create();
+  LoopThread thread_{"mount-worker"};
   std::unique_ptr<Client> client_;
   std::optional<BlockCache> cache_;
   std::set<std::shared_ptr<WritableFile>> open_files_;
   std::atomic<std::size_t> open_file_count_ = 0;
   std::atomic<std::uint64_t> queued_write_bytes_ = 0;
-  Promise<bool> stop_request_;
   TaskGroup tasks_;
-  std::thread thread_;
 };
 
 }  // namespace paldera::mount

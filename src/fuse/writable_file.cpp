@@ -20,9 +20,10 @@ Error make_closed_error() { return {ErrorCode::kAlreadyExists, "the file is clos
 
 }  // namespace
 
-WritableFile::WritableFile(NodeTable& nodes, Worker& worker, NodeId node_id, FileIdentity identity,
-                           std::unique_ptr<FileWriter> writer)
+WritableFile::WritableFile(NodeTable& nodes, DescriptorCache& descriptors, Worker& worker, NodeId node_id,
+                           FileIdentity identity, std::unique_ptr<FileWriter> writer)
     : nodes_(nodes),
+      descriptors_(descriptors),
       worker_(worker),
       node_id_(node_id),
       shared_{.users = {.file = identity, .creation_epoch = ProcessEpoch::get_current()}},
@@ -77,7 +78,7 @@ void WritableFile::write_data(Request request, pid_t thread_id, std::uint64_t of
   std::unique_lock lock(mutex_);
   if (shared_.is_closing) {
     lock.unlock();
-    return request.reply_status(make_closed_error(), nodes_.get_node(node_id_).path);
+    return refuse_write(request, thread_id, make_closed_error());
   }
   shared_.history.record_write(add_writer(thread_id));
   ++shared_.pending_write_count;
@@ -96,10 +97,15 @@ void WritableFile::write_data(Request request, pid_t thread_id, std::uint64_t of
     } else if (status.is_ok()) {
       fuse_reply_write(request.get_handle(), size);
     } else {
-      request.reply_status(status, self->nodes_.get_node(self->node_id_).path);
+      self->refuse_write(request, thread_id, status);
     }
   });
   if (is_queued) fuse_reply_write(request.get_handle(), size);
+}
+
+void WritableFile::refuse_write(const Request& request, pid_t thread_id, const Status& status) {
+  if (thread_id == 0) descriptors_.disable_caching();
+  request.reply_status(status, nodes_.get_node(node_id_).path);
 }
 
 // The writer repeats its first error in every later call, so the failure of a queued write reaches FLUSH.
@@ -115,36 +121,42 @@ Task<Status> WritableFile::apply_write(std::uint64_t offset, Buffer data) {
   co_return status;
 }
 
-void WritableFile::flush_file(Request request) {
+void WritableFile::flush_file(Request request, DescriptorTableId table_id) {
   const pid_t thread_id = request.get_caller().pid;
-  const std::optional<ThreadStatus> closer = read_thread_status(thread_id);
-  const std::lock_guard lock(mutex_);
-  if (closer) shared_.history.record_close(closer->process_id);
-  worker_.post_task([=, self = shared_from_this(), change_count = ++shared_.change_count]() -> Task<void> {
-    const Status status = co_await self->handle_flush(thread_id, closer, change_count);
+  std::optional<Closer> closer;
+  if (const std::optional<ThreadStatus> status = read_thread_status(thread_id)) closer = {thread_id, *status, table_id};
+  std::unique_lock lock(mutex_);
+  if (closer) shared_.history.record_close(closer->status.process_id);
+  const std::uint64_t change_count = ++shared_.change_count;
+  lock.unlock();
+  // Deciding here saves the close two thread switches.
+  const bool is_evidently_last = closer && is_evident_last_close(get_users(), *closer);
+  worker_.post_task([=, self = shared_from_this()]() -> Task<void> {
+    const Status status = co_await self->handle_flush(closer, is_evidently_last, change_count);
     request.reply_status(status, status.is_ok() ? "" : self->nodes_.get_node(self->node_id_).path);
   });
 }
 
-Task<Status> WritableFile::handle_flush(pid_t thread_id, std::optional<ThreadStatus> closer,
+Task<Status> WritableFile::handle_flush(std::optional<Closer> closer, bool is_evidently_last,
                                         std::uint64_t change_count) {
-  Result<CloseVerdict> verdict = CloseVerdict{};
+  Result<CloseVerdict> verdict = CloseVerdict{.is_last = is_evidently_last};
   // Inspecting a process whose execve() is closing this descriptor would deadlock.
-  if (closer && !closer->is_in_exec) {
+  const bool can_inspect = closer && !closer->status.is_in_exec;
+  if (can_inspect && !is_evidently_last) {
     Clock& clock = worker_.get_clock();
-    verdict = co_await run_with_deadline(
-        clock, clock.get_deadline(kInspectionTimeout),
-        worker_.get_loop().run_blocking([users = get_users(), thread_id, status = *closer]() -> Result<CloseVerdict> {
-          return inspect_close(users, thread_id, status);
-        }));
-    if (!verdict.is_ok()) verdict = CloseVerdict{.watched_ids = {closer->process_id}};
+    const auto inspect = [users = get_users(), closer, &cache = descriptors_]() -> Result<CloseVerdict> {
+      return inspect_close(users, *closer, cache);
+    };
+    verdict = co_await run_with_deadline(clock, clock.get_deadline(kInspectionTimeout),
+                                         worker_.get_loop().run_blocking(inspect));
+    if (!verdict.is_ok()) verdict = CloseVerdict{.watched_ids = {closer->status.process_id}};
   }
   const Semaphore::Permit lock = co_await lock_file();
   if (!is_open()) co_return final_status_;
-  if (closer) record_verdict(*verdict, closer->process_id);
+  if (closer) record_verdict(*verdict, closer->status.process_id);
   if (verdict->is_last && begin_closing(change_count)) co_return co_await close_file();
   // A shell closes a duplicate before the first write, when there is nothing to save.
-  const bool is_empty = !is_written_ && extended_attributes_.extended().empty() && closer && !closer->is_in_exec;
+  const bool is_empty = !is_written_ && extended_attributes_.extended().empty() && can_inspect;
   co_return is_empty ? Status{} : co_await save_draft();
 }
 
@@ -203,6 +215,7 @@ Status WritableFile::prepare_commit() {
 }
 
 Task<Status> WritableFile::save_draft() {
+  if (const std::lock_guard lock(mutex_); std::exchange(shared_.has_unsaved_attributes, false)) is_saved_ = false;
   if (is_saved_) co_return Status{};
   CO_RETURN_IF_ERROR(prepare_commit());
   CO_RETURN_IF_ERROR(co_await writer_->save_draft(pb::DRAFT_KIND_ACKNOWLEDGED));
@@ -284,12 +297,23 @@ Status WritableFile::change_attributes(const pb::Attributes& change) {
                       merged.ByteSizeLong(), kMaxExtendedAttributeBytes);
   }
   extended_attributes_ = std::move(merged);
+  const std::lock_guard lock(mutex_);
+  record_attribute_change(change);
+  return {};
+}
+
+bool WritableFile::change_basic_attributes(const pb::Attributes& change) {
+  const std::lock_guard lock(mutex_);
+  if (!shared_.is_closing) record_attribute_change(change);
+  return !shared_.is_closing;
+}
+
+void WritableFile::record_attribute_change(const pb::Attributes& change) {
   nodes_.change_attributes(node_id_, [&](NodeAttributes& attributes) {
     apply_attribute_change(attributes, change);
     attributes.change_unix_ns = get_current_unix_ns();
   });
-  is_saved_ = false;
-  return {};
+  shared_.has_unsaved_attributes = true;
 }
 
 }  // namespace paldera::mount

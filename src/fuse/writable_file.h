@@ -15,7 +15,7 @@ namespace paldera::mount {
 // run one at a time in the order of their arrival.
 class WritableFile : public std::enable_shared_from_this<WritableFile> {
  public:
-  WritableFile(NodeTable& nodes, Worker& worker, NodeId node_id, FileIdentity identity,
+  WritableFile(NodeTable& nodes, DescriptorCache& descriptors, Worker& worker, NodeId node_id, FileIdentity identity,
                std::unique_ptr<FileWriter> writer);
 
   // These may be called from any thread. Those with a request reply to it.
@@ -25,7 +25,9 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   void release_handle(Request request);
   // `thread_id` is 0 for the kernel's write-back of mapped pages.
   void write_data(Request request, pid_t thread_id, std::uint64_t offset, Buffer data);
-  void flush_file(Request request);
+  void flush_file(Request request, DescriptorTableId table_id);
+  // `change` has no extended attributes. Returns false, and changes nothing, if the file no longer accepts writes.
+  bool change_basic_attributes(const pb::Attributes& change);
 
   // The others run on the worker.
   // Whether the thread may see the name of the file. Waits for a publication that has begun.
@@ -52,6 +54,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
     std::size_t handle_count = 0;
     std::size_t pending_write_count = 0;
     std::uint64_t change_count = 0;  // Of opens and closes, each of which outdates a running inspection.
+    bool has_unsaved_attributes = false;
     bool is_closing = false;
     bool has_failed = false;
   };
@@ -60,7 +63,10 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   pid_t add_writer(pid_t thread_id);
   FileUsers get_users();
   Task<Status> apply_write(std::uint64_t offset, Buffer data);
-  Task<Status> handle_flush(pid_t thread_id, std::optional<ThreadStatus> closer, std::uint64_t change_count);
+  void refuse_write(const Request& request, pid_t thread_id, const Status& status);
+  // Requires mutex_.
+  void record_attribute_change(const pb::Attributes& change);
+  Task<Status> handle_flush(std::optional<Closer> closer, bool is_evidently_last, std::uint64_t change_count);
   void record_verdict(const CloseVerdict& verdict, pid_t closer_process_id);
   void record_kill(pid_t process_id);
   bool begin_closing(std::uint64_t change_count);
@@ -72,6 +78,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   void complete_file(const std::optional<NodeAttributes>& published);
 
   NodeTable& nodes_;
+  DescriptorCache& descriptors_;
   Worker& worker_;
   const NodeId node_id_;
 
@@ -82,7 +89,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   std::unique_ptr<FileWriter> writer_;
   pb::Attributes extended_attributes_;
   bool is_written_ = false;
-  bool is_saved_ = false;  // The draft has every change.
+  bool is_saved_ = false;  // The draft has every change of the bytes.
   bool has_draft_ = false;
   std::vector<std::shared_ptr<const ProcessWatch>> watches_;
   Status final_status_;  // What FLUSH returns once the file is no longer open.

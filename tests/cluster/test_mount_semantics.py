@@ -232,3 +232,16 @@ def test_reader_of_an_open_file_sees_overwrites_through_another_descriptor(mount
         for content in (b"a" * 8192, b"b" * 8192):
             os.pwrite(writer.fileno(), content, 0)
             assert os.pread(reader.fileno(), len(content), 0) == content
+
+
+def test_mapping_and_descriptor_of_an_open_file_see_the_changes_of_each_other(shared_cluster, mount):
+    path = mount.create_dataset() / "file"
+    with open(path, "w+b", buffering=0) as file:
+        file.write(b"a" * 8192)
+        with mmap.mmap(file.fileno(), 8192) as mapping:
+            mapping[10:12] = b"bb"
+            assert os.pread(file.fileno(), 4, 9) == b"abba"
+            mapping[12:13] = b"c"
+            os.pwrite(file.fileno(), b"d", 13)
+            assert mapping[9:15] == b"abbcda"
+    assert shared_cluster.get_bytes(mount.get_store_path(path)) == b"a" * 10 + b"bbcd" + b"a" * 8178

@@ -248,6 +248,26 @@ def test_killed_sole_writer_publishes_nothing_after_the_creator_has_closed(mount
     assert not (other / "out").exists()
 
 
+def test_duplicate_among_many_descriptors_keeps_the_file_open(mounts):
+    written, other, _ = create_dataset(mounts)
+    (written / "input").write_bytes(b"input")
+    replaced_files = [(written / "input", os.O_RDONLY), (written / "input", os.O_PATH), (written, os.O_RDONLY)]
+    with contextlib.ExitStack() as stack:
+        for index in range(400):
+            stack.enter_context(open(written / "input" if index % 50 else os.devnull, "rb"))
+        for index, (path, flags) in enumerate([*replaced_files, (os.devnull, os.O_RDONLY)]):
+            descriptor = os.open(path, flags)
+            (written / f"before-{index}").write_bytes(b"this close inspects the descriptor")
+            assert (other / f"before-{index}").exists()
+            with open(written / f"out-{index}", "wb") as file:
+                file.write(b"first")
+                os.dup2(file.fileno(), descriptor)
+            assert not (other / f"out-{index}").exists()
+            os.write(descriptor, b"second")
+            os.close(descriptor)
+            assert (other / f"out-{index}").read_bytes() == b"firstsecond"
+
+
 def test_concurrent_writers_that_start_programs_publish_whole_files(mounts):
     script = """
 import os, threading

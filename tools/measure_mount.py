@@ -1,0 +1,156 @@
+"""Measures single programs on one mount of a fresh local cluster, and prints each figure's median and range.
+
+Every workload verifies what it wrote. The cluster's devices are in memory.
+"""
+
+from __future__ import annotations
+
+import argparse
+import contextlib
+import io
+import os
+import random
+import resource
+import statistics
+import subprocess
+import tarfile
+import tempfile
+import time
+from pathlib import Path
+from typing import Callable, Iterator
+
+import h5py  # type: ignore[import]
+
+from benchmark import Figures, measure_seconds, open_site, print_figures
+from local_mount import Mount, open_mount
+
+BLOCK_COUNT = 7
+
+
+def generate_blocks(block_bytes: int, file_bytes: int) -> list[bytes]:
+    blocks = [os.urandom(block_bytes) for _ in range(BLOCK_COUNT)]
+    return [blocks[index % BLOCK_COUNT] for index in range(max(1, file_bytes // block_bytes))]
+
+
+def get_cpu_seconds(mount: Mount) -> float:
+    fields = Path(f"/proc/{mount.process.pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def measure_transfer(mount: Mount, name: str, blocks: list[bytes], transfer: Callable[[], None]) -> Figures:
+    gigabytes = sum(map(len, blocks)) / 1e9
+    cpu_seconds = get_cpu_seconds(mount)
+    rate = gigabytes / measure_seconds(transfer)
+    return {f"{name}_gb_per_s": rate, f"{name}_cpu_s_per_gb": (get_cpu_seconds(mount) - cpu_seconds) / gigabytes}
+
+
+def measure_stream(mount: Mount, scale: float) -> Figures:
+    """One file in calls of 1 MiB, from open to close. The first open for reading drops its cached pages."""
+    path = mount.create_dataset() / "stream"
+    blocks = generate_blocks(1 << 20, int(2e9 * scale))
+
+    def write_file() -> None:
+        with path.open("wb", buffering=0) as file:
+            file.writelines(blocks)
+
+    def read_file() -> None:
+        buffer = bytearray(len(blocks[0]))
+        with path.open("rb", buffering=0) as file:
+            for index, block in enumerate(blocks):
+                if file.readinto(buffer) != len(block) or buffer != block:
+                    raise RuntimeError(f"block {index} of {path} differs")
+
+    return measure_transfer(mount, "write", blocks, write_file) | measure_transfer(mount, "read", blocks, read_file)
+
+
+def measure_hdf5(mount: Mount, scale: float) -> Figures:
+    """Direct chunk writes of detector frames into one growing dataset."""
+    path = mount.create_dataset() / "scan.h5"
+    shape = (2162, 2068)
+    frames = generate_blocks(shape[0] * shape[1] * 2, int(2e9 * scale))
+
+    def write_file() -> None:
+        with h5py.File(path, "w") as file:
+            data = file.create_dataset("data", (0, *shape), "uint16", maxshape=(None, *shape), chunks=(1, *shape))
+            for index, frame in enumerate(frames):
+                data.resize(index + 1, axis=0)
+                data.id.write_direct_chunk((index, 0, 0), frame)
+
+    figures = measure_transfer(mount, "write", frames, write_file)
+    with h5py.File(path) as file:
+        if any(file["data"].id.read_direct_chunk((index, 0, 0))[1] != frame for index, frame in enumerate(frames)):
+            raise RuntimeError(f"a frame of {path} differs")
+    return figures
+
+
+def measure_tar(mount: Mount, scale: float) -> Figures:
+    """Extracts 5,000 files of up to 8 KiB in 50 directories, and reads them one at a time."""
+    dataset = mount.create_dataset()
+    contents = {f"d{index // 100}/f{index}": os.urandom(random.randint(1, 8192)) for index in range(int(5000 * scale))}
+    with tempfile.NamedTemporaryFile() as archive_file:
+        with tarfile.open(archive_file.name, "w") as archive:
+            for name, content in contents.items():
+                member = tarfile.TarInfo(name)
+                member.size = len(content)
+                archive.addfile(member, io.BytesIO(content))
+        extract_s = measure_seconds(lambda: subprocess.run(["tar", "xf", archive_file.name], cwd=dataset, check=True))
+
+    def read_files() -> None:
+        if any((dataset / name).read_bytes() != content for name, content in contents.items()):
+            raise RuntimeError(f"a file in {dataset} differs")
+
+    return {"extract_s": extract_s, "read_s": measure_seconds(read_files)}
+
+
+@contextlib.contextmanager
+def open_descriptors(path: Path, count: int) -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        for _ in range(count):
+            stack.callback(os.close, os.open(path, os.O_RDONLY))
+        yield
+
+
+def measure_close_ms(dataset: Path) -> float:
+    latencies = []
+    for _ in range(50):
+        path = dataset / str(time.monotonic_ns())
+        with path.open("wb", buffering=0) as file:
+            file.write(b"x")
+            latencies.append(measure_seconds(file.close))
+        if path.name not in os.listdir(dataset):
+            raise RuntimeError(f"{path} is not published after its close")
+    return statistics.median(latencies) * 1000
+
+
+def measure_close(mount: Mount, scale: float) -> Figures:
+    """The median close, by a process that has 8,000 other descriptors on the mount or elsewhere."""
+    count = int(8000 * scale)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (count + 1000, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+    dataset = mount.create_dataset()
+    figures = {"alone_ms": measure_close_ms(dataset)}
+    for name, path in (("mount_descriptors_ms", next(dataset.iterdir())), ("other_descriptors_ms", Path(os.devnull))):
+        with open_descriptors(path, count):
+            figures[name] = measure_close_ms(dataset)
+    return figures
+
+
+WORKLOADS = {"stream": measure_stream, "hdf5": measure_hdf5, "tar": measure_tar, "close": measure_close}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("workloads", nargs="*", metavar="WORKLOAD", help=f"default: all of {', '.join(WORKLOADS)}")
+    parser.add_argument("--runs", type=int, default=3, help="runs of each workload (default: 3)")
+    parser.add_argument("--scale", type=float, default=1, help="multiplies the bytes and files of each run")
+    parser.add_argument("--memory-directory", default="/dev/shm", help="on tmpfs (default: /dev/shm)")
+    arguments = parser.parse_args()
+    if unknown_names := set(arguments.workloads) - WORKLOADS.keys():
+        parser.error(f"unknown workloads: {', '.join(sorted(unknown_names))}")
+    tempfile.tempdir = arguments.memory_directory
+    for name in arguments.workloads or WORKLOADS:
+        with open_site(int(12e9 * arguments.scale)) as cluster, open_mount(cluster) as mount:
+            print_figures(name, [WORKLOADS[name](mount, arguments.scale) for _ in range(arguments.runs)])
+
+
+if __name__ == "__main__":
+    main()
