@@ -45,6 +45,32 @@ Recovery took 65 s instead of 5 s in the tests of a fresh cluster. A new shard l
 
 ## Cost
 
-In a profile of one mount under `bench ingest` (1.27 GB/s of 2 MiB files, from a writer with 121 descriptors), the search took 16% of the mount's CPU time, mostly for the writer's own descriptors. It grows with their number.
+In a profile of one mount under `bench ingest` (1.27 GB/s of 2 MiB files, from a writer with 121 descriptors), the search took 16% of the mount's CPU time, mostly for the writer's own descriptors. It grew with their number: see the last section.
 
 On a machine with a load average above 100, the same benchmark often gave 0.3 GB/s. The guess was that other jobs' forks pushed the search into scans of all of `/proc`. The id range was raised from 512 to 8,192 with a `tgkill` probe that skips threads, and new processes outside the writers' lineage were excluded. That did not help: 0.16 to 0.36 GB/s at a load average of 140 to 186. The change stayed, because unrelated forks can no longer use up the search's rounds. The benchmark and its mounts shared one scheduler autogroup, while each server had its own. In separate autogroups, four mounts gave 0.71 to 0.73 GB/s at a load average of about 120.
+
+## Many descriptors
+
+With 8,000 other descriptors open, a close took 43 to 50 ms instead of 4. The kernel knows the answer, which is the reference count of the open file, but no system call or `/proc` file shows it. A probe of the ways to examine one descriptor of another process gave these CPU times at a load average near 100:
+
+| Option | Cost | Verdict |
+|---|---|---|
+| `readdir` and `statx` of the link | 0.9 to 2.7 and 3.1 to 4.0 µs | As before |
+| `readlink` | 3.0 to 4.2 µs | No gain |
+| `kcmp` with the mount's own copy of the descriptor | 1.1 to 1.5 µs; the guess was 0.2 | Still linear, and a mount that is killed while it holds a descriptor of itself waits for its own FLUSH |
+| Compare the number of descriptors, or search only the lowest | Constant | `dup2` onto an open descriptor changes neither, so a file would be published too early |
+| Leave large tables to RELEASE | Constant | `close` would return before the file exists |
+| Read the reference count with a BPF probe | Constant | Not built: root only, and a hook in every FUSE close of the host |
+| Remember the descriptors that cannot change unnoticed | Constant for those | Chosen |
+
+A descriptor of a regular file of this mount cannot be closed or replaced without a FLUSH, whose `lock_owner` names the descriptor table. `DescriptorCache` keeps the inode of each such descriptor for tables above 256, and forgets an inode at its FLUSH. The search seeks in `/proc/PID/fd` past what it knows. Directories and `O_PATH` descriptors send no FLUSH and are not remembered. Neither does a close that reports a failed write-back, so such a failure turns the cache off.
+
+The price is that read-only descriptors now send FLUSH too, which a receiver thread answers at once. Reading 400 small files took 0.85 and 1.62 s before and 1.03 and 1.31 s after, so the load hid its cost.
+
+| Median close, two alternating runs, load average 80 to 140 | Before | After |
+|---|---|---|
+| No other descriptors | 4.6, 3.7 ms | 5.4, 4.0 ms |
+| 8,000 on the mount | 50, 43 ms | 3.6, 3.7 ms |
+| 8,000 of `/dev/null` | 49, 49 ms | 45, 46 ms |
+
+Sockets and files of other file systems can be replaced unnoticed, and are still searched at every close. So are the descriptors of any other process that may hold the file.
