@@ -67,7 +67,7 @@ Task<Status> BufferedFileWriter::write_row(std::uint64_t row_index, std::size_t 
   if (reaches_row_end && (!row->is_overwritten || (row_index > 0 && old_length < context_.row_bytes))) {
     co_await flush_row(row_index);
   }
-  if (context_.dirty_bytes > context_.max_dirty_bytes) co_await evict_dirty_rows();
+  if (context_.needs_eviction()) co_await evict_dirty_rows();
   co_return committer_.get_status();
 }
 
@@ -140,7 +140,7 @@ Task<Semaphore::Permit> BufferedFileWriter::acquire_row_memory(std::uint64_t row
 Task<Semaphore::Permit> BufferedFileWriter::acquire_encoding_memory(std::uint64_t length) {
   const ErasureCode& code = context_.site.get_code();
   const std::uint64_t cell_size = divide_rounding_up(length, code.get_data_count());
-  return context_.pending_memory.acquire_permit(cell_size * code.get_total_count() + kBookkeepingBytes);
+  return context_.acquire_pending_memory(cell_size * code.get_total_count() + kBookkeepingBytes);
 }
 
 void BufferedFileWriter::submit_row(std::uint64_t row_index, Semaphore::Permit permit) {
@@ -178,10 +178,10 @@ Task<void> BufferedFileWriter::flush_row(std::uint64_t row_index) {
 
 Task<void> BufferedFileWriter::evict_dirty_rows() {
   const auto& eviction_order = context_.dirty_rows;
-  while (context_.dirty_bytes > context_.max_dirty_bytes) {
+  while (context_.needs_eviction()) {
     const WriteContext::DirtyRowKey evicted_row = eviction_order.front();
     Semaphore::Permit permit = co_await evicted_row.writer->acquire_row_memory(evicted_row.row_index);
-    if (context_.dirty_bytes <= context_.max_dirty_bytes) break;
+    if (!context_.needs_eviction()) break;
     eviction_order.front().writer->submit_row(eviction_order.front().row_index, std::move(permit));
   }
 }

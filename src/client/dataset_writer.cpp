@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "io/io_loops.h"
 #include "topology/datasets.h"
 
 namespace paldera {
@@ -12,6 +13,8 @@ constexpr Duration kIdleTimeout = 1s;
 // Capability is requested for about this much time at the recent write rate.
 constexpr Duration kLookaheadDuration = 200ms;
 constexpr std::uint64_t kMaxInFlightBytes = 4 * kMiB;
+// With I/O loops a stream is several times faster, and needs more to cover the same latency.
+constexpr std::uint64_t kMaxParallelInFlightBytes = 8 * kMiB;
 // Appends below this size are limited in number, so rows that arrive meanwhile share the next one.
 constexpr std::uint64_t kSmallAppendBytes = 32 * kKiB;
 constexpr int kMaxSmallAppendCount = 2;
@@ -139,10 +142,12 @@ void DatasetWriter::select_segment(const PendingRow* next_row) {
 }
 
 void DatasetWriter::send_appends() {
+  const bool has_io_loops = site_.get_runtime().io_loops.get_loop_count() > 0;
+  const std::uint64_t max_in_flight_bytes = has_io_loops ? kMaxParallelInFlightBytes : kMaxInFlightBytes;
   while (true) {
     std::shared_ptr<PendingRow> row = find_first_row();
     select_segment(row.get());
-    if (!row || !current_segment_ || current_segment_->get_in_flight_bytes() >= kMaxInFlightBytes) return;
+    if (!row || !current_segment_ || current_segment_->get_in_flight_bytes() >= max_in_flight_bytes) return;
     const std::uint64_t cell_size = row->encoded.get_cell_size();
     if (current_segment_->get_unsent_bytes(*row) < cell_size ||
         (is_last_grant_partial_ && current_segment_->get_granted_bytes() < cell_size)) {

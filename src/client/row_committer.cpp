@@ -92,7 +92,7 @@ void RowCommitter::abandon_rows_from(std::uint64_t file_offset) {
 Task<void> RowCommitter::wait_for_window() {
   // The open files divide the memory for pending rows, so a file that is alone can use all of it.
   while (rows_.size() >= kMinWindowRowCount &&
-         rows_.size() * context_.row_bytes >= context_.max_pending_bytes / context_.open_files.size()) {
+         rows_.size() * context_.row_bytes >= context_.get_max_pending_bytes() / context_.open_files.size()) {
     co_await commit_ended_.wait();
   }
 }

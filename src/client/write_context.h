@@ -15,7 +15,8 @@ class RowCommitter;
 // What the open files of one client share.
 //
 // Half of the memory budget holds dirty rows and a quarter holds encoded rows until their commit. Dirty rows leave by
-// eviction and encoded rows by background commits, so neither waits for the caller of any file.
+// eviction and encoded rows by background commits, so neither waits for the caller of any file. A client with I/O
+// loops streams fast enough to need a longer pipeline, so its encoded rows borrow memory that dirty rows do not use.
 struct WriteContext {
   struct DirtyRowKey {
     BufferedFileWriter* writer;
@@ -23,6 +24,12 @@ struct WriteContext {
   };
 
   explicit WriteContext(SiteConnection& connection);
+
+  // Waits for memory for encoded rows.
+  Task<Semaphore::Permit> acquire_pending_memory(std::uint64_t size_bytes);
+  // With what they can borrow.
+  std::uint64_t get_max_pending_bytes() const;
+  bool needs_eviction() const { return dirty_bytes > max_dirty_bytes / 2 + borrowable_memory.get_available_count(); }
 
   // Renews the leases of `leased_drafts` until it is cancelled.
   Task<void> run_lease_renewal();
@@ -36,6 +43,7 @@ struct WriteContext {
   std::uint64_t dirty_bytes = 0;
   std::list<DirtyRowKey> dirty_rows;  // Least recently written first.
   Semaphore pending_memory;
+  Semaphore borrowable_memory{max_dirty_bytes / 2};
   std::map<std::uint32_t, std::set<std::uint64_t>> leased_drafts;  // By shard.
   std::list<RowCommitter*> open_files;
   MutationBatcher mutations;
