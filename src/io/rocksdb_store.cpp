@@ -111,6 +111,9 @@ struct Database {
   void write_batch(rocksdb::WriteBatch& batch) {
     rocksdb::WriteOptions options;
     options.disableWAL = true;
+    // A batch is sorted, so the search for each key's position starts at the previous one. A range deletion must be
+    // alone in its batch, because it would share the hint although it goes into another list.
+    options.memtable_insert_hint_per_batch = true;
     if (is_usable()) record_status(handle->Write(options, &batch));
   }
 };
@@ -218,6 +221,9 @@ rocksdb::Options make_options(std::uint64_t memory_bytes) {
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
   options.write_buffer_size = memory_bytes / 8;
   options.max_write_buffer_number = 4;
+  // Only this write path uses a batch's insert hint. It changes no order, because one thread writes and takes
+  // snapshots.
+  options.unordered_write = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.memtable_whole_key_filtering = true;
   options.compression = rocksdb::kNoCompression;
