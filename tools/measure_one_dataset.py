@@ -1,7 +1,7 @@
 """Measures closes and replication in one dataset on fresh local clusters, and verifies every file.
 
-Beside each rate it prints the CPU time of the site's busiest thread, which is the leader's, for each file. Other load on
-the machine disturbs that figure less than the rate. Further arguments are passed to `paldera cluster up`.
+Beside each rate it prints the CPU time of the site's busiest thread, which is the leader's, for each file. Other load
+on the machine disturbs that figure less than the rate. Further arguments are passed to `paldera cluster up`.
 """
 
 from __future__ import annotations

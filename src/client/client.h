@@ -49,6 +49,11 @@ struct CreateOptions {
   std::uint64_t inode_number = 0;  // Stored for the mount.
 };
 
+struct ReservedRows {
+  std::uint64_t draft_id = 0;
+  std::vector<pb::Extent> extents;  // Each at file offset 0.
+};
+
 struct NameState {
   std::optional<pb::Entry> entry;  // Unset if the name is known not to exist.
   Status creation_status;          // For a free name: the error with which a new file would be refused now.
@@ -72,6 +77,9 @@ class Client : public StoreReader {
   Task<Result<pb::Entry>> put_file(std::string path, Buffer data, CreateOptions options = {});
   // Renews the lease of a draft that another client with this key has saved, for as long as the result exists.
   virtual std::shared_ptr<void> lease_draft(std::string_view dataset_path, std::uint64_t draft_id) = 0;
+  // Servers only, in format 2. Stores rows of at most the full size, and keeps their space with one draft, whose lease
+  // the caller renews. ApplyEvent can then publish each row as a file.
+  virtual Task<Result<ReservedRows>> reserve_rows(std::string dataset_path, std::vector<BufferList> rows) = 0;
 
   // Succeeds if the closed file `path` has the `size` bytes of `read_block` and is saved; a server compares them with
   // every stored cell, and stores damaged rows again. kAlreadyExists for other bytes. Needs only the write grant.

@@ -3,6 +3,7 @@
 #include "base/path.h"
 #include "client/buffered_file_writer.h"
 #include "client/repeated_write.h"
+#include "client/row_reservation.h"
 #include "proto/replication.pb.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
@@ -92,6 +93,10 @@ std::shared_ptr<void> SiteClient::lease_draft(std::string_view dataset_path, std
   std::set<std::uint64_t>& draft_ids = write_context_.leased_drafts[site_->get_shard_id(dataset_path)];
   draft_ids.insert(draft_id);
   return {&draft_ids, [draft_id](std::set<std::uint64_t>* ids) { ids->erase(draft_id); }};
+}
+
+Task<Result<ReservedRows>> SiteClient::reserve_rows(std::string dataset_path, std::vector<BufferList> rows) {
+  return paldera::reserve_rows(write_context_, std::move(dataset_path), std::move(rows));
 }
 
 Task<Result<pb::MutationResult>> SiteClient::apply_mutation(pb::Mutation mutation) {

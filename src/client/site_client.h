@@ -13,6 +13,7 @@ class SiteClient final : public Client {
 
   Task<void> release_segments() override;
   std::shared_ptr<void> lease_draft(std::string_view dataset_path, std::uint64_t draft_id) override;
+  Task<Result<ReservedRows>> reserve_rows(std::string dataset_path, std::vector<BufferList> rows) override;
   Task<Result<std::unique_ptr<FileWriter>>> create_file(std::string path, CreateOptions options) override;
   Task<Result<std::unique_ptr<FileReader>>> open_file(std::string path, RedirectPolicy policy) override;
   Task<Result<std::unique_ptr<FileReader>>> open_file_by_id(std::string dataset_path, std::uint64_t file_id) override;

@@ -7,6 +7,7 @@ namespace paldera {
 namespace {
 
 constexpr Duration kLeaseRenewalInterval = 10s;
+constexpr int kMaxRenewalCount = 4096;  // In one request.
 
 }  // namespace
 
@@ -38,11 +39,13 @@ Task<void> WriteContext::run_lease_renewal() {
     round_end = site.get_clock().get_deadline(kLeaseRenewalInterval);
     std::vector<Task<Result<pb::RenewDrafts::Response>>> calls;
     for (const auto& [shard_id, draft_ids] : leased_drafts) {
-      if (draft_ids.empty()) continue;
-      pb::RenewDrafts::Request request;
-      request.set_shard_id(shard_id);
-      request.mutable_draft_ids()->Add(draft_ids.begin(), draft_ids.end());
-      calls.push_back(site.get_router().call_leader<pb::RenewDrafts>(request, round_end));
+      for (auto draft_id = draft_ids.begin(); draft_id != draft_ids.end();) {
+        pb::RenewDrafts::Request request;
+        request.set_shard_id(shard_id);
+        while (draft_id != draft_ids.end() && request.draft_ids_size() < kMaxRenewalCount)
+          request.add_draft_ids(*draft_id++);
+        calls.push_back(site.get_router().call_leader<pb::RenewDrafts>(request, round_end));
+      }
     }
     // A draft whose lease has ended is reported by its next commit.
     co_await wait_for_all(std::move(calls));

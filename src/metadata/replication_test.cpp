@@ -26,6 +26,74 @@ TEST_F(ReplicationTest, DatasetIsInvisibleUntilItsAncestorsArePublished) {
   EXPECT_EQ(primary.get_summary(kDataset).acknowledged_bytes(), 300U);
 }
 
+class ReservationTest : public ReplicationTest {
+ protected:
+  // Two files of 300 bytes are at the primary, and their rows are reserved at the replica.
+  ReservationTest() {
+    primary.require_mutations({make_close("/b/p/d/f", 300), make_close("/b/p/d/g", 300)});
+    for (const char* path : {"/", "/b", "/b/p"}) replicate_dataset(path, true);
+    segment_id_ = replica.open_segment_id(kDataset);
+    replica.require_mutations({make_reservation(5, 200)});
+  }
+
+  pb::Mutation make_reservation(std::uint64_t draft_id, std::uint64_t length) const {
+    pb::Mutation mutation;
+    mutation.set_dataset_path(kDataset);
+    mutation.mutable_reserve_rows()->set_draft_id(draft_id);
+    pb::RowReservation& reservation = *mutation.mutable_reserve_rows()->add_reservations();
+    reservation.set_segment_id(segment_id_);
+    reservation.set_end_offset(length);
+    reservation.set_length(length);
+    return mutation;
+  }
+
+  pb::Mutation make_publication(int event_index, std::uint64_t chunk_offset, std::uint64_t draft_id = 0) {
+    pb::Mutation mutation =
+        make_apply_event(kDataset, require_value(primary.read_events(kDataset)).events(event_index));
+    *mutation.mutable_apply_event()->add_extents() = make_extent(0, segment_id_, chunk_offset);
+    mutation.mutable_apply_event()->set_draft_id(draft_id);
+    return mutation;
+  }
+
+  std::uint64_t segment_id_ = 0;
+};
+
+TEST_F(ReservationTest, RowsOutliveTheSealAndTheirSpaceIsFreedWithTheFiles) {
+  world.run_for(20s);
+  EXPECT_EQ(replica.get_summary(kDataset).open_segment_count(), 0U);
+  EXPECT_EQ(replica.get_summary(kDataset).dead_bytes(), 0U);
+  EXPECT_TRUE(has_error(replica.apply_mutation(make_reservation(7, 300)), ErrorCode::kSealed));
+  EXPECT_TRUE(has_error(replica.apply_mutation(make_publication(0, 200)), ErrorCode::kSealed));
+  replica.require_mutations({make_publication(0, 0), make_publication(1, 100, 5), make_publication(1, 100, 5)});
+  EXPECT_EQ(require_value(replica.get_layout(kDataset, 2)).layout().extents(0).chunk_offset(), 100U);
+
+  primary.require_mutations({make_delete("/b/p/d/f"), make_delete("/b/p/d/g"), make_purge(kDataset)});
+  replicate_backlog();
+  world.run_for(10s);
+  EXPECT_EQ(replica.get_summary(kDataset).segment_count(), 0U);
+}
+
+TEST_F(ReservationTest, ExpiredRowsAreFreedAndNeverPublished) {
+  world.run_for(90s);
+  EXPECT_EQ(replica.get_summary(kDataset).segment_count(), 0U);
+  EXPECT_TRUE(has_error(replica.apply_mutation(make_publication(0, 0)), ErrorCode::kSealed));
+}
+
+TEST_F(ReservationTest, ContentMustCoverTheFileExactlyOnce) {
+  pb::Mutation publication = make_publication(0, 0);
+  publication.mutable_apply_event()->mutable_extents(0)->set_length(299);
+  EXPECT_TRUE(has_error(replica.apply_mutation(publication), ErrorCode::kInvalidArgument));
+  replica.require_mutations(
+      {make_draft_write("/b/p/d/f", 7, pb::DRAFT_KIND_UPLOAD, 150, {make_extent(0, segment_id_, 200, 50)})});
+  publication.mutable_apply_event()->clear_extents();
+  for (int part_count = 1; part_count <= 2; ++part_count) {
+    publication.mutable_apply_event()->add_part_draft_ids(7);
+    EXPECT_TRUE(has_error(replica.apply_mutation(publication), ErrorCode::kInvalidArgument));
+  }
+  EXPECT_TRUE(
+      has_error(MetadataCaller(replica_site).apply_mutation(make_reservation(9, 1)), ErrorCode::kPermissionDenied));
+}
+
 TEST_F(ReplicationTest, RemovalAndRecreationArePublishedInThePrimarysOrder) {
   primary.require_mutations({make_close("/b/p/d/f")});
   replicate_backlog();
@@ -63,8 +131,8 @@ TEST_F(ReplicationTest, GapsAndOtherHistoriesAreRefused) {
 }
 
 TEST_F(ReplicationTest, CreateOfAVacatedNameWaitsForTheAcknowledgement) {
-  primary.require_mutations({make_close("/b/p/d/a/f"), make_close("/b/p/d/g"), make_rename("/b/p/d/a", "/b/p/d/c"),
-                             make_delete("/b/p/d/g")});
+  primary.require_mutations(
+      {make_close("/b/p/d/a/f"), make_close("/b/p/d/g"), make_rename("/b/p/d/a", "/b/p/d/c"), make_delete("/b/p/d/g")});
   EXPECT_TRUE(has_error(primary.apply_mutation(make_close("/b/p/d/g")), ErrorCode::kNameNotReleased));
   pb::Mutation compared_close = make_close("/b/p/d/g");
   compared_close.mutable_write_file()->set_identical_file_id(3);

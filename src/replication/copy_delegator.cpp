@@ -6,72 +6,86 @@
 namespace paldera {
 namespace {
 
-constexpr std::uint64_t kMinFileCost = 64 * kKiB;
-// One server is kept busy by this much work in progress: 8 frames of 2 MiB, or 256 tiny files.
-constexpr std::uint64_t kServerCost = 16 * kMiB;
 // A batch ends with its slowest file.
-constexpr std::uint64_t kMaxBatchCost = 4 * kMiB;
+constexpr std::uint64_t kMaxBatchCost = 8 * kMiB;
 constexpr Duration kCopyTimeout = 30s;
 constexpr Duration kFailedServerDelay = 10s;
 
 }  // namespace
 
-CopyDelegator::CopyDelegator(ServerContext context, std::string dataset_path)
+CopyDelegator::CopyDelegator(ServerContext context, std::string dataset_path, WorkerLoads& loads)
     : context_(context),
       dataset_path_(std::move(dataset_path)),
+      loads_(loads),
       first_server_index_(compute_checksum(as_byte_span(dataset_path_)) >> 32) {}
 
-std::uint64_t CopyDelegator::compute_cost(std::uint64_t size) { return std::max(size, kMinFileCost); }
-
-// A busy leader keeps its time for publishing, which no other server can do.
-std::optional<ServerId> CopyDelegator::choose_server(std::uint64_t local_cost) {
-  if (local_cost + delegated_cost_ < kServerCost) return std::nullopt;
+std::optional<ServerId> CopyDelegator::choose_server() {
+  if (!loads_.is_busy()) return std::nullopt;
   const auto& servers = context_.view.get_map().servers();
   const TimePoint now = context_.runtime.clock.get_time();
-  std::optional<ServerId> best_id;
+  std::erase_if(retry_times_, [now](const auto& entry) { return entry.second <= now; });
+  std::vector<ServerId> candidate_ids;
   for (int count = 0; count < servers.size(); ++count) {
     const pb::ServerInfo& server = servers[static_cast<int>((first_server_index_ + count) % servers.size())];
     const ServerId server_id{server.server_id()};
     if (server_id == context_.server_id || server.state() == pb::SERVER_STATE_DOWN) continue;
-    const Worker& worker = workers_[server_id];
-    if (now < worker.retry_time) continue;
-    if (worker.cost < kServerCost) return server_id;
-    if (!best_id || worker.cost < workers_[*best_id].cost) best_id = server_id;
+    if (!retry_times_.contains(server_id)) candidate_ids.push_back(server_id);
   }
-  return best_id;
+  return loads_.choose_server(candidate_ids);
 }
 
-void CopyDelegator::add_file(ServerId server_id, pb::CopyFiles::File file, Completion on_completion) {
-  Worker& worker = workers_[server_id];
-  const std::uint64_t cost = compute_cost(file.entry().size());
-  if (!worker.unsent_batch || worker.unsent_batch->cost + cost > kMaxBatchCost) {
-    worker.unsent_batch = std::make_shared<Batch>();
-    tasks_.spawn_task(send_batch(server_id, worker.unsent_batch));
+bool CopyDelegator::add_range(const SourceFile& file, std::uint64_t offset, std::uint64_t size,
+                              Semaphore::Permit& memory, Completion on_completion) {
+  const std::uint64_t cost = WorkerLoads::compute_cost(size);
+  if (!unsent_batch_ || unsent_batch_->cost + cost > kMaxBatchCost) {
+    const std::optional<ServerId> server_id = choose_server();
+    if (!server_id) return false;
+    unsent_batch_ = std::make_shared<Batch>(*server_id);
+    tasks_.spawn_task(send_batch(unsent_batch_));
   }
-  Batch& batch = *worker.unsent_batch;
-  *batch.request.add_files() = std::move(file);
+  Batch& batch = *unsent_batch_;
+  pb::CopyFiles::File& requested = *batch.request.add_files();
+  *requested.mutable_entry() = file.entry;
+  if (offset < file.layout.end_offset()) add_layout(batch, file, *requested.mutable_layout());
+  if (size < file.entry.size()) {
+    requested.set_part_offset(offset);
+    requested.set_part_size(size);
+  }
   batch.completions.push_back(std::move(on_completion));
+  batch.loads.push_back(loads_.add_load(batch.server_id, size));
+  if (memory) batch.memory.push_back(std::move(memory));
   batch.cost += cost;
-  worker.cost += cost;
-  delegated_cost_ += cost;
+  return true;
+}
+
+void CopyDelegator::add_layout(Batch& batch, const SourceFile& file, pb::Layout& layout) const {
+  layout = file.layout;
+  if (!has_format_2()) return attach_segment_locations(*file.segments, layout);
+  for (const pb::Extent& extent : layout.extents()) {
+    const auto found = file.segments->find(extent.segment_id());
+    if (found != file.segments->end() && batch.segment_ids.insert(found->first).second) {
+      *batch.request.add_segments() = found->second;
+    }
+  }
 }
 
 // A draft whose response is lost expires with its lease.
-Task<void> CopyDelegator::send_batch(ServerId server_id, std::shared_ptr<Batch> batch) {
-  Worker& worker = workers_[server_id];
-  if (worker.unsent_batch == batch) worker.unsent_batch.reset();
+Task<void> CopyDelegator::send_batch(std::shared_ptr<Batch> batch) {
+  if (unsent_batch_ == batch) unsent_batch_.reset();
   Clock& clock = context_.runtime.clock;
   batch->request.set_dataset_path(dataset_path_);
-  const Result<pb::CopyFiles::Response> response = co_await run_until_server_down(
-      context_.view, server_id,
-      context_.rpc_client.call_method<pb::CopyFiles>(server_id, batch->request, clock.get_deadline(kCopyTimeout)));
-  worker.cost -= batch->cost;
-  delegated_cost_ -= batch->cost;
+  batch->request.set_accepts_extents(has_format_2());
+  Result<pb::CopyFiles::Response> response =
+      co_await run_until_server_down(context_.view, batch->server_id,
+                                     context_.rpc_client.call_method<pb::CopyFiles>(batch->server_id, batch->request,
+                                                                                    clock.get_deadline(kCopyTimeout)));
+  batch->loads.clear();
+  batch->memory.clear();
   for (int index = 0; index < batch->request.files_size(); ++index) {
-    const bool has_outcome = response.is_ok() && index < response->outcomes_size();
-    const auto& outcome = has_outcome ? response->outcomes(index) : pb::CopyFiles::Outcome::default_instance();
-    if (outcome.draft_id() == 0) worker.retry_time = clock.get_deadline(kFailedServerDelay);
-    batch->completions[index](*batch->request.mutable_files(index), outcome);
+    const bool is_copied = response.is_ok() && index < response->outcomes_size() &&
+                           (response->outcomes(index).draft_id() != 0 || !response->outcomes(index).extents().empty());
+    if (!is_copied) retry_times_[batch->server_id] = clock.get_deadline(kFailedServerDelay);
+    batch->completions[index](is_copied ? response->mutable_outcomes(index) : nullptr);
   }
 }
 

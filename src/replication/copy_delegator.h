@@ -2,47 +2,53 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
-#include "proto/replication.pb.h"
+#include "base/semaphore.h"
+#include "replication/source_file.h"
+#include "replication/worker_loads.h"
 #include "topology/server_context.h"
 
 namespace paldera {
 
-// Hands whole files of one busy dataset to the CopyWorkers of other servers, so that the dataset is not limited to the
-// core and the network port of its shard's leader. It uses as few servers as the load needs, because each writes its
-// own segments, and sends consecutive files to the same one, which can merge their reads.
+// Hands the files of one busy dataset, or parts of them, to the CopyWorkers of other servers, so that the dataset is
+// not limited to the core and the network port of its shard's leader. Consecutive files go to the same server, which
+// can merge their reads.
 class CopyDelegator {
  public:
-  // Gets the file back. A draft_id of 0 means that it was not copied.
-  using Completion = std::function<void(pb::CopyFiles::File&, const pb::CopyFiles::Outcome&)>;
+  // Gets null if the range was not copied.
+  using Completion = std::function<void(pb::CopyFiles::Outcome*)>;
 
-  CopyDelegator(ServerContext context, std::string dataset_path);
+  CopyDelegator(ServerContext context, std::string dataset_path, WorkerLoads& loads);
 
-  // The work of copying `size` bytes, in bytes.
-  static std::uint64_t compute_cost(std::uint64_t size);
-  // Unset if this server should copy the next file itself. `local_cost` is that of its own copies in progress.
-  std::optional<ServerId> choose_server(std::uint64_t local_cost);
-  void add_file(ServerId server_id, pb::CopyFiles::File file, Completion on_completion);
+  // Whether every server of this site can copy and publish parts of files, and rows without a draft.
+  bool has_format_2() const { return context_.view.get_format_version() >= 2; }
+  // Returns false if this server should copy the range itself. Otherwise it takes `memory`, and `on_completion` is
+  // called later.
+  bool add_range(const SourceFile& file, std::uint64_t offset, std::uint64_t size, Semaphore::Permit& memory,
+                 Completion on_completion);
 
  private:
   struct Batch {
+    ServerId server_id{};
     pb::CopyFiles::Request request;
+    std::set<std::uint64_t> segment_ids;  // Of request.segments.
     std::vector<Completion> completions;
+    std::vector<WorkerLoads::Load> loads;
+    std::vector<Semaphore::Permit> memory;
     std::uint64_t cost = 0;
   };
-  struct Worker {
-    std::uint64_t cost = 0;  // Of its batches.
-    TimePoint retry_time{};
-    std::shared_ptr<Batch> unsent_batch;
-  };
 
-  Task<void> send_batch(ServerId server_id, std::shared_ptr<Batch> batch);
+  std::optional<ServerId> choose_server();
+  void add_layout(Batch& batch, const SourceFile& file, pb::Layout& layout) const;
+  Task<void> send_batch(std::shared_ptr<Batch> batch);
 
   ServerContext context_;
   std::string dataset_path_;
+  WorkerLoads& loads_;
   std::uint64_t first_server_index_;
-  std::map<ServerId, Worker> workers_;
-  std::uint64_t delegated_cost_ = 0;
+  std::map<ServerId, TimePoint> retry_times_;
+  std::shared_ptr<Batch> unsent_batch_;
   TaskGroup tasks_;
 };
 

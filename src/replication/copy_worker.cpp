@@ -1,8 +1,91 @@
 #include "replication/copy_worker.h"
 
+#include "client/row_size.h"
 #include "replication/draft_copy.h"
+#include "replication/source_file.h"
 
 namespace paldera {
+namespace {
+
+std::uint64_t get_copy_size(const pb::CopyFiles::File& file) {
+  return file.part_size() != 0 ? file.part_size() : file.entry().size();
+}
+
+// The caller repeats a failed copy itself, and reports its own error.
+class BatchCopy {
+ public:
+  BatchCopy(Client& local_client, Client& peer_client, pb::CopyFiles::Request request)
+      : local_client_(local_client), peer_client_(peer_client), request_(std::move(request)) {
+    take_segment_locations(*request_.mutable_segments(), segments_);
+  }
+
+  Task<pb::CopyFiles::Response> copy_files() {
+    pb::CopyFiles::Response response;
+    std::vector<Task<Status>> copies;
+    for (pb::CopyFiles::File& file : *request_.mutable_files())
+      copies.push_back(copy_file(file, *response.add_outcomes()));
+    co_await wait_for_all(std::move(copies));
+    if (!row_files_.empty()) std::ignore = co_await store_row_files();
+    co_return response;
+  }
+
+ private:
+  // A file of one row, which needs no draft of its own.
+  struct RowFile {
+    const pb::Entry& entry;
+    pb::CopyFiles::Outcome& outcome;
+    BufferList data;
+  };
+
+  Task<Status> copy_file(pb::CopyFiles::File& file, pb::CopyFiles::Outcome& outcome) {
+    attach_segment_locations(segments_, *file.mutable_layout());
+    const auto reader =
+        peer_client_.open_file_with_layout(request_.dataset_path(), file.entry(), std::move(*file.mutable_layout()));
+    CO_ASSIGN_OR_RETURN(BufferList data, co_await reader->read_range(file.part_offset(), get_copy_size(file)));
+    if (const std::optional<Duration> disk_wait = reader->get_last_disk_wait()) {
+      outcome.set_disk_wait_ns(disk_wait->count());
+    }
+    const bool is_whole_file = file.part_size() == 0;
+    if (request_.accepts_extents() && is_whole_file &&
+        file.entry().size() <= get_full_row_size(local_client_.get_settings())) {
+      row_files_.emplace(file.entry().sequence(), RowFile{file.entry(), outcome, std::move(data)});
+      co_return Status{};
+    }
+    FilePiece piece;
+    piece.data.set_value(std::move(data));
+    AsyncQueue<FilePiece> pieces;
+    pieces.push(std::move(piece));
+    CO_ASSIGN_OR_RETURN(const SavedDraft draft, co_await write_draft(local_client_, file.entry().path(), pieces));
+    if (is_whole_file) CO_RETURN_IF_ERROR(check_copy_checksum(draft.checksum, file.entry()));
+    outcome.set_draft_id(draft.draft_id);
+    outcome.set_part_checksum(draft.checksum);
+    co_return Status{};
+  }
+
+  Task<Status> store_row_files() {
+    std::vector<BufferList> rows;
+    for (auto& [sequence, file] : row_files_) rows.push_back(std::move(file.data));
+    CO_ASSIGN_OR_RETURN(ReservedRows stored,
+                        co_await local_client_.reserve_rows(request_.dataset_path(), std::move(rows)));
+    for (std::size_t index = 0; const auto& [sequence, file] : row_files_) {
+      CO_RETURN_IF_ERROR(check_copy_checksum(stored.extents[index++].data_checksum(), file.entry));
+    }
+    for (std::size_t index = 0; const auto& [sequence, file] : row_files_) {
+      *file.outcome.add_extents() = std::move(stored.extents[index++]);
+    }
+    // The file that is published last ends the reservation.
+    row_files_.rbegin()->second.outcome.set_draft_id(stored.draft_id);
+    co_return Status{};
+  }
+
+  Client& local_client_;
+  Client& peer_client_;
+  pb::CopyFiles::Request request_;
+  SegmentLocations segments_;
+  std::map<std::uint64_t, RowFile> row_files_;  // By sequence number.
+};
+
+}  // namespace
 
 CopyWorker::CopyWorker(ServerContext context, SiteClients& clients) : clients_(clients) {
   context.rpc_server.register_method<pb::CopyFiles>(
@@ -12,34 +95,13 @@ CopyWorker::CopyWorker(ServerContext context, SiteClients& clients) : clients_(c
 }
 
 Task<Result<pb::CopyFiles::Response>> CopyWorker::copy_files(pb::CopyFiles::Request request) {
-  std::uint64_t total_bytes = 0;
-  for (const pb::CopyFiles::File& file : request.files()) total_bytes += file.entry().size();
-  const Semaphore::Permit memory = co_await memory_.acquire_permit(total_bytes);
-  pb::CopyFiles::Response response;
-  std::vector<Task<Status>> copies;
-  for (pb::CopyFiles::File& file : *request.mutable_files()) {
-    copies.push_back(copy_file(request.dataset_path(), file, *response.add_outcomes()));
-  }
-  // The caller repeats a failed copy itself, and reports its own error.
-  co_await wait_for_all(std::move(copies));
-  co_return response;
-}
-
-Task<Status> CopyWorker::copy_file(const std::string& dataset_path, pb::CopyFiles::File& file,
-                                   pb::CopyFiles::Outcome& outcome) {
   CO_ASSIGN_OR_RETURN(Client* const local_client, co_await clients_.get_local_client());
   CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
-  const auto reader = peer_client->open_file_with_layout(dataset_path, std::move(*file.mutable_entry()),
-                                                         std::move(*file.mutable_layout()));
-  FilePiece piece;
-  piece.data.set_value(co_await reader->read_range(0, reader->get_entry().size()));
-  AsyncQueue<FilePiece> pieces;
-  pieces.push(std::move(piece));
-  CO_ASSIGN_OR_RETURN(const CopiedFile copied, co_await write_draft(*local_client, reader->get_entry(), pieces));
-  outcome.set_draft_id(copied.draft_id);
-  if (const std::optional<Duration> disk_wait = reader->get_last_disk_wait())
-    outcome.set_disk_wait_ns(disk_wait->count());
-  co_return Status{};
+  std::uint64_t total_bytes = 0;
+  for (const pb::CopyFiles::File& file : request.files()) total_bytes += get_copy_size(file);
+  const Semaphore::Permit memory = co_await memory_.acquire_permit(total_bytes);
+  BatchCopy copy(*local_client, *peer_client, std::move(request));
+  co_return co_await copy.copy_files();
 }
 
 }  // namespace paldera

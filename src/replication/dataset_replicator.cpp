@@ -11,6 +11,8 @@ namespace {
 
 // Beyond the lookahead of the scheduler.
 constexpr std::size_t kMaxPendingEvents = 2048;
+// For a dataset whose files are copied by many servers.
+constexpr std::size_t kMaxBusyPendingEvents = 8192;
 constexpr std::uint32_t kEventsPerFetch = 512;
 constexpr int kEventsPerPublication = 512;
 constexpr Duration kIdleTimeout = 5s;
@@ -64,21 +66,25 @@ std::uint64_t DatasetReplicator::get_fetched_sequence() const {
   return pending_events_.empty() ? published_sequence_ : pending_events_.back().event.sequence();
 }
 
+std::size_t DatasetReplicator::get_max_pending_count() {
+  return (copier_.is_busy() ? kMaxBusyPendingEvents : kMaxPendingEvents) +
+         copier_.get_scheduler().get_lookahead_count();
+}
+
 Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
   pb::ReadEvents::Request request;
   request.set_shard_id(to_integer(shard_id_));
   request.set_dataset_path(dataset_path_);
   request.set_limit(kEventsPerFetch);
   request.set_includes_layouts(true);
+  request.set_shares_segments(true);
   // An attempt after a failure probably fails at its first event, and should not fetch others in vain.
   if (last_failure_) request.set_limit(1);
   TransferScheduler& scheduler = copier_.get_scheduler();
   bool has_started_copy = false;
   do {
     co_await scheduler.wait_for_demand();
-    while (pending_events_.size() + kEventsPerFetch > kMaxPendingEvents + scheduler.get_lookahead_count()) {
-      co_await changed_.wait();
-    }
+    while (pending_events_.size() + kEventsPerFetch > get_max_pending_count()) co_await changed_.wait();
     request.set_from_sequence(get_fetched_sequence() + 1);
     request.set_wait_ns(policy.may_idle() ? kIdleTimeout.count() : 0);
     CO_ASSIGN_OR_RETURN(pb::ReadEvents::Response response,
@@ -89,7 +95,11 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
       co_return make_error(ErrorCode::kInternal, "the primary sent {} layouts for {} events", response.layouts_size(),
                            response.events_size());
     }
+    const auto segments = std::make_shared<SegmentLocations>();
+    take_segment_locations(*response.mutable_segments(), *segments);
     for (int index = 0; index < response.events_size(); ++index) {
+      // A primary of format 1 does not share them.
+      take_segment_locations(*response.mutable_layouts(index)->mutable_segments(), *segments);
       if (auto dependency =
               find_dependency(resources_.local_client, resources_.peer_client, dataset_path_, response.events(index))) {
         CO_ASSIGN_OR_RETURN(const bool is_satisfied, co_await check_dependency(*dependency));
@@ -102,7 +112,7 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
       const bool skips_content = last_failure_ == ErrorCode::kFull && response.layouts(index).is_purged();
       if (has_content(pending.event) && !skips_content) {
         has_started_copy = true;
-        copier_.add_copy(pending.event, std::move(*response.mutable_layouts(index)),
+        copier_.add_copy(pending.event, std::move(*response.mutable_layouts(index)), segments,
                          std::bind_front(&DatasetReplicator::complete_copy, this, std::ref(pending)));
       } else {
         pending.is_ready = true;
@@ -142,14 +152,14 @@ Task<Status> DatasetReplicator::publish_events() {
     while (pending_events_.empty() || !pending_events_.front().is_ready) co_await changed_.wait();
     pb::Mutate::Request request;
     request.set_shard_id(to_integer(shard_id_));
-    for (const PendingEvent& pending : pending_events_) {
+    for (PendingEvent& pending : pending_events_) {
       if (!pending.is_ready || request.mutations_size() == kEventsPerPublication) break;
       pb::Mutation& mutation = *request.add_mutations();
       mutation.set_client_id(client_id);
       mutation.set_request_serial(++request_serial);
       mutation.set_dataset_path(dataset_path_);
+      *mutation.mutable_apply_event() = std::move(pending.copy.publication);
       *mutation.mutable_apply_event()->mutable_event() = pending.event;
-      mutation.mutable_apply_event()->set_draft_id(pending.copy.draft_id);
     }
     CO_ASSIGN_OR_RETURN(const pb::Mutate::Response response,
                         co_await resources_.local_client.get_router().call_leader<pb::Mutate>(

@@ -40,6 +40,7 @@ class DatasetReplicator {
   Task<Status> load_published_position();
   Task<Status> fetch_events(const SlotPolicy& policy);
   std::uint64_t get_fetched_sequence() const;
+  std::size_t get_max_pending_count();
   void complete_copy(PendingEvent& pending, Result<CopiedFile> copied);
   Task<Status> handle_failed_copy(PendingEvent& pending, Error error);
   Task<Status> publish_events();

@@ -2,22 +2,20 @@
 
 #include "base/semaphore.h"
 #include "client/client.h"
+#include "replication/worker_loads.h"
 
 namespace paldera {
 
-// A file's bytes at this site.
-struct CopiedFile {
-  std::uint64_t draft_id = 0;
-  std::shared_ptr<void> lease;  // The draft is kept for as long as it exists.
-};
-
-// A part of a file that has been requested from the peer.
+// A range of a file that has been requested from the peer.
 struct FilePiece {
+  bool is_last = true;  // Of its draft.
   Semaphore::Permit memory;
+  WorkerLoads::Load load;
   Promise<Result<BufferList>> data;
 };
 
-// Writes the pieces of the file `entry` into a new draft as they arrive, and verifies its checksum.
-Task<Result<CopiedFile>> write_draft(Client& local_client, const pb::Entry& entry, AsyncQueue<FilePiece>& pieces);
+// Writes pieces of the file `path` into a new draft as they arrive. The caller has to renew its lease.
+Task<Result<SavedDraft>> write_draft(Client& local_client, std::string path, AsyncQueue<FilePiece>& pieces);
+Status check_copy_checksum(Checksum checksum, const pb::Entry& entry);
 
 }  // namespace paldera

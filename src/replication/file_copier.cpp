@@ -32,65 +32,121 @@ FileCopier::FileCopier(ReplicationResources resources, std::string dataset_path)
       dataset_path_(std::move(dataset_path)),
       scheduler_(resources.local_client.get_runtime().clock, resources.local_client.get_runtime().random,
                  resources.limits, make_scheduler_options(resources, dataset_path_)),
-      delegator_(resources.server, dataset_path_) {}
+      delegator_(resources.server, dataset_path_, loads_) {}
 
-void FileCopier::add_copy(const pb::Event& event, pb::Layout layout, Completion on_completion) {
+void FileCopier::add_copy(const pb::Event& event, pb::Layout layout, std::shared_ptr<const SegmentLocations> segments,
+                          Completion on_completion) {
   const std::uint64_t segment_id = layout.extents().empty() ? 0 : layout.extents(0).segment_id();
-  const auto copy = std::make_shared<Copy>();
-  *copy->file.mutable_entry() = make_file_entry(event);
-  *copy->file.mutable_layout() = std::move(layout);
-  copy->on_completion = std::move(on_completion);
-  scheduler_.add_file(segment_id, event.size(), [this, copy](const Transfer& transfer, Semaphore::Permit memory) {
-    if (!copy->has_failed) start_transfer(copy, transfer, std::move(memory));
-    return !copy->has_failed;
-  });
+  const auto copy = std::make_shared<Copy>(SourceFile{make_file_entry(event), std::move(layout), std::move(segments)},
+                                           std::move(on_completion));
+  scheduler_.add_file(segment_id, event.size(), std::bind_front(&FileCopier::start_local_transfer, this, copy),
+                      std::bind_front(&FileCopier::delegate_transfer, this, copy));
 }
 
-void FileCopier::start_transfer(const std::shared_ptr<Copy>& copy, const Transfer& transfer, Semaphore::Permit memory) {
-  const bool is_whole_file = !copy->reader && transfer.size == copy->file.entry().size();
-  const std::optional<ServerId> server_id = is_whole_file ? delegator_.choose_server(local_cost_) : std::nullopt;
-  if (!server_id) return start_local_transfer(copy, transfer, std::move(memory));
-  copy->delegated_memory = std::move(memory);
-  const auto complete_transfer = [this, copy, transfer](pb::CopyFiles::File& file,
-                                                        const pb::CopyFiles::Outcome& outcome) {
-    if (outcome.draft_id() == 0) {
-      copy->file = std::move(file);
-      return start_local_transfer(copy, transfer, std::move(copy->delegated_memory));
-    }
-    scheduler_.end_transfer(
-        transfer, outcome.has_disk_wait_ns() ? std::optional(Duration(outcome.disk_wait_ns())) : std::nullopt);
-    copy->on_completion(
-        CopiedFile{outcome.draft_id(), resources_.local_client.lease_draft(dataset_path_, outcome.draft_id())});
-  };
-  delegator_.add_file(*server_id, std::move(copy->file), complete_transfer);
+bool FileCopier::can_end_part(const Copy& copy, const Transfer& transfer) const {
+  const std::uint64_t file_size = copy.source.entry.size();
+  if (transfer.file_offset + transfer.size == file_size) return true;
+  return delegator_.has_format_2() && transfer.size >= std::max(kMinDelegatedPartBytes, get_min_part_bytes(file_size));
 }
 
-void FileCopier::start_local_transfer(const std::shared_ptr<Copy>& copy, const Transfer& transfer,
-                                      Semaphore::Permit memory) {
-  if (!copy->reader) {
-    copy->reader = resources_.peer_client.open_file_with_layout(dataset_path_, std::move(*copy->file.mutable_entry()),
-                                                                std::move(*copy->file.mutable_layout()));
-    copy->pieces = std::make_unique<AsyncQueue<FilePiece>>();
-    local_cost_ += CopyDelegator::compute_cost(copy->reader->get_entry().size());
-    tasks_.spawn_task(run_copy(copy));
+bool FileCopier::delegate_transfer(const std::shared_ptr<Copy>& copy, const Transfer& transfer,
+                                   Semaphore::Permit& memory) {
+  return !copy->has_failed && !copy->open_part && can_end_part(*copy, transfer) &&
+         delegator_.add_range(copy->source, transfer.file_offset, transfer.size, memory,
+                              std::bind_front(&FileCopier::complete_delegation, this, copy, transfer));
+}
+
+void FileCopier::complete_delegation(const std::shared_ptr<Copy>& copy, const Transfer& transfer,
+                                     pb::CopyFiles::Outcome* outcome) {
+  if (outcome == nullptr) {
+    tasks_.spawn_task(repeat_transfer(copy, transfer));
+    return;
   }
-  FilePiece piece{std::move(memory)};
-  tasks_.spawn_task(read_piece(copy, transfer, piece.data));
-  copy->pieces->push(std::move(piece));
+  scheduler_.end_transfer(
+      transfer, outcome->has_disk_wait_ns() ? std::optional(Duration(outcome->disk_wait_ns())) : std::nullopt);
+  const pb::Entry& entry = copy->source.entry;
+  // The worker has verified a whole file.
+  const Checksum checksum = transfer.size == entry.size() ? entry.checksum() : outcome->part_checksum();
+  copy->copied.publication.mutable_extents()->Swap(outcome->mutable_extents());
+  complete_part(*copy, transfer.file_offset, {outcome->draft_id(), transfer.size, checksum});
 }
 
-Task<void> FileCopier::run_copy(std::shared_ptr<Copy> copy) {
-  const pb::Entry& entry = copy->reader->get_entry();
-  Result<CopiedFile> copied = co_await write_draft(resources_.local_client, entry, *copy->pieces);
-  local_cost_ -= CopyDelegator::compute_cost(entry.size());
-  copy->has_failed = !copied.is_ok();
-  while (!copy->pieces->empty()) co_await copy->pieces->pop();
-  copy->on_completion(std::move(copied));
+bool FileCopier::start_local_transfer(const std::shared_ptr<Copy>& copy, const Transfer& transfer,
+                                      Semaphore::Permit memory) {
+  if (copy->has_failed) return false;
+  if (!copy->open_part) {
+    copy->open_part = std::make_shared<PieceQueue>();
+    tasks_.spawn_task(write_part(copy, transfer.file_offset, copy->open_part));
+  }
+  FilePiece piece = start_piece(copy, transfer, std::move(memory));
+  const bool is_last = can_end_part(*copy, transfer);
+  piece.is_last = is_last;
+  copy->open_part->push(std::move(piece));
+  if (is_last) copy->open_part.reset();
+  return true;
+}
+
+Task<void> FileCopier::repeat_transfer(std::shared_ptr<Copy> copy, Transfer transfer) {
+  Semaphore::Permit memory = co_await resources_.limits.memory.acquire_permit(transfer.size);
+  if (copy->has_failed) co_return scheduler_.end_transfer(transfer, std::nullopt);
+  const auto pieces = std::make_shared<PieceQueue>();
+  pieces->push(start_piece(copy, transfer, std::move(memory)));
+  co_await write_part(copy, transfer.file_offset, pieces);
+}
+
+FilePiece FileCopier::start_piece(const std::shared_ptr<Copy>& copy, const Transfer& transfer,
+                                  Semaphore::Permit memory) {
+  if (!copy->reader) {
+    pb::Layout layout = copy->source.layout;
+    attach_segment_locations(*copy->source.segments, layout);
+    copy->reader = resources_.peer_client.open_file_with_layout(dataset_path_, copy->source.entry, std::move(layout));
+  }
+  FilePiece piece{.memory = std::move(memory), .load = loads_.add_load(std::nullopt, transfer.size)};
+  tasks_.spawn_task(read_piece(copy, transfer, piece.data));
+  return piece;
 }
 
 Task<void> FileCopier::read_piece(std::shared_ptr<Copy> copy, Transfer transfer, Promise<Result<BufferList>> data) {
   data.set_value(co_await copy->reader->read_range(transfer.file_offset, transfer.size));
   scheduler_.end_transfer(transfer, copy->reader->get_last_disk_wait());
+}
+
+Task<void> FileCopier::write_part(std::shared_ptr<Copy> copy, std::uint64_t offset,
+                                  std::shared_ptr<PieceQueue> pieces) {
+  const Result<SavedDraft> written = co_await write_draft(resources_.local_client, copy->source.entry.path(), *pieces);
+  if (!written.is_ok()) co_return fail_copy(*copy, written.get_error());
+  complete_part(*copy, offset, *written);
+}
+
+void FileCopier::complete_part(Copy& copy, std::uint64_t offset, const SavedDraft& draft) {
+  if (copy.has_failed) return;
+  copy.parts.emplace(offset, draft);
+  if (draft.draft_id != 0)
+    copy.copied.leases.push_back(resources_.local_client.lease_draft(dataset_path_, draft.draft_id));
+  copy.copied_bytes += draft.size;
+  if (copy.copied_bytes < copy.source.entry.size()) return;
+  Checksum checksum = 0;
+  for (const auto& [part_offset, part] : copy.parts) {
+    checksum = part_offset == 0 ? part.checksum : combine_checksums(checksum, part.checksum, part.size);
+    if (copy.parts.size() > 1) copy.copied.publication.add_part_draft_ids(part.draft_id);
+  }
+  if (const Status status = check_copy_checksum(checksum, copy.source.entry); !status.is_ok()) {
+    return fail_copy(copy, status.get_error());
+  }
+  if (copy.parts.size() == 1) copy.copied.publication.set_draft_id(draft.draft_id);
+  copy.on_completion(std::move(copy.copied));
+}
+
+void FileCopier::fail_copy(Copy& copy, const Error& error) {
+  if (std::exchange(copy.has_failed, true)) return;
+  // No further piece starts, so the writer of the open part has to be ended.
+  if (copy.open_part) {
+    FilePiece piece;
+    piece.data.set_value(error);
+    std::exchange(copy.open_part, nullptr)->push(std::move(piece));
+  }
+  copy.copied = {};
+  copy.on_completion(error);
 }
 
 }  // namespace paldera

@@ -19,9 +19,15 @@ struct ReplicationResources {
   LinkShares& link_shares;
 };
 
-// Copies the files of one dataset from the peer into local drafts, in pieces, as its scheduler starts them.
+// A file's bytes at this site.
+struct CopiedFile {
+  pb::ApplyEvent publication;                 // Without the event.
+  std::vector<std::shared_ptr<void>> leases;  // The bytes are kept for as long as they exist.
+};
+
+// Copies the files of one dataset from the peer, in pieces, as its scheduler starts them.
 // A file's pieces start in order and free their memory when they are written, so no file waits for another.
-// Under load, files of one piece are copied by other servers.
+// Under load, other servers copy the files of one piece, and the large pieces of the others as parts.
 class FileCopier {
  public:
   using Completion = std::function<void(Result<CopiedFile>)>;
@@ -29,30 +35,44 @@ class FileCopier {
   FileCopier(ReplicationResources resources, std::string dataset_path);
 
   // `on_completion` is called later.
-  void add_copy(const pb::Event& event, pb::Layout layout, Completion on_completion);
+  void add_copy(const pb::Event& event, pb::Layout layout, std::shared_ptr<const SegmentLocations> segments,
+                Completion on_completion);
   TransferScheduler& get_scheduler() { return scheduler_; }
+  bool is_busy() const { return loads_.is_busy(); }
 
  private:
   using Transfer = TransferScheduler::Transfer;
+  using PieceQueue = AsyncQueue<FilePiece>;
   struct Copy {
-    pb::CopyFiles::File file;  // Until it moves into `reader`.
+    SourceFile source;
     Completion on_completion;
-    Semaphore::Permit delegated_memory;
     std::unique_ptr<FileReader> reader;
-    std::unique_ptr<AsyncQueue<FilePiece>> pieces;
+    // The part that this server is writing, until its last piece has started.
+    std::shared_ptr<PieceQueue> open_part;
+    std::map<std::uint64_t, SavedDraft> parts;  // The finished ones, by offset.
+    std::uint64_t copied_bytes = 0;
+    CopiedFile copied;
     bool has_failed = false;
   };
 
-  void start_transfer(const std::shared_ptr<Copy>& copy, const Transfer& transfer, Semaphore::Permit memory);
-  void start_local_transfer(const std::shared_ptr<Copy>& copy, const Transfer& transfer, Semaphore::Permit memory);
-  Task<void> run_copy(std::shared_ptr<Copy> copy);
+  // Whether a part of the file may end with this piece, or consist of it.
+  bool can_end_part(const Copy& copy, const Transfer& transfer) const;
+  bool delegate_transfer(const std::shared_ptr<Copy>& copy, const Transfer& transfer, Semaphore::Permit& memory);
+  void complete_delegation(const std::shared_ptr<Copy>& copy, const Transfer& transfer,
+                           pb::CopyFiles::Outcome* outcome);
+  bool start_local_transfer(const std::shared_ptr<Copy>& copy, const Transfer& transfer, Semaphore::Permit memory);
+  Task<void> repeat_transfer(std::shared_ptr<Copy> copy, Transfer transfer);
+  FilePiece start_piece(const std::shared_ptr<Copy>& copy, const Transfer& transfer, Semaphore::Permit memory);
   Task<void> read_piece(std::shared_ptr<Copy> copy, Transfer transfer, Promise<Result<BufferList>> data);
+  Task<void> write_part(std::shared_ptr<Copy> copy, std::uint64_t offset, std::shared_ptr<PieceQueue> pieces);
+  void complete_part(Copy& copy, std::uint64_t offset, const SavedDraft& draft);
+  static void fail_copy(Copy& copy, const Error& error);
 
   ReplicationResources resources_;
   std::string dataset_path_;
+  WorkerLoads loads_;
   TransferScheduler scheduler_;
   CopyDelegator delegator_;
-  std::uint64_t local_cost_ = 0;  // Of the files that this server is copying.
   TaskGroup tasks_;
 };
 

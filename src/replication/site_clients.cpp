@@ -23,7 +23,8 @@ Task<Result<Client*>> SiteClients::get_peer_client() {
   options.remote_site = context_.view.get_map().peer();
   options.get_current_remote_site = [this]() -> const pb::PeerSite& { return context_.view.get_map().peer(); };
   options.io_class = pb::IO_CLASS_REPLICATION;
-  options.memory_budget_bytes = 4 * kTransferBudgetBytes;  // Reads get a quarter, and this client writes nothing.
+  // Reads get a quarter, and this client writes nothing.
+  options.memory_budget_bytes = 4 * (kTransferBudgetBytes + kWorkerBudgetBytes);
   co_return co_await connect_once(peer_, std::move(options));
 }
 

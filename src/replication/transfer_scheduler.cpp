@@ -18,9 +18,12 @@ constexpr std::uint64_t kLookaheadSegmentsPerTurn = 4;
 constexpr std::uint64_t kMaxWaitingSpanCount = 1024;
 // A dataset keeps its turns for at least this many segments' bytes, so that little of its read-ahead is left unused.
 constexpr std::uint64_t kMinSegmentsPerTurn = 2;
-constexpr std::size_t kMaxDatasetTurnCount = 10;
+constexpr std::size_t kMaxDatasetTurnCount = 100;
+constexpr std::uint64_t kMaxPieceBytes = 32 * kMiB;
 // A segment with this much in flight is waiting for its disks.
-constexpr std::uint64_t kSegmentWindowBytes = 16 * kMiB;
+constexpr std::uint64_t kSegmentWindowBytes = 24 * kMiB;
+// A dataset with a smaller share of the turns pays for delegated reads from disk with the memory of its own server.
+constexpr std::size_t kMinUnchargedTurnCount = 10;
 
 }  // namespace
 
@@ -29,10 +32,11 @@ TransferScheduler::TransferScheduler(Clock& clock, Random& random, TransferLimit
   tasks_.spawn_task(run_transfers());
 }
 
-void TransferScheduler::add_file(std::uint64_t segment_id, std::uint64_t size, StartFunction start_function) {
+void TransferScheduler::add_file(std::uint64_t segment_id, std::uint64_t size, StartFunction start_function,
+                                 DelegateFunction delegate_function) {
   Segment& segment = segments_.try_emplace(segment_id, segment_id).first->second;
   if (segment.files.empty()) queue_[next_serial_] = &segment;
-  segment.files.push_back({next_serial_++, size, std::move(start_function)});
+  segment.files.push_back({next_serial_++, size, std::move(start_function), std::move(delegate_function)});
   queued_bytes_ += size;
   work_changed_.notify_all();
 }
@@ -55,15 +59,20 @@ Task<void> TransferScheduler::wait_for_demand() {
   while (get_span_count() >= get_lookahead_count()) co_await demand_changed_.wait();
 }
 
+void TransferScheduler::deactivate_segments() {
+  for (Segment* segment : active_segments_) segment->is_active = false;
+  active_segments_.clear();
+}
+
 Task<void> TransferScheduler::update_turns() {
   const bool is_reading_from_disk = window_.is_reading_from_disk();
   if (!is_reading_from_disk || (is_yielding() && get_span_count() <= kMaxWaitingSpanCount)) {
     turns_.clear();
     turn_bytes_ = 0;
   }
-  if (!is_reading_from_disk) active_segments_.clear();
+  if (!is_reading_from_disk) deactivate_segments();
   if (!is_reading_from_disk || !turns_.empty() || options_.has_priority()) co_return;
-  active_segments_.clear();
+  deactivate_segments();
   ++limits_.waiting_dataset_count;
   const ScopeExit end_wait([this] { --limits_.waiting_dataset_count; });
   turns_.push_back(co_await limits_.disk_turns.acquire_permit());
@@ -82,10 +91,7 @@ void TransferScheduler::update_share() {
 
 // Returns null if every queued segment is active, or if no turn is free.
 TransferScheduler::Segment* TransferScheduler::activate_segment() {
-  const auto is_inactive = [this](const auto& entry) {
-    return std::ranges::count(active_segments_, entry.second) == 0;
-  };
-  const auto oldest = std::ranges::find_if(queue_, is_inactive);
+  const auto oldest = std::ranges::find_if(queue_, [](const auto& entry) { return !entry.second->is_active; });
   if (oldest == queue_.end()) return nullptr;
   if (active_segments_.size() >= std::max<std::size_t>(turns_.size(), 1)) {
     if (turns_.size() >= max_turn_count_ || limits_.waiting_dataset_count > 0) return nullptr;
@@ -93,6 +99,7 @@ TransferScheduler::Segment* TransferScheduler::activate_segment() {
     if (!turn) return nullptr;
     turns_.push_back(std::move(turn));
   }
+  oldest->second->is_active = true;
   return active_segments_.emplace_back(oldest->second);
 }
 
@@ -114,20 +121,34 @@ Task<void> TransferScheduler::run_transfers() {
     Segment& segment = choose_segment();
     const File& file = segment.files.front();
     const TimePoint now = clock_.get_time();
+    const std::uint64_t max_piece_bytes = std::max(kMaxPieceBytes, get_min_part_bytes(file.size));
     const std::uint64_t size =
-        std::min(file.size - file.started_bytes, window_.get_piece_bytes(options_.row_bytes, now));
+        std::min(file.size - file.started_bytes, window_.get_piece_bytes(options_.row_bytes, max_piece_bytes, now));
     if (const TimePoint start_time = window_.get_start_time(size, now); start_time > now) {
       co_await clock_.wait_for_notification(work_changed_, std::min(start_time, now + kClaimInterval));
     } else {
-      start_transfer(segment, size, co_await limits_.memory.acquire_permit(size));
+      co_await start_transfer(segment, size);
     }
     if (get_span_count() < get_lookahead_count()) demand_changed_.notify_all();
   }
 }
 
-void TransferScheduler::start_transfer(Segment& segment, std::uint64_t size, Semaphore::Permit memory) {
+Task<void> TransferScheduler::start_transfer(Segment& segment, std::uint64_t size) {
   File& file = segment.files.front();
-  if (file.start_function({segment.segment_id, file.started_bytes, size, clock_.get_time()}, std::move(memory))) {
+  Semaphore::Permit memory;
+  // Bytes in flight occupy read-ahead blocks at the peer. A dataset's share of them may exceed this server's memory,
+  // but many datasets with small shares would together overflow the peer's caches.
+  if (window_.is_reading_from_disk() && max_turn_count_ < kMinUnchargedTurnCount) {
+    memory = co_await limits_.memory.acquire_permit(size);
+  }
+  Transfer transfer{segment.segment_id, file.started_bytes, size, clock_.get_time()};
+  bool is_started = file.delegate_function && file.delegate_function(transfer, memory);
+  if (!is_started) {
+    if (!memory) memory = co_await limits_.memory.acquire_permit(size);
+    transfer.start_time = clock_.get_time();
+    is_started = file.start_function(transfer, std::move(memory));
+  }
+  if (is_started) {
     window_.start_transfer(size);
     segment.in_flight_bytes += size;
     turn_bytes_ += size;
@@ -136,11 +157,11 @@ void TransferScheduler::start_transfer(Segment& segment, std::uint64_t size, Sem
   }
   queued_bytes_ -= size;
   file.started_bytes += size;
-  if (file.started_bytes < file.size) return;
+  if (file.started_bytes < file.size) co_return;
   queue_.erase(file.serial);
   segment.files.pop_front();
   if (segment.files.empty()) {
-    std::erase(active_segments_, &segment);
+    if (std::exchange(segment.is_active, false)) std::erase(active_segments_, &segment);
     erase_if_unused(segment);
   } else {
     queue_[segment.files.front().serial] = &segment;

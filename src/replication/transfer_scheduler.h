@@ -12,11 +12,18 @@
 namespace paldera {
 
 inline constexpr std::uint64_t kTransferBudgetBytes = 256 * kMiB;
+// For the files that a server copies on behalf of others.
+inline constexpr std::uint64_t kWorkerBudgetBytes = 256 * kMiB;
+// A file is never divided into more parts than this, if each has at least get_min_part_bytes().
+inline constexpr std::uint64_t kMaxFilePartCount = 8192;
+inline std::uint64_t get_min_part_bytes(std::uint64_t file_size) {
+  return divide_rounding_up(file_size, kMaxFilePartCount);
+}
 // The segments that the datasets of one replica server may read from the peer's disks at a time. Each occupies
 // read-ahead blocks on k servers, and all of those must fit into the peer's ReadAheadCaches.
 inline constexpr std::uint64_t kDiskTurnCount = 10;
 // For the further segments of a dataset. Its share of the links bounds them, and so their sum over the site.
-inline constexpr std::uint64_t kExtraDiskTurnCount = 20;
+inline constexpr std::uint64_t kExtraDiskTurnCount = 100;
 
 // What the TransferSchedulers of one server share.
 struct TransferLimits {
@@ -49,11 +56,15 @@ class TransferScheduler {
   };
   // Starts the transfer, whose end must be reported, or returns false to drop it and the rest of its file.
   using StartFunction = std::function<bool(Transfer, Semaphore::Permit memory)>;
+  // Starts the transfer on another server, or returns false to leave it to the StartFunction.
+  // If it starts it, it keeps `memory`, which may be empty, until the end.
+  using DelegateFunction = std::function<bool(const Transfer&, Semaphore::Permit& memory)>;
 
   TransferScheduler(Clock& clock, Random& random, TransferLimits& limits, Options options);
 
   // Call it in event order, with the file's first segment. `size` must not be 0.
-  void add_file(std::uint64_t segment_id, std::uint64_t size, StartFunction start_function);
+  void add_file(std::uint64_t segment_id, std::uint64_t size, StartFunction start_function,
+                DelegateFunction delegate_function = nullptr);
   // Returns when more files should be added.
   Task<void> wait_for_demand();
   // How many files after the oldest one that has not started may be added, beyond those of one addition.
@@ -66,6 +77,7 @@ class TransferScheduler {
     std::uint64_t serial;
     std::uint64_t size;
     StartFunction start_function;
+    DelegateFunction delegate_function;
     std::uint64_t started_bytes = 0;
   };
   // Exists while it has a file or a transfer.
@@ -73,6 +85,7 @@ class TransferScheduler {
     std::uint64_t segment_id = 0;
     std::deque<File> files;
     std::uint64_t in_flight_bytes = 0;
+    bool is_active = false;
   };
 
   // The files from the oldest one that has not started to the newest one.
@@ -83,7 +96,8 @@ class TransferScheduler {
   Segment& choose_segment();
   Segment* activate_segment();
   Task<void> run_transfers();
-  void start_transfer(Segment& segment, std::uint64_t size, Semaphore::Permit memory);
+  void deactivate_segments();
+  Task<void> start_transfer(Segment& segment, std::uint64_t size);
   void erase_if_unused(const Segment& segment);
 
   Clock& clock_;

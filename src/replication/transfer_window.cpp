@@ -10,7 +10,6 @@ constexpr double kTargetDelaySeconds = 0.2;
 // The rate is averaged over this many target delays.
 constexpr double kAveragedDelayCount = 2.5;
 constexpr double kMaxDiskWaitSeconds = 10;
-constexpr std::uint64_t kMaxPieceBytes = 32 * kMiB;
 // No dataset starves, however small its share.
 constexpr double kMaxPauseSeconds = 30;
 constexpr double kPauseGrowthPerLatency = 0.5;
@@ -21,8 +20,8 @@ double TransferWindow::get_window_bytes(TimePoint now) const {
   return allowance_bytes_ + get_recent_bytes(now) / kAveragedDelayCount;
 }
 
-std::uint64_t TransferWindow::get_piece_bytes(std::uint64_t row_bytes, TimePoint now) const {
-  return round_up(std::clamp(static_cast<std::uint64_t>(get_window_bytes(now) / 4), kMiB, kMaxPieceBytes), row_bytes);
+std::uint64_t TransferWindow::get_piece_bytes(std::uint64_t row_bytes, std::uint64_t max_bytes, TimePoint now) const {
+  return round_up(std::clamp(static_cast<std::uint64_t>(get_window_bytes(now) / 4), kMiB, max_bytes), row_bytes);
 }
 
 TimePoint TransferWindow::get_start_time(std::uint64_t size_bytes, TimePoint now) const {

@@ -30,7 +30,7 @@ class TransferWindow {
   // `disk_wait` is unset if the bytes came from flash.
   void end_transfer(std::uint64_t size_bytes, TimePoint start_time, std::optional<Duration> disk_wait, TimePoint now);
   // Whole rows, so that no cell is read twice, and about a quarter of the window.
-  std::uint64_t get_piece_bytes(std::uint64_t row_bytes, TimePoint now) const;
+  std::uint64_t get_piece_bytes(std::uint64_t row_bytes, std::uint64_t max_bytes, TimePoint now) const;
   bool is_reading_from_disk() const { return disk_fraction_ > 0.5; }
 
  private:

@@ -9,6 +9,7 @@
 #include "rebuild_model/segment_layout.h"
 #include "replication/link_shares.h"
 #include "replication/transfer_scheduler.h"
+#include "replication/worker_loads.h"
 #include "support/simulated_world.h"
 
 namespace paldera {
@@ -37,6 +38,15 @@ struct ModelFile {
   std::optional<Promise<bool>> previous_piece;
 };
 
+struct ModelDataset {
+  ModelDataset(Clock& clock, Random& random, TransferLimits& limits, TransferScheduler::Options options)
+      : scheduler(clock, random, limits, std::move(options)) {}
+
+  TransferScheduler scheduler;
+  std::vector<ServerId> worker_ids;  // All servers at North but the leader.
+  WorkerLoads loads;
+};
+
 // A disk's queue and service times, without bytes.
 class QueuedDisk {
  public:
@@ -57,7 +67,10 @@ class QueuedDisk {
 class BacklogModel {
  public:
   explicit BacklogModel(const BacklogOptions& options) : options_(options), world_(options.seed) {
-    for (std::uint32_t index = 0; index < kModelServerCount; ++index) caches_.emplace_back(clock_);
+    for (std::uint32_t index = 0; index < kModelServerCount; ++index) {
+      caches_.emplace_back(clock_);
+      worker_memories_.emplace_back(kWorkerBudgetBytes);
+    }
     for (std::uint32_t index = 0; index < kModelDiskCount; ++index) {
       QueuedDisk& disk = disks_.emplace_back(clock_);
       if (options.has_drain) tasks_.spawn_task(run_drain(disk));
@@ -67,8 +80,13 @@ class BacklogModel {
       TransferScheduler::Options scheduler_options{kRowBytes, kModelDataCount * kModelChunkBytes, kModelServerCount,
                                                    [this, index] { return claim_allowance_bytes(index); },
                                                    [this] { return !options_.uses_disk_turns; }};
-      TransferLimits& limits = north_servers_[random_.generate_below(kModelServerCount)];
-      tasks_.spawn_task(add_files(schedulers_.emplace_back(clock_, random_, limits, std::move(scheduler_options))));
+      const auto leader_index = static_cast<std::uint32_t>(random_.generate_below(kModelServerCount));
+      ModelDataset& dataset =
+          datasets_.emplace_back(clock_, random_, north_servers_[leader_index], std::move(scheduler_options));
+      for (std::uint32_t count = 1; count < kModelServerCount; ++count) {
+        dataset.worker_ids.push_back(ServerId{(leader_index + count) % kModelServerCount});
+      }
+      tasks_.spawn_task(add_files(dataset));
     }
     tasks_.spawn_task(expire_claims());
   }
@@ -161,20 +179,47 @@ class BacklogModel {
     co_return now - start_time;
   }
 
-  // The permit is held until this piece and `previous_piece`, if it is of the same file, are written.
-  Task<void> copy_piece(TransferScheduler& scheduler, ModelSegment segment, TransferScheduler::Transfer transfer,
-                        [[maybe_unused]] Semaphore::Permit permit, std::optional<Promise<bool>> previous_piece,
-                        Promise<bool> piece_written) {
+  // Returns the longest time spent at a chunk's server.
+  Task<Duration> read_piece(ModelSegment segment, TransferScheduler::Transfer transfer) {
     segment.read_length += transfer.file_offset / kModelDataCount;
     std::vector<Task<Duration>> reads;
     for (std::uint32_t index = 0; index < kModelDataCount; ++index) {
       reads.push_back(read_cells(segment, index, divide_rounding_up(transfer.size, kModelDataCount)));
     }
-    scheduler.end_transfer(transfer, std::ranges::max(co_await wait_for_all(std::move(reads))));
+    co_return std::ranges::max(co_await wait_for_all(std::move(reads)));
+  }
+
+  Task<void> write_piece(std::uint64_t size) {
+    co_await clock_.sleep_for(kNorthWriteTime);
+    replicated_bytes_ += static_cast<double>(size);
+  }
+
+  // The permit is held until this piece and `previous_piece`, if it is of the same file, are written.
+  Task<void> copy_piece(TransferScheduler& scheduler, ModelSegment segment, TransferScheduler::Transfer transfer,
+                        [[maybe_unused]] Semaphore::Permit permit, [[maybe_unused]] WorkerLoads::Load load,
+                        std::optional<Promise<bool>> previous_piece, Promise<bool> piece_written) {
+    scheduler.end_transfer(transfer, co_await read_piece(segment, transfer));
     if (previous_piece) co_await previous_piece->take_value();
     piece_written.set_value(true);
-    co_await clock_.sleep_for(kNorthWriteTime);
-    replicated_bytes_ += static_cast<double>(transfer.size);
+    co_await write_piece(transfer.size);
+  }
+
+  // As FileCopier and CopyWorker, with batches of one file.
+  bool delegate_piece(ModelDataset& dataset, const ModelSegment& segment, const TransferScheduler::Transfer& transfer,
+                      Semaphore::Permit& leader_memory) {
+    const bool is_delegable = transfer.size == options_.file_bytes || transfer.size >= kMinDelegatedPartBytes;
+    if (!is_delegable || !dataset.loads.is_busy()) return false;
+    const std::optional<ServerId> server_id = dataset.loads.choose_server(dataset.worker_ids);
+    if (!server_id) return false;
+    tasks_.spawn_task([this, &dataset, segment, transfer, worker_index = to_integer(*server_id),
+                       permit = std::move(leader_memory),
+                       load = dataset.loads.add_load(server_id, transfer.size)]() -> Task<void> {
+      Semaphore::Permit memory = co_await worker_memories_[worker_index].acquire_permit(transfer.size);
+      const Duration disk_wait = co_await read_piece(segment, transfer);
+      co_await write_piece(transfer.size);
+      dataset.scheduler.end_transfer(transfer, disk_wait);
+    });
+    return true;
   }
 
   // As LinkShares with equal weights.
@@ -190,29 +235,31 @@ class BacklogModel {
     }
   }
 
-  void add_file(TransferScheduler& scheduler, ModelSegment& segment) {
+  void add_file(ModelDataset& dataset, ModelSegment& segment) {
     const std::uint64_t length = get_file_length();
     if (segment.read_length + length > kModelChunkBytes) open_segment(segment);
-    const auto start_piece = [this, &scheduler, file = ModelFile{segment}](const TransferScheduler::Transfer& transfer,
-                                                                           Semaphore::Permit memory) mutable {
+    const auto start_piece = [this, &dataset, file = ModelFile{segment}](const TransferScheduler::Transfer& transfer,
+                                                                         Semaphore::Permit memory) mutable {
       const Promise<bool> written;
-      tasks_.spawn_task(copy_piece(scheduler, file.segment, transfer, std::move(memory),
+      tasks_.spawn_task(copy_piece(dataset.scheduler, file.segment, transfer, std::move(memory),
+                                   dataset.loads.add_load(std::nullopt, transfer.size),
                                    std::exchange(file.previous_piece, written), written));
       return true;
     };
-    scheduler.add_file(segment.first_chunk_serial, options_.file_bytes, start_piece);
+    dataset.scheduler.add_file(segment.first_chunk_serial, options_.file_bytes, start_piece,
+                               std::bind_front(&BacklogModel::delegate_piece, this, std::ref(dataset), segment));
     segment.read_length += length;
   }
 
   // As DatasetReplicator::fetch_events().
-  Task<void> add_files(TransferScheduler& scheduler) {
+  Task<void> add_files(ModelDataset& dataset) {
     std::vector<ModelSegment> segments(options_.writer_count);  // The current one of each writer.
     for (std::uint64_t file_index = 0;; ++file_index) {
       if (file_index % kEventsPerFetch == 0) {
-        co_await scheduler.wait_for_demand();
+        co_await dataset.scheduler.wait_for_demand();
         co_await clock_.sleep_for(kEventFetchTime);
       }
-      add_file(scheduler, segments[file_index % segments.size()]);
+      add_file(dataset, segments[file_index % segments.size()]);
     }
   }
 
@@ -224,7 +271,8 @@ class BacklogModel {
   std::deque<QueuedDisk> disks_;
   std::deque<ReadAheadCache> caches_;
   std::array<TransferLimits, kModelServerCount> north_servers_;
-  std::deque<TransferScheduler> schedulers_;
+  std::deque<Semaphore> worker_memories_;
+  std::deque<ModelDataset> datasets_;
   std::array<TimePoint, 2> link_idle_times_{};
   std::uint64_t next_chunk_serial_ = 1;
   std::map<std::uint32_t, TimePoint> claim_times_;

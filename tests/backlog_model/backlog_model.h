@@ -5,8 +5,8 @@
 #include "base/units.h"
 
 // The campus clearing a backlog that lies wholly on its 960 disks, in virtual time and without payload bytes. The disk
-// queues, read-ahead, and transfer schedulers are the real ones. Metadata and North's write path are modelled as a
-// fixed delay.
+// queues, read-ahead, transfer schedulers and choice of workers are the real ones. Metadata and North's write path are
+// modelled as a fixed delay.
 namespace paldera {
 
 struct BacklogOptions {

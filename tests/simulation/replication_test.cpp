@@ -131,6 +131,59 @@ TEST_F(DelegationTest, LeaderCopiesTheFilesOfServersThatCannotReachThePrimary) {
   verify_and_count_segments();
 }
 
+// Every host sends and receives kHostBytesPerSecond in sum.
+class LargeFileTest : public ReplicationFixture {
+ protected:
+  static constexpr auto kPath = "/a/p/d/large";
+  static constexpr std::uint64_t kFileBytes = 300 * kMiB + 12345;
+  static constexpr double kHostBytesPerSecond = 1e9;
+
+  LargeFileTest() : ReplicationFixture({.server_count = 12, .flash_size_bytes = 512 * kMiB}) {
+    put_file("/a/p/d/first", 1);
+    wait_until_remote_safe("/a/p/d");
+    cluster_.set_wan_cut(true);
+    put_file(kPath, kFileBytes);
+    world_.get_network().set_host_costs({.bytes_per_second = kHostBytesPerSecond});
+    cluster_.set_wan_cut(false);
+  }
+
+  // With chunks of 1 MiB, North gains a segment for each 3 MiB.
+  void wait_for_north_segments(std::uint64_t segment_count) {
+    pb::GetShardSummary::Request request;
+    request.set_shard_id(to_integer(get_dataset_shard(north_->get_settings(), "/a/p/d")));
+    const Deadline deadline = get_deadline();
+    while (require_value(run_task(north_->get_router().call_leader<pb::GetShardSummary>(request, deadline)))
+               .summary()
+               .segment_count() < segment_count) {
+      world_.run_for(1ms);
+    }
+  }
+};
+
+TEST_F(LargeFileTest, IsCopiedFasterThanOneServerCould) {
+  wait_for_north_segments(2);
+  const TimePoint start_time = world_.get_clock().get_time();
+  wait_until_remote_safe(kPath);
+  // One server would receive the remaining bytes once and send them twice, at 3+3.
+  EXPECT_LT(to_seconds(world_.get_clock().get_time() - start_time), 3 * (kFileBytes - 6 * kMiB) / kHostBytesPerSecond);
+  EXPECT_TRUE(is_ok(check_file(*north_, kPath)));
+}
+
+TEST_F(LargeFileTest, LeaderCopiesThePartsOfServersThatFail) {
+  wait_for_north_segments(30);
+  SimulatedSite& north = cluster_.get_north();
+  const ServerId leader_id{north.get_shard_record(get_dataset_shard(north_->get_settings(), "/a/p/d")).leader_id()};
+  for (std::size_t index = 0; index < north.get_server_count(); ++index) {
+    if (north.get_server(index).get_id() == leader_id) continue;
+    for (std::size_t peer_index = 0; peer_index < north.get_server_count(); ++peer_index) {
+      world_.get_network().set_blocked(north.get_server(index).get_host().get_name(),
+                                       cluster_.get_primary().get_server(peer_index).get_host().get_name(), true);
+    }
+  }
+  wait_until_remote_safe(kPath);
+  EXPECT_TRUE(is_ok(check_file(*north_, kPath)));
+}
+
 class RedirectTest : public ReplicationFixture {
  protected:
   static constexpr std::uint64_t kRedirectRate = kLinkRate / 2;

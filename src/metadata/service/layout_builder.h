@@ -15,10 +15,10 @@ class LayoutBuilder {
                           int max_extent_count);
   // Checks the key's grant. If this site never had the bytes, the layout is empty and its end_offset is 0.
   Result<pb::Layout> build_file_layout(const LocatedFile& file, std::uint64_t offset, int max_extent_count);
-
- private:
+  // For a key that reads the whole dataset, the location's capability covers the whole segment.
   const pb::SegmentLocation& load_location(std::uint64_t segment_id);
 
+ private:
   const ShardSession& session_;
   const Principal& principal_;
   bool reads_dataset_;

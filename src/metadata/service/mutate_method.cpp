@@ -28,10 +28,16 @@ bool creates_dataset_entry(const pb::Mutation& mutation) {
   return mutation.has_restore_file() || mutation.make_directory().creates_parents();
 }
 
+bool carries_format_2_content(const pb::Mutation& mutation) {
+  const pb::ApplyEvent& event = mutation.apply_event();
+  return mutation.has_reserve_rows() || !event.extents().empty() || !event.part_draft_ids().empty();
+}
+
 // Log pressure must not delay what frees space.
 bool is_ingest(const pb::Mutation& mutation) {
   return mutation.has_write_file() || mutation.has_make_directory() || mutation.has_make_symlink() ||
-         mutation.has_rename() || mutation.has_set_attributes() || mutation.apply_event().draft_id() != 0;
+         mutation.has_rename() || mutation.has_set_attributes() || mutation.apply_event().draft_id() != 0 ||
+         carries_format_2_content(mutation);
 }
 
 // Empty for a mutation that the audit log does not record.
@@ -93,11 +99,17 @@ class MutateCall {
     audit_records_ += format_audit_record(principal_, action, subject, from_proto(response_.results(index).status()));
   }
 
-  Status check_mutation(pb::Mutation& mutation) const {
-    RETURN_IF_ERROR(session_.check_dataset_path(mutation.dataset_path()));
+  Status check_mutation(pb::Mutation& mutation) {
+    if (mutation.dataset_path() != checked_dataset_path_) {
+      RETURN_IF_ERROR(session_.check_dataset_path(mutation.dataset_path()));
+      checked_dataset_path_ = mutation.dataset_path();
+    }
     RETURN_IF_ERROR(normalize_mutation(session_.get_settings(), mutation));
     if (mutation.has_mark_history() && session_.get_context().view.get_format_version() < 2) {
       return Error{ErrorCode::kUnsupportedVersion, "a history mark needs format 2 on every server of the site"};
+    }
+    if (carries_format_2_content(mutation) && session_.get_context().view.get_format_version() < 2) {
+      return Error{ErrorCode::kUnsupportedVersion, "reserved rows and replicated parts need format 2 on every server"};
     }
     return authorize_mutation(principal_, mutation);
   }
@@ -191,6 +203,7 @@ class MutateCall {
   std::vector<pb::WriteRefusal> refusals_;
   pb::Mutate::Response response_;
   std::string audit_records_;
+  std::optional<std::string> checked_dataset_path_;
   std::map<int, pb::Operation::ApplyMutation> retries_;  // What a mutation's next attempt carries, by its index.
 };
 

@@ -119,6 +119,23 @@ TEST_F(NamespaceTest, LongPollEndsWithItsDatasetsNextEvent) {
   EXPECT_TRUE(require_value(world_.run_task(admin_.start_event_read(kDataset, 3, 1h))).events().empty());
 }
 
+TEST_F(NamespaceTest, FollowersAreAnsweredEvenlyWithinTheirLatencyTarget) {
+  constexpr std::size_t kFollowerCount = 200;
+  admin_.require_mutations({make_close("/b/p/d/f")});
+  std::vector<TimePoint> response_times;
+  TaskGroup tasks;
+  for (std::size_t index = 0; index < kFollowerCount; ++index) {
+    tasks.spawn_task([&]() -> Task<void> {
+      EXPECT_EQ(require_value(co_await admin_.start_event_read(kDataset, 2, 20s)).events_size(), 1);
+      response_times.push_back(world_.get_clock().get_time());
+    });
+  }
+  world_.run_for(1s);
+  admin_.require_mutations({make_close("/b/p/d/g")});
+  ASSERT_TRUE(world_.run_until([&] { return response_times.size() == kFollowerCount; }, 50ms));
+  EXPECT_GT(response_times.back() - response_times.front(), 30ms);
+}
+
 TEST_F(NamespaceTest, RemovalRacingWithCreationNeverOrphansAFile) {
   for (int round = 0; round < 40; ++round) {
     admin_.require_mutations({make_mkdir(kDataset)});

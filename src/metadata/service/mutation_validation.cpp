@@ -74,6 +74,10 @@ Status normalize_extents(const pb::SiteSettings& settings, ShardId shard_id, pb:
   return {};
 }
 
+bool are_distinct(const google::protobuf::RepeatedField<std::uint64_t>& ids) {
+  return std::ssize(std::set<std::uint64_t>(ids.begin(), ids.end())) == ids.size();
+}
+
 Status normalize_write(const pb::SiteSettings& settings, std::string_view dataset_path, pb::WriteFile& write) {
   RETURN_IF_ERROR(check_limit("the file size", write.size(), kMaxFileBytes));
   RETURN_IF_ERROR(check_limit("the number of parts", write.part_draft_ids_size(), kMaxPartCount));
@@ -82,13 +86,35 @@ Status normalize_write(const pb::SiteSettings& settings, std::string_view datase
     return make_invalid_error("a write that does not publish needs a draft_id and no relocated_file_id");
   }
   if (!write.part_draft_ids().empty()) {
-    const std::set<std::uint64_t> distinct_ids(write.part_draft_ids().begin(), write.part_draft_ids().end());
-    if (write.draft_id() != 0 || !write.extents().empty() || std::ssize(distinct_ids) != write.part_draft_ids_size()) {
+    if (write.draft_id() != 0 || !write.extents().empty() || !are_distinct(write.part_draft_ids())) {
       return make_invalid_error("part_draft_ids must be distinct, and exclude draft_id and extents");
     }
   }
   RETURN_IF_ERROR(normalize_request_attributes(write));
   return normalize_extents(settings, get_dataset_shard(settings, dataset_path), write);
+}
+
+Status check_event_content(const pb::SiteSettings& settings, std::string_view dataset_path,
+                           const pb::ApplyEvent& request) {
+  if (!request.part_draft_ids().empty()) {
+    RETURN_IF_ERROR(check_limit("the number of parts", request.part_draft_ids_size(), kMaxPartCount));
+    if (request.draft_id() == 0 && request.extents().empty() && are_distinct(request.part_draft_ids())) return {};
+    return make_invalid_error("part_draft_ids must be distinct, and exclude draft_id and extents");
+  }
+  if (request.extents().empty()) return {};
+  RETURN_IF_ERROR(check_limit("the number of an event's extents", request.extents_size(), kMaxInlineExtentCount));
+  const std::uint64_t size = request.event().size();
+  std::uint64_t covered_bytes = 0;
+  for (const pb::Extent& extent : request.extents()) {
+    RETURN_IF_ERROR(check_extent(settings, get_dataset_shard(settings, dataset_path), extent, size));
+    if (extent.file_offset() != covered_bytes || extent.length() == 0) {
+      return make_invalid_error("the extent with file_offset={} is empty or does not follow the previous one",
+                                extent.file_offset());
+    }
+    covered_bytes = get_extent_end(extent);
+  }
+  if (covered_bytes == size) return {};
+  return make_invalid_error("the extents have {} bytes, but the event has size={}", covered_bytes, size);
 }
 
 Status check_entry_path(const pb::SiteSettings& settings, std::string_view dataset_path, std::string_view path) {
@@ -156,6 +182,7 @@ Status normalize_operation(const pb::SiteSettings& settings, pb::Mutation& mutat
     case pb::Mutation::kRemoveDatasetEntry:
       return check_entry_path(settings, dataset_path, path);
     case pb::Mutation::kApplyEvent:
+      RETURN_IF_ERROR(check_event_content(settings, dataset_path, mutation.apply_event()));
       if (!mutation.apply_event().event().old_path().empty()) {
         RETURN_IF_ERROR(check_entry_path(settings, dataset_path, mutation.apply_event().event().old_path()));
       }

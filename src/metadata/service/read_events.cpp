@@ -2,11 +2,13 @@
 #include "metadata/service/authorization.h"
 #include "metadata/service/layout_builder.h"
 #include "metadata/service/read_methods.h"
+#include "metadata/state/file_content.h"
 
 namespace paldera::metadata {
 namespace {
 
 constexpr int kMaxEventLayoutExtentCount = 64;
+constexpr std::size_t kSegmentLocationBytes = 512;  // An estimate.
 constexpr Duration kMaxWait = 10min;
 
 // Leaves time for the read check and the response before the caller's deadline.
@@ -49,6 +51,27 @@ pb::Layout build_event_layout(LayoutBuilder& builder, const DatasetReader& reade
   return layout.is_ok() ? std::move(*layout) : pb::Layout{};
 }
 
+// For a key that reads the whole dataset. Adds the locations that `response` does not have yet.
+pb::Layout build_shared_layout(const ShardSession& session, LayoutBuilder& builder, const pb::EventRecord& record,
+                               std::set<std::uint64_t>& segment_ids, pb::ReadEvents::Response& response) {
+  pb::Layout layout;
+  if (record.event().size() == 0) return layout;
+  layout.set_is_purged(record.inode().deletion().is_purged());
+  if (layout.is_purged() || !record.inode().has_content()) return layout;
+  layout.set_end_offset(record.event().size());
+  scan_file_content(session.get_state(), record.inode().content(), 0, [&](pb::Extent extent) {
+    if (layout.extents_size() == kMaxEventLayoutExtentCount) {
+      layout.set_end_offset(extent.file_offset());
+      return false;
+    }
+    if (segment_ids.insert(extent.segment_id()).second)
+      *response.add_segments() = builder.load_location(extent.segment_id());
+    *layout.add_extents() = std::move(extent);
+    return true;
+  });
+  return layout;
+}
+
 // The entry that the event bound or changed must still be at its path. The events of a directory are reported only when
 // the whole dataset is remote-safe, and never those of a directory of datasets.
 bool is_event_remote_safe(const ShardSession& session, const DatasetReader& reader, const pb::Dataset& dataset,
@@ -79,18 +102,22 @@ void read_event_page(const ShardSession& session, const Principal& principal, co
   LayoutBuilder builder(session, principal, request.dataset_path());
   const int limit = get_page_item_count(request.limit());
   std::size_t size_bytes = 0;
+  std::set<std::uint64_t> segment_ids;
   const auto add_event = [&](std::string_view, std::string_view value) {
     auto record = parse_record<pb::EventRecord>(value);
     response.set_next_sequence(record.event().sequence() + 1);
     size_bytes += value.size();
-    pb::Event event = record.event();
-    if (reads_dataset || redact_event(principal, event)) {
+    if (reads_dataset && request.includes_layouts() && request.shares_segments()) {
+      size_bytes += (*response.add_layouts() = build_shared_layout(session, builder, record, segment_ids, response))
+                        .ByteSizeLong();
+      response.mutable_events()->AddAllocated(record.release_event());
+    } else if (pb::Event event = record.event(); reads_dataset || redact_event(principal, event)) {
       *response.add_events() = std::move(event);
       if (request.includes_layouts()) {
         size_bytes += (*response.add_layouts() = build_event_layout(builder, reader, record)).ByteSizeLong();
       }
     }
-    return response.events_size() < limit && size_bytes < kMaxPageBytes;
+    return response.events_size() < limit && size_bytes + segment_ids.size() * kSegmentLocationBytes < kMaxPageBytes;
   };
   // The exact end keeps the scan from passing over erased keys that follow the dataset's events.
   session.get_state().scan_range(make_key(Table::kEvent, dataset.dataset_id(), response.next_sequence()),
@@ -101,12 +128,24 @@ void read_event_page(const ShardSession& session, const Principal& principal, co
 // Waits until the request's condition holds. Events that it reads on the way stay in `response`.
 Task<void> wait_for_events(ShardSession& session, const Principal& principal, const pb::ReadEvents::Request& request,
                            Deadline wait_deadline, pb::ReadEvents::Response& response) {
+  const auto follower = session.follower_pacer.add_follower();
+  bool is_paced = principal.is_server();
   while (session.get_clock().get_time() < wait_deadline) {
     const pb::DatasetRecord record = session.read_dataset(request.dataset_path()).value_or(pb::DatasetRecord{});
     if (request.until_remote_safe_sequence() != 0) {
       const pb::Dataset dataset = describe_dataset(record, session.get_role());
       if (dataset.remote_safe_sequence() >= request.until_remote_safe_sequence()) co_return;
     } else if (record.dataset().last_sequence() >= response.next_sequence()) {
+      // A follower that is a whole page behind gains nothing from waiting.
+      if (!std::exchange(is_paced, true) &&
+          record.dataset().last_sequence() - response.next_sequence() + 1 < request.limit()) {
+        const TimePoint now = session.get_clock().get_time();
+        if (const TimePoint time = session.follower_pacer.reserve_response_time(now);
+            time > now && time < wait_deadline) {
+          co_await session.get_clock().sleep_until(time);
+          continue;
+        }
+      }
       read_event_page(session, principal, record, request, response);
       if (request.limit() == 0 || !response.events().empty() || !session.check_active().is_ok()) co_return;
       co_await yield_execution();  // The whole page was outside the key's grants.

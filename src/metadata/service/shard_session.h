@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "metadata/service/follower_pacer.h"
 #include "metadata/state/shard_update.h"
 #include "shardlog/shard_host.h"
 
@@ -77,6 +78,7 @@ class ShardSession {
   std::optional<std::uint64_t> minimum_segment_serial;  // Chosen at the first creation of a segment.
   std::set<std::string> datasets_in_creation;
   std::map<std::uint64_t, TimePoint> draft_renewal_times;
+  FollowerPacer follower_pacer;
   pb::CrowdingSummary crowding;
   std::uint64_t crowded_placement_count = 0;  // Of new segments and moved chunks, in this leadership.
 

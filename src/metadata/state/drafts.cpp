@@ -6,6 +6,7 @@
 #include "metadata/state/dataset_writer.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
+#include "metadata/state/row_reservations.h"
 
 namespace paldera::metadata {
 namespace {
@@ -88,6 +89,7 @@ Result<pb::DraftRecord> find_draft(const KeyValueReader& store, std::uint64_t dr
 
 void consume_draft(ShardUpdate& update, std::uint64_t draft_id, const pb::DraftRecord& draft) {
   update.erase_draft(draft_id);
+  release_reservations(update, draft);
   if (draft.kind() != pb::DRAFT_KIND_ACKNOWLEDGED) return;
   if (pb::DatasetRecord* dataset = update.find_dataset(draft.dataset_path())) {
     dataset->set_acknowledged_draft_count(dataset->acknowledged_draft_count() - 1);
@@ -96,7 +98,7 @@ void consume_draft(ShardUpdate& update, std::uint64_t draft_id, const pb::DraftR
 
 void discard_draft(ShardUpdate& update, std::uint64_t draft_id, const pb::DraftRecord& draft) {
   consume_draft(update, draft_id, draft);
-  discard_extent_list(update, draft.list_id());
+  if (draft.reservations().empty()) discard_extent_list(update, draft.list_id());
 }
 
 void expire_draft(ShardUpdate& update, const pb::Operation::ExpireDraft& operation) {

@@ -14,21 +14,13 @@ std::string make_reference_key(std::uint64_t list_id, std::uint64_t file_id, con
   return make_key(Table::kSegmentExtent, extent.segment_id(), list_id, file_id, get_extent_end(extent));
 }
 
-// In both functions the segment is missing only if the local store has failed.
 void add_reference(ShardUpdate& update, std::uint64_t list_id, std::uint64_t file_id, const pb::Extent& extent) {
-  pb::SegmentRecord* record = update.find_segment(extent.segment_id());
-  if (record == nullptr) return;
-  record->set_extent_count(record->extent_count() + 1);
-  record->set_live_length(record->live_length() + extent.cell_size());
-  record->mutable_segment()->set_length(std::max(record->segment().length(), get_chunk_end(extent)));
+  add_segment_use(update, extent.segment_id(), extent.cell_size(), get_chunk_end(extent));
   update.put_marker(make_reference_key(list_id, file_id, extent));
 }
 
 void remove_reference(ShardUpdate& update, std::uint64_t list_id, std::uint64_t file_id, const pb::Extent& extent) {
-  pb::SegmentRecord* record = update.find_segment(extent.segment_id());
-  if (record == nullptr) return;
-  record->set_extent_count(record->extent_count() - 1);
-  record->set_live_length(record->live_length() - extent.cell_size());
+  remove_segment_use(update, extent.segment_id(), extent.cell_size());
   update.erase_key(make_reference_key(list_id, file_id, extent));
 }
 
@@ -45,6 +37,22 @@ Error make_extent_error(const pb::Extent& extent, std::string_view problem) {
 }
 
 }  // namespace
+
+// In both functions the segment is missing only if the local store has failed.
+void add_segment_use(ShardUpdate& update, std::uint64_t segment_id, std::uint64_t length, std::uint64_t end_offset) {
+  pb::SegmentRecord* record = update.find_segment(segment_id);
+  if (record == nullptr) return;
+  record->set_extent_count(record->extent_count() + 1);
+  record->set_live_length(record->live_length() + length);
+  record->mutable_segment()->set_length(std::max(record->segment().length(), end_offset));
+}
+
+void remove_segment_use(ShardUpdate& update, std::uint64_t segment_id, std::uint64_t length) {
+  pb::SegmentRecord* record = update.find_segment(segment_id);
+  if (record == nullptr) return;
+  record->set_extent_count(record->extent_count() - 1);
+  record->set_live_length(record->live_length() - length);
+}
 
 void scan_extent_list(const KeyValueReader& store, std::uint64_t list_id, std::uint64_t offset,
                       const ExtentVisitor& visitor) {

@@ -36,6 +36,9 @@ struct ExtentRemovals {
 Result<ExtentRemovals> plan_extent_removals(const KeyValueReader& store, const pb::DraftRecord& draft,
                                             const pb::WriteFile& write);
 
+// Count an extent or a reservation of `length` bytes in each chunk of the segment.
+void add_segment_use(ShardUpdate& update, std::uint64_t segment_id, std::uint64_t length, std::uint64_t end_offset);
+void remove_segment_use(ShardUpdate& update, std::uint64_t segment_id, std::uint64_t length);
 void add_list_extent(ShardUpdate& update, std::uint64_t list_id, const pb::Extent& extent);
 void remove_list_extent(ShardUpdate& update, std::uint64_t list_id, const pb::Extent& extent);
 // Nothing unless the owner has an extent with this end offset in this segment.

@@ -5,6 +5,7 @@
 #include "metadata/state/mutation_context.h"
 #include "metadata/state/namespace_mutations.h"
 #include "metadata/state/replication_mutations.h"
+#include "metadata/state/row_reservations.h"
 #include "metadata/state/site_role_checks.h"
 #include "metadata/state/write_file.h"
 #include "rpc/conversions.h"
@@ -22,6 +23,8 @@ Status dispatch_mutation(const MutationContext& context, const Mutation& mutatio
       return apply_write_file(context, mutation.write_file());
     case Mutation::kRelocateExtents:
       return apply_extent_relocation(context, mutation.relocate_extents());
+    case Mutation::kReserveRows:
+      return reserve_rows(context, mutation.reserve_rows());
     case Mutation::kDiscardDraft: {
       const std::uint64_t draft_id = mutation.discard_draft().draft_id();
       const Result<pb::DraftRecord> draft = context.find_draft(draft_id);

@@ -19,22 +19,62 @@ Result<PathLocation> find_free_name(const MutationContext& context, const Datase
   return location;
 }
 
+std::vector<std::uint64_t> list_draft_ids(const pb::ApplyEvent& request) {
+  std::vector<std::uint64_t> draft_ids(request.part_draft_ids().begin(), request.part_draft_ids().end());
+  if (request.draft_id() != 0) draft_ids.push_back(request.draft_id());
+  return draft_ids;
+}
+
+// Those that still exist.
+void discard_drafts(const MutationContext& context, const pb::ApplyEvent& request) {
+  for (const std::uint64_t draft_id : list_draft_ids(request)) {
+    const Result<pb::DraftRecord> draft = context.find_draft(draft_id);
+    if (draft.is_ok()) discard_draft(context.get_update(), draft_id, *draft);
+  }
+}
+
+Result<pb::FileContent> take_drafts(const MutationContext& context, const pb::Event& event,
+                                    const std::vector<std::uint64_t>& draft_ids) {
+  std::vector<pb::DraftRecord> drafts;
+  std::uint64_t size = 0;
+  for (const std::uint64_t draft_id : draft_ids) {
+    ASSIGN_OR_RETURN(drafts.emplace_back(), context.find_draft(draft_id));
+    size += drafts.back().size();
+  }
+  if (size != event.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "the draft of '{}' has {} bytes, but its event has size={}",
+                      event.path(), size, event.size());
+  }
+  pb::FileContent content;
+  for (std::size_t index = 0; index < drafts.size(); ++index) {
+    consume_draft(context.get_update(), draft_ids[index], drafts[index]);
+    content.MergeFrom(get_draft_content(drafts[index]));
+  }
+  return content;
+}
+
+// A reservation that has expired does not matter while the segments still hold the rows.
+Result<pb::FileContent> take_extents(const MutationContext& context, const pb::ApplyEvent& request) {
+  RETURN_IF_ERROR(
+      check_extent_segments(context.get_update(), context.get_dataset_path(), request.extents(), context.get_result()));
+  discard_drafts(context, request);
+  pb::FileContent content;
+  *content.mutable_inline_extents() = request.extents();
+  return content;
+}
+
 Status publish_file(const MutationContext& context, DatasetWriter& writer, const pb::ApplyEvent& request) {
   const pb::Event& event = request.event();
   ASSIGN_OR_RETURN(const PathLocation location, find_free_name(context, writer, event.path()));
   std::optional<pb::FileContent> content;
-  if (request.draft_id() != 0) {
-    ASSIGN_OR_RETURN(const pb::DraftRecord draft, context.find_draft(request.draft_id()));
-    if (draft.size() != event.size()) {
-      return make_error(ErrorCode::kInvalidArgument, "the draft of '{}' has {} bytes, but its event has size={}",
-                        event.path(), draft.size(), event.size());
-    }
-    consume_draft(context.get_update(), request.draft_id(), draft);
-    content = get_draft_content(draft);
+  if (!request.extents().empty()) {
+    ASSIGN_OR_RETURN(content, take_extents(context, request));
+  } else if (const std::vector<std::uint64_t> draft_ids = list_draft_ids(request); !draft_ids.empty()) {
+    ASSIGN_OR_RETURN(content, take_drafts(context, event, draft_ids));
   } else if (event.size() == 0) {
     content.emplace();
   }
-  context.set_entry(writer, writer.create_entry(event, location, std::move(content)), event.path());
+  writer.create_entry(event, location, std::move(content));
   return {};
 }
 
@@ -109,8 +149,7 @@ Status check_published_event(const MutationContext& context, const pb::DatasetRe
   if (!is_trimmed && (!stored || stored->event().digest() != event.digest())) {
     return make_divergence_error(context.get_dataset_path(), event.sequence());
   }
-  const Result<pb::DraftRecord> unused_draft = context.find_draft(request.draft_id());
-  if (unused_draft.is_ok()) discard_draft(context.get_update(), request.draft_id(), *unused_draft);
+  discard_drafts(context, request);
   return {};
 }
 
@@ -143,8 +182,13 @@ Status apply_replicated_event(const MutationContext& context, const pb::ApplyEve
   ShardUpdate& update = context.get_update();
   const pb::Event& event = request.event();
   pb::DatasetRecord* const stored = update.find_dataset(context.get_dataset_path());
-  // Changed as a copy, so that a failed event neither creates nor reopens the dataset.
-  pb::DatasetRecord record = stored != nullptr ? *stored : update.make_dataset(context.get_dataset_path());
+  // Changed as a copy, so that a failed event neither creates nor reopens the dataset. A plain file does neither.
+  std::optional<pb::DatasetRecord> copy;
+  if (stored == nullptr || !stored->dataset().is_replicated_from_peer() || event.parent_sequence() != 0 ||
+      event.type() != pb::EVENT_TYPE_FILE) {
+    copy = stored != nullptr ? *stored : update.make_dataset(context.get_dataset_path());
+  }
+  pb::DatasetRecord& record = copy ? *copy : *stored;
   pb::Dataset& dataset = *record.mutable_dataset();
   if (event.sequence() <= dataset.last_sequence()) return check_published_event(context, record, request);
   if (event.type() == pb::EVENT_TYPE_TRIMMED) {
@@ -167,7 +211,7 @@ Status apply_replicated_event(const MutationContext& context, const pb::ApplyEve
   }
   DatasetWriter writer(update, record);
   RETURN_IF_ERROR(publish_event(context, writer, request));
-  update.put_dataset(std::move(record));
+  if (copy) update.put_dataset(std::move(record));
   return {};
 }
 

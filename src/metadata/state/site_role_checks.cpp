@@ -50,6 +50,7 @@ Status check_site_role(const MutationContext& context, const Mutation& mutation)
       if (enforces_history_marks(role)) return {};
       return Error{ErrorCode::kReadOnlySite, "this site has no peer site whose history could differ"};
     case Mutation::kApplyEvent:
+    case Mutation::kReserveRows:
       if (role == pb::SITE_ROLE_REPLICA) return {};
       return Error{ErrorCode::kReadOnlySite, "this site is not a replica and accepts no replicated events"};
     case Mutation::kAcknowledgeEvents:
