@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "metadata/service/draft_leases.h"
 #include "metadata/service/list_deleted_files.h"
+#include "metadata/service/open_segment_pressure.h"
 #include "metadata/service/removal_backfill.h"
 #include "metadata/service/unreplicated_copies.h"
 #include "metadata/state/dataset_trimming.h"
@@ -46,6 +47,7 @@ class ShardMaintenance {
   Task<void> run_jobs() {
     TaskGroup jobs;
     jobs.spawn_task(repeat_job(kSealPeriod, &ShardMaintenance::seal_segments));
+    jobs.spawn_task(repeat_job(kSealPeriod, &ShardMaintenance::relieve_flash_pressure));
     jobs.spawn_task(repeat_job(kCollectionPeriod, &ShardMaintenance::expire_records));
     jobs.spawn_task(repeat_job(kCollectionPeriod, &ShardMaintenance::end_retention_periods));
     jobs.spawn_task(repeat_job(kCollectionPeriod, &ShardMaintenance::release_datasets));
@@ -79,6 +81,14 @@ class ShardMaintenance {
   }
 
   Task<Status> seal_segments() { return allocator_.seal_expired_segments(session_, get_deadline()); }
+
+  Task<Status> relieve_flash_pressure() {
+    std::vector<pb::Operation> operations;
+    for (const std::uint64_t segment_id : list_segments_to_seal_early(session_)) {
+      operations.emplace_back().set_seal_segment_id(segment_id);
+    }
+    co_return co_await submit_operations(std::move(operations));
+  }
 
   // Visits the keys of `table` from `cursor` up to `end` in steps, and advances `cursor` past those it has finished.
   Task<Status> visit_table(Table table, ItemVisitor visit_items, std::string& cursor, std::string end = {}) {
