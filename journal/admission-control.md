@@ -80,7 +80,58 @@ Real processes, 16 servers, `--failure-timeout 1s`, one run each at a load avera
 
 The last two fill their tier within the first second. In the third, the stall log shows appends that fail on full devices. In
 the fourth, all 14 beamlines wait together at the start, probably because no freeing rate has been measured yet and even the
-smallest part takes seconds of the minimum rate. Both remain.
+smallest part takes seconds of the minimum rate. The next section fixes both.
+
+## A tier that fills within a second
+
+`SuddenFillTest` runs those two loads on 16 simulated servers at 10+4. Its network is faster than any real one, which
+exposed the cause: the manager looked at bytes in flight only after the *stored* level had passed the watermark, and gates
+kept granting while their reports travelled. Flash reached 96%, with some devices full, and a backlog limit of 134 MB was
+overshot to 392 MB. The stall was then the time until a whole chunk had drained (4.8 s).
+
+| Load | Longest stall before | After | Highest level before | After |
+|---|---|---|---|---|
+| Flash, 16 writers | 1.0 s | 0.52 s | Not recorded | 84% |
+| Flash, 56 writers | 7.0 s | 0.56 s | 97% | 82% |
+| Backlog, 16 writers | 2.0 s | 0.64 s | Not recorded | 120 MB |
+| Backlog, 56 writers | 2.1 s | 0.64 s | 392 MB | 122 MB |
+
+Four changes went in together and were not measured one by one:
+
+- Bytes in flight count towards the watermark and shrink the reserves, less what the tier frees in 0.5 s. Without that
+  deduction a fast tier, whose flight is as large as its flash, would be paced all the time.
+- A gate admits at most 1/32 of the remaining space, plus 0.1 s of the freeing rate, between two answers of the manager.
+  It waits 50 ms at most, so these are not the credits that were rejected above: a lost manager stops nobody.
+- Writers get 3% of the tier at a rate that decays in 5 s, because nothing has been freed yet that could be measured. A
+  permanent floor was rejected on paper: 1/30 of the remaining space a second would move the campus's level from 80% to 91%.
+- Parts take 0.25 s of a share instead of 0.5 s, and may be as small as 1 KiB. `SmallSharesProgressSteadilyAndStoreIntactFiles`
+  went from 1.2 s to 0.59 s.
+
+The cost: in the 40 s after the fill, 16 writers on flash progress at 4.1 MB/s instead of 4.5 (56 writers: 4.2 instead of
+3.3). The files close no sooner; only the stall is gone.
+
+## Open segments that fill flash
+
+200 datasets at 55 MB/s stalled for 4.6 s on real servers whose flash holds 110 full segments: no segment filled, so none
+drained, until the pause had idled them for the 5 s after which a segment is sealed. Pacing cannot help, since slower
+writers keep segments open for longer.
+
+Each shard leader now sums the open chunks in the loads that it has for placement, and seals early. Nothing changes below
+40%, so a site with few datasets keeps full segments. A fixed smaller segment would cost every site metadata and seeks.
+
+| Datasets (`OpenSegmentsTest`, 55 MB/s; 16 s before, 10 s after) | Longest stall before | After | Highest flash level before | After |
+|---|---|---|---|---|
+| 200 | 0.11 s | 0.01 s | 86% | 58% |
+| 800 | 2.7 s | 0.01 s | 93% | 49% |
+| 2,000 | 0.01 s | 0.01 s | 81% | 47% |
+
+The first rule sealed segments of at least the mean size of an open chunk. It passed in the simulator and did nothing on
+real servers, where flash still rose to 89%. By the code, the mean counts allocated units, and datasets that are written in
+turn are all a little shorter than that. The test now asserts the level as well. Sealing every segment above half the mean
+worked, but all writers then opened new segments at once, so a round seals only the excess, longest first.
+
+Not built: refusing a segment's next extension, which would spare its writer a repeated append. It cannot reach a writer
+that is too slow to need an extension, so sealing would be needed as well.
 
 ## Large files of quiet beamlines
 
@@ -90,6 +141,17 @@ refills only at the share of the *freeing* rate, so they use it up between the w
 half of the space below the refusal level: 720 MB on the stand-in, but only 40 to 70 MB at a tenth of its flash, where a
 quiet beamline's largest file still took 15 s. The price is an admitted rate that varies more in 10 s windows: 22.0 to 31.2
 MB/s, against 24.4 to 30.9.
+
+In the campus run, the beamlines at 94%, 78% and 67% of their share still had a p99 of 1.2 to 4.1 s. At 94%, a reserve of
+177 MB refills at 0.18 MB/s, and a few large files in a row empty it. A new manager also started every bucket empty and every
+freeing rate unknown. Now a reserve can grow to 300 s, and the gates hand their state to a new manager with their demands.
+In `BeamlinesUnderTheirShareAreNotDelayedAcrossManagerChanges`, no file of the ten quiet beamlines is delayed in ten minutes
+with three changes of manager. Two attempts failed:
+
+| Attempt | Result |
+|---|---|
+| Reserves start at 300 s | The greedy beamlines spent theirs past the setpoint, and the site then admitted 26.3 MB/s instead of 28 for two minutes. They start at 60 s |
+| A new manager counted its start as a sudden fill | Each change of manager let greedy beamlines add 1.4% to the flash level, which shrank everyone's reserve |
 
 ## Refusals
 

@@ -142,7 +142,7 @@ void add_flow_metrics(MetricSet& metrics, const pb::SiteStatus& status, const pb
     metrics.add_gauge("time_to_backlog_full_seconds", "At the present rates; +Inf if the backlog is not growing.",
                       estimate_seconds_until_backlog_full(status).value_or(kInfinity));
   }
-  for (const char* cause : {"flash", "capacity", "backlog"}) {
+  for (const char* cause : {"flash", "capacity", "backlog", "state", "servers", "fenced"}) {
     const bool is_cause = status.admission_cause() == cause;
     metrics.add_gauge("admission_throttled", "1 if ingest is paced for this cause.",
                       is_cause && status.admission() == pb::ADMISSION_STATE_THROTTLED, {{"cause", cause}});

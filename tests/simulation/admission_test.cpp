@@ -166,7 +166,7 @@ TEST_F(AdmissionTest, SmallSharesProgressSteadilyAndStoreIntactFiles) {
   get_world().run_for(150s);
   writers_.cancel_tasks();
   RecordProperty("max_stall_ms", static_cast<int>(max_stall / 1ms));
-  EXPECT_LT(max_stall, 2s);
+  EXPECT_LT(max_stall, 1s);
   EXPECT_NEAR(static_cast<double>(progress_bytes) / 150, 0.6e6, 0.15e6);
   EXPECT_NEAR(static_cast<double>(paths.size() * kLargeFileBytes), static_cast<double>(progress_bytes), 12e6);
   for (const std::string& path : paths) {
@@ -290,6 +290,26 @@ TEST_F(AdmissionTest, FullDisksRefuseUntilFilesArePurged) {
     return status.admission() == pb::ADMISSION_STATE_OPEN;
   }));
   EXPECT_EQ(write_until_error("/b/p/d", 10), "no error");
+}
+
+TEST_F(AdmissionTest, StatusAndWritersNameTheLackOfServers) {
+  start_cluster({.server_count = 8, .data_chunk_count = 4});
+  SimulatedSite& site = cluster_->get_primary();
+  ASSERT_EQ(write_until_error("/b/p/d", 1), "no error");
+  for (const std::size_t index : {6, 7}) site.get_server(index).kill_process();
+  get_world().run_for(5s);
+  const pb::SiteStatus status = get_status();
+  EXPECT_EQ(status.admission(), pb::ADMISSION_STATE_REFUSING);
+  EXPECT_EQ(status.admission_cause(), "servers");
+  EXPECT_THAT(status.admission_message(), HasSubstr("a write needs 7 servers, but only 6 are up"));
+  const auto entry = get_world().run_task(put_next_file("/b/p/d"));
+  ASSERT_FALSE(entry.is_ok());
+  EXPECT_THAT(entry.get_error().message, HasSubstr(status.admission_message()));
+
+  site.get_server(std::size_t{7}).start_process();
+  ASSERT_TRUE(cluster_->wait_for_status(
+      site, [](const pb::SiteStatus& present) { return present.admission() == pb::ADMISSION_STATE_OPEN; }));
+  EXPECT_EQ(write_until_error("/b/p/d", 1), "no error");
 }
 
 TEST_F(AdmissionTest, StatusIncludesFileThatWasJustAcknowledged) {

@@ -12,6 +12,9 @@ constexpr double kGrantsPerHeadroom = 64;
 constexpr double kReportsPerHeadroom = 32;
 // While the site is throttled, neither a grant nor the unreported bytes of a gate exceed this much of a fair share.
 constexpr double kGrantSeconds = 0.05;
+// Between two answers of the manager, a gate admits its part of the remaining space and this much of the freeing rate.
+constexpr double kWindowsPerHeadroom = 32;
+constexpr double kWindowSeconds = 0.1;
 constexpr double kMinForecastRate = 1e3;
 // Servers without writers report only at the regular interval, so they are polled while the last capacity fills.
 constexpr double kPollsPerCapacityHeadroom = 8;
@@ -40,6 +43,12 @@ std::string describe_refusal(const TierGovernor& governor) {
                      cause == kFlashPolicy.cause ? " and is not draining" : "; delete data or add disks");
 }
 
+void set_refusing(pb::SiteStatus& status, std::string_view cause, std::string message) {
+  status.set_admission(pb::ADMISSION_STATE_REFUSING);
+  status.set_admission_cause(std::string(cause));
+  status.set_admission_message(std::move(message));
+}
+
 }  // namespace
 
 std::uint64_t get_backlog_limit(const pb::ClusterMap& map) {
@@ -60,6 +69,10 @@ void AdmissionController::record_demands(ServerId server_id,
   for (const pb::BeamlineDemand& demand : demands) {
     unpublished_rate_.add_bytes(static_cast<double>(demand.admitted_bytes()), now);
     unpolled_bytes_ += static_cast<double>(demand.admitted_bytes());
+    if (has_decided_ || !demand.has_freeing_rates()) continue;
+    flash_.set_freeing_rate(demand.freeing_rates().drain_bytes_per_second(), now);
+    backlog_.set_freeing_rate(demand.freeing_rates().replication_bytes_per_second(), now);
+    allocator_.adopt_pacing(demand, now);
   }
   allocator_.record_demands(server_id, demands, now);
 }
@@ -78,6 +91,7 @@ void AdmissionController::record_published_bytes(double size_bytes, TimePoint no
 }
 
 void AdmissionController::update_decisions(const SiteUsage& usage, const pb::ClusterMap& map, TimePoint now) {
+  has_decided_ = true;
   const auto backlog_bytes = static_cast<double>(usage.backlog_bytes);
   const auto backlog_limit = static_cast<double>(get_backlog_limit(map));
   const double in_flight_bytes = unpublished_rate_.get_bytes_per_second(now) * to_seconds(kInFlightTimeConstant);
@@ -86,17 +100,22 @@ void AdmissionController::update_decisions(const SiteUsage& usage, const pb::Clu
   backlog_.update_usage({backlog_limit > 0 ? backlog_bytes / backlog_limit : 0, backlog_limit}, in_flight_bytes, now);
   allocator_.update_shares(find_limiting_governor().get_limit(now), map.settings(), now);
 
+  segment_server_count_ = map.settings().data_chunk_count() + map.settings().parity_chunk_count();
   common_shares_.Clear();
   is_refusing_for_state_ = usage.has_too_many_full_state_directories;
   if (is_refusing_for_state_) add_refusal("", kStateRefusal, true);
   double headroom_bytes = kUnlimitedRate;
+  double window_bytes = kUnlimitedRate;
   for (const TierGovernor* governor : list_governors()) {
     const TierUsage& tier = governor->get_usage();
     if (governor->is_refusing()) {
       add_refusal("", describe_refusal(*governor),
                   governor == &backlog_ ? backlog_bytes > compute_hard_limit(backlog_limit) : tier.level >= kHardLevel);
     }
-    if (tier.size_bytes > 0) headroom_bytes = std::min(headroom_bytes, (1 - tier.level) * tier.size_bytes);
+    if (tier.size_bytes == 0) continue;
+    headroom_bytes = std::min(headroom_bytes, (1 - tier.level) * tier.size_bytes);
+    window_bytes = std::min(window_bytes, std::max(0.0, governor->get_headroom_bytes()) / kWindowsPerHeadroom +
+                                              governor->get_freeing_rate(now) * kWindowSeconds);
   }
   // The primary has enforced the quotas for the data that a replica receives.
   const double quota_headroom_bytes =
@@ -107,6 +126,9 @@ void AdmissionController::update_decisions(const SiteUsage& usage, const pb::Clu
       to_byte_limit(std::min(std::min(headroom_bytes, quota_headroom_bytes) / kReportsPerHeadroom, throttled_bytes)));
   common_shares_.set_is_flash_only_limit(std::min(capacity_.get_permitted_rate(), backlog_.get_permitted_rate()) ==
                                          kUnlimitedRate);
+  common_shares_.set_window_bytes(to_byte_limit(window_bytes));
+  common_shares_.mutable_freeing_rates()->set_drain_bytes_per_second(flash_.get_freeing_rate(now));
+  common_shares_.mutable_freeing_rates()->set_replication_bytes_per_second(backlog_.get_freeing_rate(now));
   common_shares_.set_flash_level(usage.flash.level);
   common_shares_.set_capacity_level(usage.capacity.level);
 }
@@ -160,15 +182,21 @@ void AdmissionController::fill_status(pb::SiteStatus& status, TimePoint now) con
   }
   for (const TierGovernor* governor : list_governors()) {
     if (!governor->is_refusing()) continue;
-    status.set_admission(pb::ADMISSION_STATE_REFUSING);
-    status.set_admission_cause(std::string(governor->get_policy().cause));
-    status.set_admission_message(describe_refusal(*governor));
+    set_refusing(status, governor->get_policy().cause, describe_refusal(*governor));
     break;
   }
-  if (is_refusing_for_state_) {
-    status.set_admission(pb::ADMISSION_STATE_REFUSING);
-    status.set_admission_cause("state");
-    status.set_admission_message(kStateRefusal);
+  if (is_refusing_for_state_) set_refusing(status, "state", kStateRefusal);
+  // The shards enforce these two. Writers wait for servers until their timeout, so a short outage fails no file.
+  const auto up_count = std::ranges::count_if(status.servers(), [](const pb::ServerStatus& server) {
+    return server.state() != pb::SERVER_STATE_DOWN && server.mode() != pb::SERVER_MODE_EVACUATING;
+  });
+  if (std::cmp_less(up_count, segment_server_count_)) {
+    set_refusing(
+        status, "servers",
+        fmt::format("a write needs {} servers, but only {} are up and accept chunks", segment_server_count_, up_count));
+  }
+  if (status.role() == pb::SITE_ROLE_FENCED) {
+    set_refusing(status, "fenced", "this site was declared lost and accepts no writes; write to the promoted site");
   }
   for (pb::BeamlineStatus& beamline : *status.mutable_beamlines()) allocator_.fill_status(beamline, now);
   fill_forecasts(status, now);

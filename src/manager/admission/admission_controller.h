@@ -45,7 +45,8 @@ class AdmissionController {
 
   pb::AdmissionShares get_shares(ServerId server_id) const;
   int get_refusal_count() const { return common_shares_.refusals_size(); }
-  // Fills in the admission fields and the rates, also of the beamlines that `status` already lists.
+  // Fills in the admission fields and the rates, also of the beamlines that `status` already lists. Its role and
+  // its servers must be set.
   void fill_status(pb::SiteStatus& status, TimePoint now) const;
 
  private:
@@ -65,6 +66,8 @@ class AdmissionController {
   double unpolled_bytes_ = 0;
   FairAllocator allocator_;
   bool is_refusing_for_state_ = false;
+  std::uint32_t segment_server_count_ = 0;  // k+m
+  bool has_decided_ = false;
   pb::AdmissionShares common_shares_;  // What all gates receive.
 };
 

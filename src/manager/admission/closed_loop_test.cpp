@@ -146,7 +146,7 @@ TEST_P(CampusBurstTest, SettlesAtDrainRateAndSparesQuietBeamlines) {
   expect_steady_rate(28e6, 0.15, 10s, 12);
   EXPECT_NEAR(sum_records(&BeamlineRecord::written_bytes) / 120, 28e6, 0.6e6);
   EXPECT_NEAR(records_["b0"].written_bytes / records_["b1"].written_bytes, 1, 0.05);
-  EXPECT_LT(records_["b0"].max_stall, 2s);
+  EXPECT_LT(records_["b0"].max_stall, 1s);
   for (const char* name : {"b8", "b9", "b10", "b11", "b12", "b13"}) EXPECT_LE(records_[name].max_latency, 11ms) << name;
   const pb::SiteStatus status = site_->get_status();
   EXPECT_EQ(status.admission(), pb::ADMISSION_STATE_THROTTLED);
@@ -175,7 +175,7 @@ TEST_F(AdmissionLoopTest, SharesFollowWeightsNotWriterOrShardCounts) {
   EXPECT_NEAR(records_["wide"].written_bytes / records_["narrow"].written_bytes, 1, 0.07);
   EXPECT_NEAR(records_["double"].written_bytes / records_["narrow"].written_bytes, 2, 0.14);
   EXPECT_LE(records_["quiet"].max_latency, 11ms);
-  for (const auto& [name, record] : records_) EXPECT_LT(record.max_stall, 2s) << name;
+  for (const auto& [name, record] : records_) EXPECT_LT(record.max_stall, 1s) << name;
 }
 
 TEST_F(AdmissionLoopTest, QuietBeamlineWritesLargeFileAtFullSpeed) {
@@ -232,8 +232,56 @@ TEST_F(AdmissionLoopTest, SharesHoldWithoutManagerAndCoordinator) {
   EXPECT_NEAR(records_["greedy"].written_bytes / 60, 28e6, 4e6);
   site_->etcd.has_quorum = true;
   site_->world.run_for(30s);
-  EXPECT_LT(records_["greedy"].max_stall, 2s);
+  EXPECT_LT(records_["greedy"].max_stall, 1s);
   EXPECT_EQ(records_["greedy"].error_count, 0);
+}
+
+// The campus's burst, in which 1 file in 80 has up to 64 MB. Beamlines 4 to 6 offer 94%, 78% and 67% of their share.
+TEST_F(AdmissionLoopTest, BeamlinesUnderTheirShareAreNotDelayedAcrossManagerChanges) {
+  ModelOptions options = make_options(16);
+  options.flash_bytes = 24e9;
+  site_.emplace(options);
+  constexpr std::uint32_t kFirstQuietIndex = 4;
+  // No gate is on a server that is restarted.
+  const std::uint32_t shard_id = (site_->get_manager_index() + 8) % 16;
+  std::array<std::vector<double>, 14> slowdowns;
+  const auto write_timed_file = [&](std::uint32_t index, double size_bytes) -> Task<void> {
+    const TimePoint start_time = get_clock().get_time();
+    EXPECT_TRUE(is_ok(co_await site_->write_file(fmt::format("b{}", index), shard_id,
+                                                 static_cast<std::uint64_t>(size_bytes), kTransferRate)));
+    slowdowns[index].push_back(to_seconds(get_clock().get_time() - start_time) * kTransferRate / size_bytes);
+  };
+  for (std::uint32_t index = 0; index < slowdowns.size(); ++index) {
+    writers_.spawn_task([&, index]() -> Task<void> {
+      Random& random = site_->world.get_random();
+      const double rate = 45e6 / 3.25 / (index + 1);
+      for (;;) {
+        co_await get_clock().sleep_for(from_seconds(-std::log1p(-random.generate_fraction()) * 2.2e6 / rate));
+        const bool is_large = random.generate_fraction() < 0.0126;
+        writers_.spawn_task(write_timed_file(index, 2e6 * (is_large ? std::pow(32, random.generate_fraction()) : 1)));
+      }
+    });
+  }
+  site_->world.run_for(1300s);
+  for (std::vector<double>& samples : slowdowns) samples.clear();
+  for (int round = 0; round < 3; ++round) {
+    site_->world.run_for(150s);
+    ASSERT_EQ(site_->get_status(shard_id).admission(), pb::ADMISSION_STATE_THROTTLED);
+    const std::size_t manager_index = site_->get_manager_index();
+    ASSERT_NE(manager_index, shard_id);
+    site_->kill_server(manager_index);
+    site_->world.run_for(3s);
+    site_->start_server(manager_index, options.map);
+  }
+  site_->world.run_for(150s);
+  writers_.cancel_tasks();
+  std::string max_slowdowns;
+  for (std::uint32_t index = kFirstQuietIndex; index < slowdowns.size(); ++index) {
+    EXPECT_LT(std::ranges::max(slowdowns[index]), 2) << "beamline " << index;
+    max_slowdowns += fmt::format("{:.1f} ", std::ranges::max(slowdowns[index]));
+  }
+  RecordProperty("max_slowdowns", max_slowdowns);
+  EXPECT_LT(site_->get_status(shard_id).flash_used_fraction(), 0.815) << "a change of manager caused a burst";
 }
 
 TEST_F(AdmissionLoopTest, BacklogSettlesAtWanRate) {
@@ -287,7 +335,7 @@ TEST_F(AdmissionLoopTest, FlashThatFillsSlowlyAndDoesNotDrainRefusesWithoutStall
   start_writers("b", 1, 3, 1, 45e6);
   ASSERT_TRUE(site_->world.run_until([&] { return records_["b"].error_count > 0; }, 20min));
   RecordProperty("max_stall_ms", static_cast<int>(records_["b"].max_stall / 1ms));
-  EXPECT_LT(records_["b"].max_stall, 2s);
+  EXPECT_LT(records_["b"].max_stall, 1s);
   EXPECT_EQ(site_->get_status().admission_cause(), "flash");
 }
 
@@ -317,6 +365,14 @@ TEST_F(AdmissionLoopTest, QuotaRefusesOnlyItsBeamlineAndLetsFileFinish) {
   EXPECT_TRUE(is_ok(write_one_file("other")));
   ASSERT_TRUE(site_->world.run_until([&] { return large_file_status.has_value(); }));
   EXPECT_TRUE(is_ok(*large_file_status));
+}
+
+TEST_F(AdmissionLoopTest, FencedSiteIsNotOpen) {
+  ModelOptions options = make_options(16);
+  options.map.set_role(pb::SITE_ROLE_FENCED);
+  site_.emplace(options);
+  EXPECT_EQ(site_->get_status().admission(), pb::ADMISSION_STATE_REFUSING);
+  EXPECT_EQ(site_->get_status().admission_cause(), "fenced");
 }
 
 TEST_F(AdmissionLoopTest, ReplicaHasNoBacklogLimit) {

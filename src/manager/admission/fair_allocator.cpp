@@ -16,8 +16,10 @@ constexpr double kBurstSeconds = 7;
 constexpr double kCorrectionSeconds = 3;
 constexpr double kMinCorrectionFactor = 0.5;
 constexpr double kMaxCorrectionFactor = 2;
-// The size of a beamline's reserve, in seconds of its sustained share.
-constexpr double kReserveSeconds = 60;
+// The size of a beamline's reserve, in seconds of its sustained share. Only one that stays under its share saves more
+// than the initial size.
+constexpr double kInitialReserveSeconds = 60;
+constexpr double kMaxReserveSeconds = 300;
 // A larger debt comes from the time before pacing took effect, and is forgotten. This covers a few minimal grants.
 constexpr double kMaxExtraDebtBytes = 8e6;
 // A gate without demand keeps a small part of the share, and gets all of it if no gate has demand.
@@ -47,6 +49,27 @@ double get_beamline_weight(const pb::SiteSettings& settings, std::string_view be
   return beamline != nullptr && beamline->weight() > 0 ? beamline->weight() : 1;
 }
 
+FairAllocator::Beamline& FairAllocator::get_beamline(const std::string& name, TimePoint now) {
+  Beamline& beamline =
+      beamlines_.try_emplace(name, Beamline{RateEstimator(kDemandTimeConstant, start_time_)}).first->second;
+  beamline.last_active = now;
+  return beamline;
+}
+
+// A new manager that does not know who was paced starts with empty buckets, so that it causes no burst.
+double FairAllocator::get_fill_seconds(double max_seconds, TimePoint now) const {
+  return has_adopted_pacing_ ? max_seconds : std::min(max_seconds, to_seconds(now - start_time_));
+}
+
+void FairAllocator::adopt_pacing(const pb::BeamlineDemand& demand, TimePoint now) {
+  has_adopted_pacing_ = true;
+  if (!demand.is_paced()) return;
+  Beamline& beamline = get_beamline(demand.name(), now);
+  beamline.is_paced = true;
+  beamline.credit_bytes = 0;
+  beamline.reserve_bytes = 0;
+}
+
 void FairAllocator::record_demands(ServerId server_id,
                                    const google::protobuf::RepeatedPtrField<pb::BeamlineDemand>& demands,
                                    TimePoint now) {
@@ -54,12 +77,10 @@ void FairAllocator::record_demands(ServerId server_id,
     if (std::ranges::count(demands, name, &pb::BeamlineDemand::name) == 0) beamline.gates.erase(server_id);
   }
   for (const pb::BeamlineDemand& demand : demands) {
-    Beamline& beamline =
-        beamlines_.try_emplace(demand.name(), Beamline{RateEstimator(kDemandTimeConstant, start_time_)}).first->second;
+    Beamline& beamline = get_beamline(demand.name(), now);
     const auto admitted_bytes = static_cast<double>(demand.admitted_bytes());
     beamline.admitted_rate.add_bytes(admitted_bytes, now);
     beamline.unaccounted_bytes += admitted_bytes;
-    beamline.last_active = now;
     if (demand.was_delayed()) beamline.last_delayed = now;
     GateDemand& gate = beamline.gates[server_id];
     gate.debt_bytes = static_cast<double>(demand.debt_bytes());
@@ -94,8 +115,8 @@ void FairAllocator::update_reserve(Beamline& beamline, double sustained_share, d
     beamline.reserve_bytes = kUnlimitedRate;
     return;
   }
-  const double size_bytes =
-      std::min(max_bytes, sustained_share * std::min(kReserveSeconds, to_seconds(now - start_time_)));
+  const double seconds = beamline.reserve_bytes == kUnlimitedRate ? kInitialReserveSeconds : kMaxReserveSeconds;
+  const double size_bytes = std::min(max_bytes, sustained_share * get_fill_seconds(seconds, now));
   const double refilled_bytes = beamline.reserve_bytes + sustained_share * to_seconds(now - last_update_);
   beamline.reserve_bytes = std::max(0.0, std::min(refilled_bytes, size_bytes) - beamline.unaccounted_bytes);
 }
@@ -107,8 +128,7 @@ void FairAllocator::update_pacing(Beamline& beamline, double share, TimePoint no
     beamline.is_paced = false;
     return;
   }
-  // Buckets start empty under a new manager, so that a change of manager causes no burst.
-  const double max_credit_bytes = share * std::min(kBurstSeconds, to_seconds(now - start_time_));
+  const double max_credit_bytes = share * get_fill_seconds(kBurstSeconds, now);
   beamline.credit_bytes =
       std::min(beamline.credit_bytes + share * to_seconds(now - last_update_), max_credit_bytes) - admitted_bytes;
   beamline.credit_bytes = std::max(beamline.credit_bytes, -share * kCorrectionSeconds - kMaxExtraDebtBytes);

@@ -33,6 +33,8 @@ class FairAllocator {
   // Replaces the server's earlier demands.
   void record_demands(ServerId server_id, const google::protobuf::RepeatedPtrField<pb::BeamlineDemand>& demands,
                       TimePoint now);
+  // For a new manager: a beamline that its predecessor paced stays paced, and the others start with full buckets.
+  void adopt_pacing(const pb::BeamlineDemand& demand, TimePoint now);
   void update_shares(const IngestLimit& limit, const pb::SiteSettings& settings, TimePoint now);
 
   void add_server_shares(ServerId server_id, pb::AdmissionShares& shares) const;
@@ -66,12 +68,16 @@ class FairAllocator {
     double idle_gate_rate = 0;
   };
 
+  Beamline& get_beamline(const std::string& name, TimePoint now);
+  // For how long the buckets have been filling, up to `max_seconds`.
+  double get_fill_seconds(double max_seconds, TimePoint now) const;
   void update_reserve(Beamline& beamline, double sustained_share, double max_bytes, TimePoint now) const;
   void update_pacing(Beamline& beamline, double share, TimePoint now) const;
   static void split_share(Beamline& beamline);
 
   TimePoint start_time_;
   TimePoint last_update_;
+  bool has_adopted_pacing_ = false;
   double fair_rate_ = kUnlimitedRate;
   std::map<std::string, Beamline> beamlines_;
 };

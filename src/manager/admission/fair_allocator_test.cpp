@@ -37,8 +37,21 @@ TEST(TierGovernor, DoesNotPaceWhileFlashHoldsMostlyOpenChunks) {
   TierGovernor governor(kFlashPolicy, TimePoint{});
   governor.update_usage({0.85, 1e9, 0.75}, 0, TimePoint{});
   EXPECT_EQ(governor.get_permitted_rate(), kUnlimitedRate);
-  governor.update_usage({0.85, 1e9, 0.4}, 0, TimePoint{});
+  governor.update_usage({0.85, 1e9, 0.4}, 0, TimePoint{} + 10s);
   EXPECT_LT(governor.get_permitted_rate(), 1e6);
+}
+
+TEST(TierGovernor, GivesThreePercentToWritersAfterSuddenFillButNotAfterManagerChange) {
+  TierGovernor governor(kFlashPolicy, TimePoint{});
+  governor.update_usage({0.85, 1e9}, 0, TimePoint{});
+  EXPECT_LT(governor.get_permitted_rate(), 0.2e6);
+  governor.update_usage({0.1, 1e9}, 0, TimePoint{});
+  double permitted_bytes = 0;
+  for (Duration time = 100ms; time <= 20s; time += 100ms) {
+    governor.update_usage({0.85, 1e9}, 0, TimePoint{} + time);
+    permitted_bytes += 0.1 * governor.get_permitted_rate();
+  }
+  EXPECT_NEAR(permitted_bytes, 30e6, 1e6);
 }
 
 TEST(SiteUsage, LevelIsHighWhenTooFewServersHaveRoom) {

@@ -9,11 +9,15 @@ constexpr Duration kPacedPollInterval = 10ms;
 constexpr double kTokenBucketSeconds = 0.25;
 constexpr Duration kIdleBeamlineTimeout = 1s;
 // A row that takes longer than this at the beamline's share is granted in parts.
-constexpr double kMaxGrantSeconds = 0.5;
-constexpr double kMinPartBytes = 16.0 * kKiB;
+constexpr double kMaxGrantSeconds = 0.25;
+constexpr double kMinPartBytes = 2.0 * kKiB;
 // Without a manager, demand can move to a gate that has almost no share. It then uses this part of the site's.
 constexpr Duration kStaleSharesAge = 1s;
 constexpr double kStaleShareFraction = 0.25;
+// A manager that takes longer to answer is not awaited, so its loss stalls nobody.
+constexpr Duration kMaxWindowWait = 50ms;
+// Older shares are of no use to a new manager.
+constexpr Duration kMaxRecentSharesAge = 30s;
 // Without a manager to decide, a tier that stays full for this long causes a refusal.
 constexpr Duration kUnmanagedFullTimeout = 30s;
 
@@ -68,6 +72,12 @@ void GatePacer::update_shares(pb::AdmissionShares shares, const pb::ServerLoad& 
   }
   shares_ = std::move(shares);
   shares_time_ = now;
+  unanswered_bytes_ = 0;
+  window_full_time_.reset();
+}
+
+bool GatePacer::is_window_full() const {
+  return shares_.window_bytes() != 0 && unreported_bytes_ + unanswered_bytes_ >= shares_.window_bytes();
 }
 
 std::vector<pb::WriteRefusal> GatePacer::list_refusals(TimePoint start_time) const {
@@ -101,7 +111,13 @@ Result<GrantDecision> GatePacer::decide_grant(const GrantRequest& request, const
   if (shares_.is_flash_only_limit() && flash_level_.estimate_level(get_flash_space(load)) < kFlashPolicy.watermark) {
     beamline.token_bytes = std::max(0.0, beamline.token_bytes);
   }
-  if (beamline.token_bytes >= 0) return GrantDecision{grant_bytes(request, beamline, now)};
+  if (beamline.token_bytes >= 0) {
+    if (is_window_full() && !has_priority) {
+      if (!window_full_time_) window_full_time_ = now;
+      if (now - *window_full_time_ < kMaxWindowWait) return GrantDecision{.retry_time = now + kFullPollInterval};
+    }
+    return GrantDecision{grant_bytes(request, beamline, now)};
+  }
   beamline.was_delayed = true;
   if (!beamline.has_reported_waiters) has_unreported_waiter_ = true;
   const double wait_seconds =
@@ -204,17 +220,21 @@ void GatePacer::take_demands(google::protobuf::RepeatedPtrField<pb::BeamlineDema
     demand.set_waiting_bytes(beamline.waiting_bytes);
     demand.set_has_partial_row(beamline.is_last_grant_partial);
     demand.set_was_delayed(std::exchange(beamline.was_delayed, false));
+    if (shares_.has_freeing_rates() && now - shares_time_ <= kMaxRecentSharesAge) {
+      *demand.mutable_freeing_rates() = shares_.freeing_rates();
+      demand.set_is_paced(beamline.share.has_value());
+    }
   }
   std::erase_if(beamlines_, [&](const auto& entry) {
     return !entry.second.share && entry.second.waiting_bytes == 0 &&
            now - entry.second.last_grant_time > kIdleBeamlineTimeout;
   });
-  unreported_bytes_ = 0;
+  unanswered_bytes_ += std::exchange(unreported_bytes_, 0);
   has_unreported_waiter_ = false;
 }
 
 bool GatePacer::is_report_due() const {
-  return has_unreported_waiter_ ||
+  return has_unreported_waiter_ || (unreported_bytes_ != 0 && is_window_full()) ||
          (shares_.report_after_bytes() != 0 && unreported_bytes_ >= shares_.report_after_bytes());
 }
 

@@ -66,6 +66,7 @@ class GatePacer {
   };
 
   const pb::AdmissionRefusal* find_refusal(const std::string& beamline_name) const;
+  bool is_window_full() const;
   bool may_use_headroom(const Beamline& beamline, TimePoint now) const;
   // The tier that is too full for the request at this moment, if any.
   std::optional<std::string_view> find_full_tier(const GrantRequest& request, const pb::ServerLoad& load,
@@ -82,6 +83,8 @@ class GatePacer {
   LevelEstimator capacity_level_;
   std::map<std::string, Beamline> beamlines_;
   std::uint64_t unreported_bytes_ = 0;
+  std::uint64_t unanswered_bytes_ = 0;         // Reported in a heartbeat whose response has not arrived.
+  std::optional<TimePoint> window_full_time_;  // Since when the gate has waited for the manager's answer.
   bool has_unreported_waiter_ = false;
   std::optional<TimePoint> full_since_;
 };

@@ -18,6 +18,13 @@ class RateEstimator {
     last_time_ = now;
   }
 
+  // Continues as if `bytes_per_second` had been measured for a long time.
+  void set_rate(double bytes_per_second, TimePoint now) {
+    weighted_bytes_ = bytes_per_second * to_seconds(time_constant_);
+    start_time_ = now - 10 * time_constant_;
+    last_time_ = now;
+  }
+
   double get_bytes_per_second(TimePoint now) const {
     const double window_seconds = to_seconds(time_constant_) * (1 - compute_decay(now - start_time_));
     return std::max(0.0, weighted_bytes_ * compute_decay(now - last_time_) / std::max(window_seconds, 0.25));

@@ -10,6 +10,12 @@ constexpr double kMaxRateFactor = 8;
 constexpr double kMaxPacedOpenLevel = 0.45;
 // The space below the setpoint may be filled with this time constant, whatever the freeing rate.
 constexpr double kFillSeconds = 10;
+// Bytes in flight are stored within about this time, so those that the tier frees meanwhile do not raise its level.
+constexpr double kInFlightSeconds = 0.5;
+// A tier that fills at once has not shown its freeing rate yet. Writers get this part of its size meanwhile, at a rate
+// that decays with the time constant.
+constexpr double kOnsetFraction = 0.03;
+constexpr double kOnsetSeconds = 5;
 // A stalled tier fills up to its refusal level within seconds: delaying writers further would not help them.
 constexpr double kStalledFillSeconds = 2;
 constexpr double kMinStalledFillPerSecond = 0.04;
@@ -54,17 +60,23 @@ void TierGovernor::update_usage(TierUsage usage, double in_flight_bytes, TimePoi
   if (!is_refusing_) last_not_refusing_ = now;
   // Then only files in progress remain, and they finish at full speed.
   const bool is_refusal_known = now - last_not_refusing_ > kRefusalNoticeDuration;
-  const double level = usage.level - std::max(0.0, usage.open_level - kMaxPacedOpenLevel);
-  permitted_rate_ = is_refusal_known || level <= policy_.watermark
-                        ? kUnlimitedRate
-                        : compute_permitted_rate(level + in_flight_bytes / usage.size_bytes, is_stalled, now);
+  const double excess_bytes = std::max(0.0, in_flight_bytes - get_freeing_rate(now) * kInFlightSeconds);
+  committed_level_ = usage.size_bytes == 0 ? 0 : usage.level + excess_bytes / usage.size_bytes;
+  const double unpaced_level = std::max(0.0, usage.open_level - kMaxPacedOpenLevel);
+  if (is_refusal_known || committed_level_ - unpaced_level <= policy_.watermark) {
+    permitted_rate_ = kUnlimitedRate;
+    last_unlimited_ = now;
+    return;
+  }
+  permitted_rate_ =
+      compute_permitted_rate(usage.level - unpaced_level + in_flight_bytes / usage.size_bytes, is_stalled, now);
 }
 
 IngestLimit TierGovernor::get_limit(TimePoint now) const {
   // Half of the space below the refusal level, so that simultaneous bursts shrink each other and stop short of it.
   return {.permitted_rate = permitted_rate_,
           .sustained_rate = std::min(permitted_rate_, get_freeing_rate(now)),
-          .burst_bytes = usage_.size_bytes * std::max(0.0, policy_.refusal_level - usage_.level) / 2};
+          .burst_bytes = usage_.size_bytes * std::max(0.0, policy_.refusal_level - committed_level_) / 2};
 }
 
 double TierGovernor::compute_permitted_rate(double level, bool is_stalled, TimePoint now) const {
@@ -76,8 +88,11 @@ double TierGovernor::compute_permitted_rate(double level, bool is_stalled, TimeP
   const double factor = (policy_.ceiling - level) / (policy_.ceiling - policy_.setpoint) *
                         (policy_.setpoint - policy_.watermark) / (level - policy_.watermark);
   const double useful_rate = policy_.useful_bytes / to_seconds(policy_.stall_timeout);
-  return std::max(get_freeing_rate(now), useful_rate) * std::clamp(factor, kMinRateFactor, kMaxRateFactor) +
-         usage_.size_bytes * std::max(0.0, policy_.setpoint - level) / kFillSeconds;
+  const double onset_decay = last_unlimited_ ? std::exp(-to_seconds(now - *last_unlimited_) / kOnsetSeconds) : 0;
+  const double onset_rate = usage_.size_bytes * kOnsetFraction / kOnsetSeconds * onset_decay;
+  return std::max(onset_rate,
+                  std::max(get_freeing_rate(now), useful_rate) * std::clamp(factor, kMinRateFactor, kMaxRateFactor) +
+                      usage_.size_bytes * std::max(0.0, policy_.setpoint - level) / kFillSeconds);
 }
 
 }  // namespace paldera

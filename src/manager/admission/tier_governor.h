@@ -1,6 +1,7 @@
 #pragma once
 
 #include <limits>
+#include <optional>
 #include <string_view>
 
 #include "manager/admission/rate_estimator.h"
@@ -47,6 +48,7 @@ class TierGovernor {
 
   // `allocated_bytes` is the space that this data took in the tier, which is far more for tiny chunks.
   void record_freed_bytes(double size_bytes, double allocated_bytes, TimePoint now);
+  void set_freeing_rate(double bytes_per_second, TimePoint now) { freeing_rate_.set_rate(bytes_per_second, now); }
   // Work that will free bytes later, such as the transfer of a large file.
   void record_progress(double size_bytes, TimePoint now);
   // `in_flight_bytes` are admitted and may not be part of `usage` yet. They lower the rate but cause no refusal.
@@ -57,6 +59,8 @@ class TierGovernor {
   double get_freeing_rate(TimePoint now) const { return freeing_rate_.get_bytes_per_second(now); }
   double get_permitted_rate() const { return permitted_rate_; }
   IngestLimit get_limit(TimePoint now) const;
+  // The space that is neither used nor promised to writers.
+  double get_headroom_bytes() const { return (1 - committed_level_) * usage_.size_bytes; }
   bool is_refusing() const { return is_refusing_; }
 
  private:
@@ -64,12 +68,14 @@ class TierGovernor {
 
   TierPolicy policy_;
   TierUsage usage_;
+  double committed_level_ = 0;  // Includes the bytes in flight that outpace the freeing rate.
   RateEstimator freeing_rate_;
   double progress_bytes_ = 0;
   TimePoint last_progress_;
   double freed_bytes_while_full_ = 0;  // Freed since full_period_start_.
   TimePoint full_period_start_;  // When the tier was last below its refusal level, or had freed a substantial part.
   TimePoint last_not_refusing_;
+  std::optional<TimePoint> last_unlimited_;
   double permitted_rate_ = kUnlimitedRate;
   bool is_refusing_ = false;
 };
