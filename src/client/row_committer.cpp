@@ -14,8 +14,10 @@ constexpr Duration kCommitDelay = 100ms;
 // With the widest code, this many extents stay below the size limit of a mutation.
 constexpr std::size_t kMaxCommitRowCount = 48;
 
-void add_extent(const PendingRow& row, pb::WriteFile& write) {
-  pb::Extent& extent = *write.add_extents();
+}  // namespace
+
+pb::Extent make_extent(const PendingRow& row) {
+  pb::Extent extent;
   extent.set_file_offset(row.file_offset);
   extent.set_length(row.encoded.length);
   extent.set_segment_id(row.segment->get_segment_id());
@@ -23,9 +25,18 @@ void add_extent(const PendingRow& row, pb::WriteFile& write) {
   extent.set_cell_size(static_cast<std::uint32_t>(row.encoded.get_cell_size()));
   extent.mutable_cell_checksums()->Add(row.encoded.cell_checksums.begin(), row.encoded.cell_checksums.end());
   extent.set_data_checksum(row.encoded.data_checksum);
+  return extent;
 }
 
-}  // namespace
+void rewrite_sealed_rows(RowStore& store, const std::string& dataset_path, const RowList& rows,
+                         const pb::MutationResult& result) {
+  const Error error = from_proto(result.status()).get_error();
+  const auto& sealed_ids = result.sealed_segment_ids();
+  for (const std::shared_ptr<PendingRow>& row : rows) {
+    if (!sealed_ids.empty() && std::ranges::count(sealed_ids, row->segment->get_segment_id()) == 0) continue;
+    store.rewrite_row(dataset_path, row, error);
+  }
+}
 
 RowCommitter::RowCommitter(WriteContext& context, std::string path, std::function<void(std::uint64_t)> on_progress)
     : context_(context),
@@ -213,7 +224,7 @@ pb::Mutation RowCommitter::make_commit(pb::WriteFile write, const RowList& rows)
     // An extent of length 0 removes the stored one. Of two extents with one offset, the later applies.
     for (const std::uint64_t offset : list_replaced_fragments(*row)) write.add_extents()->set_file_offset(offset);
   }
-  for (const std::shared_ptr<PendingRow>& row : rows) add_extent(*row, write);
+  for (const std::shared_ptr<PendingRow>& row : rows) *write.add_extents() = make_extent(*row);
   if (!write.publishes()) {
     if (draft_id_ == 0) {
       draft_id_ = context_.site.get_runtime().random.generate_uint64() | 1;
@@ -239,11 +250,7 @@ Task<std::optional<Result<pb::Entry>>> RowCommitter::send_commit(pb::WriteFile w
   }
   const Status outcome = from_proto(result->status());
   if (outcome.has_error(ErrorCode::kSealed) && !rows.empty()) {
-    const auto& sealed_ids = result->sealed_segment_ids();
-    for (const std::shared_ptr<PendingRow>& row : rows) {
-      if (!sealed_ids.empty() && std::ranges::count(sealed_ids, row->segment->get_segment_id()) == 0) continue;
-      context_.row_store.rewrite_row(dataset_path_, row, outcome.get_error());
-    }
+    rewrite_sealed_rows(context_.row_store, dataset_path_, rows, *result);
     co_return std::nullopt;
   }
   if (result->has_finished_duration_ns()) {

@@ -8,6 +8,12 @@
 
 namespace paldera {
 
+// Requires a stored row.
+pb::Extent make_extent(const PendingRow& row);
+// After a commit of `rows` has failed with kSealed, stores those again that lie in the sealed segments.
+void rewrite_sealed_rows(RowStore& store, const std::string& dataset_path, const RowList& rows,
+                         const pb::MutationResult& result);
+
 // Owns the encoded rows of one file until their extents are committed, one mutation at a time. It creates a draft only
 // if the rows cannot wait for the mutation that publishes the file.
 class RowCommitter {
