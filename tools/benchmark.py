@@ -121,6 +121,21 @@ def measure_large_files(settings: Settings) -> Figures:
         return {**figures, "range_read_gb_per_s": read_files(cluster, "--range-size", "2MiB")}
 
 
+def measure_one_file(settings: Settings) -> Figures:
+    """Through the library, from and to memory; then through `put` from a file in memory and `get` to /dev/null."""
+    size = settings.scale_bytes(6)
+    with open_site(settings.scale_bytes(40)) as cluster:
+        report = cluster.run_json_command("bench", "file", "/bench/p1/one-file/library", "--file-size", size)
+        source, path = cluster.directory / "source", "/bench/p1/one-file/command"
+        cluster.run_command("get", "/bench/p1/one-file/library", source)
+        return {
+            "write_gb_per_s": report["write"]["gb_per_s"],
+            "read_gb_per_s": report["read"]["gb_per_s"],
+            "put_gb_per_s": size / 1e9 / measure_seconds(lambda: cluster.run_command("put", source, path)),
+            "get_gb_per_s": size / 1e9 / measure_seconds(lambda: cluster.run_command("get", path, os.devnull)),
+        }
+
+
 def measure_sustained_ingest(settings: Settings) -> Figures:
     with open_site(settings.scale_bytes(48), "--flash-size", "128MiB") as cluster:
         figures = write_files(cluster, "--max-bytes", settings.scale_bytes(26))
@@ -340,6 +355,7 @@ WORKLOADS: dict[str, Callable[[Settings], Figures]] = {
     "latency": measure_close_latency,
     "paced": measure_paced_ingest,
     "large-files": measure_large_files,
+    "one-file": measure_one_file,
     "beamtime": measure_beamtime,
     "s3": measure_s3,
     "s3-tls": lambda settings: measure_s3(settings, "--tls"),

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kInspectionTimeout = 10s;
 constexpr Duration kExitCodeTimeout = 1s;
 constexpr std::uint64_t kQueuedWriteOverheadBytes = kKiB;
+// A write after a seek may read stored bytes back. Few are queued, because a throttled write waits for all of them.
+constexpr std::uint64_t kSeekOverheadBytes = 256 * kKiB;
 constexpr std::size_t kMaxWriterCount = 4096;
 // The site's limit of 32 KiB, less the bytes of owner, mode and times.
 constexpr std::size_t kMaxExtendedAttributeBytes = 32 * kKiB - 64;
@@ -74,7 +76,6 @@ void WritableFile::write_data(Request request, pid_t thread_id, std::uint64_t of
   if (offset + data.size() > kMaxFileBytes) {
     return request.refuse_operation(EFBIG, nodes_.get_node(node_id_).path, "a file has at most 1 TiB");
   }
-  const std::uint64_t charged_bytes = data.size() + kQueuedWriteOverheadBytes;
   std::unique_lock lock(mutex_);
   if (shared_.is_closing) {
     lock.unlock();
@@ -82,6 +83,8 @@ void WritableFile::write_data(Request request, pid_t thread_id, std::uint64_t of
   }
   shared_.history.record_write(add_writer(thread_id));
   ++shared_.pending_write_count;
+  const bool is_sequential = std::exchange(shared_.last_write_end_offset, offset + data.size()) == offset;
+  const std::uint64_t charged_bytes = data.size() + (is_sequential ? kQueuedWriteOverheadBytes : kSeekOverheadBytes);
   // Like the page cache, the queue lets write() return at once. When it is full, the reply is what throttles.
   const bool is_queued = !shared_.has_failed && worker_.reserve_write_queue(charged_bytes);
   lock.unlock();

@@ -53,6 +53,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
     pid_t last_writing_process_id = 0;
     std::size_t handle_count = 0;
     std::size_t pending_write_count = 0;
+    std::uint64_t last_write_end_offset = 0;
     std::uint64_t change_count = 0;  // Of opens and closes, each of which outdates a running inspection.
     bool has_unsaved_attributes = false;
     bool is_closing = false;
