@@ -19,6 +19,12 @@ class ClientThread {
   // Only for the client's thread.
   Client& get_client() const { return *client_; }
 
+  // Does not wait. Functions and tasks start in the order of these calls.
+  template <typename Function>
+  void post_function(Function function) {
+    thread_->get_loop().post_function(std::move(function));
+  }
+
   // Calls `function` on the client's thread, and returns the result of its task, which must not be void.
   template <typename Function, typename T = CallResult<Function>>
   T run_task(Function function) {

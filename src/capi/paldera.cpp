@@ -1,10 +1,12 @@
 #include "capi/paldera.h"
 
+#include <deque>
 #include <mutex>
 
 #include "base/semaphore.h"
 #include "capi/client_thread.h"
 #include "capi/event_queue.h"
+#include "capi/write_queue.h"
 #include "client/client_config.h"
 #include "io/io_loops.h"
 #include "io/monotonic_time.h"
@@ -17,6 +19,8 @@ namespace {
 constexpr std::size_t kPieceBytes = kMiB;
 // A larger write reaches the client's thread in several calls, so that it stays within the memory budget.
 constexpr std::size_t kMaxPieceCount = 8;
+constexpr std::size_t kMaxQueuedBytes = 8 * kMiB;
+constexpr std::size_t kMaxQueuedWriteCount = 64;
 constexpr std::uint64_t kMaxPendingCopyBytes = 16 * kMiB;
 
 static_assert(PALDERA_LIMIT_EXCEEDED == static_cast<int>(ErrorCode::kLimitExceeded));
@@ -61,14 +65,6 @@ BufferList copy_pieces(std::uint64_t offset, ByteSpan bytes) {
   return pieces;
 }
 
-Task<Status> write_pieces(FileWriter& writer, std::uint64_t offset, BufferList pieces) {
-  for (Buffer& piece : pieces) {
-    const std::uint64_t piece_offset = std::exchange(offset, offset + piece.size());
-    CO_RETURN_IF_ERROR(co_await writer.write_data(piece_offset, std::move(piece)));
-  }
-  co_return Status{};
-}
-
 Task<void> copy_buffer(IoLoops& io_loops, Buffer buffer, std::uint8_t* destination, Semaphore::Permit /*permit*/) {
   co_await io_loops.run_function(describe_io_work(buffer),
                                  [=] { return std::ranges::copy(ByteSpan(buffer), destination).out; });
@@ -106,8 +102,34 @@ using namespace paldera;
 struct paldera_client {
   std::shared_ptr<ClientThread> thread;
 };
-struct paldera_writer : Handle<FileWriter> {
-  std::mutex mutex;  // A FileWriter takes one call at a time.
+struct paldera_writer : Handle<WriteQueue> {
+  struct QueuedWrite {
+    std::size_t size;
+    std::future<Status> result;
+  };
+
+  // Returns once the queue is within its limits, so the caller copies its next data while this is written.
+  Status queue_write(std::uint64_t offset, BufferList pieces) {
+    const std::lock_guard lock(mutex);
+    std::promise<Status> result;
+    queued_bytes += writes.emplace_back(get_total_size(pieces), result.get_future()).size;
+    thread->post_function([this, offset, owned = std::move(pieces), promise = std::move(result)]() mutable {
+      object->submit_write(offset, std::move(owned), std::move(promise));
+    });
+    for (; !writes.empty() && status.is_ok(); writes.pop_front()) {
+      const bool is_full = queued_bytes > kMaxQueuedBytes || writes.size() > kMaxQueuedWriteCount;
+      if (!is_full && writes.front().result.wait_for(0s) != std::future_status::ready) break;
+      status = writes.front().result.get();
+      queued_bytes -= writes.front().size;
+    }
+    if (!status.is_ok()) writes.clear();
+    return status;
+  }
+
+  std::mutex mutex;
+  std::deque<QueuedWrite> writes;
+  std::size_t queued_bytes = 0;
+  Status status;
 };
 struct paldera_reader : Handle<FileReader> {};
 struct paldera_follower : Handle<EventQueue> {};
@@ -146,7 +168,10 @@ paldera_status paldera_connect(const char* config_path, paldera_client** client)
 void paldera_disconnect(paldera_client* client) { delete client; }
 
 paldera_status paldera_create_file(paldera_client* client, const char* path, paldera_writer** writer) {
-  return create_handle(client, path, writer, [&](Client& connected) { return connected.create_file(path, {}); });
+  return create_handle(client, path, writer, [&](Client& connected) -> Task<Result<std::unique_ptr<WriteQueue>>> {
+    CO_ASSIGN_OR_RETURN(std::unique_ptr<FileWriter> file, co_await connected.create_file(path, {}));
+    co_return std::make_unique<WriteQueue>(std::move(file));
+  });
 }
 
 paldera_status paldera_write_at(paldera_writer* writer, std::uint64_t offset, const void* data, std::size_t size) {
@@ -159,9 +184,7 @@ paldera_status paldera_write_at(paldera_writer* writer, std::uint64_t offset, co
     for (std::size_t position = 0; position < size;) {
       BufferList pieces = copy_pieces(offset + position, bytes.subspan(position));
       const std::uint64_t pieces_offset = offset + std::exchange(position, position + get_total_size(pieces));
-      const std::lock_guard lock(writer->mutex);
-      RETURN_IF_ERROR(
-          writer->thread->run_task([&] { return write_pieces(*writer->object, pieces_offset, std::move(pieces)); }));
+      RETURN_IF_ERROR(writer->queue_write(pieces_offset, std::move(pieces)));
     }
     return {};
   });
@@ -169,8 +192,8 @@ paldera_status paldera_write_at(paldera_writer* writer, std::uint64_t offset, co
 
 paldera_status paldera_close_writer(paldera_writer* writer) {
   const std::unique_ptr<paldera_writer> owned(writer);
-  return run_operation(
-      {writer}, [&] { return to_status(writer->thread->run_task([&] { return writer->object->close_file(); })); });
+  return run_operation({writer},
+                       [&] { return writer->thread->run_task([&] { return writer->object->close_file(); }); });
 }
 
 void paldera_discard_writer(paldera_writer* writer) { delete writer; }

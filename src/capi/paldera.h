@@ -81,7 +81,8 @@ void paldera_disconnect(paldera_client* client);
 
 /* Parent directories are created with the close. */
 paldera_status paldera_create_file(paldera_client* client, const char* path, paldera_writer** writer);
-/* Copies `data`, and stores it in the background. Unwritten ranges read as zeros. */
+/* Copies `data`, and stores it in the background: a later write or the close reports a failure of that, and the file is
+ * then not published. Unwritten ranges read as zeros. */
 paldera_status paldera_write_at(paldera_writer* writer, uint64_t offset, const void* data, size_t size);
 /* Publishes the file and frees `writer`, also after a failure. PALDERA_OK means that the file is saved. */
 paldera_status paldera_close_writer(paldera_writer* writer);

@@ -1,0 +1,56 @@
+# One file on several cores
+
+## Problem
+
+One thread wrote a file at 1.5 GB/s and read one at 2.9 GB/s. Checksums, encoding and the sockets all ran on the client's
+event loop. At 0.36 and 0.17 s of CPU for each GB, 5 GB/s of writes need about two cores and 8 GB/s of reads one and a
+half, before the cost of crossing caches. Each of a segment's 14 servers takes a tenth of the file's rate and up to
+1 GB/s, so one segment can carry about 10 GB/s.
+
+## Options
+
+| Option | Judgement |
+|---|---|
+| Workers with segments of their own, and one committer | Not built. Six client threads that each wrote their own file stood in for it: 2.3 and 3.0 GB/s, against 3.4 and 1.5 for one file in the same two runs, with 0.86 s of CPU for each GB, which includes generating the data. That shows no clear gain, and the design would split the failure handling of rows across threads and shorten the spans of reads |
+| All state on the client's loop; encoding, verification, decoding and sockets on I/O loops | Chosen. Rows are encoded concurrently and appended in order, so the layout is unchanged |
+
+The loops start on demand, because existing programs must gain and short commands must not pay. A process-wide byte
+counter tells a loop whether it carries the process's transfers or is one of many client threads. Open connections move
+between two responses, and only with an empty send queue: a move does not receive, and a server whose responses are
+not read stops reading.
+
+## Measurements
+
+`paldera bench file` with 1.1 to 2 GiB, on 16 local servers with 10+4 in memory. The 32 cores were shared with other
+work, at a load average of 43 to 100, so only neighbouring figures compare.
+
+| Step | Write, GB/s | Read, GB/s | Client CPU, s/GB: write, read |
+|---|---|---|---|
+| Two cores, so no I/O loops | 1.6 | 3.4 | 0.36, 0.17 |
+| I/O loops, in the same run | 2.3, 2.8 | 5.5, 6.6 | 0.6, 0.3 |
+| The same, with the servers at a high priority | 2.4, 3.0, 5.7 | 5.0, 5.8, 10.1 | 0.6, 0.33 |
+| A longer write pipeline, alternating with the row above | 3.5, 3.4, 7.1 | 5.2, 6.6, 9.7 | 0.56, 0.32 |
+
+The last pair ran as the load average fell to 43. A later run at 57 wrote 3.4 GB/s beside 10.0 GB/s of the bare
+pipeline. The speed costs about 60% more CPU for each byte.
+
+| 1.1 GB through a command, before and after; three runs | Seconds |
+|---|---|
+| `put` from memory | 0.90 and 0.48; 2.47 and 1.13; 1.47 and 0.94 |
+| `get` to `/dev/null` | 0.53 and 0.24; 1.84 and 1.28; 1.10 and 0.28 |
+
+`put` also reads four blocks ahead, and `get` writes 2 MiB at a time. Neither was measured by itself.
+
+## What limited the writes
+
+With I/O loops no thread was saturated. A row spent 1.5 to 4 ms until it was encoded, 4.5 ms waiting for its turn,
+10 ms in its append and 10 ms until its commit, mostly because the slowest of 14 servers waited for a core. With 36 rows
+in memory that allows 3.6 GB/s, and 16 rows in flight about 4 GB/s. A budget of 2 GiB alone gained about a tenth, because
+the second limit remained. A client with I/O loops now has twice as much in flight, and its encoded rows borrow the
+memory that a stream leaves unused for dirty rows.
+
+A wrong guess: the servers' first touch of their tmpfs pages led the profile, but touching the flash files beforehand
+gave no gain.
+
+A profile of the client in `bench ingest` with 2 MiB files was flat: checksums 6%, encoding and decoding 6%, and no other
+function of the library above 1%. Nothing was changed for it.
