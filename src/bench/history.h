@@ -70,7 +70,8 @@ struct Operation {
   bool is_redirected = false;            // A read at North that the primary answered.
   std::uint32_t follower_index = 0;      // Among the followers of one dataset at one site.
   WallTime due_time{};                   // Of a write.
-  std::vector<WallTime> progress_times;  // When bytes of a write became durable.
+  WallTime close_time{};                 // When the close of a write was called, if that is known.
+  std::vector<WallTime> progress_times;  // When bytes of a write were stored on chunk servers.
   std::vector<ListedFile> entries;
   std::optional<StatusSample> status;
 

@@ -43,6 +43,7 @@ Json encode_operation(const Operation& operation) {
   if (operation.is_redirected) json["redirected"] = true;
   if (operation.follower_index != 0) json["follower"] = operation.follower_index;
   if (operation.due_time != WallTime{}) json["due_ns"] = to_unix_nanoseconds(operation.due_time);
+  if (operation.close_time != WallTime{}) json["close_ns"] = to_unix_nanoseconds(operation.close_time);
   for (const WallTime time : operation.progress_times) json["progress_ns"].push_back(to_unix_nanoseconds(time));
   for (const ListedFile& entry : operation.entries) json["entries"].push_back(encode_file(entry.path, entry.file));
   if (operation.status) json["status"] = *operation.status;
@@ -78,7 +79,8 @@ Operation decode_operation(const Json& json) {
                       .is_final = json.value("final", false),
                       .is_redirected = json.value("redirected", false),
                       .follower_index = json.value("follower", 0U),
-                      .due_time = decode_time(json.value("due_ns", Json(0)))};
+                      .due_time = decode_time(json.value("due_ns", Json(0))),
+                      .close_time = decode_time(json.value("close_ns", Json(0)))};
   if (operation.kind != OperationKind::kStatus && !validate_path(operation.path).is_ok()) {
     throw std::invalid_argument("invalid path " + operation.path);
   }

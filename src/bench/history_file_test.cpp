@@ -27,6 +27,7 @@ TEST_F(HistoryFileTest, RoundTripsEveryField) {
                         .is_redirected = true,
                         .follower_index = 3,
                         .due_time = WallTime(4ns),
+                        .close_time = WallTime(10ns),
                         .progress_times = {WallTime(5ns)},
                         .entries = {{"/a/b/c/d", {6, 7, 8}}},
                         .status = StatusSample{.admission = "throttled", .backlog_bytes = 9}};
@@ -37,9 +38,9 @@ TEST_F(HistoryFileTest, RoundTripsEveryField) {
   const auto get_fields = [](const Operation& operation) {
     return std::tuple(operation.kind, operation.site, operation.path, operation.begin_time, operation.end_time,
                       operation.error.value().code, operation.error.value().message, operation.file, operation.is_final,
-                      operation.is_redirected, operation.follower_index, operation.due_time, operation.progress_times,
-                      operation.entries.at(0).path, operation.entries.at(0).file, operation.status.value().admission,
-                      operation.status.value().backlog_bytes);
+                      operation.is_redirected, operation.follower_index, operation.due_time, operation.close_time,
+                      operation.progress_times, operation.entries.at(0).path, operation.entries.at(0).file,
+                      operation.status.value().admission, operation.status.value().backlog_bytes);
   };
   EXPECT_EQ(get_fields(history->front()), get_fields(saved));
 }

@@ -57,6 +57,7 @@ Task<Result<pb::Entry>> RecordingClient::write_through_library(Operation& operat
     if (computes_checksum) file.checksum = compute_checksum(block, file.checksum);
     CO_RETURN_IF_ERROR(co_await writer->append_data(std::move(block)));
   }
+  operation.close_time = get_time();
   co_return co_await writer->close_file();
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <set>
+#include <span>
 
 #include "bench/dataset_history.h"
 #include "topology/datasets.h"
@@ -40,7 +41,12 @@ std::map<WallTime, Duration> find_stalls(const WriteList& writes) {
   for (const Operation* write : writes) {
     if (write->kind != OperationKind::kWrite) continue;
     changes.push_back({write->due_time, 1, false});
-    for (const WallTime time : write->progress_times) changes.push_back({time, 0, true});
+    // The last row of a file is durable only with its commit. Otherwise new files would hide an unavailable shard.
+    std::span<const WallTime> progress_times = write->progress_times;
+    if (write->close_time != WallTime{} && !progress_times.empty()) {
+      progress_times = progress_times.first(progress_times.size() - 1);
+    }
+    for (const WallTime time : progress_times) changes.push_back({time, 0, true});
     changes.push_back({write->end_time, -1, !write->error});
   }
   // At equal times a start goes first, so that back-to-back failures form one stall.
@@ -64,6 +70,8 @@ WriteStatistics summarize_writes(const WriteList& writes) {
   for (const Operation* write : writes) {
     statistics.offered_bytes += write->file.size;
     if (write->error && statistics.error_count++ == 0) statistics.first_error = write->error;
+    const Duration close_wait = write->end_time - std::max(write->close_time, write->begin_time);
+    statistics.max_close_wait = std::max(statistics.max_close_wait, close_wait);
     if (!write->is_acknowledged_write()) continue;
     statistics.acknowledged_bytes += write->file.size;
     latencies.push_back(write->end_time - write->due_time);

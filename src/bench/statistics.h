@@ -19,6 +19,8 @@ struct WriteStatistics {
   Duration median_latency{};
   Duration p99_latency{};
   Duration max_latency{};
+  // From the call of a close to its return. A front end's close cannot be told from its writes, so they count too.
+  Duration max_close_wait{};
   // The longest interval in which a beamline had a write outstanding and none of its writes made durable progress.
   Duration max_stall{};
 };

@@ -36,6 +36,25 @@ TEST(Statistics, EndsStallAtProgressOfSameBeamlineOnly) {
   EXPECT_EQ(points.at(5).begin_time, WallTime(1005s));
 }
 
+TEST(Statistics, CountsLastRowOfFileOnlyWithItsCommit) {
+  History history = {make_write("a", 0s, 4s), make_write("a", 1600ms, 4s), make_write("a", 3s, 4s)};
+  for (Operation& write : history) {
+    write.close_time = write.due_time + 2ms;
+    write.progress_times = {write.due_time + 5ms};
+  }
+  const WriteStatistics writes = compute_statistics(history).total;
+  EXPECT_EQ(writes.max_stall, 4s);
+  EXPECT_EQ(writes.max_close_wait, 3998ms);
+}
+
+TEST(Statistics, ReportsCloseWaitThatAnotherDatasetHides) {
+  History history = {make_write("a", 0s, 4s), make_write("a", 1s, 1500ms), make_write("a", 2s, 3s)};
+  history[0].close_time = history[0].due_time + 100ms;
+  const WriteStatistics writes = compute_statistics(history).total;
+  EXPECT_EQ(writes.max_stall, 1500ms);
+  EXPECT_EQ(writes.max_close_wait, 3900ms);
+}
+
 TEST(Statistics, SeparatesLatencyWhileThrottled) {
   History history = {make_write("a", 0s, 1s), make_write("a", 4s, 9s), make_write("a", 10s, 12s)};
   history.push_back({.kind = OperationKind::kStatus, .end_time = WallTime(1006s), .status = StatusSample{"throttled"}});

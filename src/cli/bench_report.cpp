@@ -38,6 +38,7 @@ JsonObject describe_writes(const WriteStatistics& writes, Duration duration) {
       .add_number("p99_ms", to_milliseconds(writes.p99_latency))
       .add_number("max_ms", to_milliseconds(writes.max_latency))
       .add_number("max_stall_ms", to_milliseconds(writes.max_stall))
+      .add_number("max_close_wait_ms", to_milliseconds(writes.max_close_wait))
       .add_number("error_count", writes.error_count);
 }
 
@@ -55,6 +56,7 @@ Report make_write_report(const HistoryStatistics& statistics) {
                      fmt::format("p50 {:.1f} ms, p99 {:.1f} ms", to_milliseconds(writes.median_latency),
                                  to_milliseconds(writes.p99_latency)));
   append_report_line(report.text, "Longest stall", fmt::format("{:.1f} ms", to_milliseconds(writes.max_stall)));
+  append_report_line(report.text, "Longest close", fmt::format("{:.1f} ms", to_milliseconds(writes.max_close_wait)));
   append_report_line(report.text, "Write errors", std::to_string(writes.error_count));
   if (writes.first_error) {
     report.json.add_string("first_error", writes.first_error->message);
@@ -65,17 +67,17 @@ Report make_write_report(const HistoryStatistics& statistics) {
 
 void add_beamline_table(Report& report, const HistoryStatistics& statistics) {
   std::vector<JsonObject> rows;
-  report.text += fmt::format("\n\n{:<10}{:>12}{:>10}{:>10}{:>10}{:>10}{:>10}", "Beamline", "Rate", "Files", "Schedule",
-                             "p50 ms", "p99 ms", "Stall ms");
+  report.text += fmt::format("\n\n{:<10}{:>12}{:>10}{:>10}{:>10}{:>10}{:>10}{:>10}", "Beamline", "Rate", "Files",
+                             "Schedule", "p50 ms", "p99 ms", "Stall ms", "Close ms");
   for (const auto& [name, writes] : statistics.beamlines) {
     rows.push_back(describe_writes(writes, statistics.write_duration)
                        .add_string("name", name)
                        .add_number("schedule_fraction", get_schedule_fraction(writes)));
-    report.text +=
-        fmt::format("\n{:<10}{:>12}{:>10}{:>9.1f}%{:>10.1f}{:>10.1f}{:>10.1f}", escape_control_characters(name),
-                    format_rate(writes.acknowledged_bytes, statistics.write_duration), writes.acknowledged_count,
-                    100 * get_schedule_fraction(writes), to_milliseconds(writes.median_latency),
-                    to_milliseconds(writes.p99_latency), to_milliseconds(writes.max_stall));
+    report.text += fmt::format(
+        "\n{:<10}{:>12}{:>10}{:>9.1f}%{:>10.1f}{:>10.1f}{:>10.1f}{:>10.1f}", escape_control_characters(name),
+        format_rate(writes.acknowledged_bytes, statistics.write_duration), writes.acknowledged_count,
+        100 * get_schedule_fraction(writes), to_milliseconds(writes.median_latency),
+        to_milliseconds(writes.p99_latency), to_milliseconds(writes.max_stall), to_milliseconds(writes.max_close_wait));
   }
   report.json.add_array("beamlines", rows);
 }
