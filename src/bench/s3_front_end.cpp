@@ -38,7 +38,8 @@ s3::GatewayClientOptions make_gateway_options(const Client& client, const Client
   s3::GatewayClientOptions gateway{
       .credentials = options.credentials,
       .connect_options = {std::move(ca_certificate), kSilenceFactor * view.get_failure_timeout()},
-      .operation_timeout = options.operation_timeout};
+      .operation_timeout = options.operation_timeout,
+      .probe_timeout = view.get_failure_timeout() / 2};
   std::vector<std::string>& endpoints = gateway.endpoints;
   for (const pb::ServerInfo& server : view.get_map().servers()) {
     if (!server.s3_endpoint().empty()) endpoints.push_back(server.s3_endpoint());

@@ -38,8 +38,9 @@ GatewayConnection::GatewayConnection(EventLoop& loop, GatewayClientOptions optio
     : loop_(loop), options_(std::move(options)), endpoints_(std::move(endpoints)) {}
 
 Task<Result<GatewayResponse>> GatewayConnection::send_request(GatewayRequest request, Deadline deadline) {
+  const bool is_probed = options_.probe_timeout != Duration{} && endpoints_.size() > 1;
   while (true) {
-    Result<GatewayResponse> response = co_await send_once(request);
+    Result<GatewayResponse> response = co_await (is_probed ? send_until_silent(request) : send_once(request));
     if (response.is_ok() || !is_transient(response.get_error().code) || !co_await prepare_retry(deadline)) {
       co_return response;
     }
@@ -53,6 +54,40 @@ Task<bool> GatewayConnection::prepare_retry(Deadline deadline) {
   co_await get_clock().sleep_for(kRetryDelay);
   endpoint_index_ = std::max(endpoint_index_, next_index);
   co_return true;
+}
+
+// A request may wait for long at a working gateway, so only an unanswered probe ends it.
+Task<Result<GatewayResponse>> GatewayConnection::send_until_silent(const GatewayRequest& request) {
+  Clock& clock = get_clock();
+  const std::size_t endpoint_index = endpoint_index_;
+  std::optional<Result<GatewayResponse>> response;
+  Condition finished;
+  TaskGroup tasks;
+  tasks.spawn_task([&]() -> Task<void> {
+    response.emplace(co_await send_once(request));
+    finished.notify_all();
+  });
+  for (Duration interval = options_.probe_timeout; !response; interval = options_.probe_timeout / 4) {
+    if (co_await clock.wait_for_notification(finished, clock.get_deadline(interval)) || response) continue;
+    if (endpoint_index < silent_end_index_) {
+      co_return make_error(ErrorCode::kTimeout, "{} does not answer",
+                           endpoints_[endpoint_index % endpoints_.size()].authority);
+    }
+    if (endpoint_index == endpoint_index_ && clock.get_time() >= next_probe_time_) {
+      next_probe_time_ = clock.get_deadline(2 * options_.probe_timeout);
+      tasks.spawn_task(probe_endpoint());
+    }
+  }
+  next_probe_time_ = clock.get_deadline(options_.probe_timeout);
+  co_return std::move(*response);
+}
+
+Task<void> GatewayConnection::probe_endpoint() {
+  const std::size_t endpoint_index = endpoint_index_;
+  const GatewayRequest request{.target = {"/", {{kSettingsParameter, ""}}}};
+  const Result<GatewayResponse> response =
+      co_await run_with_deadline(get_clock(), get_clock().get_deadline(options_.probe_timeout), send_once(request));
+  if (response.has_error(ErrorCode::kTimeout)) silent_end_index_ = std::max(silent_end_index_, endpoint_index + 1);
 }
 
 Task<Result<GatewayResponse>> GatewayConnection::send_once(const GatewayRequest& request) {

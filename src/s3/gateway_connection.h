@@ -12,6 +12,9 @@ struct GatewayClientOptions {
   Credentials credentials;
   http::ConnectOptions connect_options;
   Duration operation_timeout = 60s;  // How long an operation retries without progress.
+  // A gateway that has sent no response for this long is probed, and its requests go to the next endpoint if the probe
+  // takes as long again. 0: never, which suits a slow or distant link.
+  Duration probe_timeout{};
 };
 
 struct GatewayRequest {
@@ -49,6 +52,8 @@ class GatewayConnection {
  private:
   GatewayConnection(EventLoop& loop, GatewayClientOptions options, std::vector<http::Url> endpoints);
 
+  Task<Result<GatewayResponse>> send_until_silent(const GatewayRequest& request);
+  Task<void> probe_endpoint();
   Task<Result<GatewayResponse>> send_once(const GatewayRequest& request);
   Task<Result<GatewayResponse>> exchange_headers(http::Url url, http::Request request, Buffer body);
 
@@ -56,6 +61,8 @@ class GatewayConnection {
   GatewayClientOptions options_;
   std::vector<http::Url> endpoints_;
   std::size_t endpoint_index_ = 0;
+  std::size_t silent_end_index_ = 0;  // Requests sent at a lower endpoint_index_ are abandoned once they are overdue.
+  TimePoint next_probe_time_;
   std::multimap<std::string, std::unique_ptr<http::Connection>> idle_connections_;  // By authority.
 };
 
