@@ -134,6 +134,7 @@ JsonObject describe_server(const pb::ServerStatus& server) {
   json.add_string("name", server.name())
       .add_string("state", get_state_name(server))
       .add_string("mode", get_mode_name(server.mode()))
+      .add_boolean("slow", server.is_slow())
       .add_boolean("state_directory_full", server.load().is_state_directory_full())
       .add_number("set_aside_store_count", server.load().set_aside_store_count())
       .add_number("store_damage_count", server.load().store_damage_count())
@@ -200,6 +201,7 @@ void append_health(std::string& text, const pb::SiteStatus& status) {
   for (const pb::ServerStatus& server : status.servers()) {
     if (server.state() != pb::SERVER_STATE_UP)
       append_report_line(text, "", server.name() + " is " + get_state_name(server));
+    if (server.is_slow()) append_report_line(text, "", server.name() + " is slow, so writes avoid it");
   }
   append_report_line(text, "Devices",
                      fmt::format("{} failed, {} slow", status.failed_device_count(), status.slow_device_count()));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <vector>
 
@@ -27,11 +28,14 @@ class ChunkServerHealth {
     return found != suspicion_times_.end() && found->second >= earliest_time &&
            now < found->second + suspicion_duration_;
   }
+  // The most recent first.
   std::vector<ServerId> list_suspects(TimePoint now) const {
     std::vector<ServerId> suspects;
     for (const auto& [server_id, time] : suspicion_times_) {
       if (now < time + suspicion_duration_) suspects.push_back(server_id);
     }
+    std::ranges::sort(suspects, std::greater{},
+                      [&](ServerId server_id) { return std::pair(suspicion_times_.at(server_id), server_id); });
     return suspects;
   }
 

@@ -10,7 +10,8 @@ constexpr Duration kStallLogInterval = 200ms;
 
 }  // namespace
 
-RowStore::RowStore(SiteConnection& site) : site_(site), health_(10 * site.get_view().get_failure_timeout()) {}
+RowStore::RowStore(SiteConnection& site)
+    : site_(site), health_(10 * site.get_view().get_failure_timeout()), rewrite_policy_(site.get_view()) {}
 
 RowStore::~RowStore() = default;
 
@@ -73,8 +74,9 @@ Task<Result<std::shared_ptr<SegmentWriter>>> RowStore::open_segment(pb::OpenSegm
                                      [this, dataset_path](const std::shared_ptr<PendingRow>& row, const Error& error) {
                                        get_dataset_writer(dataset_path).retry_row(row, error);
                                      }};
-  auto segment = std::make_shared<SegmentWriter>(site_, health_, request, std::move(*response.mutable_location()),
-                                                 request_time, std::move(callbacks));
+  auto segment =
+      std::make_shared<SegmentWriter>(site_, health_, rewrite_policy_, request, std::move(*response.mutable_location()),
+                                      request_time, std::move(callbacks));
   segment_tasks_.spawn_task([segment] { return segment->run_until_released(); });
   co_return segment;
 }

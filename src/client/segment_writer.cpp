@@ -33,10 +33,12 @@ struct SegmentWriter::Append {
   Condition changed;
 };
 
-SegmentWriter::SegmentWriter(SiteConnection& site, ChunkServerHealth& health, const pb::OpenSegment::Request& request,
-                             pb::SegmentLocation location, TimePoint request_time, Callbacks callbacks)
+SegmentWriter::SegmentWriter(SiteConnection& site, ChunkServerHealth& health, RewritePolicy& rewrite_policy,
+                             const pb::OpenSegment::Request& request, pb::SegmentLocation location,
+                             TimePoint request_time, Callbacks callbacks)
     : site_(site),
       health_(health),
+      rewrite_policy_(rewrite_policy),
       location_(std::move(location)),
       request_time_(request_time),
       callbacks_(std::move(callbacks)),
@@ -162,6 +164,7 @@ Task<void> SegmentWriter::send_chunk_append(Append& append, std::uint32_t chunk_
   const TimePoint now = site_.get_clock().get_time();
   if (reply.is_ok()) {
     health_.record_response(server_id, now);
+    if (append.median_time) rewrite_policy_.record_lag(server_id, now - *append.median_time, now);
     last_acknowledgement_time_ = now;
     chunk.is_acknowledged = true;
     ++append.acknowledged_count;
@@ -179,23 +182,31 @@ Task<void> SegmentWriter::send_chunk_append(Append& append, std::uint32_t chunk_
   if (append.is_finished()) append.changed.notify_all();
 }
 
-// A server is a straggler only relative to the others of its segment, so uniform overload causes no rewrites. The
-// timeout also grows with the number of suspects and of earlier attempts, which bounds rewrites under uneven overload.
 Deadline SegmentWriter::get_straggler_deadline(const Append& append) const {
-  const ClusterView& view = site_.get_view();
+  const Duration failure_timeout = site_.get_view().get_failure_timeout();
   const int backoff_factor = 1 << std::min(append.failure_count / 2, 4U);
   if (!append.median_time) {
-    return std::max(append.send_time, last_acknowledgement_time_) + 10 * backoff_factor * view.get_failure_timeout();
+    const TimePoint progress_time = std::max(append.send_time, last_acknowledgement_time_);
+    // A minority that has answered quickly shows a partition, and not an overload.
+    const Duration timeout = append.acknowledged_count == 0 ? 10 * failure_timeout
+                                                            : std::clamp(10 * (progress_time - append.send_time),
+                                                                         failure_timeout, 10 * failure_timeout);
+    return progress_time + backoff_factor * timeout;
   }
-  const auto suspect_count = std::ranges::count_if(health_.list_suspects(site_.get_clock().get_time()),
-                                                   [&](ServerId server_id) { return !view.is_server_down(server_id); });
-  const Duration timeout = std::max(view.get_failure_timeout() * 3 / 4, 3 * (*append.median_time - append.send_time)) *
-                           backoff_factor * std::max<std::int64_t>(1, suspect_count - 1);
-  // A server that still acknowledges other appends gets twice as long.
-  Deadline deadline = *append.median_time + 2 * timeout;
+  const TimePoint now = site_.get_clock().get_time();
+  if (const Deadline earliest = *append.median_time + rewrite_policy_.get_min_timeout(); now < earliest)
+    return earliest;
+  RewritePolicy::Stragglers stragglers{.median_latency = *append.median_time - append.send_time};
   for (std::uint32_t index = 0; index < append.chunks.size(); ++index) {
     if (append.chunks[index].is_acknowledged) continue;
-    deadline = std::min(deadline, health_.get_silence_start(get_server_id(index), *append.median_time) + timeout);
+    stragglers.server_ids.insert(get_server_id(index));
+    stragglers.has_suspect |= health_.is_suspect(get_server_id(index), now, request_time_);
+  }
+  const Duration timeout = backoff_factor * rewrite_policy_.get_timeout(stragglers, now);
+  // A server that still acknowledges other appends gets twice as long.
+  Deadline deadline = *append.median_time + 2 * timeout;
+  for (const ServerId server_id : stragglers.server_ids) {
+    deadline = std::min(deadline, health_.get_silence_start(server_id, *append.median_time) + timeout);
   }
   return deadline;
 }
@@ -206,7 +217,9 @@ Task<void> SegmentWriter::wait_for_acknowledgements(Append& append) {
   while (!append.is_finished()) {
     const Deadline deadline = get_straggler_deadline(append);
     if (clock.get_time() < deadline) {
-      co_await clock.wait_for_notification(append.changed, deadline);
+      // The deadline can also move closer, and single acknowledgements do not notify.
+      const Deadline review_time = clock.get_deadline(site_.get_view().get_failure_timeout() / 2);
+      co_await clock.wait_for_notification(append.changed, std::min(deadline, review_time));
       continue;
     }
     // If this process was descheduled, the acknowledgements are waiting in its sockets.
@@ -218,9 +231,12 @@ Task<void> SegmentWriter::wait_for_acknowledgements(Append& append) {
   std::string server_names;
   for (std::uint32_t index = 0; index < append.chunks.size(); ++index) {
     if (append.chunks[index].is_acknowledged) continue;
-    health_.suspect_server(get_server_id(index), clock.get_time());
+    const TimePoint now = clock.get_time();
+    health_.suspect_server(get_server_id(index), now);
+    if (append.median_time) rewrite_policy_.record_lag(get_server_id(index), now - *append.median_time, now);
     server_names += " " + site_.get_server_name(get_server_id(index));
   }
+  rewrite_policy_.record_timeout(append.length, clock.get_time());
   fail_append(append, make_error(ErrorCode::kTimeout, "append not acknowledged after {:.3f} s by{}",
                                  to_seconds(clock.get_time() - append.send_time), server_names));
   while (!append.is_finished()) co_await append.changed.wait();
@@ -240,6 +256,7 @@ void SegmentWriter::fail_append(const Append& append, const Error& error) {
 
 void SegmentWriter::complete_append(const Append& append) {
   acknowledged_length_ = std::max(acknowledged_length_, append.offset + append.length);
+  rewrite_policy_.record_acknowledgement(append.length);
   if (is_sealed_) return fail_append(append, {ErrorCode::kSealed, "the segment was sealed before the commit"});
   for (const auto& [weak_row, chunk_offset] : append.rows) {
     const std::shared_ptr<PendingRow> row = weak_row.lock();

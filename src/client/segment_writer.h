@@ -6,6 +6,7 @@
 
 #include "base/semaphore.h"
 #include "client/chunk_server_health.h"
+#include "client/rewrite_policy.h"
 #include "client/site_connection.h"
 #include "erasure/row_layout.h"
 
@@ -55,8 +56,9 @@ class SegmentWriter : public std::enable_shared_from_this<SegmentWriter> {
     std::function<void(const std::shared_ptr<PendingRow>&, const Error&)> on_row_failure;
   };
 
-  SegmentWriter(SiteConnection& site, ChunkServerHealth& health, const pb::OpenSegment::Request& request,
-                pb::SegmentLocation location, TimePoint request_time, Callbacks callbacks);
+  SegmentWriter(SiteConnection& site, ChunkServerHealth& health, RewritePolicy& rewrite_policy,
+                const pb::OpenSegment::Request& request, pb::SegmentLocation location, TimePoint request_time,
+                Callbacks callbacks);
 
   std::uint64_t get_segment_id() const { return location_.segment().segment_id(); }
   const pb::Capability& get_capability() const { return location_.capability(); }
@@ -101,6 +103,7 @@ class SegmentWriter : public std::enable_shared_from_this<SegmentWriter> {
 
   SiteConnection& site_;
   ChunkServerHealth& health_;
+  RewritePolicy& rewrite_policy_;
   pb::ReleaseSegment::Request release_request_;
   pb::SegmentLocation location_;
   TimePoint request_time_;

@@ -215,9 +215,11 @@ Task<Result<bool>> SiteManager::check_beamline_exists(std::string beamline_name)
 
 void SiteManager::log_server_changes() {
   for (const pb::ServerInfo& server : context_.view.get_map().servers()) {
-    const auto [entry, is_first] = logged_states_.try_emplace(ServerId{server.server_id()}, server.state());
-    if (std::exchange(entry->second, server.state()) == server.state()) continue;
-    log_info("server {} has state {}", server.name(), pb::ServerState_Name(server.state()));
+    const std::pair state(server.state(), server.is_slow());
+    const auto [entry, is_first] = logged_states_.try_emplace(ServerId{server.server_id()}, state);
+    if (std::exchange(entry->second, state) == state) continue;
+    log_info("server {} has state {}{}", server.name(), pb::ServerState_Name(server.state()),
+             server.is_slow() ? " and is slow" : "");
   }
 }
 

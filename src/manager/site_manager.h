@@ -59,7 +59,7 @@ class SiteManager final : public ActiveManager {
   SiteState state_;
   TimePoint coordinator_response_time_;
   std::uint64_t newest_reported_map_version_ = 0;
-  std::map<ServerId, pb::ServerState> logged_states_;
+  std::map<ServerId, std::pair<pb::ServerState, bool>> logged_states_;  // With is_slow.
   std::vector<std::function<void(pb::SiteStatus&)>> status_sources_;
   std::vector<StatusRequest> status_requests_;
   Condition status_requested_;

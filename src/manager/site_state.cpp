@@ -46,6 +46,9 @@ SiteState::SiteState(const ClusterView& view, ServerId predecessor_id, TimePoint
   if (const pb::ServerInfo* predecessor = view.find_server(predecessor_id)) {
     health_.add_server(predecessor_id, predecessor->state(), now - view.get_failure_timeout());
   }
+  for (const pb::ServerInfo& server : view.get_map().servers()) {
+    if (server.is_slow()) slow_servers_.mark_slow(ServerId{server.server_id()}, now);
+  }
   track_map_changes(now);
 }
 
@@ -207,6 +210,20 @@ void SiteState::update_health(TimePoint now) {
   for (const auto& [server_id, report] : reports_) {
     if (health_.is_silent(server_id, now, view_.get_failure_timeout())) admission_.record_demands(server_id, {}, now);
   }
+  update_slow_servers(now);
+}
+
+void SiteState::update_slow_servers(TimePoint now) {
+  const auto is_slow_flash = [](const pb::DeviceInfo& device) {
+    return device.tier() == pb::TIER_FLASH && device.is_slow() && !device.is_failed();
+  };
+  std::vector<SlownessReport> reports;
+  for (const auto& [server_id, report] : reports_) {
+    if (health_.get_state(server_id) == pb::SERVER_STATE_DOWN) continue;
+    reports.push_back({server_id, std::ranges::any_of(report.device_list.devices(), is_slow_flash)});
+    for (const std::uint32_t id : report.load.slow_peer_ids()) reports.back().slow_peers.push_back(ServerId{id});
+  }
+  slow_servers_.update_servers(reports, now, view_.get_failure_timeout());
 }
 
 void SiteState::update_admission(TimePoint now) {
@@ -250,7 +267,8 @@ bool SiteState::is_entry_current(const pb::ServerInfo& server) const {
   const ServerId server_id{server.server_id()};
   // A new manager may have started from an older map than the stored one.
   if (!map_entries_.contains(server_id) || !health_.has_decided_state(server_id)) return true;
-  if (server.state() != health_.get_state(server_id)) return false;
+  if (server.state() != health_.get_state(server_id) || server.is_slow() != slow_servers_.is_slow(server_id))
+    return false;
   const auto report = reports_.find(server_id);
   if (report == reports_.end()) return true;
   const auto& reported_devices = report->second.device_list.devices();
@@ -275,6 +293,7 @@ void SiteState::apply_server_changes(pb::ClusterMap& map) const {
   for (pb::ServerInfo& server : *map.mutable_servers()) {
     if (is_entry_current(server)) continue;
     server.set_state(health_.get_state(ServerId{server.server_id()}));
+    server.set_is_slow(slow_servers_.is_slow(ServerId{server.server_id()}));
     const auto report = reports_.find(ServerId{server.server_id()});
     if (report == reports_.end()) continue;
     server.set_incarnation(report->second.incarnation);

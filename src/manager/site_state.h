@@ -7,6 +7,7 @@
 #include "chunkstore/chunk_store.h"
 #include "manager/admission/admission_controller.h"
 #include "manager/health_tracker.h"
+#include "manager/slow_server_tracker.h"
 #include "topology/cluster_view.h"
 
 namespace paldera {
@@ -70,6 +71,7 @@ class SiteState {
   };
 
   void track_map_changes(TimePoint now);
+  void update_slow_servers(TimePoint now);
   void record_devices(const pb::SendHeartbeat::Request& request, ServerReport& report);
   void add_updates(const pb::SendHeartbeat::Request& request, pb::SendHeartbeat::Response& response, TimePoint now);
   void add_map(std::uint64_t known_version, pb::SendHeartbeat::Response& response) const;
@@ -85,6 +87,7 @@ class SiteState {
   TimePoint start_time_;
   bool is_warmed_up_ = false;
   HealthTracker health_;
+  SlowServerTracker slow_servers_;
   AdmissionController admission_;
   TimePoint update_ready_time_{};  // When the updates sent so far would have left at their permitted rate.
   TimePoint admission_update_time_{};

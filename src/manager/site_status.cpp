@@ -28,6 +28,7 @@ void SiteState::fill_server_status(pb::SiteStatus& status, bool includes_devices
     server.set_server_id(info.server_id());
     server.set_name(info.name());
     server.set_mode(info.mode());
+    server.set_is_slow(info.is_slow());
     server.set_maintenance_end_unix_ns(info.maintenance_end_unix_ns());
     const Duration down_duration = health_.get_down_duration(server_id, now);
     // The map lags behind the health only while the coordinator is unavailable.

@@ -126,7 +126,8 @@ Task<void> MetadataHost::refresh_report() {
 Task<void> MetadataHost::fetch_report() {
   report_ = co_await to_metadata_loop_.call_function([this] {
     MetadataService& metadata = *services_->metadata;
-    return Report{metadata.get_shard_summaries(), metadata.get_shard_host().get_store_health()};
+    const ShardHost& host = metadata.get_shard_host();
+    return Report{metadata.get_shard_summaries(), host.get_store_health(), host.list_slow_peers()};
   });
   report_request_time_.reset();
   report_arrived_.notify_all();

@@ -26,6 +26,7 @@ class MetadataHost {
   struct Report {
     std::vector<pb::ShardSummary> shard_summaries;
     StoreHealth store_health;
+    std::vector<ServerId> slow_peers;
   };
 
   explicit MetadataHost(const Dependencies& dependencies);

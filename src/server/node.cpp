@@ -89,6 +89,7 @@ class NodeImpl final : public Node {
     const StoreHealth& health = metadata_host_->get_report().store_health;
     load.set_set_aside_store_count(static_cast<std::uint32_t>(health.set_aside_store_count));
     load.set_store_damage_count(health.damage_count);
+    for (const ServerId peer_id : metadata_host_->get_report().slow_peers) load.add_slow_peer_ids(to_integer(peer_id));
   }
 
   Task<void> track_map_changes() {

@@ -16,7 +16,7 @@ namespace {
 // In failure timeouts.
 constexpr int kHandoverInterval = 20;
 constexpr int kChunkRepairGrace = 2;
-// Bounds the takeovers if no other server can take a log chunk, or if its server has an older map.
+// Bounds the takeovers under one map if no other server can take a log chunk, or if its server has an older map.
 constexpr int kLogMoveInterval = 4;
 
 std::set<ChunkId> list_chunk_ids(const pb::ShardLogRecord& record) {
@@ -155,13 +155,13 @@ bool LeaderRole::needs_new_segment() const {
   if (writer_->get_segment_failure() || writer_->get_segment_flash_bytes() >= host_.log_limits.segment_bytes) {
     return true;
   }
-  // A leader that is not active hands the shard over instead, and its successor opens a log segment anyway.
+  // A leader that is not preferred hands the shard over instead, and its successor opens a log segment anyway.
   const ClusterView& view = host_.server.view;
-  if (host_.clock.get_time() < next_log_move_time_ || !view.is_server_active(host_.server.server_id)) return false;
+  if (host_.clock.get_time() < next_log_move_time_ || !view.is_server_preferred(host_.server.server_id)) return false;
   const LogChunks& chunks = record_.chain().rbegin()->chunks();
   return can_spread_log_chunks(host_, chunks) || std::ranges::any_of(chunks, [&](const pb::LogChunk& chunk) {
            const ServerId server_id{chunk.server_id()};
-           return !view.is_server_active(server_id) ||
+           return !view.is_server_preferred(server_id) ||
                   view.is_device_evacuating(server_id, DeviceId{chunk.device_id()});
          });
 }
@@ -291,6 +291,8 @@ Task<Status> LeaderRole::repair_closed_segment(int segment_index) {
 }
 
 void LeaderRole::check_health() {
+  const std::uint64_t map_version = host_.server.view.get_map().version();
+  if (std::exchange(map_version_, map_version) != map_version) next_log_move_time_ = {};
   if (planner_.update_home_servers()) update_peers();
   planner_.update_health();
   // A leader is never removed from the replica set, so it hands the shard over first.

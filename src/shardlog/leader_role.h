@@ -64,6 +64,7 @@ class LeaderRole {
   TimePoint next_handover_time_{};
   TimePoint next_repair_time_{};
   TimePoint next_log_move_time_{};
+  std::uint64_t map_version_ = 0;
   std::set<ChunkId> damaged_chunks_;
   std::uint32_t last_generation_ = 0;
   Trigger maintenance_trigger_;

@@ -39,6 +39,7 @@ Task<Result<std::vector<T>>> run_hedged(HostContext& host, std::size_t needed_co
     return true;
   };
 
+  std::size_t hedge_count = 0;
   Duration hedge_delay = host.peers.get_tick_interval();
   Deadline hedge_time = host.clock.get_deadline(hedge_delay);
   while (values.size() < needed_count) {
@@ -46,7 +47,8 @@ Task<Result<std::vector<T>>> run_hedged(HostContext& host, std::size_t needed_co
       if (!add_attempt()) co_return last_error;
     }
     if (co_await host.clock.wait_for_notification(finished, hedge_time)) continue;
-    for (std::size_t count = std::min<std::size_t>(needed_count - values.size(), 2); count > 0; --count) add_attempt();
+    // After a split of the site, half of the further attempts go unanswered too.
+    for (std::size_t count = ++hedge_count * (needed_count - values.size()); count > 0; --count) add_attempt();
     hedge_time = host.clock.get_deadline(hedge_delay *= 2);
   }
   co_return values;
@@ -72,7 +74,8 @@ std::optional<ServerId> choose_next_server(HostContext& host, const ChunkCreatio
   const ClusterView& view = host.server.view;
   std::vector<ServerId> candidates = creation.preferred_servers;
   std::erase_if(candidates, [&](ServerId server_id) {
-    return host.peers.is_avoided(server_id) || !view.is_server_active(server_id) || tried_servers.contains(server_id);
+    return host.peers.is_avoided(server_id) || !view.is_server_preferred(server_id) ||
+           tried_servers.contains(server_id);
   });
   Spread spread(view.get_domains(), view.get_domains().get_copy_limits(), creation.member_servers);
   if (std::ranges::all_of(candidates, [&](ServerId server_id) { return spread.get_crowding(server_id) > 0; })) {
@@ -83,7 +86,7 @@ std::optional<ServerId> choose_next_server(HostContext& host, const ChunkCreatio
                                    .avoided_servers = host.peers.get_avoided_servers()};
     const auto servers = choose_servers(view, request, host.server.runtime.random);
     if (servers.is_ok() &&
-        (candidates.empty() || (!view.is_server_down(servers->front()) && view.is_server_active(servers->front()) &&
+        (candidates.empty() || (!view.is_server_down(servers->front()) && view.is_server_preferred(servers->front()) &&
                                 !host.peers.is_avoided(servers->front())))) {
       candidates.push_back(servers->front());
     }

@@ -7,6 +7,8 @@ namespace paldera::shardlog {
 namespace {
 // In failure timeouts: how long a negative observation counts without being renewed.
 constexpr int kObservationLifetime = 20;
+// This many late peers may be a majority, because a server with few shards has only m peers.
+constexpr std::size_t kMaxOutlierCount = 3;
 }  // namespace
 
 bool PeerMonitor::is_tick_late() const { return clock_.get_time() - last_tick_time_ > 3 * get_tick_interval(); }
@@ -24,6 +26,10 @@ bool PeerMonitor::is_outdated(const Peer& peer) const {
   return clock_.get_time() - peer.last_activity_time > kObservationLifetime * view_.get_failure_timeout();
 }
 
+bool PeerMonitor::is_request_late(const Peer& peer) const {
+  return peer.unanswered_since && !peer.has_failed && measure_silence(*peer.unanswered_since) >= get_tick_interval();
+}
+
 void PeerMonitor::record_request(ServerId server_id) {
   Peer& peer = peers_[server_id];
   if (is_outdated(peer)) peer = {.avoided_until = peer.avoided_until};
@@ -33,6 +39,11 @@ void PeerMonitor::record_request(ServerId server_id) {
 
 void PeerMonitor::record_reply(ServerId server_id) {
   Peer& peer = peers_[server_id];
+  if (is_request_late(peer)) {
+    auto& times = late_reply_times_[server_id];
+    std::shift_right(times.begin(), times.end(), 1);
+    times.front() = clock_.get_time();
+  }
   peer = {clock_.get_time(), clock_.get_time(), std::nullopt, false, peer.avoided_until};
 }
 
@@ -64,6 +75,27 @@ std::set<ServerId> PeerMonitor::get_avoided_servers() const {
     if (is_avoided(server_id)) servers.insert(server_id);
   }
   return servers;
+}
+
+std::vector<ServerId> PeerMonitor::list_slow_peers(ServerId own_id) const {
+  const auto is_recent = [&](const std::optional<TimePoint>& time) {
+    return time && clock_.get_time() - *time < kObservationLifetime * view_.get_failure_timeout();
+  };
+  std::vector<ServerId> slow_peers;
+  std::size_t punctual_count = 0;
+  std::size_t late_count = 0;
+  for (const auto& [server_id, peer] : peers_) {
+    if (server_id == own_id || is_outdated(peer)) continue;
+    const auto found = late_reply_times_.find(server_id);
+    const bool was_late = found != late_reply_times_.end() && is_recent(found->second.front());
+    // A peer that is late again right after a late reply has stalled its logs for most of that time.
+    const bool is_late_again =
+        was_late && is_request_late(peer) && *peer.unanswered_since - *found->second.front() < 2 * get_tick_interval();
+    if (is_late_again || (was_late && is_recent(found->second.back()))) slow_peers.push_back(server_id);
+    if (!view_.is_server_slow(server_id)) ++(was_late ? late_count : punctual_count);
+  }
+  if (punctual_count == 0 || late_count > std::max(punctual_count, kMaxOutlierCount)) slow_peers.clear();
+  return slow_peers;
 }
 
 bool PeerMonitor::has_recent_reply(ServerId server_id) const {

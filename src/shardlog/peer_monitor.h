@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "io/clock.h"
 #include "topology/cluster_view.h"
@@ -30,6 +32,9 @@ class PeerMonitor {
   bool is_suspected(ServerId server_id) const;
   bool is_avoided(ServerId server_id) const;
   std::set<ServerId> get_avoided_servers() const;
+  // The peers that have repeatedly taken a tick or more to reply. Empty if most have been late, because the cause is
+  // then this server or the load of the site.
+  std::vector<ServerId> list_slow_peers(ServerId own_id) const;
   bool has_recent_reply(ServerId server_id) const;
   // Zero unless the server is suspected.
   Duration get_failure_duration(ServerId server_id) const;
@@ -44,6 +49,7 @@ class PeerMonitor {
   };
 
   bool is_tick_late() const;
+  bool is_request_late(const Peer& peer) const;
   bool is_outdated(const Peer& peer) const;
 
   Clock& clock_;
@@ -51,6 +57,7 @@ class PeerMonitor {
   TimePoint last_tick_time_;
   TimePoint resume_time_{};
   std::map<ServerId, Peer> peers_;
+  std::map<ServerId, std::array<std::optional<TimePoint>, 3>> late_reply_times_;  // The newest first.
 };
 
 }  // namespace paldera::shardlog

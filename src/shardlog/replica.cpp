@@ -12,7 +12,7 @@ namespace paldera::shardlog {
 namespace {
 
 // In failure timeouts.
-constexpr int kMinorityElectionDelay = 4;
+constexpr int kMinorityElectionDelay = 2;
 constexpr int kFirstStallTimeout = 4;
 constexpr int kEpochTimeout = 4;
 constexpr int kFailedTakeoverBackoff = 2;
@@ -20,6 +20,9 @@ constexpr int kColdStartDelay = 2;
 constexpr int kRefreshInterval = 10;
 constexpr int kUnreadableLogTimeout = 10;
 constexpr int kDamagedSourceBackoff = 2;
+
+// Across a split in halves, none of them answers once in 16 elections.
+constexpr int kWitnessCount = 4;
 
 }  // namespace
 
@@ -211,6 +214,7 @@ Deadline Replica::get_election_time() {
     if (ServerId{server_id} == host_.server.server_id) break;
     if (ServerId{server_id} != tracked_leader_id_) ++rank;
   }
+  if (host_.server.view.is_server_slow(host_.server.server_id)) rank += state_.get_record().replica_ids_size();
   const TimePoint loss_time =
       disconnection_time_.value_or(host_.clock.get_deadline(host_.get_failure_timeout() - get_leader_silence()));
   // When a site starts, its servers come up at different times and all shards call etcd at once.
@@ -254,11 +258,14 @@ Task<bool> Replica::confirm_leader_loss() {
   if (accepts_minority) {
     // Any reply shows that this server is not isolated, even if all other replicas are down.
     const auto& servers = host_.server.view.get_map().servers();
-    const auto index = static_cast<int>(host_.server.runtime.random.generate_below(servers.size()));
-    server_ids.push_back(ServerId{servers[index].server_id()});
+    for (int count = 0; count < kWitnessCount; ++count) {
+      const auto index = static_cast<int>(host_.server.runtime.random.generate_below(servers.size()));
+      server_ids.push_back(ServerId{servers[index].server_id()});
+    }
   }
-  const Statuses statuses =
-      co_await probe_servers(std::move(server_ids), accepts_minority || !has_known_leader_ ? timeout : timeout / 10);
+  // A silence this long may be due to slow connections.
+  const bool needs_long_probe = !has_known_leader_ || get_leader_silence() >= 2 * kMinorityElectionDelay * timeout;
+  const Statuses statuses = co_await probe_servers(std::move(server_ids), needs_long_probe ? timeout : timeout / 10);
   if (state_.get_leader_id() != leader_id || statuses.empty()) co_return false;
 
   // A second candidate helps if the first cannot reach etcd, but only adds load if etcd is slow.

@@ -61,7 +61,7 @@ Duration ReplicaSetPlanner::get_failure_duration(ServerId server_id) const {
 bool ReplicaSetPlanner::is_stable(ServerId server_id) const {
   const Report& report = get_report(server_id);
   return report.is_healthy && !host_.server.view.is_server_down(server_id) &&
-         host_.server.view.is_server_active(server_id) &&
+         host_.server.view.is_server_preferred(server_id) &&
          host_.clock.get_time() - report.change_time >= kStablePeriod * host_.get_failure_timeout();
 }
 
@@ -183,9 +183,9 @@ std::vector<ServerId> ReplicaSetPlanner::plan_replicas(const pb::ShardLogRecord&
 
 std::optional<ServerId> ReplicaSetPlanner::find_preferred_leader(const pb::ShardLogRecord& record) const {
   const ClusterView& view = host_.server.view;
-  if (!view.is_server_active(host_.server.server_id)) {
+  if (!view.is_server_preferred(host_.server.server_id)) {
     for (const ServerId server_id : get_replicas(record)) {
-      if (view.is_server_active(server_id) && is_ready(server_id, record)) return server_id;
+      if (view.is_server_preferred(server_id) && is_ready(server_id, record)) return server_id;
     }
   }
   for (const ServerId server_id : home_servers_) {

@@ -84,6 +84,8 @@ class ReplicaHost final : public ShardHost {
     return {host_.damage_count, host_.store.list_set_aside_stores().size()};
   }
 
+  std::vector<ServerId> list_slow_peers() const override { return host_.peers.list_slow_peers(host_.server.server_id); }
+
  private:
   template <typename Method>
   using Handler = Task<Result<typename Method::Response>> (ReplicaHost::*)(typename Method::Request);

@@ -66,6 +66,8 @@ class ShardHost {
   virtual Result<std::shared_ptr<ShardLeader>> find_leader(ShardId shard_id) = 0;
   virtual std::vector<std::shared_ptr<ShardLeader>> list_leaders() = 0;
   virtual StoreHealth get_store_health() const = 0;
+  // The peers that answer this server's heartbeats much later than its other peers do.
+  virtual std::vector<ServerId> list_slow_peers() const = 0;
 };
 
 }  // namespace paldera

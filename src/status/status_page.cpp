@@ -207,7 +207,8 @@ Html render_server(const pb::ServerStatus& server) {
   if (is_down) state += " for " + format_seconds(server.down_seconds());
   const bool is_active = server.mode() == pb::SERVER_MODE_ACTIVE;
   if (!is_active) state += ", " + format_enum_name(pb::ServerMode_Name(server.mode()), "SERVER_MODE_");
-  const char* running_style = server.state() == pb::SERVER_STATE_UP && is_active ? "" : "warning";
+  if (server.is_slow()) state += ", slow";
+  const char* running_style = server.state() == pb::SERVER_STATE_UP && is_active && !server.is_slow() ? "" : "warning";
   Html devices;
   for (const pb::DeviceStatus& device : server.devices()) devices += render_device(device);
   return format_html(R"(<div class="server {}"><b>{}</b> <span>{}</span><div>{}</div></div>)",

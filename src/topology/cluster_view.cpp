@@ -23,6 +23,11 @@ bool ClusterView::is_server_active(ServerId server_id) const {
   return server != nullptr && server->mode() == pb::SERVER_MODE_ACTIVE;
 }
 
+bool ClusterView::is_server_slow(ServerId server_id) const {
+  const pb::ServerInfo* server = find_server(server_id);
+  return server != nullptr && server->is_slow();
+}
+
 bool ClusterView::is_server_evacuating(ServerId server_id) const {
   const pb::ServerInfo* server = find_server(server_id);
   return server != nullptr && server->mode() == pb::SERVER_MODE_EVACUATING;

@@ -28,6 +28,11 @@ class ClusterView {
   bool is_server_down(ServerId server_id) const;
   // False in maintenance, during an evacuation and for a server that is not in the map.
   bool is_server_active(ServerId server_id) const;
+  bool is_server_slow(ServerId server_id) const;
+  // Whether it should get new chunks and lead shards.
+  bool is_server_preferred(ServerId server_id) const {
+    return is_server_active(server_id) && !is_server_slow(server_id);
+  }
   bool is_server_evacuating(ServerId server_id) const;
   // True if the device or its whole server is.
   bool is_device_evacuating(ServerId server_id, DeviceId device_id) const;

@@ -98,7 +98,7 @@ Result<std::vector<ServerId>> choose_servers(const ClusterView& view, const Plac
                              (!request.uses_reserve && !has_working_device(server, pb::TIER_CAPACITY, true));
     const int rank = 8 * static_cast<int>(server.state() == pb::SERVER_STATE_DOWN) +
                      4 * static_cast<int>(request.avoided_servers.contains(server_id)) +
-                     2 * static_cast<int>(server.mode() == pb::SERVER_MODE_MAINTENANCE) + static_cast<int>(is_impaired);
+                     2 * static_cast<int>(!view.is_server_preferred(server_id)) + static_cast<int>(is_impaired);
     // Weighted sampling without replacement: the smallest exponential variates win.
     const double key = -std::log1p(-random.generate_fraction()) / compute_weight(flash_free, capacity_free);
     const bool is_in_suspect_rack =
@@ -135,7 +135,7 @@ std::optional<ServerId> find_less_crowded_server(const ClusterView& view, const 
     std::erase(request.member_servers, member_id);
     request.excluded_servers = excluded_servers;
     const auto choice = choose_servers(view, request, random);
-    if (!choice.is_ok() || view.is_server_down(choice->front()) || !view.is_server_active(choice->front())) continue;
+    if (!choice.is_ok() || view.is_server_down(choice->front()) || !view.is_server_preferred(choice->front())) continue;
     if (spread.get_crowding(choice->front(), member_id) < crowding) return choice->front();
   }
   return std::nullopt;

@@ -23,9 +23,9 @@ struct PlacementRequest {
 };
 
 // Chooses distinct servers with working flash, in random order, spread over hosts and racks and preferring free space
-// and low load. A server in maintenance is chosen only if there are too few others, and one that is evacuating never.
-// The chunks of a segment never exceed the limit of a host. kFull (naming the tier) or kUnavailable if there are too
-// few.
+// and low load. A server that is slow or in maintenance is chosen only if there are too few others, and one that is
+// evacuating never. The chunks of a segment never exceed the limit of a host. kFull (naming the tier) or kUnavailable
+// if there are too few.
 Result<std::vector<ServerId>> choose_servers(const ClusterView& view, const PlacementRequest& request, Random& random);
 
 // For log copies or shard replicas: a healthy server that would be less crowded in place of one of `member_servers`.

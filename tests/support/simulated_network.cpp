@@ -47,6 +47,7 @@ class SimulatedNetwork::Pipe : public std::enable_shared_from_this<Pipe> {
       link_->transferred_bytes += size;
       arrival += link_->latency;
     }
+    arrival += network_.draw_impairment_delay(source_host_);
     if (++sent_count_ > kHandshakeFrameCount && network_.duplicate_probability_ > 0 &&
         network_.random_.generate_fraction() < network_.duplicate_probability_) {
       in_flight_.push_back({item, 0, arrival + network_.draw_latency()});
@@ -205,7 +206,8 @@ class SimulatedNetwork::HostTransport final : public Transport {
 
   Task<Result<std::unique_ptr<Connection>>> open_connection(std::string address, TlsMaterial tls) override {
     const std::string peer_host = get_host_name(address);
-    const auto route = network_.routes_.find(address);
+    auto route = network_.routes_.find({address, host_name_});
+    if (route == network_.routes_.end()) route = network_.routes_.find({address, {}});
     const auto [forward, backward] =
         route == network_.routes_.end() ? std::pair<SimulatedLink*, SimulatedLink*>() : route->second;
     co_await clock_.sleep_until(network_.set_up_path(host_name_, peer_host) + 2 * network_.draw_latency());
@@ -270,8 +272,9 @@ void SimulatedNetwork::reset_connections(const std::string& host_name) {
   for (const auto& [serial, connection] : connections_) connection->reset_if_on_host(host_name);
 }
 
-void SimulatedNetwork::route_address(const std::string& address, SimulatedLink& forward, SimulatedLink& backward) {
-  routes_[address] = {&forward, &backward};
+void SimulatedNetwork::route_address(const std::string& address, SimulatedLink& forward, SimulatedLink& backward,
+                                     const std::string& source_host) {
+  routes_[{address, source_host}] = {&forward, &backward};
 }
 
 void SimulatedNetwork::set_latency(Duration minimum, Duration jitter) {
@@ -301,6 +304,14 @@ TimePoint SimulatedNetwork::set_up_path(const std::string& source_host, const st
   path.ready_time = std::max(path.ready_time, now);
   path.expiry_time = path.ready_time + host_costs_->path_idle_timeout;
   return path.ready_time;
+}
+
+Duration SimulatedNetwork::draw_impairment_delay(const std::string& host_name) {
+  constexpr Duration kMinRetransmissionTimeout = 200ms;  // Of Linux.
+  const auto found = impairments_.find(host_name);
+  if (found == impairments_.end()) return {};
+  const bool is_lost = random_.generate_fraction() < found->second.loss_probability;
+  return found->second.delay + (is_lost ? kMinRetransmissionTimeout : Duration{});
 }
 
 Duration SimulatedNetwork::draw_latency() {

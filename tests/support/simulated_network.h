@@ -32,6 +32,12 @@ struct HostCosts {
   Duration path_idle_timeout = 30s;
 };
 
+// Affects the frames that a host sends.
+struct HostImpairment {
+  Duration delay{};
+  double loss_probability = 0;  // A lost frame, and those behind it, wait for its retransmission.
+};
+
 // Connections behave like TCP: across a cut, frames wait and arrive in order after it heals.
 class SimulatedNetwork {
  public:
@@ -50,8 +56,11 @@ class SimulatedNetwork {
   // Breaks the host's connections, dropping the frames in flight.
   void reset_connections(const std::string& host_name);
 
-  // Connections to `address` send over `forward` and receive over `backward`. The links must outlive them.
-  void route_address(const std::string& address, SimulatedLink& forward, SimulatedLink& backward);
+  // Connections to `address` send over `forward` and receive over `backward`. The links must outlive them. With a
+  // `source_host`, only that host's connections do.
+  void route_address(const std::string& address, SimulatedLink& forward, SimulatedLink& backward,
+                     const std::string& source_host = {});
+  void set_impairment(const std::string& host_name, HostImpairment impairment) { impairments_[host_name] = impairment; }
   // Each frame takes `minimum` plus a random part of `jitter`.
   void set_latency(Duration minimum, Duration jitter);
   // TCP never delivers a frame twice, but retries do the same to requests; this makes that case common.
@@ -74,6 +83,7 @@ class SimulatedNetwork {
   class HostTransport;
 
   Duration draw_latency();
+  Duration draw_impairment_delay(const std::string& host_name);
   // These queue work and return when it is complete.
   TimePoint process_frame(const std::string& host_name, std::size_t size_bytes);
   TimePoint set_up_path(const std::string& source_host, const std::string& destination_host);
@@ -89,7 +99,9 @@ class SimulatedNetwork {
   std::set<std::pair<std::string, std::string>> blocked_directions_;
   std::set<std::string> isolated_hosts_;
   std::map<std::string, QueueListener*> listeners_;
-  std::map<std::string, std::pair<SimulatedLink*, SimulatedLink*>> routes_;
+  std::map<std::string, HostImpairment> impairments_;
+  // By address and source host.
+  std::map<std::pair<std::string, std::string>, std::pair<SimulatedLink*, SimulatedLink*>> routes_;
   std::uint64_t next_connection_serial_ = 0;
   std::map<std::uint64_t, PipeConnection*> connections_;
 };

@@ -1,5 +1,7 @@
 #include "metadata/service/chunk_messenger.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "proto/chunkstore.pb.h"
 #include "rpc/conversions.h"
@@ -11,54 +13,112 @@ constexpr std::size_t kMaxPushesInProgress = 16384;
 // In failure timeouts. A suspicion lasts long enough for the manager to mark a dead server down.
 constexpr int kPushTimeoutFactor = 10;
 constexpr int kSuspicionFactor = 10;
+constexpr int kSlowServerTimeoutFactor = 3;
 // Full flash drains within milliseconds on a fast site.
 constexpr Duration kFullServerSuspicion = 50ms;
 
 }  // namespace
 
 std::set<ServerId> list_unusable_servers(const ClusterView& view) {
+  const bool can_replace_slow = assess_replacement(view, {}) == ReplacementOutlook::kFaster;
   std::set<ServerId> server_ids;
   for (const pb::ServerInfo& server : view.get_map().servers()) {
-    if (server.state() == pb::SERVER_STATE_DOWN || server.mode() != pb::SERVER_MODE_ACTIVE) {
+    if (server.state() == pb::SERVER_STATE_DOWN || server.mode() != pb::SERVER_MODE_ACTIVE ||
+        (server.is_slow() && can_replace_slow)) {
       server_ids.insert(ServerId{server.server_id()});
     }
   }
   return server_ids;
 }
 
+struct ChunkMessenger::Creation {
+  bool is_finished() const { return pending_servers.empty() || !status.is_ok(); }
+
+  TimePoint start_time;
+  std::size_t chunk_count = 0;
+  std::set<ServerId> pending_servers;
+  // When a third had answered. Half would not be reached across a partition.
+  std::optional<TimePoint> quorum_time;
+  bool has_timed_out = false;
+  Status status;
+  Condition changed;
+};
+
+Deadline ChunkMessenger::get_creation_deadline(const Creation& creation) const {
+  const TimePoint now = context_.runtime.clock.get_time();
+  const Duration failure_timeout = context_.view.get_failure_timeout();
+  const Deadline deadline = creation.start_time + failure_timeout;
+  if (!creation.quorum_time) return deadline;
+  if (const Deadline earliest = *creation.quorum_time + straggler_timeout_.get_min_timeout(); now < earliest) {
+    return earliest;
+  }
+  const std::vector<ServerId> failed = list_failed_servers();
+  const ReplacementOutlook outlook =
+      assess_replacement(context_.view, creation.pending_servers, {failed.begin(), failed.end()});
+  if (outlook == ReplacementOutlook::kNoFaster) return creation.start_time + kSlowServerTimeoutFactor * failure_timeout;
+  if (outlook == ReplacementOutlook::kUncertain) return deadline;
+  const Duration timeout =
+      std::max(straggler_timeout_.get_timeout(now), 3 * (*creation.quorum_time - creation.start_time));
+  return std::min(deadline, *creation.quorum_time + timeout);
+}
+
 Task<Status> ChunkMessenger::create_chunks(pb::Segment segment, bool uses_reserve) {
-  const Promise<Status> outcome;
-  const auto remaining_count = std::make_shared<int>(segment.chunks_size());
+  Clock& clock = context_.runtime.clock;
+  const auto creation = std::make_shared<Creation>(clock.get_time(), segment.chunks_size());
   for (int index = 0; index < segment.chunks_size(); ++index) {
     const ServerId server_id{segment.chunks(index).server_id()};
-    creations_.spawn_task(
-        create_chunk(server_id, get_chunk_id(segment, index), uses_reserve, outcome, remaining_count));
+    creation->pending_servers.insert(server_id);
+    creations_.spawn_task(create_chunk(server_id, get_chunk_id(segment, index), uses_reserve, creation));
   }
-  co_return co_await outcome.take_value();
+  const Duration failure_timeout = context_.view.get_failure_timeout();
+  while (!creation->is_finished() && clock.get_time() < get_creation_deadline(*creation)) {
+    co_await clock.wait_for_notification(creation->changed, get_creation_deadline(*creation));
+  }
+  // If this process was descheduled, the responses are waiting in its sockets.
+  if (!creation->is_finished()) {
+    co_await clock.wait_for_notification(creation->changed, clock.get_deadline(failure_timeout / 50));
+  }
+  if (creation->is_finished()) co_return creation->status;
+  creation->has_timed_out = true;
+  for (const ServerId server_id : creation->pending_servers) {
+    suspicion_ends_[server_id] = clock.get_deadline(kSuspicionFactor * failure_timeout);
+  }
+  co_return make_error(ErrorCode::kTimeout, "creating a chunk on server {}: no response after {:.3f} s",
+                       *creation->pending_servers.begin(), to_seconds(clock.get_time() - creation->start_time));
 }
 
 // Outlives create_chunks(), so that a silent server is suspected even if another one failed first.
 Task<void> ChunkMessenger::create_chunk(ServerId server_id, ChunkId chunk_id, bool uses_reserve,
-                                        Promise<Status> outcome, std::shared_ptr<int> remaining_count) {
+                                        std::shared_ptr<Creation> creation) {
   Clock& clock = context_.runtime.clock;
   const Duration failure_timeout = context_.view.get_failure_timeout();
   pb::CreateChunk::Request request;
   *request.mutable_chunk_id() = to_proto(chunk_id);
   request.set_is_repair(uses_reserve);
-  const auto response = co_await context_.rpc_client.call_method<pb::CreateChunk>(server_id, request,
-                                                                                  clock.get_deadline(failure_timeout));
+  const auto response = co_await context_.rpc_client.call_method<pb::CreateChunk>(
+      server_id, request, clock.get_deadline(kSlowServerTimeoutFactor * failure_timeout));
+  const TimePoint now = clock.get_time();
+  creation->pending_servers.erase(server_id);
   if (response.is_ok()) {
-    suspicion_ends_.erase(server_id);
-    if (--*remaining_count == 0) outcome.set_value({});
+    if (!creation->has_timed_out) suspicion_ends_.erase(server_id);
+    if (creation->quorum_time) straggler_timeout_.record_lag(server_id, now - *creation->quorum_time, now);
+    const bool reaches_quorum =
+        !creation->quorum_time && 3 * creation->pending_servers.size() <= 2 * creation->chunk_count;
+    if (reaches_quorum) creation->quorum_time = now;
+    if (reaches_quorum || creation->is_finished()) creation->changed.notify_all();
     co_return;
   }
   log_debug("creating chunk {} on server {} failed: {}", chunk_id, server_id, response.get_error().message);
   // kSealed and kConflict concern the chunk, whose segment was abandoned meanwhile, and not the server.
-  if (!response.has_error(ErrorCode::kSealed) && !response.has_error(ErrorCode::kConflict)) {
-    suspicion_ends_[server_id] = clock.get_deadline(
-        response.has_error(ErrorCode::kFull) ? kFullServerSuspicion : kSuspicionFactor * failure_timeout);
+  const bool is_suspected = creation->has_timed_out && response.has_error(ErrorCode::kTimeout);
+  if (!is_suspected && !response.has_error(ErrorCode::kSealed) && !response.has_error(ErrorCode::kConflict)) {
+    suspicion_ends_[server_id] =
+        now + (response.has_error(ErrorCode::kFull) ? kFullServerSuspicion : kSuspicionFactor * failure_timeout);
   }
-  outcome.set_value(add_context(response.get_error(), fmt::format("creating a chunk on server {}", server_id)));
+  if (creation->status.is_ok()) {
+    creation->status = add_context(response.get_error(), fmt::format("creating a chunk on server {}", server_id));
+  }
+  creation->changed.notify_all();
 }
 
 template <typename Method>
@@ -90,11 +150,19 @@ void ChunkMessenger::push_effects(const CommandEffects& effects, const std::shar
   }
 }
 
+std::vector<ServerId> ChunkMessenger::list_failed_servers() const {
+  std::vector<ServerId> server_ids;
+  for (const auto& [server_id, end_time] : suspicion_ends_) {
+    if (context_.runtime.clock.get_time() < end_time) server_ids.push_back(server_id);
+  }
+  std::ranges::sort(server_ids, std::greater{},
+                    [&](ServerId server_id) { return std::pair(suspicion_ends_.at(server_id), server_id); });
+  return server_ids;
+}
+
 std::set<ServerId> ChunkMessenger::list_suspected_servers() const {
   std::set<ServerId> server_ids = list_unusable_servers(context_.view);
-  for (const auto& [server_id, end_time] : suspicion_ends_) {
-    if (context_.runtime.clock.get_time() < end_time) server_ids.insert(server_id);
-  }
+  for (const ServerId server_id : list_failed_servers()) server_ids.insert(server_id);
   return server_ids;
 }
 

@@ -2,35 +2,42 @@
 
 #include <map>
 #include <set>
+#include <vector>
 
 #include "metadata/state/shard_update.h"
 #include "shardlog/shard_host.h"
+#include "topology/straggler_timeout.h"
 
 namespace paldera::metadata {
 
-// The servers that are down, in maintenance or evacuating.
+// The servers that are down, in maintenance or evacuating, and the slow ones if enough others remain for a segment.
 std::set<ServerId> list_unusable_servers(const ClusterView& view);
 
 // Calls the chunk servers for all shards that this server leads, and remembers which of them failed recently.
 class ChunkMessenger {
  public:
-  explicit ChunkMessenger(ServerContext context) : context_(context) {}
+  explicit ChunkMessenger(ServerContext context) : context_(context), straggler_timeout_(context.view) {}
 
-  // Creates all chunks in parallel. It returns at the first failure, and within a failure timeout.
+  // Creates all chunks in parallel. It returns at the first failure, or when a server lags behind the others.
   Task<Status> create_chunks(pb::Segment segment, bool uses_reserve);
   // Sends SealChunk and DeleteChunk once, in the background. The servers' reconcilers make up for lost calls.
   void push_effects(const CommandEffects& effects, const std::shared_ptr<ShardLeader>& leader);
   // The servers that failed to create a chunk recently, and those of list_unusable_servers().
   std::set<ServerId> list_suspected_servers() const;
+  // Only the former, the most recent first.
+  std::vector<ServerId> list_failed_servers() const;
 
  private:
+  struct Creation;
+
   template <typename Method>
   void push_request(ServerId server_id, const typename Method::Request& request,
                     const std::shared_ptr<ShardLeader>& leader);
-  Task<void> create_chunk(ServerId server_id, ChunkId chunk_id, bool uses_reserve, Promise<Status> outcome,
-                          std::shared_ptr<int> remaining_count);
+  Task<void> create_chunk(ServerId server_id, ChunkId chunk_id, bool uses_reserve, std::shared_ptr<Creation> creation);
+  Deadline get_creation_deadline(const Creation& creation) const;
 
   ServerContext context_;
+  StragglerTimeout straggler_timeout_;
   std::map<ServerId, TimePoint> suspicion_ends_;
   TaskGroup creations_;
   TaskGroup pushes_;

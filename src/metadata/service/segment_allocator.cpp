@@ -64,6 +64,42 @@ std::set<ServerId> list_suspected_servers(const ShardSession& session, const Chu
   return server_ids;
 }
 
+// The servers that a new segment should avoid, the most likely to be silent first. If there are too few others, those
+// that failed longest ago are used, because they may have recovered.
+std::vector<ServerId> rank_suspects(const ShardSession& session, const ChunkMessenger& messenger,
+                                    const pb::OpenSegment::Request& request) {
+  const ClusterView& view = session.get_context().view;
+  std::vector<ServerId> suspects;
+  std::set<ServerId> ranked_ids;
+  const auto add_suspect = [&](ServerId server_id) {
+    if (view.find_server(server_id) != nullptr && ranked_ids.insert(server_id).second) suspects.push_back(server_id);
+  };
+  const std::set<ServerId> unusable_ids = list_unusable_servers(view);
+  for (const ServerId server_id : unusable_ids) {
+    if (view.is_server_down(server_id)) add_suspect(server_id);
+  }
+  // Slow servers have a fixed order, so that a writer that needs one of them stays with the same one.
+  const auto add_failed_server = [&](ServerId server_id) {
+    if (!view.is_server_slow(server_id)) add_suspect(server_id);
+  };
+  const std::vector<ServerId> failed_ids = messenger.list_failed_servers();
+  // Both lists begin with the most recent failure.
+  const auto add_failures = [&](int index) {
+    if (index < std::ssize(failed_ids)) add_failed_server(failed_ids[index]);
+    if (index < request.excluded_server_ids_size()) add_failed_server(ServerId{request.excluded_server_ids(index)});
+  };
+  add_failures(0);
+  std::ranges::for_each(session.get_leader().list_suspected_peers(), add_failed_server);
+  for (const pb::ServerInfo& server : view.get_map().servers()) {
+    if (server.is_slow()) add_suspect(ServerId{server.server_id()});
+  }
+  for (int index = 1; index < std::ssize(failed_ids) || index < request.excluded_server_ids_size(); ++index) {
+    add_failures(index);
+  }
+  std::ranges::for_each(unusable_ids, add_suspect);
+  return suspects;
+}
+
 // Fails if a server of the segment is in `new_suspects` and not in `old_suspects`.
 Status check_no_new_suspect(const pb::Segment& segment, const std::set<ServerId>& old_suspects,
                             const std::set<ServerId>& new_suspects) {
@@ -203,12 +239,15 @@ Result<std::vector<ServerId>> SegmentAllocator::choose_segment_servers(const Sha
   PlacementRequest placement;
   placement.server_count = session.get_settings().data_chunk_count() + session.get_settings().parity_chunk_count();
   placement.accepts_full_servers = request.is_relocation();
-  placement.excluded_servers = list_suspected_servers(session, messenger_);
-  for (const std::uint32_t id : request.excluded_server_ids()) placement.avoided_servers.insert(ServerId{id});
-  Result<std::vector<ServerId>> server_ids = choose_servers(context.view, placement, context.runtime.random);
-  if (server_ids.is_ok()) return server_ids;
-  placement.avoided_servers = std::exchange(placement.excluded_servers, {});
-  return choose_servers(context.view, placement, context.runtime.random);
+  std::vector<ServerId> suspects = rank_suspects(session, messenger_, request);
+  placement.avoided_servers = {suspects.begin(), suspects.end()};
+  const std::size_t server_count = context.view.get_map().servers_size();
+  suspects.resize(std::min(suspects.size(), server_count - std::min(server_count, placement.server_count)));
+  for (;; suspects.pop_back()) {
+    placement.excluded_servers = {suspects.begin(), suspects.end()};
+    Result<std::vector<ServerId>> server_ids = choose_servers(context.view, placement, context.runtime.random);
+    if (server_ids.is_ok() || suspects.empty()) return server_ids;
+  }
 }
 
 Task<Result<pb::Segment>> SegmentAllocator::assign_segment(ShardSession& session, const CallContext& call,
