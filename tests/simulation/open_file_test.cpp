@@ -114,6 +114,16 @@ TEST_F(ScatteredOverwrites, StoreEachRowOnceMoreAndThenOnlyTiles) {
   EXPECT_LT(to_servers.transferred_bytes, 2 * kWriteCount * kRowBytes / 10);
 }
 
+TEST_F(ScatteredOverwrites, ACloseIncludesTheTilesInFlight) {
+  // The first rows stay in memory, and the later ones become tiles.
+  for (std::size_t index = 0; index < 10; ++index) write_random_bytes(*writer_, expected_, index * kRowBytes + 5, 9);
+  // Afterwards no row is in memory, so the close has nothing else to wait for.
+  ASSERT_TRUE(is_ok(run_task(writer_->save_draft(pb::DRAFT_KIND_ACKNOWLEDGED))));
+  write_random_bytes(*writer_, expected_, 9 * kRowBytes + 50, 9);
+  ASSERT_TRUE(is_ok(run_task(writer_->close_file())));
+  EXPECT_TRUE(has_contents("/b/p/d/f", Buffer::copy_from(expected_)));
+}
+
 TEST_F(ScatteredOverwrites, AreDurableAfterOneSecond) {
   overwrite_blocks(150);
   world_.run_for(1s);
