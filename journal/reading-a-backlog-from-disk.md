@@ -58,5 +58,5 @@ virtual seconds:
 - Seed 1 alone would have hidden the second problem: datasets that hash to one server shared its ten turns.
 - The extra turns then overflowed the primary's caches with 200 datasets, so the bound had to be one for the whole site.
 - 14 datasets under 30% client load reach only 13.2 GB/s. A segment waits for the slowest of ten disks that are 77% busy, and a
-  server's 256 MiB in flight allow no more segments.
+  server's 256 MiB in flight allow no more segments, until [other servers' memory](one-dataset.md#bytes-in-flight-and-large-files) is used.
 - The model has no CPU. One dataset at 1.8 GB/s also needs [other servers to copy it](replication-throughput.md).

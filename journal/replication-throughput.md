@@ -37,5 +37,4 @@ stayed. With the later changes to the write path, two runs on the shared machine
 | Case | Bottleneck |
 |---|---|
 | Large files | The machine is 84% busy at 8.4 CPU s/GB: the primary's ingest, its reads, AES-GCM twice (OpenSSL 3.0 has no VAES code), the WAN emulator's extra hop and North's ingest |
-| One dataset of tiny files | About 7,000 files/s. Its leader applies two mutations for each file, the draft and the event, and spends over 40% of its time on the shard's state |
-| Files above 32 MiB | They are not delegated, so a dataset of them still uses one server |
+| One dataset of tiny files, or of files above 32 MiB | Its leader, at about 7,000 files/s; see [the later work](one-dataset.md) |

@@ -1,0 +1,89 @@
+# One dataset at full rate
+
+## Problem
+
+A dataset has one leader at each site. North's replicated about 7,000 small files/s, copied every file above 32 MiB itself, and
+reached 4.9 GB/s from disk in `backlog_benchmark`, where the links carry 25.
+
+The real clusters below have 7 servers at 2+3 for each site, on a shared 32-core machine at a load average of 27 to 130. Their
+rates are therefore low and uneven, and the CPU time of the leader's thread is the better figure.
+`tools/measure_one_dataset.py closes` and `replication` print both. 40,000 files/s allow the leader 25 µs for each.
+
+## Small files
+
+Each file cost North's leader a draft: a mutation, its stored outcome, and four key changes beside the three of the file itself.
+The location of its segment, which is larger than all its other metadata, was also copied and parsed on every hop.
+
+| Option | Result |
+|---|---|
+| Publish extents without any draft | Not built: the worker's segment can be sealed below them |
+| One sparse draft for a batch, from which each event takes its range | Not built: every extent and its marker would still be written, erased and written again |
+| A draft with only the last extent of each segment | Not built: compaction would take the segment for empty, move that extent and free the others |
+| A reservation: one draft counts a batch's ranges as live, without naming rows | Adopted. Publication checks the extents as a close does, so a lost reservation costs a copy and never a wrong file |
+| A mutation that publishes a run of events | Not built: a command already holds 256 mutations, and the cost was in the keys |
+
+Each response and batch now carries a location once. The changes were not measured apart, except that only this one affects the primary.
+Backlogs of 100,000 to 150,000 files of 2 KiB, with the insert hint of the next section:
+
+| For each file | Before, four runs | After, four runs |
+|---|---|---|
+| North's leader, µs | 100, 102, 104, 109 | 48, 52, 53, 54 |
+| All of North, µs | 427, 440, 467, 473 | 199, 209, 213, 216 |
+| The primary's leader, µs | 34, 34, 34, 36 | 13, 14, 15, 15 |
+| Files/s | 4,600, 6,000, 7,100, 7,800 | 8,500, 11,400, 14,200, 15,700 |
+
+That misses 25 µs. With two sites on one machine, the leader's thread is also a chunk server's. In its profile, applying
+commands is 37%, of which the store is two thirds. The rest is spread over allocation and five passes through protobuf, because the
+replicator reaches its own shard by RPC.
+
+## Closes
+
+Inserting into RocksDB's memtable was the largest item: it searched from the top for each key of a sorted batch.
+`memtable_insert_hint_per_batch` needs `unordered_write`, which is harmless with one writer. A hint for each key prefix was not
+tried, because a range deletion would share it. The leader went from 36.5, 38.9, 36.2 and 29.5 µs to 28.3 and 26.9 µs; only the
+last of each were run back to back, so the gain is between a tenth and a quarter.
+
+At a load average of 27, one dataset closed 38,400 files/s from 2,048 writers, and 20,000 files/s had a p99 of 17 ms (one run of
+3 s each). 50,000 needs 20 µs. The memtable is still 26% of the thread and the digest tree 14%, so writing both on another loop,
+behind an overlay for reads, would give it. Followers apply the same work and would need that too. It was not built.
+
+The two syncs of a close stay in series. If the record went to the log while its cells were in flight, a new leader could not tell
+whether they had arrived. It would need a second record, which is the same sync again, or all k+m chunk servers at every takeover.
+The hop to the leader could overlap with the cells' sync, but the leader would wait for a confirmation that takes that same hop.
+
+## Bytes in flight, and large files
+
+22.5 GB/s times the wait for the slowest of ten disks is several GB, and delegated transfers were charged to the leader's 256 MiB.
+They now use the worker's memory, and a dataset may read 100 segments. A large file is cut into parts, which are concatenated as those of
+a multipart upload. The model gained the real choice of workers. GB/s, in runs of 10 to 30 virtual seconds:
+
+| Step | One dataset | 14 datasets, 30% client load | 200 datasets, 30% client load |
+|---|---|---|---|
+| Before | 4.9 | 13.1 | 23.0 |
+| Workers' memory of 128 MiB, 100 segments | | 20.4 | 18.3 |
+| 256 MiB | 22.8 (20.5 with 64 segments) | 22.7 | 17.2 |
+| A dataset with less than ten turns is still charged to its leader | 25.0 | 22.3 | 23.4 |
+| 24 MiB in flight for each segment instead of 16, seeds 1 to 3 | 25.0, 25.0, 24.9 | 22.7, 22.2, 22.8 | 22.8 |
+
+- The leader's memory had a second job that was not written down: it bounded the read-ahead blocks of the whole primary site. Without
+  it, 200 datasets overflowed the caches, and the mean disk read fell from 8.4 to 3.7 MB.
+- 30 datasets under 30% client load still overflow them, and reach 20.0 GB/s against 19.8 before.
+- One dataset of 1 GB files went from 3.5 to 24.8 GB/s. 2,000 datasets, also with 16 writers each, stay at 25.0.
+- The model has no CPU. At 2 MB a file, 22.5 GB/s is 11,000 files/s, which the leader now publishes.
+- On the real cluster, 16 files of 80 MB took the busiest thread 0.18 and 0.19 s each against 0.25 and 0.25. The rates of 0.17 to
+  0.61 GB/s overlapped and show nothing. In simulation, where each host moves 1 GB/s, 300 MiB take 0.66 s; one server needs 0.92.
+
+## Followers
+
+Every event woke all followers of its dataset at once, and each answer made the follower ask again, so the leader answered as often
+as it could. It now spaces the answers, which bounds their rate and puts more events into each.
+
+`paldera bench followers --primary-only` with 1,000 followers and 5,000 files/s, two rounds of 3 s each at a load average of 60:
+
+| p99, ms | Closes alone | With followers | Notification |
+|---|---|---|---|
+| Before | 209, 135 | 599, 970 | 607, 1,322 |
+| Spaced | 138, 110 | 225, 120 | 230, 131 |
+
+The ratio fell from 2.9 and 7.2 to 1.6 and 1.1. The target is 1.2, and these runs are too disturbed to decide it. A cache of recent
+events was not built: each response still reads the store.
