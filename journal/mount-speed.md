@@ -50,3 +50,7 @@ The rate stays at 1.0 to 1.75 GB/s. The reading thread is the limit: it used 0.9
 |---|---|
 | Bypass the page cache for large files | Every small read would be a request, and a second pass would fetch the file again |
 | Fill the cache from several threads with `FUSE_NOTIFY_STORE` | It would move the allocation off the reader. But it waits for pages that a pending READ has locked, so a mount that is killed then could never exit |
+
+## Files of 2 MiB
+
+`tools/benchmark.py one-mount mount` measures them. Two pairs of runs of 2 GB on fresh mounts, at a load average near 55, gave 1.39 and 1.97 GB/s before and 1.52 and 1.57 after through one mount, and 0.81 and 1.30 before and 0.76 and 0.71 after through four. Runs this short include the opening of connections and segments, and do not settle whether four mounts on one busy host became slower.
