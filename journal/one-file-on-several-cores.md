@@ -11,7 +11,7 @@ half, before the cost of crossing caches. Each of a segment's 14 servers takes a
 
 | Option | Judgement |
 |---|---|
-| Workers with segments of their own, and one committer | Not built. Six client threads that each wrote their own file stood in for it: 2.3 and 3.0 GB/s, against 3.4 and 1.5 for one file in the same two runs, with 0.86 s of CPU for each GB, which includes generating the data. That shows no clear gain, and the design would split the failure handling of rows across threads and shorten the spans of reads |
+| Workers with segments of their own, and one committer | Not built. Six client threads that each wrote their own file stood in for it: 3.0, 2.3 and 3.2 GB/s, against 1.5, 3.4 and 2.4 for one file in the same three runs, with 0.86 s of CPU for each GB, which includes generating the data. That is ahead in two of three noisy runs, but has no shared committer, and the design would split the failure handling of rows across threads and shorten the spans of reads |
 | All state on the client's loop; encoding, verification, decoding and sockets on I/O loops | Chosen. Rows are encoded concurrently and appended in order, so the layout is unchanged |
 
 The loops start on demand, because existing programs must gain and short commands must not pay. A process-wide byte
@@ -31,13 +31,13 @@ work, at a load average of 43 to 100, so only neighbouring figures compare.
 | The same, with the servers at a high priority | 2.4, 3.0, 5.7 | 5.0, 5.8, 10.1 | 0.6, 0.33 |
 | A longer write pipeline, alternating with the row above | 3.5, 3.4, 7.1 | 5.2, 6.6, 9.7 | 0.56, 0.32 |
 
-The last pair ran as the load average fell to 43. A later run at 57 wrote 3.4 GB/s beside 10.0 GB/s of the bare
-pipeline. The speed costs about 60% more CPU for each byte.
+The last pair ran as the load average fell to 43. Later runs at 57 and 73 wrote 3.4 and 2.4 GB/s beside 10.0 and
+11.9 GB/s of the bare pipeline. The C example wrote 1.9 GB/s and read 3.4 GB/s in the second, beside 2.4 and 4.6. The speed costs about 60% more CPU for each byte.
 
-| 1.1 GB through a command, before and after; three runs | Seconds |
+| 1.1 GB through a command, before and after; four runs | Seconds |
 |---|---|
-| `put` from memory | 0.90 and 0.48; 2.47 and 1.13; 1.47 and 0.94 |
-| `get` to `/dev/null` | 0.53 and 0.24; 1.84 and 1.28; 1.10 and 0.28 |
+| `put` from memory | 0.90 and 0.48; 2.47 and 1.13; 1.47 and 0.94; 1.35 and 0.55 |
+| `get` to `/dev/null` | 0.53 and 0.24; 1.84 and 1.28; 1.10 and 0.28; 0.73 and 0.22 |
 
 `put` also reads four blocks ahead, and `get` writes 2 MiB at a time. Neither was measured by itself.
 
