@@ -1,5 +1,7 @@
 # Writing around a slow server without a storm of rewrites
 
+[Sick servers](sick-servers.md) later shortened the timeout below, and replaced its growth with the number of suspects.
+
 ## Problem
 
 A row needs all k+m acknowledgements, so one paused server stalls every segment that it is in. A fixed timeout short

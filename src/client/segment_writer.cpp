@@ -27,6 +27,7 @@ struct SegmentWriter::Append {
   std::vector<Chunk> chunks;
   std::uint32_t failure_count = 0;  // The highest among its rows.
   TimePoint send_time;
+  TimePoint acknowledgement_time;        // The latest.
   std::optional<TimePoint> median_time;  // When half of the chunks had acknowledged.
   std::size_t acknowledged_count = 0;
   std::optional<Error> error;
@@ -165,7 +166,7 @@ Task<void> SegmentWriter::send_chunk_append(Append& append, std::uint32_t chunk_
   if (reply.is_ok()) {
     health_.record_response(server_id, now);
     if (append.median_time) rewrite_policy_.record_lag(server_id, now - *append.median_time, now);
-    last_acknowledgement_time_ = now;
+    last_acknowledgement_time_ = append.acknowledgement_time = now;
     chunk.is_acknowledged = true;
     ++append.acknowledged_count;
   } else {
@@ -185,13 +186,14 @@ Task<void> SegmentWriter::send_chunk_append(Append& append, std::uint32_t chunk_
 Deadline SegmentWriter::get_straggler_deadline(const Append& append) const {
   const Duration failure_timeout = site_.get_view().get_failure_timeout();
   const int backoff_factor = 1 << std::min(append.failure_count / 2, 4U);
+  if (append.acknowledged_count == 0) {
+    return std::max(append.send_time, last_acknowledgement_time_) + 10 * backoff_factor * failure_timeout;
+  }
   if (!append.median_time) {
-    const TimePoint progress_time = std::max(append.send_time, last_acknowledgement_time_);
-    // A minority that has answered quickly shows a partition, and not an overload.
-    const Duration timeout = append.acknowledged_count == 0 ? 10 * failure_timeout
-                                                            : std::clamp(10 * (progress_time - append.send_time),
-                                                                         failure_timeout, 10 * failure_timeout);
-    return progress_time + backoff_factor * timeout;
+    // A minority that has answered quickly, while the others answer nothing, shows a partition and not an overload.
+    const Duration latency = append.acknowledgement_time - append.send_time;
+    return get_silence_start(append, append.acknowledgement_time) +
+           backoff_factor * std::clamp(10 * latency, failure_timeout, 10 * failure_timeout);
   }
   const TimePoint now = site_.get_clock().get_time();
   if (const Deadline earliest = *append.median_time + rewrite_policy_.get_min_timeout(); now < earliest)
@@ -204,11 +206,16 @@ Deadline SegmentWriter::get_straggler_deadline(const Append& append) const {
   }
   const Duration timeout = backoff_factor * rewrite_policy_.get_timeout(stragglers, now);
   // A server that still acknowledges other appends gets twice as long.
-  Deadline deadline = *append.median_time + 2 * timeout;
-  for (const ServerId server_id : stragglers.server_ids) {
-    deadline = std::min(deadline, health_.get_silence_start(server_id, *append.median_time) + timeout);
+  return std::min(*append.median_time + timeout, get_silence_start(append, *append.median_time)) + timeout;
+}
+
+TimePoint SegmentWriter::get_silence_start(const Append& append, TimePoint earliest_time) const {
+  TimePoint start_time = TimePoint::max();
+  for (std::uint32_t index = 0; index < append.chunks.size(); ++index) {
+    if (append.chunks[index].is_acknowledged) continue;
+    start_time = std::min(start_time, health_.get_silence_start(get_server_id(index), earliest_time));
   }
-  return deadline;
+  return start_time;
 }
 
 // After a timeout the rows are also sent elsewhere, and whichever attempt is acknowledged first stores them.

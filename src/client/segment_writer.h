@@ -96,6 +96,8 @@ class SegmentWriter : public std::enable_shared_from_this<SegmentWriter> {
   Task<void> run_append(std::unique_ptr<Append> append);
   Task<void> send_chunk_append(Append& append, std::uint32_t chunk_index);
   Deadline get_straggler_deadline(const Append& append) const;
+  // Of the longest silent server among those that have not acknowledged `append`, of which there must be one.
+  TimePoint get_silence_start(const Append& append, TimePoint earliest_time) const;
   Task<void> wait_for_acknowledgements(Append& append);
   void fail_append(const Append& append, const Error& error);
   void complete_append(const Append& append);

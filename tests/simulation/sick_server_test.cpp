@@ -198,6 +198,25 @@ TEST_F(ChunkServerTest, ABusySiteCausesFewRewrites) {
   EXPECT_LT(bytes, 1.02 * healthy_bytes);
 }
 
+class LargeSegmentLossTest : public SickServerTest {
+ protected:
+  LargeSegmentLossTest() : SickServerTest(24, 1) {}
+};
+
+TEST_F(LargeSegmentLossTest, AMinorityThatKeepsAcknowledgingDoesNotDelayTheRewrite) {
+  start_writers(1);
+  world_.run_for(5 * kFileInterval);  // The middle of a segment.
+  const pb::Layout layout = get_layout(history_[history_.size() - 2].path);
+  const std::uint32_t leader_id = site_.get_shard_record(ShardId{0}).leader_id();
+  for (int index = 0, blocked_count = 0; blocked_count < 9; ++index) {
+    SimulatedServer& server = get_chunk_server(layout, index);
+    if (server.get_id() == ServerId{leader_id}) continue;
+    world_.get_network().set_blocked("client", server.get_host().get_name(), true);
+    ++blocked_count;
+  }
+  EXPECT_LT(measure_writes("minority", 3s).max_close_wait, 700ms);
+}
+
 enum class Sickness : std::uint8_t { kSlowFlash, kDelay, kPacketLoss };
 
 class SlowServerTest : public SickServerTest, public testing::WithParamInterface<Sickness> {
