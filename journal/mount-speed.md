@@ -53,4 +53,4 @@ The rate stays at 1.0 to 1.75 GB/s. The reading thread is the limit: it used 0.9
 
 ## Files of 2 MiB
 
-`tools/benchmark.py one-mount mount` measures them. Two pairs of runs of 2 GB on fresh mounts, at a load average near 55, gave 1.39 and 1.97 GB/s before and 1.52 and 1.57 after through one mount, and 0.81 and 1.30 before and 0.76 and 0.71 after through four. Runs this short include the opening of connections and segments, and do not settle whether four mounts on one busy host became slower.
+`tools/benchmark.py one-mount mount` measures them. Two pairs of runs of 2 GB on fresh mounts, at a load average near 55, gave 1.39 and 1.97 GB/s before and 1.52 and 1.57 after through one mount, and 0.81 and 1.30 before and 0.76 and 0.71 after through four. Runs this short include the opening of connections and segments. After a warm-up, at a load average above 100, four mounts gave 0.40 and 0.27 GB/s before and 0.44 and 0.36 after, with 3.0 to 3.2 s of their own CPU time for each GB in both versions. So these changes neither gain nor cost anything measurable here.
