@@ -133,6 +133,17 @@ worked, but all writers then opened new segments at once, so a round seals only 
 Not built: refusing a segment's next extension, which would spare its writer a repeated append. It cannot reach a writer
 that is too slow to need an extension, so sealing would be needed as well.
 
+Real processes, 16 servers, `--failure-timeout 1s`, one run each of 12 to 20 s:
+
+| `bench ingest` | Longest stall | Highest sample | Load average |
+|---|---|---|---|
+| 200 datasets, 55 MB/s, 128 KiB files, `--flash-size 64MiB`; sealing every segment above half the mean | 0.75 s | 55% | 64 |
+| The same, sealing only the excess | 0.06 s | 57% | 48 |
+| 2,000 datasets | 0.25 s | 45% | 55 |
+| 16 writers at full speed, `--backlog-limit 134MB --wan-rate 10MB/s` | 0.64 s | 122 MB | 116 |
+
+The sudden fill of flash did not reproduce on that busy machine: the old code stalled for only 1.0 s, at a load average of 84.
+
 ## Large files of quiet beamlines
 
 A file of 64 MB exceeded the bucket of 7 s, and took 22 s at the fair share of 2.95 MB/s. A larger bucket was rejected without
