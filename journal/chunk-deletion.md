@@ -41,6 +41,11 @@ during the upgrade. Once a shard has format 2, its leader lists the gaps of the 
 but only if the scan found as many segments as the counter that the state machine maintains. Serial numbers jump only
 after that.
 
+That alone left a false alert. In the first rolling upgrade under load, three restarted servers quarantined chunks whose
+deletion they had missed, because the records did not exist yet, and nothing asked again before the next full
+comparison, which takes an hour on a large server. A lookup now says whether the shard has all of its removals. Until
+then such a chunk is kept and checked again, unless the shard has never used its serial number.
+
 ## The quarantine
 
 It is soft state of the reconciler, so it needs no disk format, and a chunk leaves it when restored metadata explains

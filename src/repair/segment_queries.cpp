@@ -17,11 +17,16 @@ const pb::Segment* SegmentQueries::Lookup::find_segment(SegmentId segment_id) co
   return position == segments.end() ? nullptr : &position->second;
 }
 
+bool SegmentQueries::Lookup::may_lack_removal_record(SegmentId segment_id) const {
+  return !segments.contains(segment_id) && get_segment_serial(segment_id) < first_recorded_serial;
+}
+
 Task<Result<SegmentQueries::Lookup>> SegmentQueries::get_segments(std::vector<SegmentId> segment_ids) const {
   pb::GetSegments::Request request;
   for (const SegmentId segment_id : segment_ids) request.add_segment_ids(to_integer(segment_id));
   CO_ASSIGN_OR_RETURN(auto response, co_await call_leader<pb::GetSegments>(std::move(request)));
   Lookup lookup;
+  if (!response.has_all_removals()) lookup.first_recorded_serial = response.next_serial();
   for (const std::uint64_t id : response.removed_segment_ids()) lookup.removed_segment_ids.insert(SegmentId{id});
   for (pb::Segment& segment : *response.mutable_segments()) {
     const SegmentId segment_id{segment.segment_id()};

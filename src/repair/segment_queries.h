@@ -16,8 +16,11 @@ class SegmentQueries {
   struct Lookup {
     std::map<SegmentId, pb::Segment> segments;
     std::set<SegmentId> removed_segment_ids;
+    // A segment below this serial number may have been removed in format 1, which the shard has yet to record.
+    std::uint64_t first_recorded_serial = 0;
 
     const pb::Segment* find_segment(SegmentId segment_id) const;
+    bool may_lack_removal_record(SegmentId segment_id) const;
   };
 
   SegmentQueries(ServerContext context, ShardRouter& router, ShardId shard_id)

@@ -147,8 +147,9 @@ Task<Result<std::vector<ShardReconciler::Finding>>> ShardReconciler::evaluate_ch
     findings.push_back(evaluate_chunk(chunk_id, lookup.find_segment(chunk_id.segment_id),
                                       lookup.removed_segment_ids.contains(chunk_id.segment_id)));
     // A chunk that was created during the lookup may be newer than the shard's answer.
+    const bool may_be_explained = absent_ids.contains(chunk_id) || lookup.may_lack_removal_record(chunk_id.segment_id);
     ChunkAction& action = findings.back().verdict.action;
-    if (action == ChunkAction::kQuarantine && absent_ids.contains(chunk_id)) action = ChunkAction::kRecheckLater;
+    if (action == ChunkAction::kQuarantine && may_be_explained) action = ChunkAction::kRecheckLater;
   }
   co_return findings;
 }

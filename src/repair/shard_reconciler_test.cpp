@@ -1,5 +1,6 @@
 #include "repair/shard_reconciler.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "support/chunk_store_harness.h"
@@ -44,6 +45,45 @@ TEST(ShardReconciler, DoesNotReuseReportSerialOfPreviousProcess) {
 
   ASSERT_TRUE(harness.world.run_until([&] { return reconciler.is_reconciled(); }, 5s));
   EXPECT_EQ(shard.applied_count, 1);
+}
+
+// A shard without segments, which answers every lookup with `response`.
+class UpgradedShard final : public ShardRouter {
+ public:
+  Task<Result<Reply<Buffer>>> call_serialized(ShardId, MethodId method_id, std::string, Deadline) override {
+    if (method_id != get_method_id<pb::GetSegments>()) co_return Reply<Buffer>{};
+    co_return Reply<Buffer>{Buffer::copy_from(response.SerializeAsString()), {}};
+  }
+
+  pb::GetSegments::Response response;
+};
+
+TEST(ShardReconciler, WaitsForTheRemovalRecordsOfFormat1InsteadOfQuarantining) {
+  ChunkStoreHarness harness;
+  ASSERT_TRUE(harness.start_server().is_ok());
+  const ChunkId removed_id = make_data_chunk_id(1);
+  for (const std::uint64_t serial : {1, 2, 5}) ASSERT_TRUE(is_ok(harness.create_chunk(make_data_chunk_id(serial))));
+  UpgradedShard shard;
+  shard.response.set_next_serial(5);
+  Quarantine quarantine;
+  const ReconcilerContext context{harness.server->get_context(), *harness.store, shard, [](SegmentId) { return false; },
+                                  quarantine};
+  Semaphore comparison_permits{1};
+  ShardReconciler reconciler(context, ShardId{1}, comparison_permits);
+  TaskGroup tasks;
+  tasks.spawn_task(reconciler.run_loop());
+
+  ASSERT_TRUE(harness.world.run_until([&] { return reconciler.is_reconciled(); }, 5s));
+  EXPECT_THAT(quarantine.get_chunk_lengths(), testing::ElementsAre(testing::Key(make_data_chunk_id(5))));
+  EXPECT_TRUE(harness.store->find_chunk(removed_id));
+
+  shard.response.add_removed_segment_ids(to_integer(removed_id.segment_id));
+  shard.response.set_has_all_removals(true);
+  // The next full comparison is at least 30 s away.
+  harness.world.run_for(10s);
+  EXPECT_FALSE(harness.store->find_chunk(removed_id));
+  EXPECT_THAT(quarantine.get_chunk_lengths(),
+              testing::ElementsAre(testing::Key(make_data_chunk_id(2)), testing::Key(make_data_chunk_id(5))));
 }
 
 }  // namespace

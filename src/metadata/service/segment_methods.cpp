@@ -93,7 +93,9 @@ Task<Result<pb::GetSegments::Response>> serve_get_segments(ShardSession& session
       response.add_removed_segment_ids(id);
     }
   }
-  response.set_next_serial(session.read_shard().last_segment_serial() + 1);
+  const pb::ShardRecord shard = session.read_shard();
+  response.set_next_serial(shard.last_segment_serial() + 1);
+  response.set_has_all_removals(shard.has_all_segment_removals());
   co_return response;
 }
 
