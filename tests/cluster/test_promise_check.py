@@ -1,6 +1,7 @@
 """A short run of tools/promise_check, and histories in which each promise is broken on purpose."""
 
 import itertools
+import lzma
 import os
 
 import pytest
@@ -20,7 +21,9 @@ from promise_check.history import (
     Operation,
     read_fault_file,
 )
+from promise_check.rebinding import make_colliding_content
 from promise_check.run import record_history
+from promise_check.tree import TREE_COMMANDS
 
 DATASET = "/b/p/d"
 FIRST = f"{DATASET}/first"
@@ -44,6 +47,10 @@ def make_listing(site, start_time, *paths):
 def make_mount_listing(site, start_time, *paths):
     records = [{"type": "file", "path": path} for path in paths]
     return Operation("ls", site, DATASET, start_time, start_time + 0.5, 0, records=records, interface=MOUNT)
+
+
+def make_read_back(exit_status, digest=None, claim=None):
+    return Operation("read_back", NORTH, FIRST, 9, 10, exit_status, digest, expected_digest="a", claim=claim)
 
 
 EVENTS = (make_entry(FIRST), make_entry(SECOND), {"type": "rename", "old_path": SECOND, "path": RENAMED})
@@ -78,6 +85,9 @@ def test_accepts_every_permitted_outcome():
         Operation("put", PRIMARY, f"{DATASET}/refused", 9, 10, 5, digest="c", interface=MOUNT, answer="ENOSPC"),
         Operation("stat", PRIMARY, SECOND, 8.5, 9, 0, interface=MOUNT),
         Operation("probe", NORTH, FIRST, 9, 10, 1, interface=MOUNT, answer="EROFS", expected_error="write_at_north"),
+        make_read_back(0, "a", claim="stat"),
+        make_read_back(4),
+        Operation("revoked_get", NORTH, FIRST, 9, 10, 1),
         make_mount_listing(NORTH, 9, FIRST),
         Operation("ls", NORTH, DATASET, 4, 5, 1, interface=S3, answer="503"),
         make_listing(NORTH, 4),
@@ -125,6 +135,14 @@ def test_accepts_every_permitted_outcome():
         (5, [Operation("probe", PRIMARY, FIRST, 9, 10, 1, interface=S3, answer="503", expected_error="full")]),
         (5, [Operation("get_redirected", NORTH, SECOND, 5, 6, 4)]),
         (5, [Operation("put", PRIMARY, f"{DATASET}/refused", 9, 10, 5, digest="c", message="error")]),
+        (2, [make_read_back(0, "stale or partial")]),
+        (3, [make_read_back(0, "stale or partial", claim="stat")]),
+        (3, [make_read_back(4, claim="stat")]),
+        (3, [make_read_back(1, claim="stat")]),
+        (5, [make_read_back(3)]),
+        (1, [make_read_back(1)]),
+        (2, [Operation("revoked_get", NORTH, FIRST, 9, 10, 0, digest="a")]),
+        (6, [Operation("tree_mv", PRIMARY, FIRST, 9, 10, 1)]),
         (6, [Operation("put", PRIMARY, f"{DATASET}/failed", 9, 10, 1, digest="c")]),
     ],
 )
@@ -138,6 +156,34 @@ def test_reports_events_out_of_close_order():
 
 def test_reports_mutation_that_was_applied_twice():
     assert find_broken_promises([], feeds=[make_feed(PRIMARY, *EVENTS, EVENTS[2])]) == {2}
+
+
+@pytest.mark.parametrize(
+    "event_types, promises",
+    [
+        (["make_directory", "file", "delete", "remove_directory", "make_directory"], set()),
+        (["make_directory", "file", "delete", "make_directory"], {2}),
+        (["make_directory", "file", "remove_directory"], {2}),
+        (["make_directory", "remove_directory"], {2}),
+    ],
+)
+def test_directory_ends_only_with_its_last_entry(event_types, promises):
+    directory = f"{DATASET}/raw"
+    events = [make_entry(directory if "directory" in name else f"{directory}/f", type=name) for name in event_types]
+    assert find_broken_promises([], feeds=[make_feed(PRIMARY, *EVENTS, *events)]) == promises
+
+
+def test_colliding_content_has_the_same_crc():
+    def read_crc(content):
+        stream = lzma.compress(content, check=lzma.CHECK_CRC64)
+        index_end = len(stream) - 12
+        index_start = index_end - 4 * (int.from_bytes(stream[-8:-4], "little") + 1)
+        return stream[index_start - 8 : index_start]
+
+    content = b"123456789" * 5
+    assert read_crc(content[:9]) == (0x995DC9BBDF1939FA).to_bytes(8, "little")
+    assert make_colliding_content(content, 7) != content
+    assert read_crc(make_colliding_content(content, 7)) == read_crc(content)
 
 
 def test_outage_excuses_neither_wrong_answers_nor_the_other_site():
@@ -186,3 +232,9 @@ def test_cluster_keeps_promises_under_faults(tmp_path):
     assert reads == set(itertools.product((PRIMARY, NORTH), interfaces))
     probes = {(item.expected_error, item.interface) for item in history.operations if item.expected_error}
     assert probes == set(itertools.product(ERROR_TABLE, interfaces))
+    claimed_reads = [read for read in history.operations if read.claim]
+    assert {read.kind for read in claimed_reads} == {"read_back", "read_back_tree"}
+    assert {read.interface for read in claimed_reads} == set(interfaces)
+    for command in TREE_COMMANDS:
+        assert {0, 4} <= {operation.exit_status for operation in history.select_operations(command)}
+    assert [operation.exit_status for operation in history.select_operations("revoke")] == [4, 0]

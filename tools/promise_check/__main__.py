@@ -41,6 +41,9 @@ def create_parser() -> argparse.ArgumentParser:
         command.add_argument("--duration", type=float, default=120, metavar="SECONDS", help="time under load")
         command.add_argument("--deleted-fraction", type=float, default=0, help="of each dataset, before it is finished")
     local.add_argument("--hardware", action="store_true", help="evacuate, restart and rotate instead of outages")
+    servers = local.add_mutually_exclusive_group()
+    servers.add_argument("--upgrade-from", type=Path, metavar="PROGRAM", help="start with it, and upgrade under load")
+    servers.add_argument("--io-loops", type=int, metavar="COUNT", help="the setting io_loops of both sites")
     local.add_argument("cluster_options", nargs="*", metavar="OPTION", help="after --: options of cluster up")
     check.add_argument("--faults", type=Path, metavar="FILE", help="lines of START END OUTAGES DESCRIPTION")
     return parser
@@ -64,6 +67,8 @@ def run_local_check(arguments: argparse.Namespace) -> int:
             arguments.cluster_options,
             arguments.deleted_fraction,
             HardwareChanger if arguments.hardware else FaultInjector,
+            arguments.upgrade_from,
+            arguments.io_loops,
         )
     )
     if exit_status == 0:
@@ -92,6 +97,8 @@ def run_program() -> int:
     # SIGTERM must unwind the stack like Ctrl-C does, or the cluster and the mounts would keep running.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     if arguments.command == "local":
+        if arguments.upgrade_from and not arguments.upgrade_from.is_file():
+            parser.error(f"--upgrade-from={arguments.upgrade_from} is not a file")
         return run_local_check(arguments)
     if arguments.command != "load" and not arguments.history.is_file():
         parser.error(f"history={arguments.history} is not a file")

@@ -23,6 +23,7 @@ from .history import (
 )
 
 READ_KINDS = ("get", "get_redirected", "stat")
+TREE_CHANGE_KINDS = ("tree_put", "tree_mv", "tree_rm", "tree_restore", "tree_finish")
 EVENT_TYPES = {"put": "file", "mv": "rename", "rm": "delete"}
 REFUSAL_CAUSES = ("flash", "capacity", "backlog")
 EVENT_FIELDS = ("sequence", "type", "path", "old_path", "size", "checksum", "file_id", "time_unix_ns")
@@ -113,7 +114,9 @@ def check_error_table(history: History) -> Iterator[Violation]:
 
 
 def check_writes(history: History) -> Iterator[Violation]:
-    for write in history.select_operations("put", "overwrite", "mv", "rm", "finish"):
+    for write in history.select_operations("put", "overwrite", "mv", "rm", "finish", *TREE_CHANGE_KINDS):
+        if write.kind == "tree_restore" and write.exit_status == EXIT_NOT_FOUND:  # The retention may have ended.
+            continue
         if write.exit_status == EXIT_FULL:
             # An errno has no message. The mount logs the cause.
             if write.interface != MOUNT and not any(cause in write.message for cause in REFUSAL_CAUSES):
@@ -141,6 +144,30 @@ def check_rebinding(history: History) -> Iterator[Violation]:
             yield Violation(5, "a name that was bound again is reported as not found", operation)
         elif operation.exit_status != EXIT_NOT_REPLICATED and not history.overlaps_outage(operation, *SITES, WAN):
             yield Violation(1, "a read failed within the tolerated failures", operation)
+
+
+def check_read_backs(history: History) -> Iterator[Violation]:
+    """North returns what the primary has at a path, or refuses. It must not refuse what was called remote-safe."""
+    for read in history.operations:
+        if read.expected_digest is None:
+            continue
+        if read.exit_status == 0:
+            if read.digest != read.expected_digest:
+                description = f"North returns stale or partial content; remote-safe by: {read.claim}"
+                yield Violation(3 if read.claim else 2, description, read)
+        elif read.exit_status == EXIT_NOT_FOUND:
+            yield Violation(5, "an existing path is reported as not found", read)
+        elif read.claim is not None:
+            if read.exit_status == EXIT_NOT_REPLICATED or not history.overlaps_outage(read, NORTH):
+                yield Violation(3, f"North does not return a path that is remote-safe by: {read.claim}", read)
+        elif read.exit_status != EXIT_NOT_REPLICATED and not history.overlaps_outage(read, *SITES, WAN):
+            yield Violation(1, "a read failed within the tolerated failures", read)
+
+
+def check_revocations(history: History) -> Iterator[Violation]:
+    for read in history.select_operations("revoked_get"):
+        if read.exit_status == 0:
+            yield Violation(2, "a revoked key has read a file", read)
 
 
 def check_listing_errors(history: History, lifetimes: dict[str, NameLifetime]) -> Iterator[Violation]:
@@ -196,13 +223,27 @@ class DatasetChecker:
         key = (event["type"], event.get("old_path", event["path"]))
         if self._sequences.setdefault(key, sequence) != sequence:
             self._violations.append(Violation(2, f"a mutation was applied twice: {event}"))
-        if event["type"] == "file":
+        if event["type"] == "remove_directory":
+            self._remove_implicit_directory(event, self._events[sequence - 2])
+        elif event["type"] == "make_directory":
+            self._sequences.pop(("remove_directory", event["path"]), None)
+        elif event["type"] == "file":
             state[event["path"]] = (event["size"], event["checksum"])
         elif event["type"] in ("rename", "delete") and key[1] in state:
             content = state.pop(key[1])
             if event["type"] == "rename":
                 state[event["path"]] = content
         self._states.append(state)
+
+    def _remove_implicit_directory(self, event: Any, previous_event: Any) -> None:
+        """The load removes no directory, but one that S3 made ends with its last entry and may be made again."""
+        prefix = f"{event['path']}/"
+        is_emptied = previous_event["type"] in ("delete", "remove_directory") and previous_event["path"].startswith(
+            prefix
+        )
+        if not is_emptied or any(path.startswith(prefix) for path in self._states[-1]):
+            self._violations.append(Violation(2, f"a directory was removed although no deletion emptied it: {event}"))
+        self._sequences.pop(("make_directory", event["path"]), None)
 
     def check_dataset(self) -> Iterator[Violation]:
         yield from self._violations
@@ -270,6 +311,8 @@ def check_history(history: History) -> list[Violation]:
         *check_error_table(history),
         *check_listing_errors(history, lifetimes),
         *check_rebinding(history),
+        *check_read_backs(history),
+        *check_revocations(history),
     ]
     for read in history.select_operations(*READ_KINDS):
         violations.extend(check_read(history, read, lifetimes[read.path]))
@@ -279,7 +322,7 @@ def check_history(history: History) -> list[Violation]:
     for operations in datasets.values():
         violations.extend(DatasetChecker(operations, lifetimes).check_dataset())
     for operation in history.operations:
-        if (operation.kind == "audit" or operation.must_succeed) and operation.exit_status != 0:
+        if (operation.kind in ("audit", "tree_audit") or operation.must_succeed) and operation.exit_status != 0:
             violations.append(Violation(3, "a command failed on a recovered site", operation))
     for fault in history.faults:
         if fault.error is not None:

@@ -7,7 +7,7 @@ import json
 import signal
 import subprocess
 from dataclasses import dataclass, field
-from typing import Any, Protocol
+from typing import Any, Callable, Protocol
 
 OPERATION_TIMEOUT_S = 240
 
@@ -65,6 +65,7 @@ class ChildProcesses:
         process: subprocess.Popen[bytes],
         stdin: bytes | None = None,
         timeout_s: float | None = OPERATION_TIMEOUT_S,
+        parse_line: Callable[[bytes], Any] = json.loads,
     ) -> Reply:
         """Wait for `process`, whose standard output and standard error must be pipes."""
         self._processes.add(process)
@@ -79,5 +80,5 @@ class ChildProcesses:
             exit_status=None if process.returncode == -signal.SIGKILL else process.returncode,
             answer=str(process.returncode),
             message=errors.decode(errors="replace")[-1000:],
-            records=[json.loads(line) for line in output.split(b"\n")[:-1]],
+            records=[parse_line(line) for line in output.split(b"\n")[:-1]],
         )

@@ -13,15 +13,21 @@ from .client import OPERATION_TIMEOUT_S, ChildProcesses, Reply, compute_digest
 
 
 class CommandClient:
-    def __init__(self, client_config: Path, key_environment: Mapping[str, str]) -> None:
-        self._command = [str(PALDERA), "--config", str(client_config)]
+    def __init__(self, client_config: Path, key_environment: Mapping[str, str], program: Path = PALDERA) -> None:
+        self._command = [str(program), "--config", str(client_config)]
         self._environment = make_environment(key_environment)
         self._processes = ChildProcesses()
 
+    def _start_process(self, *arguments: object) -> subprocess.Popen[bytes]:
+        command = [*self._command, *map(str, arguments)]
+        return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, env=self._environment)
+
     def run_command(self, *arguments: object, timeout_s: float | None = OPERATION_TIMEOUT_S) -> Reply:
-        command = [*self._command, *map(str, arguments), "--json"]
-        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, env=self._environment)
-        return self._processes.collect_reply(process, timeout_s=timeout_s)
+        return self._processes.collect_reply(self._start_process(*arguments, "--json"), timeout_s=timeout_s)
+
+    def run_text_command(self, *arguments: object) -> Reply:
+        """The records of the reply are the lines of standard output."""
+        return self._processes.collect_reply(self._start_process(*arguments), parse_line=bytes.decode)
 
     def put_files(self, directory: str, files: Mapping[str, bytes]) -> Reply:
         """Store `files`, a mapping from name to bytes, with one command."""

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -24,12 +25,17 @@ from local_cluster import (
 
 from .history import NORTH, PRIMARY, SITES, WAN, Fault, History, get_time
 from .protection import wait_until_protected
+from .upgrade import Installation
 
 SNAPSHOT_AGE_S = 2
 HOLD_RANGE_S = (2, 8)
 EXCESSIVE_SERVER_COUNT = 6
+# Replicas compare their digests every 20 failure timeouts, which is 10 s with a core for each server.
+COMPARISON_WAIT_S = 15
 OVERWRITE_BYTES = 32 << 20
-STORAGE_FAULTS = ("truncate", "overwrite", "corrupt", "swap", "roll_back", "empty_state", "roll_back_state")
+STORAGE_FAULTS = ("truncate", "overwrite", "corrupt", "swap", "roll_back", "empty_state", "roll_back_state", "flip_bit")
+TABLE_BLOCK_BYTES = 4096
+FAILED_CHECK_PATTERN = re.compile(r"CHECK\(.*\) failed|terminate called.*")
 
 
 def empty_directory(directory: Path) -> None:
@@ -58,13 +64,28 @@ class FaultInjector:
         if not self._pending_rounds:
             self._pending_rounds = self._list_rounds()
             self._generator.shuffle(self._pending_rounds)
-        inject_fault = self._pending_rounds.pop()
-        site = self._generator.choice([PRIMARY, PRIMARY, NORTH])
+        return self._run_round(self._pending_rounds.pop(), self._generator.choice([PRIMARY, PRIMARY, NORTH]))
+
+    def upgrade_sites(self, installation: Installation) -> bool:
+        """Upgrade one site after the other, in an order that the seed selects. Return whether both succeeded."""
+
+        def upgrade_from_site(first_site: str) -> None:
+            self._describe_fault("rolling upgrade, then that of the other site")
+            self._hold_fault()
+            for site in sorted(SITES, key=lambda site: site != first_site):
+                installation.upgrade_site(site)
+                time.sleep(COMPARISON_WAIT_S)
+                installation.check_stores()
+
+        return self._run_round(upgrade_from_site, self._generator.choice(SITES))
+
+    def _run_round(self, inject_fault: Callable[[str], None], site: str) -> bool:
         fault = Fault(site, [], get_time())
         self._history.faults.append(fault)
         try:
             inject_fault(site)
             self._recover_cluster()
+            self._check_server_logs()
         except (TimeoutError, RuntimeError, ProcessLookupError) as error:
             fault.error = repr(error)
         fault.end_time = get_time()
@@ -92,6 +113,12 @@ class FaultInjector:
         self._damaged_devices.clear()
         self._cluster.start_cluster()
         wait_until_protected(self._cluster)
+
+    def _check_server_logs(self) -> None:
+        """`cluster up` restarts a server that has aborted, so only its log shows that."""
+        for server in self._cluster.get_all_servers():
+            if match := FAILED_CHECK_PATTERN.search(server.read_log()):
+                raise RuntimeError(f"{server.name} has aborted: {match[0]}")
 
     def _choose_three_servers(self, site: str) -> list[Server]:
         """Half of the choices fall among the lowest ids, which host the first etcd members."""
@@ -140,6 +167,8 @@ class FaultInjector:
     def _prepare_storage_fault(self, kind: str, server: Server) -> Callable[[], None]:
         """Take the snapshot that a rollback needs, and return the function that does the damage."""
         snapshot = self._scratch_directory / f"snapshot-{len(self._history.faults)}-{server.name}"
+        if kind == "flip_bit":
+            return self._prepare_bit_flip(server)
         if kind.endswith("_state"):
             self._describe_fault(f"{kind} {server.name}")
             if kind == "roll_back_state":
@@ -154,6 +183,26 @@ class FaultInjector:
                 copy_sparse(device, snapshot)
             return lambda: self._roll_back_device(server, device, snapshot)
         return lambda: self._overwrite_device(device, keeps_header=kind == "corrupt")
+
+    def _prepare_bit_flip(self, server: Server) -> Callable[[], None]:
+        """A restart writes the store's recent keys to a table file. It also empties the caches that hide the damage."""
+        self._describe_fault(f"flip a bit in the metadata store of {server.name}")
+        kill_servers([server])
+        self._cluster.start_cluster()
+
+        def flip_bit() -> None:
+            restarted_server = self._cluster.get_server(server.name)
+            if is_running := is_process_running(restarted_server.pid):
+                kill_servers([restarted_server])
+            table_path = max(server.state_directory.glob("metadata/*.sst"), key=lambda path: path.stat().st_size)
+            content = bytearray(table_path.read_bytes())
+            offset = self._generator.randrange(self._generator.choice([TABLE_BLOCK_BYTES, len(content)])) % len(content)
+            content[offset] ^= 1 << self._generator.randrange(8)
+            table_path.write_bytes(content)
+            if is_running:
+                restarted_server.start_process()
+
+        return flip_bit
 
     def _overwrite_device(self, device: Path, keeps_header: bool) -> None:
         with device.open("r+b") as file:

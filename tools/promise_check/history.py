@@ -54,8 +54,10 @@ class Operation:
     answer: str = ""  # The interface's own result: an exit status, an errno name, or an HTTP status and error code.
     has_abandoned_request: bool = False  # A gateway may still execute a request that it has not answered.
     must_succeed: bool = False  # No outage excuses a failure.
-    may_fail: bool = False  # The client paused its transfer, which a gateway that is short of memory may end.
+    may_fail: bool = False  # A paused transfer, which a gateway may end, or a write to a vacated name during a cut.
     expected_error: str | None = None  # A row of the error table, whose condition the run has set up.
+    expected_digest: str | None = None  # Of what the primary has at `path` during the whole read.
+    claim: str | None = None  # The query that called `path` remote-safe, with no change of it since.
 
     def is_acknowledged(self) -> bool:
         """A repeated `mv` or `rm` that finds no file proves that an earlier attempt took effect."""

@@ -72,10 +72,11 @@ class MountClient:
 
 @contextlib.contextmanager
 def open_mount_client(
-    cluster: LocalCluster, site: str, key_environment: Mapping[str, str], log_path: Path
+    cluster: LocalCluster, site: str, key_environment: Mapping[str, str], log_path: Path, program: Path
 ) -> Iterator[MountClient]:
     """Append the mount's log to `log_path` at the end."""
-    with open_mount(cluster, "-o", MOUNT_OPTIONS, site=site, env=make_environment(key_environment)) as mount:
+    environment = make_environment(key_environment)
+    with open_mount(cluster, "-o", MOUNT_OPTIONS, site=site, env=environment, executable=program) as mount:
         try:
             yield MountClient(mount.root, mount.process)
         finally:

@@ -59,7 +59,7 @@ def probe_healthy_sites(recorder: Recorder) -> None:
     probe_write(recorder, "write_at_north", NORTH, ABSENT_PATH)
     grants = ("--read", f"{DATASET}2", "--write", f"{DATASET}2", "--expires-in", "1h")
     key = recorder.cluster.run_json_command("key", "create", *grants)
-    with recorder.open_new_clients(PRIMARY, key) as restricted:
+    with recorder.open_new_clients(PRIMARY, key=key) as restricted:
         probe_read(restricted, "outside_grant", PRIMARY, STORED_PATH)
         probe_write(restricted, "outside_grant", PRIMARY, ABSENT_PATH)
 

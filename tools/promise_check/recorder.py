@@ -8,7 +8,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any, Callable, Iterator, Mapping, Sequence
 
-from local_cluster import LocalCluster, make_key_variables, wait_until
+from local_cluster import PALDERA, LocalCluster, make_key_variables, wait_until
 
 from .client import OPERATION_TIMEOUT_S, Client, Reply, compute_digest
 from .command_client import CommandClient
@@ -26,6 +26,7 @@ class Recorder:
         self.history = history
         self.interfaces = interfaces
         self.log_directory = log_directory
+        self.client_programs = dict.fromkeys(SITES, PALDERA)
         self.commands: dict[str, CommandClient] = {}
         self.gateways: dict[str, S3Client] = {}
         self.mounts: dict[str, MountClient] = {}
@@ -37,13 +38,14 @@ class Recorder:
         environment = make_key_variables(key)
         with contextlib.ExitStack() as stack:
             for site in sites:
-                self.commands[site] = CommandClient(self.cluster.get_client_config(site), environment)
+                program = self.client_programs[site]
+                self.commands[site] = CommandClient(self.cluster.get_client_config(site), environment, program)
                 if S3 in self.interfaces:
                     self.gateways[site] = S3Client(GatewayPool(self.cluster, self.cluster.get_servers(site), key))
                 if MOUNT in self.interfaces:
                     log_path = self.log_directory / f"mount-{site}.log"
                     self.mounts[site] = stack.enter_context(
-                        open_mount_client(self.cluster, site, environment, log_path)
+                        open_mount_client(self.cluster, site, environment, log_path, program)
                     )
             stack.callback(self.interrupt_operations)
             yield self
@@ -57,9 +59,9 @@ class Recorder:
         wait_until(lambda: north.stat_file(beamlines[-1]).exit_status == 0, "North knows the key and the beamlines")
         return self.open_clients(key)
 
-    def open_new_clients(self, site: str, key: Any = None) -> contextlib.AbstractContextManager[Recorder]:
+    def open_new_clients(self, *sites: str, key: Any = None) -> contextlib.AbstractContextManager[Recorder]:
         """Return a second recorder of the same history. Its mount has nothing in the kernel's page cache."""
-        return Recorder(self.cluster, self.history, self.interfaces, self.log_directory).open_clients(key, [site])
+        return Recorder(self.cluster, self.history, self.interfaces, self.log_directory).open_clients(key, sites)
 
     def interrupt_operations(self, sites: Sequence[str] = SITES) -> None:
         clients_by_site: list[Mapping[str, Client]] = [self.commands, self.gateways, self.mounts]

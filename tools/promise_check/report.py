@@ -13,7 +13,7 @@ PRINTED_VIOLATION_COUNT = 20
 def print_report(history: History, violations: list[Violation]) -> None:
     answers: defaultdict[tuple[str, str, str], Counter[str]] = defaultdict(Counter)
     for operation in history.operations:
-        kind = f"paused_{operation.kind}" if operation.may_fail else operation.expected_error or operation.kind
+        kind = f"optional_{operation.kind}" if operation.may_fail else operation.expected_error or operation.kind
         answers[kind, operation.site, operation.interface][operation.answer] += 1
     for (kind, site, interface), counts in sorted(answers.items()):
         print(f"{kind:20} {site:8} {interface:13} count by answer: {dict(counts)}")

@@ -2,19 +2,25 @@
 
 from __future__ import annotations
 
+import contextlib
 import time
 from pathlib import Path
-from typing import Sequence
+from typing import Iterator, Sequence
 
 from local_cluster import LocalCluster
 
 from .client import OPERATION_TIMEOUT_S
 from .contention import record_contention
 from .faults import FaultInjector
-from .history import INTERFACES, NORTH, PRIMARY, History
-from .probes import BEAMLINE, probe_damaged_file, probe_healthy_sites, probe_stopped_replication
+from .history import INTERFACES, NORTH, PRIMARY, SITES, WAN, Fault, History, get_time
+from .probes import BEAMLINE, probe_damaged_file, probe_healthy_sites, probe_stopped_replication, record_outage
+from .protection import wait_until_protected
 from .recorder import Recorder
+from .revocation import create_read_key, revoke_key
 from .stages import audit_both_sites, audit_north
+from .tree_cases import TreeCases
+from .tree_walk import TREE_BEAMLINE, TreeWalk
+from .upgrade import Installation
 from .workload import Workload
 
 # Small enough that drain, eviction and the backlog limit are all reached within a minute.
@@ -22,6 +28,13 @@ CLUSTER_OPTIONS = ("--flash-size", "64MiB", "--disk-size", "2GiB", "--backlog-li
 LOAD_BEFORE_SITE_LOSS_S = 4
 # Replies that the primary sent before its end arrive within this time.
 INTERRUPTION_DELAY_S = 1
+
+
+def restart_with_io_loops(cluster: LocalCluster, loop_count: int) -> None:
+    cluster.stop_cluster()
+    for site in SITES:
+        cluster.set_io_loop_count(site, loop_count)
+    cluster.start_cluster()
 
 
 def inject_faults(injector: FaultInjector, duration_s: float) -> bool:
@@ -32,21 +45,59 @@ def inject_faults(injector: FaultInjector, duration_s: float) -> bool:
     return is_recovered
 
 
-def lose_primary(recorder: Recorder, injector: FaultInjector, workload: Workload) -> None:
-    workload.start_clients()
-    time.sleep(LOAD_BEFORE_SITE_LOSS_S)
-    workload.request_stop()
-    injector.destroy_primary()
-    time.sleep(INTERRUPTION_DELAY_S)
-    if PRIMARY in recorder.mounts:
-        recorder.mounts[PRIMARY].process.kill()
-    # North's operations must end by themselves, because the loss of the primary excuses few of them.
-    recorder.interrupt_operations([PRIMARY])
+@contextlib.contextmanager
+def cut_wan(recorder: Recorder) -> Iterator[None]:
+    with record_outage(recorder.history, "cut the WAN, and change trees", WAN):
+        recorder.cluster.cut_wan()
+        yield
+        recorder.cluster.heal_wan()
+        wait_until_protected(recorder.cluster)
+
+
+def change_trees_during_cut(recorder: Recorder, cases: TreeCases) -> None:
+    """This also revokes a key. New mounts serve it, because an upgrade leaves the old ones running."""
+    key = create_read_key(recorder)
+    with recorder.open_new_clients(*SITES) as administrator, recorder.open_new_clients(*SITES, key=key) as holder:
+        cases.prepare_cut(administrator)
+        with cut_wan(recorder):
+            cases.change_trees()
+            cases.rebind_names()
+            revoke_key(holder, key["access_key"], must_succeed=False)
+            cases.query_trees()
+            cases.read_trees()
+        revoke_key(holder, key["access_key"], must_succeed=True)
+        cases.check_after_cut()
+
+
+def lose_primary(
+    recorder: Recorder, injector: FaultInjector, workload: Workload, walks: Sequence[TreeWalk], cases: TreeCases
+) -> None:
+    """The WAN fails first, so North lacks the last changes. The last of `walks` runs until the loss."""
+    with recorder.open_new_clients(*SITES) as administrator:
+        cases.prepare_cut(administrator)
+        workload.start_clients()
+        with walks[-1].run_in_background(administrator):
+            time.sleep(LOAD_BEFORE_SITE_LOSS_S)
+            recorder.history.faults.append(Fault("cut the WAN before the loss of the primary", [WAN], get_time()))
+            recorder.cluster.cut_wan()
+            cases.change_trees()
+            cases.query_trees([PRIMARY])
+            workload.request_stop()
+            walks[-1].request_stop()
+            injector.destroy_primary()
+            recorder.cluster.heal_wan()
+            time.sleep(INTERRUPTION_DELAY_S)
+            for clients in (recorder, administrator):
+                if PRIMARY in clients.mounts:
+                    clients.mounts[PRIMARY].process.kill()
+                # North's operations must end by themselves, because the loss of the primary excuses few of them.
+                clients.interrupt_operations([PRIMARY])
     workload.join_clients()
     workload.join_followers(0)
     recorder.cluster.run_command("admin", "declare-primary-lost", "--yes", site=NORTH)
     injector.damage_north()
     with recorder.open_new_clients(NORTH) as uncached:
+        cases.read_after_promotion(uncached, [tree for walk in walks for tree in walk.trees])
         audit_north(uncached)
 
 
@@ -58,27 +109,47 @@ def record_history(
     cluster_options: Sequence[str] = (),
     deleted_fraction: float = 0,
     injector_type: type[FaultInjector] = FaultInjector,
+    old_program: Path | None = None,
+    io_loop_count: int | None = None,
 ) -> History:
-    """Create a cluster under `directory`, inject faults for at least `duration_s`, and return what clients saw."""
+    """Create a cluster under `directory`, inject faults for at least `duration_s`, and return what clients saw.
+
+    With `old_program`, that program creates the cluster, which is upgraded under load before the first fault.
+    """
     history = History()
     with LocalCluster(directory / "cluster") as cluster:
-        cluster.start_cluster(*CLUSTER_OPTIONS, *cluster_options)
         recorder = Recorder(cluster, history, interfaces, directory)
+        installation = Installation(cluster, old_program, directory / "programs") if old_program else None
+        (installation or cluster).start_cluster(*CLUSTER_OPTIONS, *cluster_options)
+        if installation:
+            recorder.client_programs = installation.client_programs
+        if io_loop_count is not None:
+            restart_with_io_loops(cluster, io_loop_count)
         injector = injector_type(cluster, history, seed, directory)
         workload = Workload(recorder, seed, "beamline", deleted_fraction)
         final_workload = Workload(recorder, seed, "final")
-        with recorder.open_user_clients([*workload.list_beamlines(), *final_workload.list_beamlines(), BEAMLINE]):
+        walks = [TreeWalk(seed, proposal) for proposal in ("walk", "final-walk")]
+        cut_cases, loss_cases = TreeCases(recorder, "cut"), TreeCases(recorder, "loss")
+        beamlines = [*workload.list_beamlines(), *final_workload.list_beamlines(), TREE_BEAMLINE, BEAMLINE]
+        with recorder.open_user_clients(beamlines):
             try:
+                cut_cases.create_trees()
+                loss_cases.create_trees()
                 workload.start_clients()
-                is_recovered = inject_faults(injector, duration_s)
+                is_recovered = installation is None or injector.upgrade_sites(installation)
+                if is_recovered:
+                    # An older mount that an upgrade has left running does not keep the promises about trees.
+                    with recorder.open_new_clients(*SITES) as walker, walks[0].run_in_background(walker):
+                        is_recovered = inject_faults(injector, duration_s)
                 workload.join_clients()
                 if is_recovered:
                     probe_healthy_sites(recorder)
+                    change_trees_during_cut(recorder, cut_cases)
                     record_contention(recorder)
                     probe_stopped_replication(recorder)
                     audit_both_sites(recorder)
                     workload.join_followers(OPERATION_TIMEOUT_S)
-                    lose_primary(recorder, injector, final_workload)
+                    lose_primary(recorder, injector, final_workload, walks, loss_cases)
                     probe_damaged_file(recorder)
             finally:
                 for stopped_workload in (workload, final_workload):

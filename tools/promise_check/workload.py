@@ -76,6 +76,9 @@ class DatasetWriter:
 
     def remove_file(self, interface: str, path: str) -> bool:
         del self.stored_files[path]
+        # S3 would also remove a dataset that this empties, which ends its feeds.
+        if interface == S3 and not self.stored_files:
+            interface = COMMAND_LINE
         return self.retry_until_acknowledged(
             interface, lambda name, is_retry: self._recorder.record_removal(name, path, is_retry)
         )
