@@ -69,6 +69,10 @@ class LocalChunkStore final : public ChunkStore {
     co_return co_await outcome.take_value();
   }
 
+  void set_repair_margin(ChunkId chunk_id, std::uint32_t margin) override {
+    if (Chunk* chunk = table_.find_chunk(chunk_id)) chunk->margin = margin;
+  }
+
   Task<Status> delete_chunk(ChunkId chunk_id) override {
     table_.delete_chunk(chunk_id);
     // An eviction or a concurrent call may have deleted a copy on any volume. If a volume fails and later

@@ -64,6 +64,8 @@ class ChunkStore {
   virtual Task<Status> delete_chunk(ChunkId chunk_id) = 0;
   // Durably marks every copy of a chunk whose bytes are wrong although its checksums match.
   virtual Task<Status> mark_chunk_damaged(ChunkId chunk_id) = 0;
+  // Sets the priority of the further writes of a chunk that is being rebuilt, if it exists.
+  virtual void set_repair_margin(ChunkId chunk_id, std::uint32_t margin) = 0;
 
   // Waits for data chunks that were created, drained, found damaged, lost with their device or stopped accepting
   // appends without a seal, and returns their ids. One consumer.

@@ -32,6 +32,7 @@ class ModelChunkStore final : public ChunkStore {
   Task<Status> seal_chunk(ChunkId, std::uint64_t) override { co_return Status{}; }
   Task<Status> delete_chunk(ChunkId) override { co_return Status{}; }
   Task<Status> mark_chunk_damaged(ChunkId) override { co_return Status{}; }
+  void set_repair_margin(ChunkId, std::uint32_t) override {}
   Task<std::vector<ChunkId>> take_changed_chunks() override { co_return std::vector<ChunkId>{}; }
   std::uint64_t get_device_set_version() const override { return 0; }
   Task<Status> reconfigure_devices(ChunkStoreOptions) override { co_return Status{}; }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/io_loops.h"
 #include "proto/relocation.pb.h"
 #include "repair/row_inspection.h"
 
@@ -45,11 +46,12 @@ bool RebuildVerifier::is_cell_wrong(const Cell& cell, std::uint64_t slice_offset
 }
 
 Task<Result<Buffer>> RebuildVerifier::correct_slice(std::uint64_t offset, Buffer slice) {
-  if (std::none_of(std::ranges::lower_bound(cells_, offset, {}, &Cell::offset),
-                   std::ranges::lower_bound(cells_, offset + slice.size(), {}, &Cell::offset),
-                   [&](const Cell& cell) { return is_cell_wrong(cell, offset, slice); })) {
-    co_return slice;
-  }
+  std::vector<Cell> slice_cells(std::ranges::lower_bound(cells_, offset, {}, &Cell::offset),
+                                std::ranges::lower_bound(cells_, offset + slice.size(), {}, &Cell::offset));
+  auto check_cells = [cells = std::move(slice_cells), offset, slice] {
+    return std::ranges::none_of(cells, [&](const Cell& cell) { return is_cell_wrong(cell, offset, slice); });
+  };
+  if (co_await context_.runtime.io_loops.run_function(describe_io_work(slice), std::move(check_cells))) co_return slice;
   // The other chunks' checksums are fetched only now, because a segment can have millions of extents.
   std::vector<pb::Extent> extents;
   CO_RETURN_IF_ERROR(co_await visit_extents([&](const pb::Extent& extent) {

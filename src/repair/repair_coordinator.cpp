@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "proto/repair_suspension.pb.h"
 #include "repair/source_reader.h"
 #include "rpc/conversions.h"
 
@@ -11,6 +12,8 @@ namespace {
 
 constexpr std::size_t kSortSliceSegmentCount = 20000;
 constexpr int kPollsPerFailureTimeout = 5;
+// The duration of a suspension, which is renewed once in each failure timeout.
+constexpr int kSuspensionFailureTimeouts = 3;
 // A segment that was being created when its server was found empty can reference a removed server.
 constexpr Duration kRemovedServerScanPeriod = 1h;
 // A repair may wait for those of lower margins, and then proceed at a small share of busy disks.
@@ -65,7 +68,8 @@ RepairCoordinator::RepairCoordinator(ServerContext context, ShardRouter& router,
     : context_(context),
       clock_(context.runtime.clock),
       manager_(manager),
-      scheduler_(make_repair_options(context.view)) {
+      scheduler_(make_repair_options(context.view)),
+      announced_margin_(scheduler_.get_urgent_margin(clock_.get_time())) {
   for (std::uint32_t shard = 0; shard < context.view.get_settings().shard_count(); ++shard) {
     scanners_.emplace_back(context, router, ShardId{shard}, scheduler_, scheduler_changed_);
   }
@@ -158,17 +162,49 @@ Task<void> RepairCoordinator::dispatch_tasks() {
     if (clock_.get_time() < scan_wait_end_ && !std::ranges::all_of(scanners_, &ShardScanner::is_examined)) {
       wakeup_time = std::min(wakeup_time, scan_wait_end_);
     } else {
-      while (std::optional<RepairTask> task = scheduler_.start_task(clock_.get_time())) {
-        log_info("repair start: chunk_id={} margin={} lowest_waiting_margin={} destination_server_id={}",
-                 from_proto(task->request.chunk_id()), task->margin,
-                 task->lowest_waiting_margin ? std::to_string(*task->lowest_waiting_margin) : "none",
-                 task->destination_server_id);
-        manager_.set_repair_running(true);
-        tasks_.spawn_task(run_task(*std::move(task)));
-      }
+      start_tasks();
     }
+    wakeup_time = std::min(wakeup_time, update_suspension());
     co_await clock_.wait_for_notification(scheduler_changed_, wakeup_time);
   }
+}
+
+void RepairCoordinator::start_tasks() {
+  const TimePoint now = clock_.get_time();
+  while (scheduler_.has_waiting_segment(scheduler_.get_urgent_margin(now))) {
+    std::optional<RepairTask> task = scheduler_.start_task(now);
+    if (!task) return;
+    log_info("repair start: chunk_id={} margin={} lowest_waiting_margin={} destination_server_id={}",
+             from_proto(task->request.chunk_id()), task->margin,
+             task->lowest_waiting_margin ? std::to_string(*task->lowest_waiting_margin) : "none",
+             task->destination_server_id);
+    manager_.set_repair_running(true);
+    tasks_.spawn_task(run_task(*std::move(task)));
+  }
+}
+
+// Every server is told, because it may run attempts of an earlier manager.
+Deadline RepairCoordinator::update_suspension() {
+  const std::uint32_t margin = scheduler_.get_urgent_margin(clock_.get_time());
+  if (margin == announced_margin_ && clock_.get_time() < suspension_renewal_time_) return suspension_renewal_time_;
+  announced_margin_ = margin;
+  const bool suspends_repairs = margin + 1 < context_.view.get_settings().parity_chunk_count();
+  suspension_renewal_time_ = suspends_repairs ? clock_.get_deadline(context_.view.get_failure_timeout()) : kNoDeadline;
+  for (const pb::ServerInfo& server : context_.view.get_map().servers()) {
+    if (server.state() != pb::SERVER_STATE_DOWN)
+      tasks_.spawn_task(send_suspension(ServerId{server.server_id()}, margin));
+  }
+  return suspension_renewal_time_;
+}
+
+// A failure only affects the order: the next renewal repeats a suspension, and one that is not renewed expires.
+Task<void> RepairCoordinator::send_suspension(ServerId server_id, std::uint32_t max_margin) {
+  const Duration timeout = context_.view.get_failure_timeout();
+  pb::SuspendRepairs::Request request;
+  request.set_max_margin(max_margin);
+  request.set_duration_ns((kSuspensionFailureTimeouts * timeout).count());
+  std::ignore =
+      co_await context_.rpc_client.call_method<pb::SuspendRepairs>(server_id, request, clock_.get_deadline(timeout));
 }
 
 Task<void> RepairCoordinator::run_task(RepairTask task) {

@@ -21,7 +21,11 @@ class RepairCoordinator {
   Task<void> poll_manager();
   Task<void> watch_map();
   Task<void> dispatch_tasks();
+  void start_tasks();
   Task<void> run_task(RepairTask task);
+  // Returns the time of the next renewal.
+  Deadline update_suspension();
+  Task<void> send_suspension(ServerId server_id, std::uint32_t max_margin);
   void update_hardware();
   std::vector<ServerHealth> get_server_health() const;
   void record_progress();
@@ -37,6 +41,8 @@ class RepairCoordinator {
   std::uint64_t map_version_ = 0;
   std::vector<std::uint64_t> hardware_signature_;
   TimePoint scan_wait_end_;
+  std::uint32_t announced_margin_;  // The workers have been told to suspend the repairs above it.
+  Deadline suspension_renewal_time_ = kNoDeadline;
   ProgressWindow progress_window_;
   std::uint64_t initial_repaired_bytes_ = 0;  // When the site was last fully protected.
   TaskGroup tasks_;

@@ -233,18 +233,21 @@ std::optional<RepairPlan> plan_repair(const RepairOptions& options, const Repair
   const DestinationCrowding crowding(resources, segment);
   const int min_crowding = crowding.find_min_crowding(grace_cutoff);
   std::optional<RepairPlan> plan;
-  std::tuple<bool, bool, int, int> best_cost;
+  std::tuple<bool, bool, bool, int, int> best_cost;
   for (const Server& server : resources.get_servers()) {
     const int server_task_count = server.load.get_task_count(priority);
-    if (server.writable_devices.empty() || server_task_count >= options.tasks_per_destination) continue;
-    std::tuple cost(server.server_id == segment.failed_destination, now < server.penalty_end, server_task_count, 0);
+    // An attempt that is already running adds no load.
+    const bool is_new = server.server_id != segment.running_destination;
+    if (server.writable_devices.empty() || (is_new && server_task_count >= options.tasks_per_destination)) continue;
+    std::tuple cost(is_new, server.server_id == segment.failed_destination, now < server.penalty_end, server_task_count,
+                    0);
     if (plan && cost >= best_cost) continue;
     const std::optional<std::uint32_t> chunk_index = choose_chunk(resources, segment, server, grace_cutoff);
     if (!chunk_index || crowding.get_crowding(server, *chunk_index) > min_crowding) continue;
     const std::uint32_t device_index = choose_destination_device(resources, server, priority);
     const Device& device = resources.get_device(device_index);
-    std::get<3>(cost) = device.load.get_task_count(priority);
-    if (is_device_saturated(options, device, priority) || (plan && cost >= best_cost)) continue;
+    std::get<4>(cost) = device.load.get_task_count(priority);
+    if ((is_new && is_device_saturated(options, device, priority)) || (plan && cost >= best_cost)) continue;
     best_cost = cost;
     plan = RepairPlan{.chunk_index = *chunk_index, .destination_device_index = device_index};
   }

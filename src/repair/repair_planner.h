@@ -39,6 +39,8 @@ struct TrackedSegment {
   std::uint64_t length = 0;
   boost::container::small_vector<TrackedChunk, 14> chunks;
   ServerId failed_destination{};  // Of the last attempt.
+  // May be running an attempt for `preferred_index`, which the next task adopts.
+  ServerId running_destination{};
   // While an attempt may still commit, the next one must supersede it by rebuilding the same chunk.
   std::optional<std::uint16_t> preferred_index;
 };

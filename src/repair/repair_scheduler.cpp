@@ -10,13 +10,17 @@ namespace {
 // Waiting segments that one call examines before it concludes that the disks are busy.
 constexpr int kLookaheadCount = 128;
 constexpr int kMaxBackoffDoublings = 5;
+// A task suspends less urgent ones for this long at most, and not after more failures of its segment than these.
+constexpr Duration kMaxPrecedenceDuration = 1min;
+constexpr int kMaxPrecedenceFailureCount = 2;
 
 }  // namespace
 
 RepairScheduler::RepairScheduler(const RepairOptions& options)
     : options_(options),
       resources_(options.parity_chunk_count),
-      queues_(std::size_t{options.parity_chunk_count} * options.parity_chunk_count) {}
+      queues_(std::size_t{options.parity_chunk_count} * options.parity_chunk_count),
+      precedence_ends_(options.parity_chunk_count) {}
 
 void RepairScheduler::update_health(const std::vector<ServerHealth>& servers) {
   if (!resources_.update_health(servers)) return;
@@ -24,6 +28,7 @@ void RepairScheduler::update_health(const std::vector<ServerHealth>& servers) {
     const auto& [task_id, task] = element;
     if (resources_.get_device_server(task.device_indexes.back()).state != pb::SERVER_STATE_DOWN) return false;
     add_task_load(task, -1);
+    precedence_ends_[task.priority].erase(task_id);
     const auto position = entries_.find(task.segment_id);
     if (position != entries_.end() && position->second.task_id == task_id) position->second.task_id = 0;
     return true;
@@ -51,7 +56,13 @@ void RepairScheduler::update_segment(const pb::Segment& segment, TimePoint now) 
   }
   set_assessment(entry, entry.assessment, segment.length());
   for (int index = 0; index < segment.chunks_size(); ++index) {
-    merge_location(entry.segment.chunks[index], segment.chunks(index));
+    const pb::ChunkLocation& location = segment.chunks(index);
+    merge_location(entry.segment.chunks[index], location);
+    // An earlier manager started this attempt.
+    if (is_new && location.repair_server_id() != 0) {
+      entry.segment.running_destination = ServerId{location.repair_server_id()};
+      entry.segment.preferred_index = index;
+    }
   }
   classify_entry(position, now);
 }
@@ -104,9 +115,12 @@ void RepairScheduler::classify_entry(EntryMap::iterator position, TimePoint now)
 
   if (assessment.missing_count > previous.missing_count) {
     entry.is_backing_off = false;
-    // A running repair keeps the disk priority of its start, so a more urgent attempt replaces it.
+    // A more urgent task adopts the running attempt, which raises its priority.
     const int known_margin = static_cast<int>(options_.parity_chunk_count) - assessment.missing_count;
-    if (entry.task_id != 0 && get_priority(known_margin) < tasks_.at(entry.task_id).priority) entry.task_id = 0;
+    if (entry.task_id != 0 && get_priority(known_margin) < tasks_.at(entry.task_id).priority) {
+      const RunningTask& task = tasks_.at(std::exchange(entry.task_id, 0));
+      entry.segment.running_destination = resources_.get_device_server(task.device_indexes.back()).server_id;
+    }
   }
   // A lost segment gets a few attempts after each change, so that one which is not decodable costs a bounded effort.
   if (assessment.may_be_decodable && assessment != previous) entry.failure_count = 0;
@@ -116,8 +130,9 @@ void RepairScheduler::classify_entry(EntryMap::iterator position, TimePoint now)
   const std::size_t queue_index = get_queue_index(assessment);
   if (!is_waiting || queue_index != get_queue_index(previous)) entry.unlink();
   if (!is_waiting || entry.is_linked()) return;
-  // A conventional array finishes the stripe that it has reached.
-  if (options_.policy == RepairPolicy::kConventional && entry.segment.preferred_index) {
+  // A conventional array finishes the stripe that it has reached. A running attempt is adopted before new ones start.
+  if ((options_.policy == RepairPolicy::kConventional && entry.segment.preferred_index) ||
+      entry.segment.running_destination != ServerId{}) {
     queues_[queue_index].push_front(entry);
   } else {
     queues_[queue_index].push_back(entry);
@@ -179,14 +194,32 @@ std::size_t RepairScheduler::get_queue_index(const SegmentAssessment& assessment
   return get_priority(assessment.margin) * options_.parity_chunk_count + get_priority(assessment.rack_margin + 1);
 }
 
+// m if no segment waits.
+std::uint32_t RepairScheduler::get_waiting_priority() const {
+  const auto queue = std::ranges::find_if_not(queues_, &Queue::empty);
+  return static_cast<std::uint32_t>(queue - queues_.begin()) / options_.parity_chunk_count;
+}
+
+bool RepairScheduler::has_waiting_segment(std::uint32_t max_margin) const {
+  return get_waiting_priority() <= max_margin;
+}
+
+std::uint32_t RepairScheduler::get_urgent_margin(TimePoint now) const {
+  const std::uint32_t max_priority = std::min(get_waiting_priority(), options_.parity_chunk_count - 1);
+  for (std::uint32_t priority = 0; priority < max_priority; ++priority) {
+    if (!precedence_ends_[priority].empty() && precedence_ends_[priority].rbegin()->second > now) return priority;
+  }
+  return max_priority;
+}
+
 std::optional<RepairTask> RepairScheduler::start_task(TimePoint now) {
   const auto queue = std::ranges::find_if_not(queues_, &Queue::empty);
   if (sort_cursor_ || queue == queues_.end()) return std::nullopt;
-  const auto priority = static_cast<std::uint32_t>(queue - queues_.begin()) / options_.parity_chunk_count;
+  const std::uint32_t priority = get_waiting_priority();
   auto position = queue->begin();
   for (int count = 0; count < kLookaheadCount && position != queue->end(); ++count, ++position) {
     const std::optional<RepairPlan> plan = plan_repair(options_, resources_, position->segment, priority, now);
-    if (plan) return create_task(*position, *plan, priority);
+    if (plan) return create_task(*position, *plan, priority, now);
   }
   // Segments that all wait for one slow disk must not hide the others of their margin.
   if (options_.policy == RepairPolicy::kMarginFirst && position != queue->end()) {
@@ -195,11 +228,15 @@ std::optional<RepairTask> RepairScheduler::start_task(TimePoint now) {
   return std::nullopt;
 }
 
-RepairTask RepairScheduler::create_task(Entry& entry, const RepairPlan& plan, std::uint32_t priority) {
+RepairTask RepairScheduler::create_task(Entry& entry, const RepairPlan& plan, std::uint32_t priority, TimePoint now) {
   TrackedSegment& segment = entry.segment;
   entry.unlink();
   entry.task_id = ++last_task_id_;
   segment.preferred_index = plan.chunk_index;
+  segment.running_destination = {};
+  if (entry.failure_count <= kMaxPrecedenceFailureCount) {
+    precedence_ends_[priority][entry.task_id] = now + kMaxPrecedenceDuration;
+  }
 
   RunningTask& running = tasks_[entry.task_id] = {entry.segment_id, plan.chunk_index, priority};
   for (std::uint32_t count = 0; count < options_.data_chunk_count; ++count) {
@@ -240,6 +277,7 @@ void RepairScheduler::finish_task(std::uint64_t task_id, const pb::RepairChunk::
   if (node.empty()) return;
   const RunningTask& task = node.mapped();
   add_task_load(task, -1);
+  precedence_ends_[task.priority].erase(task_id);
   const auto position = entries_.find(task.segment_id);
   if (position == entries_.end()) return;
   Entry& entry = position->second;

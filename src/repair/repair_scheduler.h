@@ -51,6 +51,10 @@ class RepairScheduler {
   // Ignores a task that was dropped because its destination went down.
   void finish_task(std::uint64_t task_id, const pb::RepairChunk::Response& response, TimePoint now);
 
+  // The lowest margin of the repairs that wait or run, or m-1 if there are none. Those of higher margins are to be
+  // suspended. A repair that is stuck or keeps failing does not count, so that it cannot stop the rebuild.
+  std::uint32_t get_urgent_margin(TimePoint now) const;
+  bool has_waiting_segment(std::uint32_t max_margin) const;
   // When update_queue() has work without further input.
   Deadline get_wakeup_time() const;
   const RepairCounters& get_counters() const { return counters_; }
@@ -89,7 +93,8 @@ class RepairScheduler {
   Deadline find_next_grace_end(TimePoint now) const;
   std::uint32_t get_priority(int margin) const;
   std::size_t get_queue_index(const SegmentAssessment& assessment) const;
-  RepairTask create_task(Entry& entry, const RepairPlan& plan, std::uint32_t priority);
+  std::uint32_t get_waiting_priority() const;
+  RepairTask create_task(Entry& entry, const RepairPlan& plan, std::uint32_t priority, TimePoint now);
   void add_task_load(const RunningTask& task, int task_count);
   void start_backoff(Entry& entry, TimePoint now);
 
@@ -99,6 +104,8 @@ class RepairScheduler {
   std::vector<Queue> queues_;
   EntryMap entries_;
   std::map<std::uint64_t, RunningTask> tasks_;
+  // By priority and task id: until when a running task suspends less urgent ones. The times ascend with the ids.
+  std::vector<std::map<std::uint64_t, TimePoint>> precedence_ends_;
   std::set<std::pair<TimePoint, SegmentId>> backoffs_;
   std::optional<SegmentId> sort_cursor_;
   Deadline next_grace_end_ = kNoDeadline;

@@ -192,6 +192,27 @@ TEST_F(Scheduler, ReplacesARunningRepairWhenItsMarginFalls) {
   EXPECT_TRUE(start_tasks().empty());
 }
 
+TEST_F(Scheduler, StuckRepairSuspendsLessUrgentOnesForOneMinute) {
+  create_site(9);
+  EXPECT_EQ(scheduler_->get_urgent_margin(now_), 3);
+  add_segment(1, 3);
+  EXPECT_EQ(scheduler_->get_urgent_margin(now_), 1);
+  start_only_task();
+  EXPECT_EQ(scheduler_->get_urgent_margin(now_ + 59s), 1);
+  EXPECT_EQ(scheduler_->get_urgent_margin(now_ + 60s), 3);
+}
+
+TEST_F(Scheduler, RepairThatKeepsFailingSuspendsNoOthers) {
+  create_site(9);
+  add_segment(1, 3);
+  for (const std::uint32_t expected_margin : {1, 1, 1, 3, 3}) {
+    const RepairTask task = start_only_task();
+    EXPECT_EQ(scheduler_->get_urgent_margin(now_), expected_margin);
+    scheduler_->finish_task(task.task_id, {}, now_);
+    now_ += 10s;
+  }
+}
+
 TEST_F(Scheduler, ShortRestartStartsNoRebuild) {
   create_site(9);
   set_state(7, pb::SERVER_STATE_DOWN);

@@ -6,7 +6,6 @@
 #include "base/scope_exit.h"
 #include "io/io_loops.h"
 #include "repair/rebuild_verifier.h"
-#include "repair/source_reader.h"
 #include "rpc/conversions.h"
 
 namespace paldera {
@@ -25,6 +24,8 @@ constexpr Duration kRecentIngestWindow = 200ms;
 constexpr double kMinYieldingBusyFraction = 0.15;
 // Decoded slices are collected up to this size, so that a write to the disk is worth its seek.
 constexpr std::uint64_t kMinAppendBytes = 2 * kMiB;
+
+Error make_adoption_error() { return {ErrorCode::kConflict, "a later request adopted the repair"}; }
 
 bool needs_repair(const pb::Segment& segment, const pb::RepairChunk::Request& request) {
   const pb::ChunkLocation& location = segment.chunks(static_cast<int>(request.chunk_id().index()));
@@ -51,18 +52,22 @@ std::vector<std::uint32_t> order_sources(const pb::Segment& segment, const pb::R
 
 // Returns a range of chunk `index`. A read fails as a whole for one wrong checksum, so a range that is damaged in too
 // many chunks is halved until its parts are decodable, or until one byte is not.
-Task<Result<Buffer>> decode_range(const ErasureCode& code, SourceReader& reader, std::uint32_t index,
+Task<Result<Buffer>> decode_range(IoLoops& io_loops, const ErasureCode& code, SourceReader& reader, std::uint32_t index,
                                   std::uint64_t offset, std::uint64_t length) {
-  const Result<BufferList> cells = co_await reader.read_cells(offset, length);
+  Result<BufferList> cells = co_await reader.read_cells(offset, length);
   if (cells.is_ok()) {
     if (!(*cells)[index].empty()) co_return (*cells)[index];
-    CO_ASSIGN_OR_RETURN(const BufferList decoded, code.decode_cells(*cells, {index}));
+    const IoWork work{get_total_size(*cells)};
+    // The call owns a copy of the code, because it can outlive the worker.
+    auto decode = [code, sources = *std::move(cells), index] { return code.decode_cells(sources, {index}); };
+    CO_ASSIGN_OR_RETURN(const BufferList decoded, co_await io_loops.run_function(work, std::move(decode)));
     co_return decoded.front();
   }
   if (!cells.has_error(ErrorCode::kChecksumMismatch) || length == 1) co_return cells.get_error();
   const std::uint64_t half = length / 2;
-  CO_ASSIGN_OR_RETURN(const Buffer first, co_await decode_range(code, reader, index, offset, half));
-  CO_ASSIGN_OR_RETURN(const Buffer second, co_await decode_range(code, reader, index, offset + half, length - half));
+  CO_ASSIGN_OR_RETURN(const Buffer first, co_await decode_range(io_loops, code, reader, index, offset, half));
+  CO_ASSIGN_OR_RETURN(const Buffer second,
+                      co_await decode_range(io_loops, code, reader, index, offset + half, length - half));
   co_return concatenate_buffers(BufferList{first, second});
 }
 
@@ -79,6 +84,44 @@ RepairWorker::RepairWorker(ServerContext context, ChunkStore& chunk_store, Shard
                                                        [this](CallContext& call, pb::RepairChunk::Request request) {
                                                          return handle_repair_chunk(call.deadline, std::move(request));
                                                        });
+  context_.rpc_server.register_method<pb::SuspendRepairs>(
+      Access::kServer,
+      [this](CallContext&, pb::SuspendRepairs::Request request) { return handle_suspend_repairs(std::move(request)); });
+}
+
+Task<Result<pb::SuspendRepairs::Response>> RepairWorker::handle_suspend_repairs(pb::SuspendRepairs::Request request) {
+  max_running_margin_ = request.max_margin();
+  suspension_end_ = context_.runtime.clock.get_deadline(Duration(request.duration_ns()));
+  suspension_changed_.notify_all();
+  co_return pb::SuspendRepairs::Response{};
+}
+
+// Moves have their own rule for yielding to repair.
+Task<void> RepairWorker::wait_while_suspended(const Attempt& attempt) {
+  Clock& clock = context_.runtime.clock;
+  while (!attempt.request.is_move() && attempt.request.margin() > max_running_margin_ &&
+         clock.get_time() < suspension_end_) {
+    co_await clock.wait_for_notification(suspension_changed_, suspension_end_);
+  }
+}
+
+RepairWorker::Attempt* RepairWorker::find_adoptable_attempt(const pb::RepairChunk::Request& request) const {
+  const ChunkId chunk_id = from_proto(request.chunk_id());
+  const auto position = attempts_.find(chunk_id.segment_id);
+  if (position == attempts_.end() || request.is_move()) return nullptr;
+  Attempt& attempt = *position->second;
+  const bool is_same_repair = !attempt.request.is_move() && from_proto(attempt.request.chunk_id()) == chunk_id;
+  return is_same_repair && !attempt.outcome.is_set() ? &attempt : nullptr;
+}
+
+Task<Result<pb::RepairChunk::Response>> RepairWorker::adopt_attempt(Attempt& attempt, std::uint32_t margin) {
+  if (attempt.adopter) attempt.adopter->set_value(make_adoption_error());
+  if (margin < attempt.request.margin()) {
+    attempt.request.set_margin(margin);
+    attempt.read_changed.notify_all();
+    suspension_changed_.notify_all();
+  }
+  return attempt.adopter.emplace().take_value();
 }
 
 Status RepairWorker::validate_request(const pb::RepairChunk::Request& request) const {
@@ -101,6 +144,9 @@ Status RepairWorker::validate_request(const pb::RepairChunk::Request& request) c
 
 Task<Result<pb::RepairChunk::Response>> RepairWorker::handle_repair_chunk(Deadline deadline,
                                                                           pb::RepairChunk::Request request) {
+  if (Attempt* const running = find_adoptable_attempt(request)) {
+    co_return co_await run_with_deadline(context_.runtime.clock, deadline, adopt_attempt(*running, request.margin()));
+  }
   CO_RETURN_IF_ERROR(validate_request(request));
   const ChunkId chunk_id = from_proto(request.chunk_id());
   const SegmentId segment_id = chunk_id.segment_id;
@@ -126,7 +172,9 @@ Task<Result<pb::RepairChunk::Response>> RepairWorker::handle_repair_chunk(Deadli
     log_warning("repair of chunk_id={} failed: {}", chunk_id, status.get_error().message);
   *attempt.response.mutable_status() = to_proto(status);
   for (const std::uint32_t index : attempt.failed_source_indexes) attempt.response.add_failed_source_indexes(index);
-  co_return std::move(attempt.response);
+  if (!attempt.adopter) co_return std::move(attempt.response);
+  attempt.adopter->set_value(std::move(attempt.response));
+  co_return make_adoption_error();
 }
 
 Task<Status> RepairWorker::run_attempt(Attempt& attempt) {
@@ -143,6 +191,7 @@ Task<Status> RepairWorker::run_attempt(Attempt& attempt) {
   CO_ASSIGN_OR_RETURN(const auto created, co_await context_.rpc_client.call_method<pb::CreateChunk>(
                                               context_.server_id, create, attempt.deadline));
   CO_RETURN_IF_ERROR(co_await copy_slices(attempt, *segment, chunk_id));
+  co_await wait_while_suspended(attempt);
   CO_RETURN_IF_ERROR(co_await chunk_store_.seal_chunk(chunk_id, segment->length()));
 
   pb::CommitRepair::Request commit;
@@ -215,6 +264,27 @@ Task<void> RepairWorker::yield_to_ingest(std::uint32_t margin) {
   co_await clock.sleep_until(next_slice_time_);
 }
 
+// Reads that wait in the sources' queues keep their priority, so they are issued again when the margin falls.
+Task<Result<Buffer>> RepairWorker::read_slice(Attempt& attempt, SourceReader& reader, std::uint64_t offset,
+                                              std::uint64_t length) {
+  const std::uint32_t index = attempt.request.chunk_id().index();
+  while (true) {
+    co_await wait_while_suspended(attempt);
+    const std::uint32_t margin = attempt.request.margin();
+    reader.set_margin(margin);
+    std::optional<Result<Buffer>> slice;
+    TaskGroup read;
+    read.spawn_task([&]() -> Task<void> {
+      slice.emplace(co_await (attempt.request.is_move()
+                                  ? reader.read_cell(index, offset, length)
+                                  : decode_range(context_.runtime.io_loops, code_, reader, index, offset, length)));
+      attempt.read_changed.notify_all();
+    });
+    while (!slice && attempt.request.margin() == margin) co_await attempt.read_changed.wait();
+    if (slice) co_return *std::move(slice);
+  }
+}
+
 // Reads the next slice while the previous one is written.
 Task<Status> RepairWorker::copy_slices(Attempt& attempt, const pb::Segment& segment, ChunkId chunk_id) {
   SourceReader reader(context_, segment,
@@ -231,15 +301,15 @@ Task<Status> RepairWorker::copy_slices(Attempt& attempt, const pb::Segment& segm
     const std::uint64_t slice_bytes = reader.has_read_disk() ? kRepairSliceBytes : kFlashSliceBytes;
     if (!reader.has_read_disk()) co_await yield_to_ingest(attempt.request.margin());
     const std::uint64_t length = verifier.get_slice_length(offset, slice_bytes);
-    CO_ASSIGN_OR_RETURN(Buffer decoded, co_await (attempt.request.is_move()
-                                                      ? reader.read_cell(chunk_id.index, offset, length)
-                                                      : decode_range(code_, reader, chunk_id.index, offset, length)));
+    CO_ASSIGN_OR_RETURN(Buffer decoded, co_await read_slice(attempt, reader, offset, length));
     CO_ASSIGN_OR_RETURN(decoded, co_await verifier.correct_slice(offset, std::move(decoded)));
     slices.push_back(std::move(decoded));
     offset += length;
     if (get_total_size(slices) < kMinAppendBytes && offset < segment.length()) continue;
     co_await append.join_tasks();
     CO_RETURN_IF_ERROR(append_status);
+    co_await wait_while_suspended(attempt);
+    chunk_store_.set_repair_margin(chunk_id, attempt.request.margin());
     append.spawn_task([&, offset, payload = std::exchange(slices, {})]() -> Task<void> {
       append_status = co_await append_slices(chunk_id, offset - get_total_size(payload), payload, attempt.deadline);
     });
@@ -252,7 +322,8 @@ Task<Status> RepairWorker::append_slices(ChunkId chunk_id, std::uint64_t offset,
   pb::AppendChunk::Request request;
   *request.mutable_chunk_id() = to_proto(chunk_id);
   request.set_offset(offset);
-  request.set_checksum(compute_checksum(slices));
+  auto compute = [slices] { return compute_checksum(slices); };
+  request.set_checksum(co_await context_.runtime.io_loops.run_function(describe_io_work(slices), std::move(compute)));
   co_return to_status(co_await context_.rpc_client.call_with_payload<pb::AppendChunk>(
       context_.server_id, request, {deadline, Lane::kBulk, std::move(slices)}));
 }

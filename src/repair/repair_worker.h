@@ -7,14 +7,17 @@
 #include "chunkstore/chunk_store.h"
 #include "erasure/erasure_code.h"
 #include "proto/repair.pb.h"
+#include "proto/repair_suspension.pb.h"
 #include "repair/segment_queries.h"
+#include "repair/source_reader.h"
 
 namespace paldera {
 
 // Bytes of each source that a repair reads at once: large enough to amortize a seek.
 inline constexpr std::uint64_t kRepairSliceBytes = 8 * kMiB;
 
-// Serves RepairChunk: rebuilds chunks onto this server's disks.
+// Serves RepairChunk: rebuilds chunks onto this server's disks. A request for a chunk that is already being rebuilt
+// adopts that attempt, and raises its priority if its margin is lower.
 class RepairWorker {
  public:
   // `on_chunk_changed` is called at the end of every attempt that began, so that what it left behind is reconciled.
@@ -32,14 +35,22 @@ class RepairWorker {
     std::set<std::uint32_t> failed_source_indexes;
     pb::RepairChunk::Response response;
     Promise<Status> outcome;
+    // Of the latest request that adopted the attempt. Only one caller gets the response, so that it is counted once.
+    std::optional<Promise<Result<pb::RepairChunk::Response>>> adopter;
+    Condition read_changed;  // The read of a slice has ended, or the margin has fallen.
   };
 
   Task<Result<pb::RepairChunk::Response>> handle_repair_chunk(Deadline deadline, pb::RepairChunk::Request request);
+  Task<Result<pb::SuspendRepairs::Response>> handle_suspend_repairs(pb::SuspendRepairs::Request request);
+  Attempt* find_adoptable_attempt(const pb::RepairChunk::Request& request) const;
+  Task<Result<pb::RepairChunk::Response>> adopt_attempt(Attempt& attempt, std::uint32_t margin);
   Status validate_request(const pb::RepairChunk::Request& request) const;
   Task<Status> run_attempt(Attempt& attempt);
   // Returns the sealed segment, or nothing if the chunk needs no repair.
   Task<Result<std::optional<pb::Segment>>> begin_repair(Attempt& attempt);
   Task<Status> delete_moved_chunk(const Attempt& attempt, const pb::Segment& segment);
+  Task<void> wait_while_suspended(const Attempt& attempt);
+  Task<Result<Buffer>> read_slice(Attempt& attempt, SourceReader& reader, std::uint64_t offset, std::uint64_t length);
   Task<void> yield_to_ingest(std::uint32_t margin);
   Task<Status> copy_slices(Attempt& attempt, const pb::Segment& segment, ChunkId chunk_id);
   Task<Status> append_slices(ChunkId chunk_id, std::uint64_t offset, BufferList slices, Deadline deadline);
@@ -51,6 +62,9 @@ class RepairWorker {
   ErasureCode code_;
   std::map<SegmentId, Attempt*> attempts_;
   TimePoint next_slice_time_{};
+  std::uint32_t max_running_margin_ = 0;  // Until suspension_end_.
+  TimePoint suspension_end_{};
+  Condition suspension_changed_;
 };
 
 }  // namespace paldera

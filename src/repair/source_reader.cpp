@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/io_loops.h"
 #include "proto/chunkstore.pb.h"
 #include "rpc/conversions.h"
 
@@ -80,7 +81,10 @@ Task<Result<Buffer>> SourceReader::read_cell(std::uint32_t index, std::uint64_t 
   auto call =
       context_.rpc_client.call_with_payload<pb::ReadChunk>(server_id, request, {options_.deadline, Lane::kBulk});
   CO_ASSIGN_OR_RETURN(auto reply, co_await run_until_server_down(context_.view, server_id, std::move(call)));
-  if (reply.payload.size() != length || compute_checksum(reply.payload) != reply.message.checksum()) {
+  auto compute = [payload = reply.payload] { return compute_checksum(payload); };
+  const Checksum checksum =
+      co_await context_.runtime.io_loops.run_function(describe_io_work(reply.payload), std::move(compute));
+  if (reply.payload.size() != length || checksum != reply.message.checksum()) {
     co_return make_error(ErrorCode::kChecksumMismatch, "the reply of server_id={} for offset={} length={} is corrupt",
                          server_id, offset, length);
   }

@@ -29,6 +29,7 @@ class SourceReader {
   Task<Result<BufferList>> read_cells(std::uint64_t offset, std::uint64_t length);
   // Returns a verified range of one chunk.
   Task<Result<Buffer>> read_cell(std::uint32_t index, std::uint64_t offset, std::uint64_t length);
+  void set_margin(std::uint32_t margin) { options_.margin = margin; }
   bool has_read_disk() const { return has_read_disk_; }
 
  private:
