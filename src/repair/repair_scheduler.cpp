@@ -20,7 +20,8 @@ RepairScheduler::RepairScheduler(const RepairOptions& options)
     : options_(options),
       resources_(options.parity_chunk_count),
       queues_(std::size_t{options.parity_chunk_count} * options.parity_chunk_count),
-      precedence_ends_(options.parity_chunk_count) {}
+      precedence_ends_(options.parity_chunk_count),
+      retry_precedence_ends_(options.parity_chunk_count) {}
 
 void RepairScheduler::update_health(const std::vector<ServerHealth>& servers) {
   if (!resources_.update_health(servers)) return;
@@ -207,6 +208,7 @@ bool RepairScheduler::has_waiting_segment(std::uint32_t max_margin) const {
 std::uint32_t RepairScheduler::get_urgent_margin(TimePoint now) const {
   const std::uint32_t max_priority = std::min(get_waiting_priority(), options_.parity_chunk_count - 1);
   for (std::uint32_t priority = 0; priority < max_priority; ++priority) {
+    if (retry_precedence_ends_[priority] > now) return priority;
     if (!precedence_ends_[priority].empty() && precedence_ends_[priority].rbegin()->second > now) return priority;
   }
   return max_priority;
@@ -307,8 +309,13 @@ void RepairScheduler::finish_task(std::uint64_t task_id, const pb::RepairChunk::
 
 void RepairScheduler::start_backoff(Entry& entry, TimePoint now) {
   entry.is_backing_off = true;
-  backoffs_.emplace(now + options_.first_backoff * (1 << entry.failure_count), entry.segment_id);
+  const TimePoint retry_time = now + options_.first_backoff * (1 << entry.failure_count);
+  backoffs_.emplace(retry_time, entry.segment_id);
   if (entry.failure_count < kMaxBackoffDoublings) ++entry.failure_count;
+  if (entry.failure_count > kMaxPrecedenceFailureCount) return;
+  // The precedence outlasts the backoff, so that no suspended repair resumes before the segment is queued again.
+  TimePoint& precedence_end = retry_precedence_ends_[get_priority(entry.assessment.margin)];
+  precedence_end = std::max(precedence_end, retry_time + options_.first_backoff);
 }
 
 std::uint64_t RepairScheduler::get_shard_segment_count(ShardId shard_id) const {

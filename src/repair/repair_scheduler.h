@@ -106,6 +106,7 @@ class RepairScheduler {
   std::map<std::uint64_t, RunningTask> tasks_;
   // By priority and task id: until when a running task suspends less urgent ones. The times ascend with the ids.
   std::vector<std::map<std::uint64_t, TimePoint>> precedence_ends_;
+  std::vector<TimePoint> retry_precedence_ends_;  // By priority: the same for segments that await a retry.
   std::set<std::pair<TimePoint, SegmentId>> backoffs_;
   std::optional<SegmentId> sort_cursor_;
   Deadline next_grace_end_ = kNoDeadline;

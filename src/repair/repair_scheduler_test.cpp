@@ -202,6 +202,14 @@ TEST_F(Scheduler, StuckRepairSuspendsLessUrgentOnesForOneMinute) {
   EXPECT_EQ(scheduler_->get_urgent_margin(now_ + 60s), 3);
 }
 
+TEST_F(Scheduler, SegmentThatAwaitsARetrySuspendsLessUrgentRepairs) {
+  create_site(9);
+  add_segment(1, 3);
+  scheduler_->finish_task(start_only_task().task_id, {}, now_);
+  EXPECT_TRUE(start_tasks().empty());
+  EXPECT_EQ(scheduler_->get_urgent_margin(scheduler_->get_wakeup_time()), 1);
+}
+
 TEST_F(Scheduler, RepairThatKeepsFailingSuspendsNoOthers) {
   create_site(9);
   add_segment(1, 3);
