@@ -157,6 +157,7 @@ Task<void> RepairCoordinator::dispatch_tasks() {
       co_await yield_execution();
       continue;
     }
+    for (const RepairDemotion& demotion : scheduler_.take_demotions()) tasks_.spawn_task(send_demotion(demotion));
     Deadline wakeup_time = scheduler_.get_wakeup_time();
     // After a failure, a shard that has not answered yet may hold the lowest margin.
     if (clock_.get_time() < scan_wait_end_ && !std::ranges::all_of(scanners_, &ShardScanner::is_examined)) {
@@ -205,6 +206,15 @@ Task<void> RepairCoordinator::send_suspension(ServerId server_id, std::uint32_t 
   request.set_duration_ns((kSuspensionFailureTimeouts * timeout).count());
   std::ignore =
       co_await context_.rpc_client.call_method<pb::SuspendRepairs>(server_id, request, clock_.get_deadline(timeout));
+}
+
+// After a failure, the repair keeps its higher priority.
+Task<void> RepairCoordinator::send_demotion(RepairDemotion demotion) {
+  pb::DemoteRepair::Request request;
+  request.set_segment_id(to_integer(demotion.segment_id));
+  request.set_margin(demotion.margin);
+  std::ignore = co_await context_.rpc_client.call_method<pb::DemoteRepair>(
+      demotion.destination_server_id, request, clock_.get_deadline(context_.view.get_failure_timeout()));
 }
 
 Task<void> RepairCoordinator::run_task(RepairTask task) {

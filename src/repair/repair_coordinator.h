@@ -26,6 +26,7 @@ class RepairCoordinator {
   // Returns the time of the next renewal.
   Deadline update_suspension();
   Task<void> send_suspension(ServerId server_id, std::uint32_t max_margin);
+  Task<void> send_demotion(RepairDemotion demotion);
   void update_hardware();
   std::vector<ServerHealth> get_server_health() const;
   void record_progress();

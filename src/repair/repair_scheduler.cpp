@@ -114,15 +114,8 @@ void RepairScheduler::classify_entry(EntryMap::iterator position, TimePoint now)
   const SegmentAssessment previous = entry.assessment;
   if (assessment != previous) set_assessment(entry, assessment, entry.segment.length);
 
-  if (assessment.missing_count > previous.missing_count) {
-    entry.is_backing_off = false;
-    // A more urgent task adopts the running attempt, which raises its priority.
-    const int known_margin = static_cast<int>(options_.parity_chunk_count) - assessment.missing_count;
-    if (entry.task_id != 0 && get_priority(known_margin) < tasks_.at(entry.task_id).priority) {
-      const RunningTask& task = tasks_.at(std::exchange(entry.task_id, 0));
-      entry.segment.running_destination = resources_.get_device_server(task.device_indexes.back()).server_id;
-    }
-  }
+  if (assessment.missing_count > previous.missing_count) entry.is_backing_off = false;
+  if (entry.task_id != 0) update_running_task(entry, previous);
   // A lost segment gets a few attempts after each change, so that one which is not decodable costs a bounded effort.
   if (assessment.may_be_decodable && assessment != previous) entry.failure_count = 0;
   const bool is_repairable = assessment.condition == SegmentCondition::kRepairable ||
@@ -138,6 +131,28 @@ void RepairScheduler::classify_entry(EntryMap::iterator position, TimePoint now)
   } else {
     queues_[queue_index].push_back(entry);
   }
+}
+
+void RepairScheduler::update_running_task(Entry& entry, const SegmentAssessment& previous) {
+  const RunningTask& task = tasks_.at(entry.task_id);
+  const ServerId destination = resources_.get_device_server(task.device_indexes.back()).server_id;
+  const int known_margin = static_cast<int>(options_.parity_chunk_count) - entry.assessment.missing_count;
+  if (entry.assessment.missing_count > previous.missing_count && get_priority(known_margin) < task.priority) {
+    // A more urgent task adopts the attempt. This one remains until the attempt ends, and must not delay others.
+    set_task_priority(std::exchange(entry.task_id, 0), options_.parity_chunk_count - 1);
+    entry.segment.running_destination = destination;
+  } else if (const std::uint32_t priority = get_priority(entry.assessment.margin); priority > task.priority) {
+    set_task_priority(entry.task_id, priority);
+    demotions_.push_back({destination, entry.segment_id, priority});
+  }
+}
+
+void RepairScheduler::set_task_priority(std::uint64_t task_id, std::uint32_t priority) {
+  RunningTask& task = tasks_.at(task_id);
+  precedence_ends_[priority].insert(precedence_ends_[task.priority].extract(task_id));
+  add_task_load(task, -1);
+  task.priority = priority;
+  add_task_load(task, 1);
 }
 
 void RepairScheduler::erase_entry(EntryMap::iterator position) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "proto/repair.pb.h"
@@ -19,6 +20,13 @@ struct RepairTask {
   // Of the repairable segments that are still waiting after this one has started.
   std::optional<int> lowest_waiting_margin;
   pb::RepairChunk::Request request;
+};
+
+// The segment of a running task has regained protection, for example because a server has finished reconciling.
+struct RepairDemotion {
+  ServerId destination_server_id{};
+  SegmentId segment_id{};
+  std::uint32_t margin = 0;
 };
 
 struct RepairCounters {
@@ -55,6 +63,7 @@ class RepairScheduler {
   // suspended. A repair that is stuck or keeps failing does not count, so that it cannot stop the rebuild.
   std::uint32_t get_urgent_margin(TimePoint now) const;
   bool has_waiting_segment(std::uint32_t max_margin) const;
+  std::vector<RepairDemotion> take_demotions() { return std::exchange(demotions_, {}); }
   // When update_queue() has work without further input.
   Deadline get_wakeup_time() const;
   const RepairCounters& get_counters() const { return counters_; }
@@ -96,6 +105,8 @@ class RepairScheduler {
   std::uint32_t get_waiting_priority() const;
   RepairTask create_task(Entry& entry, const RepairPlan& plan, std::uint32_t priority, TimePoint now);
   void add_task_load(const RunningTask& task, int task_count);
+  void update_running_task(Entry& entry, const SegmentAssessment& previous);
+  void set_task_priority(std::uint64_t task_id, std::uint32_t priority);
   void start_backoff(Entry& entry, TimePoint now);
 
   RepairOptions options_;
@@ -108,6 +119,7 @@ class RepairScheduler {
   std::vector<std::map<std::uint64_t, TimePoint>> precedence_ends_;
   std::vector<TimePoint> retry_precedence_ends_;  // By priority: the same for segments that await a retry.
   std::set<std::pair<TimePoint, SegmentId>> backoffs_;
+  std::vector<RepairDemotion> demotions_;
   std::optional<SegmentId> sort_cursor_;
   Deadline next_grace_end_ = kNoDeadline;
   std::uint64_t last_task_id_ = 0;

@@ -210,6 +210,19 @@ TEST_F(Scheduler, SegmentThatAwaitsARetrySuspendsLessUrgentRepairs) {
   EXPECT_EQ(scheduler_->get_urgent_margin(scheduler_->get_wakeup_time()), 1);
 }
 
+TEST_F(Scheduler, DemotesARunningRepairWhenAServerHasReconciled) {
+  create_site(9);
+  set_state(7, pb::SERVER_STATE_RECONCILING);
+  add_segment(1, 1);
+  const RepairTask task = start_only_task();
+  EXPECT_EQ(scheduler_->get_urgent_margin(now_), 2);
+  set_state(7, pb::SERVER_STATE_UP);
+  EXPECT_TRUE(start_tasks().empty());
+  EXPECT_EQ(scheduler_->get_urgent_margin(now_), 3);
+  EXPECT_THAT(scheduler_->take_demotions(),
+              ElementsAre(testing::FieldsAre(task.destination_server_id, SegmentId{1}, 3)));
+}
+
 TEST_F(Scheduler, RepairThatKeepsFailingSuspendsNoOthers) {
   create_site(9);
   add_segment(1, 3);

@@ -87,6 +87,17 @@ RepairWorker::RepairWorker(ServerContext context, ChunkStore& chunk_store, Shard
   context_.rpc_server.register_method<pb::SuspendRepairs>(
       Access::kServer,
       [this](CallContext&, pb::SuspendRepairs::Request request) { return handle_suspend_repairs(std::move(request)); });
+  context_.rpc_server.register_method<pb::DemoteRepair>(
+      Access::kServer,
+      [this](CallContext&, pb::DemoteRepair::Request request) { return handle_demote_repair(std::move(request)); });
+}
+
+Task<Result<pb::DemoteRepair::Response>> RepairWorker::handle_demote_repair(pb::DemoteRepair::Request request) {
+  if (const auto position = attempts_.find(SegmentId{request.segment_id()}); position != attempts_.end()) {
+    pb::RepairChunk::Request& running = position->second->request;
+    running.set_margin(std::max(running.margin(), request.margin()));
+  }
+  co_return pb::DemoteRepair::Response{};
 }
 
 Task<Result<pb::SuspendRepairs::Response>> RepairWorker::handle_suspend_repairs(pb::SuspendRepairs::Request request) {
@@ -116,11 +127,9 @@ RepairWorker::Attempt* RepairWorker::find_adoptable_attempt(const pb::RepairChun
 
 Task<Result<pb::RepairChunk::Response>> RepairWorker::adopt_attempt(Attempt& attempt, std::uint32_t margin) {
   if (attempt.adopter) attempt.adopter->set_value(make_adoption_error());
-  if (margin < attempt.request.margin()) {
-    attempt.request.set_margin(margin);
-    attempt.read_changed.notify_all();
-    suspension_changed_.notify_all();
-  }
+  attempt.request.set_margin(margin);
+  attempt.read_changed.notify_all();
+  suspension_changed_.notify_all();
   return attempt.adopter.emplace().take_value();
 }
 
@@ -280,7 +289,7 @@ Task<Result<Buffer>> RepairWorker::read_slice(Attempt& attempt, SourceReader& re
                                   : decode_range(context_.runtime.io_loops, code_, reader, index, offset, length)));
       attempt.read_changed.notify_all();
     });
-    while (!slice && attempt.request.margin() == margin) co_await attempt.read_changed.wait();
+    while (!slice && attempt.request.margin() >= margin) co_await attempt.read_changed.wait();
     if (slice) co_return *std::move(slice);
   }
 }

@@ -17,7 +17,7 @@ namespace paldera {
 inline constexpr std::uint64_t kRepairSliceBytes = 8 * kMiB;
 
 // Serves RepairChunk: rebuilds chunks onto this server's disks. A request for a chunk that is already being rebuilt
-// adopts that attempt, and raises its priority if its margin is lower.
+// adopts that attempt, and sets its margin.
 class RepairWorker {
  public:
   // `on_chunk_changed` is called at the end of every attempt that began, so that what it left behind is reconciled.
@@ -37,11 +37,12 @@ class RepairWorker {
     Promise<Status> outcome;
     // Of the latest request that adopted the attempt. Only one caller gets the response, so that it is counted once.
     std::optional<Promise<Result<pb::RepairChunk::Response>>> adopter;
-    Condition read_changed;  // The read of a slice has ended, or the margin has fallen.
+    Condition read_changed;  // The read of a slice has ended, or the margin has changed.
   };
 
   Task<Result<pb::RepairChunk::Response>> handle_repair_chunk(Deadline deadline, pb::RepairChunk::Request request);
   Task<Result<pb::SuspendRepairs::Response>> handle_suspend_repairs(pb::SuspendRepairs::Request request);
+  Task<Result<pb::DemoteRepair::Response>> handle_demote_repair(pb::DemoteRepair::Request request);
   Attempt* find_adoptable_attempt(const pb::RepairChunk::Request& request) const;
   Task<Result<pb::RepairChunk::Response>> adopt_attempt(Attempt& attempt, std::uint32_t margin);
   Status validate_request(const pb::RepairChunk::Request& request) const;
