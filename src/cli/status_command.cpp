@@ -43,6 +43,21 @@ std::string format_shard_total(const pb::SiteStatus& status, std::uint64_t byte_
   return get_shard_total(status, byte_count) ? format_size(byte_count) : "unknown";
 }
 
+// A replica site cannot know what the primary has saved.
+std::optional<std::uint64_t> get_backlog_total(const pb::SiteStatus& status, std::uint64_t total) {
+  return status.role() == pb::SITE_ROLE_REPLICA ? std::nullopt : get_shard_total(status, total);
+}
+
+std::string format_backlog(const pb::SiteStatus& status) {
+  if (status.role() == pb::SITE_ROLE_REPLICA) return "unknown at a replica site; see the status of the primary site";
+  std::string backlog = fmt::format("{}, replicating at {}", format_shard_total(status, status.backlog_bytes()),
+                                    format_rate(status.replication_bytes_per_second()));
+  if (status.seconds_until_backlog_cleared() > 0) {
+    backlog += ", cleared in " + format_seconds(status.seconds_until_backlog_cleared());
+  }
+  return backlog;
+}
+
 JsonObject describe_repair(const pb::RepairProgress& repair) {
   return JsonObject()
       .add_number("remaining_bytes", repair.remaining_bytes())
@@ -171,8 +186,8 @@ JsonObject describe_status(const pb::SiteStatus& status) {
       .add_number("drained_bytes", status.drained_bytes())
       .add_number("dead_bytes", get_shard_total(status, status.dead_bytes()))
       .add_number("relocated_bytes", get_shard_total(status, status.relocated_bytes()))
-      .add_number("backlog_bytes", get_shard_total(status, status.backlog_bytes()))
-      .add_number("backlog_event_count", get_shard_total(status, status.backlog_event_count()))
+      .add_number("backlog_bytes", get_backlog_total(status, status.backlog_bytes()))
+      .add_number("backlog_event_count", get_backlog_total(status, status.backlog_event_count()))
       .add_number("backlog_limit_bytes",
                   make_optional_if(status.backlog_limit_bytes() > 0, status.backlog_limit_bytes()))
       .add_string("admission", get_admission_name(status))
@@ -185,7 +200,8 @@ JsonObject describe_status(const pb::SiteStatus& status) {
       .add_number("seconds_until_throttling",
                   make_optional_if(status.has_seconds_until_throttling(), status.seconds_until_throttling()))
       .add_number("seconds_until_backlog_cleared",
-                  make_optional_if(status.has_seconds_until_backlog_cleared(), status.seconds_until_backlog_cleared()))
+                  make_optional_if(status.has_seconds_until_backlog_cleared() && status.role() != pb::SITE_ROLE_REPLICA,
+                                   status.seconds_until_backlog_cleared()))
       .add_object("repair", describe_repair(status.repair()))
       .add_object("domains", describe_domains(status.domains()))
       .add_object("moves", describe_moves(status.moves()))
@@ -253,12 +269,7 @@ void append_usage(std::string& text, const pb::SiteStatus& status) {
                        fmt::format("{} chunks ({}) are quarantined; see `paldera admin quarantine list`",
                                    alerts.quarantined_chunk_count, format_size(alerts.quarantined_bytes)));
   }
-  std::string backlog = fmt::format("{}, replicating at {}", format_shard_total(status, status.backlog_bytes()),
-                                    format_rate(status.replication_bytes_per_second()));
-  if (status.seconds_until_backlog_cleared() > 0) {
-    backlog += ", cleared in " + format_seconds(status.seconds_until_backlog_cleared());
-  }
-  append_report_line(text, "Replication backlog", backlog);
+  append_report_line(text, "Replication backlog", format_backlog(status));
   if (status.diverged_dataset_count() > 0) {
     append_report_line(text, "ALERT",
                        fmt::format("{} datasets have diverged between the sites: see `paldera admin diverged`",

@@ -137,6 +137,9 @@ void add_flow_metrics(MetricSet& metrics, const pb::SiteStatus& status, const pb
     metrics.add_gauge("dead_bytes", "Stored user data that no file or draft references.", status.dead_bytes());
     metrics.add_counter("relocated_bytes_total", "User data that was moved to other segments.",
                         status.relocated_bytes(), {});
+  }
+  // A replica site cannot know what the primary has saved.
+  if (status.shards_available() == status.shards_total() && status.role() != pb::SITE_ROLE_REPLICA) {
     metrics.add_gauge("backlog_bytes", "User data that is not remote-safe.", status.backlog_bytes());
     metrics.add_gauge("backlog_events", "Events that are not remote-safe.", status.backlog_event_count());
     metrics.add_gauge("time_to_backlog_full_seconds", "At the present rates; +Inf if the backlog is not growing.",

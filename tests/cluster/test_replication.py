@@ -70,6 +70,8 @@ def test_backlog_bytes_agrees_with_the_listings_of_both_sites(create_cluster):
         unsafe_bytes = sum(size for path, size in list_file_sizes(cluster).items() if path not in safe_paths)
         assert max_backlog_bytes >= unsafe_bytes >= cluster.get_status()["backlog_bytes"] > 0
         assert safe_paths <= list_file_sizes(cluster, "north").keys()
+        north_status = cluster.get_status("north")
+        assert north_status["backlog_bytes"] is None and north_status["backlog_event_count"] is None
         cluster.heal_wan()
 
 

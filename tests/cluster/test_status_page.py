@@ -79,6 +79,8 @@ def test_replica_does_not_claim_zero_lag_without_the_primary(lagging_cluster):
     server = lagging_cluster.get_servers("north")[0]
     page = wait_for_document(server, "/", "the primary site does not answer", token=create_token(lagging_cluster))
     assert "is remote-safe" not in page
+    metrics = wait_for_document(server, "/metrics", "paldera_undrained_bytes", token=create_token(lagging_cluster))
+    assert "paldera_backlog_bytes" not in metrics and "paldera_backlog_events" not in metrics
 
 
 def test_alerts_dashboard_and_manual_match_the_served_metrics(lagging_cluster):
