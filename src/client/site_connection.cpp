@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kConnectTimeout = 15s;
 // A seed that has not answered by then is raced against the next one.
+constexpr int kOlderMapCountOfRollback = 5;
 constexpr Duration kSeedDelay = 200ms;
 
 std::vector<ServerId> register_seeds(RpcClient& rpc_client, const ClientOptions& options) {
@@ -160,8 +161,21 @@ Task<void> SiteConnection::refresh_map() {
   if (!response.is_ok()) co_return;
   refusals_.assign(response->refusals().begin(), response->refusals().end());
   if (!refusals_.empty()) refusal_seen_.notify_all();
-  if (!response->has_map() || !validate_map(response->map()).is_ok()) co_return;
-  view_.update_map(std::move(*response->mutable_map()));
+  if (!response->has_map()) {
+    older_map_count_ = 0;
+  } else if (validate_map(response->map()).is_ok()) {
+    apply_map(std::move(*response->mutable_map()));
+  }
+}
+
+// One server with an older map is stale. If the following servers have one too, the site was rolled back or emptied.
+void SiteConnection::apply_map(pb::ClusterMap map) {
+  if (map.version() < view_.get_map().version() && ++older_map_count_ < kOlderMapCountOfRollback) {
+    ++preferred_server_index_;
+    return;
+  }
+  older_map_count_ = 0;
+  view_.replace_map(std::move(map));
   update_addresses();
 }
 

@@ -52,6 +52,7 @@ class SiteConnection {
   Condition& get_refusal_condition() { return refusal_seen_; }
 
  private:
+  void apply_map(pb::ClusterMap map);
   void update_addresses();
   ServerId get_preferred_server();
   Task<Result<Reply<Buffer>>> call_preferred_server(MethodId method_id, std::string request, CallOptions options);
@@ -68,6 +69,7 @@ class SiteConnection {
   std::uint64_t client_id_;
   std::uint64_t last_request_serial_ = 0;
   std::uint64_t preferred_server_index_;
+  int older_map_count_ = 0;  // Consecutive replies with a lower version than that of view_.
   std::map<ServerId, std::string> addresses_;
   TaskGroup tasks_;
 };

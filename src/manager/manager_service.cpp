@@ -208,7 +208,7 @@ class ManagerServiceImpl final : public ManagerService {
       }
     }
     const pb::ClusterMap& map = context_.view.get_map();
-    if (!request.has_known_version() || request.known_version() < map.version()) {
+    if (!request.has_known_version() || request.known_version() != map.version()) {
       *response.mutable_map() = map;
       remove_hidden_map_entries(*response.mutable_map(), *call.principal);
     }

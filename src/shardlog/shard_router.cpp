@@ -25,6 +25,8 @@ struct Route {
   std::vector<ServerId> replica_ids;
   std::string halt_reason;  // From a hint, until the shard replies again.
   bool is_failing = false;  // The last attempt failed.
+  // Since then, every hint has named another leader without a higher epoch.
+  std::optional<TimePoint> contradicted_since;
   std::uint64_t lookup_count = 0;
   std::size_t unanswered_lookup_count = 0;
   TimePoint next_lookup_time{};
@@ -65,6 +67,7 @@ class LeaderRouter final : public ShardRouter {
         if (result->is_ok()) {
           contacts_[leader_id].reply_time = clock_.get_time();
           route->halt_reason.clear();
+          route->contradicted_since.reset();
         }
         const bool has_known_cause = last_error || !route->halt_reason.empty();
         if (!result->has_error(ErrorCode::kTimeout) || !has_known_cause || clock_.get_time() < deadline) {
@@ -122,10 +125,24 @@ class LeaderRouter final : public ShardRouter {
     call.woken.notify_all();
   }
 
-  static void apply_hint(Route& route, const pb::FindShardLeaders::Hint& hint) {
+  // A hint without a higher epoch usually comes from a stale replica. But the epochs of a site that was rolled back or
+  // emptied are lower than those that this router has seen, so such hints are accepted when no other kind arrives.
+  bool should_accept_hint(Route& route, const pb::FindShardLeaders::Hint& hint) const {
+    if (hint.replica_ids().empty()) return false;
+    if (hint.epoch() > route.epoch) return true;
+    if (ServerId{hint.leader_id()} == route.leader_id) {
+      route.contradicted_since.reset();
+      return false;
+    }
+    if (!route.contradicted_since) route.contradicted_since = clock_.get_time();
+    return clock_.get_time() - *route.contradicted_since >= 2 * get_failure_timeout();
+  }
+
+  void apply_hint(Route& route, const pb::FindShardLeaders::Hint& hint) {
     route.unanswered_lookup_count = 0;
     if (!hint.halt_reason().empty()) route.halt_reason = hint.halt_reason();
-    if (hint.epoch() <= route.epoch || hint.replica_ids().empty()) return;
+    if (!should_accept_hint(route, hint)) return;
+    route.contradicted_since.reset();
     route.epoch = hint.epoch();
     route.replica_ids.clear();
     for (const std::uint32_t server_id : hint.replica_ids()) route.replica_ids.push_back(ServerId{server_id});

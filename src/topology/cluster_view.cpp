@@ -45,7 +45,10 @@ const pb::ServerLoad* ClusterView::find_load(ServerId server_id) const {
 }
 
 void ClusterView::update_map(pb::ClusterMap map) {
-  if (map.version() <= map_.version()) return;
+  if (map.version() > map_.version()) replace_map(std::move(map));
+}
+
+void ClusterView::replace_map(pb::ClusterMap map) {
   map_ = std::move(map);
   index_servers();
   map_changed_.notify_all();

@@ -41,6 +41,8 @@ class ClusterView {
 
   // Ignores a map that is not newer.
   void update_map(pb::ClusterMap map);
+  // Accepts any version. For the clients of a site that was rolled back.
+  void replace_map(pb::ClusterMap map);
   void update_load(const pb::ServerLoad& load) { loads_[ServerId{load.server_id()}] = load; }
   Condition& get_map_change_condition() { return map_changed_; }
 

@@ -2,6 +2,7 @@
 
 #include "replication/reconciliation_client.h"
 #include "simulation/replication_fixture.h"
+#include "topology/datasets.h"
 
 namespace paldera {
 namespace {
@@ -132,6 +133,38 @@ TEST_F(RollbackTest, PrimaryThatIsRolledForwardAgainNeedsNoReconciliation) {
   roll_forward_primary();
   wait_for_diverged_datasets({});
   expect_text_at_both_sites("/b/p/d/2", "2");
+}
+
+TEST_F(RollbackTest, NorthAndClientsThatKeepRunningFollowAPrimaryWhoseEpochsAndMapVersionWereRolledBack) {
+  SimulatedSite& site = cluster_.get_primary();
+  const ShardId shard_id = get_dataset_shard(site.get_configured_map().settings(), "/b/p/d");
+  store_text("/b/p/d/1", "1");
+  wait_until_remote_safe("/");
+  const auto roll_back_primary = take_snapshot(site);
+  const std::unique_ptr<Client> client = cluster_.connect_client(site);
+  // Each takeover raises the epoch and the map version. The last one leaves the shard on another server.
+  const ServerId first_leader_id{site.get_shard_record(shard_id).leader_id()};
+  for (int count = 0; count < 4; ++count) {
+    site.get_server(first_leader_id).start_process();
+    ASSERT_TRUE(cluster_.wait_until_ready(site));
+    world_.run_for(10s);
+    site.get_server(first_leader_id).kill_process();
+    world_.run_for(30s);
+  }
+  ASSERT_TRUE(is_ok(run_task(client->look_up_entry("/b/p/d/1"))));
+  ASSERT_TRUE(client->get_view().is_server_down(first_leader_id));
+  const pb::ShardLogRecord discarded_record = site.get_shard_record(shard_id);
+
+  roll_back_primary();
+  world_.run_for(20s);
+  ASSERT_LT(site.get_shard_record(shard_id).epoch(), discarded_record.epoch());
+  ASSERT_NE(site.get_shard_record(shard_id).leader_id(), discarded_record.leader_id());
+  EXPECT_EQ(client->get_view().get_map().version(), primary_->get_view().get_map().version());
+  EXPECT_FALSE(client->get_view().is_server_down(first_leader_id));
+  EXPECT_TRUE(is_ok(run_task(client->put_file("/b/p/d/2", Buffer::copy_from("2")))));
+  store_text("/b/p/d/3", "3");
+  wait_until_remote_safe("/");
+  expect_text_at_both_sites("/b/p/d/3", "3");
 }
 
 TEST_F(RollbackTest, FirstEventOfEachLeadershipHasARandomId) {
