@@ -39,6 +39,19 @@ No scheduler limits a repair that reads flash. At margin 3 or above, a server th
 With spare cores, pacing gains nothing and makes the rebuild 60% longer. Near saturation it helped, on thin evidence. It stays
 because ingest is the main job and such a segment still tolerates three more failures.
 
+## Decoding on the I/O loops
+
+The checksums of the sources, the decoding, the check against the files' records and the checksum of the append moved
+from the server's main loop to its I/O loops. `tools/benchmark.py paced --runs 1 --scale 0.2 --paced-gb-per-s 1`, three
+times in alternation with an earlier build that also lacked some unrelated changes, at a load average of 50 to 75 on 32 cores:
+
+| Build | Rebuild, s | p99 ms, healthy | p99 ms, in the rebuild |
+|---|---|---|---|
+| Main loop | 2.38, 2.61, 2.40 | 99, 67, 39 | 217, 191, 206 |
+| I/O loops | 1.67, 1.91, 2.04 | 76, 51, 184 | 101, 205, 176 |
+
+The rebuild was shorter in every pair. The load hides any effect on the p99, so the pacing's constants were left alone.
+
 ## What remains
 
 Decoding reads ten bytes for each one rebuilt, so the copy runs at a tenth of [the read rate](read-path-tuning.md). Damage reaches
