@@ -29,16 +29,16 @@ SimulatedMedium& FaultInjector::choose_medium(SimulatedServer& server) {
 }
 
 // Without either superblock copy a device cannot be identified and is never formatted, so an operator replaces it.
-// That includes a blank device on which the block of one copy is unreadable.
+// That includes a blank device with an unreadable block, which could hide the signature of another owner.
 void FaultInjector::replace_unidentifiable_devices() {
   for_each_device([](SimulatedDevices& devices, const std::string& path) {
     const SimulatedMedium& medium = devices.get_medium(path);
     const auto lacks_copy = [&](std::uint64_t index) {
       return is_block_damaged(medium, index) || !medium.contents.contains(index);
     };
-    if (lacks_copy(0) && lacks_copy(1) && (is_block_damaged(medium, 0) || is_block_damaged(medium, 1))) {
-      devices.create_medium(path, medium.size_bytes);
-    }
+    const bool is_damaged =
+        !medium.unreadable_blocks.empty() || medium.is_block_flipped(0) || medium.is_block_flipped(1);
+    if (lacks_copy(0) && lacks_copy(1) && is_damaged) devices.create_medium(path, medium.size_bytes);
   });
 }
 
