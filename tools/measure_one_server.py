@@ -25,7 +25,8 @@ SERVER_COUNT = 5
 FLASH_DEVICE_COUNT = 4
 FLASH_DEVICE_BYTES = GIB
 DISK_COUNT = 12
-DISK_BYTES = GIB
+# In so small a site half of the disks is reserved, and the rest must hold the retained bytes and all of flash.
+DISK_BYTES = 3 * GIB // 2
 RETAINED_BYTES = 5 * GIB
 WARM_UP_S = 6
 # At twice the campus load, a server applies the closes of the five replicas in forty that it holds.

@@ -67,6 +67,7 @@ struct SharedLoad {
   std::vector<Cell> cells;
   std::atomic<std::uint64_t> next_serial = 1;
   std::atomic<std::uint64_t> appended_bytes = 0;
+  std::atomic<std::uint64_t> refused_bytes = 0;  // Sent in vain, because a tier was full.
   std::array<std::atomic<std::uint64_t>, kReadKinds.size()> read_bytes{};
   std::atomic<std::uint64_t> error_count = 0;
   std::atomic<bool> is_ending = false;
@@ -160,6 +161,7 @@ class LoadThread {
       }
       for (const auto& reply : co_await wait_for_all(std::move(calls))) {
         if (reply.has_error(ErrorCode::kFull)) {
+          load_.refused_bytes += (end_cell - next_cell) * kCellBytes;
           co_await clock_.sleep_for(kFullRetryDelay);
           break;
         }
@@ -269,7 +271,9 @@ class LoadThread {
 };
 
 nlohmann::json sample_counters(const SharedLoad& load) {
-  nlohmann::json counters{{"cell_bytes", load.appended_bytes.load()}, {"error_count", load.error_count.load()}};
+  nlohmann::json counters{{"cell_bytes", load.appended_bytes.load()},
+                          {"refused_bytes", load.refused_bytes.load()},
+                          {"error_count", load.error_count.load()}};
   for (std::size_t index = 0; index < kReadKinds.size(); ++index) {
     counters[std::string(kReadKinds.at(index).name) + "_bytes"] = load.read_bytes.at(index).load();
   }
