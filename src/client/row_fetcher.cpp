@@ -89,6 +89,15 @@ Task<Result<FetchedRange>> RowFetcher::fetch_range() {
       context_.health.suspect_server(server_id, clock.get_time());
     }
   }
+  for (const auto& [chunk_index, error] : errors_) {
+    // A timeout or an overload of a server that is up says nothing about the state of its cells.
+    const ServerId server_id = get_server_id(chunk_index);
+    if (reads_all && is_transient(error.code) && !context_.site.get_view().is_server_down(server_id)) {
+      co_return make_error(ErrorCode::kUnavailable, "chunk {} of segment {} on {} is unverified: {}", chunk_index,
+                           SegmentId{location_.segment().segment_id()}, context_.site.get_server_name(server_id),
+                           error.message);
+    }
+  }
   FetchedRange range;
   range.has_failed_read = !errors_.empty();
   range.disk_wait = disk_wait_;
@@ -192,8 +201,7 @@ Deadline RowFetcher::check_slow_calls() {
     if (call.is_finished) continue;
     const ServerId server_id = get_server_id(call.request.chunk_index);
     // A long disk queue is no data loss. The route's probe fails the calls to a server that is really silent.
-    const bool skips_slow_chunks = mode_ == FetchMode::kAllCells && !context_.is_remote;
-    Duration timeout = skips_slow_chunks ? std::min(operation_timeout, 20 * failure_timeout) : operation_timeout;
+    Duration timeout = operation_timeout;
     if (site.get_view().is_server_down(server_id)) timeout = std::max(2 * failure_timeout, 4 * expected_latency);
     if (site.get_clock().get_time() >= context_.health.get_silence_start(server_id, call.send_time) + timeout) {
       fail_call(call, make_error(ErrorCode::kTimeout, "no response for {:.1f} s", to_seconds(timeout)));

@@ -201,5 +201,30 @@ TEST_F(ClientReadFromDisk, DisksSlowerThanTheOperationTimeoutAreNoDataLoss) {
   EXPECT_TRUE(has_error(run_task(open_file("/b/p/d/f")->read_range(0, kRowBytes)), ErrorCode::kUnavailable));
 }
 
+// Only the server of the last parity chunk has slow disks, so the file itself is readable at once.
+class VerificationOfSlowChunk : public ClientReadFromDisk {
+ protected:
+  Result<VerifyReport> verify_with_disk_rate(std::uint64_t transfer_bytes_per_second) {
+    evict_flash_and_limit_disks(put_random_file("/b/p/d/f", kRowBytes), 200'000'000);
+    SimulatedServer& server = get_chunk_server(get_layout("/b/p/d/f"), 5);
+    server.kill_process();
+    server.get_options().chunk_store.wrap_disk =
+        make_disk_emulator({.transfer_bytes_per_second = transfer_bytes_per_second});
+    server.start_process();
+    EXPECT_TRUE(cluster_.wait_until_ready(cluster_.get_primary()));
+    return run_task(open_file("/b/p/d/f")->verify_file());
+  }
+};
+
+TEST_F(VerificationOfSlowChunk, WaitsForTheChunk) {
+  EXPECT_EQ(require_value(verify_with_disk_rate(20'000)).damaged_cell_count, 0);
+}
+
+TEST_F(VerificationOfSlowChunk, ReportsUnavailableAfterTheOperationTimeout) {
+  const Result<VerifyReport> report = verify_with_disk_rate(500);
+  ASSERT_TRUE(has_error(report, ErrorCode::kUnavailable));
+  EXPECT_THAT(report.get_error().message, testing::HasSubstr("chunk 5"));
+}
+
 }  // namespace
 }  // namespace paldera

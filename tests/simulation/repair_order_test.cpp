@@ -68,14 +68,6 @@ class RepairOrder : public RepairFixture {
     for (const auto& [chunk_id, server_index] : chunks) {
       EXPECT_TRUE(rebuilt_chunks.contains(chunk_id)) << fmt::format("{}", chunk_id);
     }
-    // Verification skips a chunk whose read takes as long as these disks need.
-    get_site().kill_processes();
-    for (std::size_t index = 0; index < get_site().get_server_count(); ++index) {
-      get_server(index).get_options().chunk_store.wrap_disk = make_disk_emulator({});
-      get_server(index).start_process();
-    }
-    get_world().run_for(5s);
-    ASSERT_TRUE(wait_until_protected());
     expect_intact_files();
   }
 };
