@@ -3,7 +3,7 @@
 ## Problem
 
 A striped 2 MB file is ten cells of 200 kB, so a cold read costs ten seeks. Packing puts each file whole into one cell of
-a shared row: one seek, but the row waits for ten files or is padded. DESIGN.md asks for both to be built.
+a shared row: one seek, but the row waits for ten files or is padded. Both were built.
 
 ## What was built
 

@@ -25,7 +25,7 @@ These were compared by reasoning; only the last was built.
 - At most 256 datasets of a shard are suspended. Others are dropped after 100 ms and found again in rotation, so the children of a parent that is held back for good cannot keep other datasets out.
 - A failed attempt also spends its retry delay outside its slot.
 
-My first version had the same fault one level down. Each suspended dataset had its own long poll at the parent's leader. On the campus that is up to 256 shards times 256 requests of 4 KiB, or half of what a server allows all calls between servers by default and all of it at 1 GiB of `rpc_memory`, and the parent's own fetch uses the same method. I found it in the review below. A shard now has one request for each awaited dataset.
+The first version had the same fault one level down. Each suspended dataset had its own long poll at the parent's leader. On the campus that is up to 256 shards times 256 requests of 4 KiB, or half of what a server allows all calls between servers by default and all of it at 1 GiB of `rpc_memory`, and the parent's own fetch uses the same method. I found it in the review below. A shard now has one request for each awaited dataset.
 
 Two more things limited the rate. Discovery was cancelled and restarted whenever any dataset ended, so under churn it rarely completed; now only a long poll is abandoned. And a dataset that had caught up kept its slot for 5 s unless all 64 were taken; now it does so only while half are free.
 

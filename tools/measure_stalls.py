@@ -1,8 +1,9 @@
 """Measures the longest stall of a beamtime while servers are killed, paused, cut off or sick.
 
 Prints one JSON object for each run, and exits with 1 after a stall of 1 s (2 s for a split), a failed write or a
-violation. It needs root and `nft`, and runs in a network namespace of its own. Other options go to
-`paldera cluster up`.
+violation. It needs root and Debian's `nftables`, which `make` does not install: the packet filter is set up for every
+run, and causes the faults `cut`, `packet-loss` and `split`. It runs in a network namespace of its own. Other options go
+to `paldera cluster up`.
 """
 
 from __future__ import annotations
