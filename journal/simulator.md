@@ -35,3 +35,23 @@ Three changes followed, made together: device latency varies by seed from 0.1 to
 ## The long run
 
 Of 20,100 seeds, one did not converge (210310). Two bit-flip faults, 1.3 s apart, had each hit one of a device's two superblock copies. The server rightly failed the device and repair restored its chunks, but healing looked only at the flips of a single fault and never replaced it. Healing now looks at the medium itself, and the whole range was run again.
+
+## The long run with damaged stores, bad sectors and rolled-back sites
+
+| Seeds | Build | Failed |
+|---|---|---|
+| 12,552 of 1 to 12,600 | `7ed1516` | 602, 4164, 7562, 7652, 8038, 9112, 9932, 12490 |
+| 13,001 to 19,400 | `31353ee` with the changes of `51b5c22` | 18866 |
+| 1 to 20,000 | `3bd6565` | None |
+
+**Epochs of a discarded history.** The first eight failures had three symptoms: a path that never became remote-safe, a reconciliation that never ended, and a North that still served its own history's bytes 20 s after the WAN had healed. Every log ended with North repeating "server N does not lead shard S". A router accepted only a hint with a higher epoch. In seed 602, North had seen server 8 lead a shard in epoch 8. The primary was rolled back, and server 5 took the shard in epoch 7, so North ignored every hint for good. It neither replicated nor compared that shard. The failure is rare in the simulator, because its snapshot is only seconds old and a restart usually gives a shard to the same server. An older copy makes it more likely.
+
+| Option | Verdict |
+|---|---|
+| Accept any hint after `kNotLeader` | Not built. A new leader gives that answer during its takeover, and a stale replica would then send the router back to the dead one |
+| Connect again after a rollback | Not built. A client has no signal for it, and North detects a rollback through this router |
+| Accept a lower epoch when all hints for two failure timeouts name another leader | Chosen. A wrong guess costs one retry, because a leader checks its own authority |
+
+Reading the code for other counters that a client assumes to be monotonic found the map version: a running client kept the discarded history's map until the site's version had passed it. No seed showed that, because the rollback phase connects new clients. A client now accepts a lower version after five such replies in a row, and asks the next server after each. One test in `replication_rollback_test.cpp` covers both, with a mutation for each.
+
+**A blank device with a bad sector.** Seed 18866 was an error of the simulator. One fault replaced a flash device, and another made a sector near its start unreadable before it was formatted. The server left it failed, as [the disk format](../docs/disk-format.md) requires, because that sector could hide another owner's signature. Healing replaced such a device only if the sector was one of the two superblock copies. It now replaces any unformatted device with an unreadable sector. The convergence check is unchanged.
