@@ -107,6 +107,10 @@ Four changes went in together and were not measured one by one:
 - Parts take 0.25 s of a share instead of 0.5 s, and may be as small as 1 KiB. `SmallSharesProgressSteadilyAndStoreIntactFiles`
   went from 1.2 s to 0.59 s.
 
+At first a beamline that was not paced skipped the wait for the manager while another one was paced. In a sudden fill that is
+nearly every beamline, so the result depended on timing: after unrelated changes, 56 writers stored 176 MB in 250 ms and the
+backlog reached 142 MB. With the wait for all, they store 134 MB and it reaches 104 MB.
+
 The cost: in the 40 s after the fill, 16 writers on flash progress at 4.1 MB/s instead of 4.5 (56 writers: 4.2 instead of
 3.3). The files close no sooner; only the stall is gone.
 

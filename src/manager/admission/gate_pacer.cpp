@@ -112,7 +112,8 @@ Result<GrantDecision> GatePacer::decide_grant(const GrantRequest& request, const
     beamline.token_bytes = std::max(0.0, beamline.token_bytes);
   }
   if (beamline.token_bytes >= 0) {
-    if (is_window_full() && !has_priority) {
+    // This holds for unpaced beamlines too: in a sudden fill, most are unpaced only because no report has named them.
+    if (is_window_full()) {
       if (!window_full_time_) window_full_time_ = now;
       if (now - *window_full_time_ < kMaxWindowWait) return GrantDecision{.retry_time = now + kFullPollInterval};
     }
