@@ -247,3 +247,41 @@ What these runs do not show:
 - Neither run of seed 32 reached an evacuation, or a fault during a restart. At 8e49c6c no restart was refused; only the scripts and the regression test reach its refusals.
 - Only seed 33 used S3 over TLS, and it had no rolling restart or rotation.
 - The check does not measure a mount's memory; the [soak run](soak-run.md) does.
+
+## Format 2: upgrades, remote-safe trees and damaged stores
+
+A model that wrote none of format 2 listed what the manual and the changelog now promise.
+
+| Promise | Check |
+|---|---|
+| A site of 0.1.0 is upgraded under load without an error, and the new features work on its data | Recorded with `--upgrade-from`, in both orders of the sites. The old mounts keep running, and the trees of the later stages are written by 0.1.0 |
+| North returns whatever is called remote-safe, for files and directories | Recorded: `stat`, `ls`, `wait`, the extended attribute and S3 at both sites, after renames and restores, under faults, during a cut and after a promotion. Not covered: the feed after a restore or a rename, `export-unreplicated` and `record-lost` |
+| No stale bytes under a reused name | Recorded: the same size and CRC, a file below a deleted link, and a directory renamed onto a vacated name |
+| `get -r`, `verify` and `manifest export` succeed at North only with the whole tree; a finished dataset needs no primary | Recorded |
+| `key revoke` says where the key is refused | Recorded, through clients that were connected before |
+| A flipped bit in a metadata store is a tolerated fault | Recorded. The bit is in the largest table file, not in a chosen table |
+| No server aborts | Every log is searched for a failed check after each fault |
+| Rollback of a site, full state directories, bad sectors, drafts and permissions of the mount, MD5, S3 links, host names in TLS, the loss of a rack | Not checked here; only their authors' tests cover them |
+
+A tree has one writer, which also does all of its reading. So the checker knows what the primary holds during each read, and needs no model of what North may lag by. "North, promoted now" is observed as what North returns during a cut.
+
+To see whether the new checks can fail, the stage of the cut ran against 0.1.0. It reported all seven changed datasets, the finished one and the revoked key: 54 violations, and none against the new program. That stage takes about 40 s, mostly North's 3 s waits for the primary.
+
+| Finding | Cause | Result |
+|---|---|---|
+| Four chunks were quarantined after the first upgrade, with the alert for lost metadata | [Deletions of format 1 had no record yet](chunk-deletion.md#format-1) | Fixed, with a test in `shard_reconciler_test.cpp` |
+| "A mutation was applied twice" for `make_directory` | The checker's mistake: a directory that S3 empties now ends, and the next put makes it again | The check accepts that only after a `remove_directory` that directly follows the deletion of the last entry. The load deletes a dataset's last file through the command line, which keeps its feeds |
+| `verify` failed at a North that was not yet upgraded | The checker used the new command line there, against the changelog's order | Left as it is: `get -r`, `verify`, `manifest export` and `wait` on a directory exit with 1 and "does not serve method". A new command line works against an old primary, except for `ls --deleted` |
+
+Local runs through all three interfaces, each once, at a load average of 15 to 160. The first two upgrades, both of seed 41, ended with the findings above.
+
+| Seed | Options | Program | Duration | Operations | Faults, with the probes' | Violations |
+|---|---|---|---|---|---|---|
+| 1 | | 7ed1516 | 20 s | 8,205 | 8 | 0 |
+| 50 | `--io-loops 2` | 035f16c with the fix | 120 s | 18,049 | 10 | 0 |
+| 41 | `--upgrade-from`, the primary first | 035f16c with the fix | Upgrade of 120 s, one fault | 27,307 | 8 | 0 |
+| 42 | `--upgrade-from`, North first | 035f16c with the fix | Upgrade of 130 s, one fault | 31,394 | 8 | 0 |
+| 51 | `--racks 4`, retention 5 s, 40% deleted | 08f1a60 | 90 s | 14,615 | 11 | 0 |
+| 52 | `--io-loops 2`, every storage fault a flipped bit | 08f1a60 | 80 s | 14,274 | 11 | 0 |
+
+In seed 52 all four damaged stores were noticed and replaced. No run injected a fault during an upgrade, and none was on separate hosts.
