@@ -285,3 +285,7 @@ Local runs through all three interfaces, each once, at a load average of 15 to 1
 | 52 | `--io-loops 2`, every storage fault a flipped bit | 08f1a60 | 80 s | 14,274 | 11 | 0 |
 
 In seed 52 all four damaged stores were noticed and replaced. No run injected a fault during an upgrade, and none was on separate hosts.
+
+### Repetition after the last features
+
+Commit dae3996, run once: `--seed 61 --duration 90 --upgrade-from` 0.1.0, through all three interfaces. The upgrade took 121 s, the primary first. Four faults at the primary followed in 108 s: two crashes of the site with rolled-back or swapped devices, six servers without devices, and a flipped bit with an emptied state directory and a crash. **41,858 operations, 11 faults with the probes', 0 violations.** Its servers had no I/O loops and no racks; those last ran at 08f1a60.
