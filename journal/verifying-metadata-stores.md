@@ -54,3 +54,7 @@ The tree cannot see a state that was wrong when it was written: a bug in a state
 ## What the simulator catches
 
 With its two silent faults, the simulator fails at seed 3 without the verification of buckets and at seed 18 without that of values. It does not notice unverified scans in 100 seeds, probably because a bucket is loaded, or a value read, before a scan reaches the damage. That mutation and those of the recovery, which need damage in several stores at once, have scripted tests instead. Later changes of the scenario moved those two first failures to seeds 90 and 114, so their patches name the scripted test too.
+
+## Cost on a running cluster
+
+With 1,024 readers of 195,000 small files in one dataset on a default local cluster, reads fell from about 18,000 to 9,000 files/s. In one profile the leader's loop was 98% busy: `DigestTree::get_value` took 58% of the samples, of which the scans that load uncached buckets took 31% and the point reads 20%. A larger cache and smaller buckets were not tried.
