@@ -25,6 +25,19 @@ Task<Status> StoreReader::walk_tree(std::string path, EntryVisitor visitor, bool
                                     visitor);
 }
 
+Task<Status> StoreReader::visit_directory(std::string path, EntryVisitor visitor) {
+  ListRequest request{.path = std::move(path)};
+  for (bool has_more = true; has_more;) {
+    CO_ASSIGN_OR_RETURN(pb::ListDirectory::Response page, co_await list_directory(request));
+    has_more = page.has_more();
+    for (pb::Entry& entry : *page.mutable_entries()) {
+      request.start_after = get_sort_key(entry);
+      CO_RETURN_IF_ERROR(co_await visitor(std::move(entry)));
+    }
+  }
+  co_return Status{};
+}
+
 Task<Status> StoreReader::walk_directory(ListRequest request, const EntryVisitor& visitor) {
   for (bool has_more = true; has_more;) {
     CO_ASSIGN_OR_RETURN(pb::ListDirectory::Response page, co_await list_directory(request));

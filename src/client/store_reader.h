@@ -46,6 +46,8 @@ class StoreReader {
   // at one sequence number.
   using EntryVisitor = std::function<Task<Status>(pb::Entry)>;
   Task<Status> walk_tree(std::string path, EntryVisitor visitor, bool computes_directory_safety = false);
+  // Visits the direct entries of the directory `path` in sort key order. Each page shows the directory as it then is.
+  Task<Status> visit_directory(std::string path, EntryVisitor visitor);
 
   // Fills in the shard. A dataset that has an entry in its parent and no record yet is reported as open and empty.
   virtual Task<Result<pb::ReadEvents::Response>> read_events(pb::ReadEvents::Request request) = 0;

@@ -26,9 +26,8 @@ constexpr int kMaxSpreadingPassCount = 16;
 
 Task<void> ChunkMover::run_as_manager(ServerContext context, ShardRouter& router, ActiveManager& manager) {
   const auto mover = std::make_shared<ChunkMover>(context, router, manager);
-  manager.add_status_source([weak_mover = std::weak_ptr(mover)](pb::SiteStatus& status) {
-    if (const auto locked = weak_mover.lock()) locked->fill_progress(*status.mutable_moves());
-  });
+  manager.add_weak_status_source(
+      mover, [](ChunkMover& source, pb::SiteStatus& status) { source.fill_progress(*status.mutable_moves()); });
   co_await mover->poll_manager();
 }
 

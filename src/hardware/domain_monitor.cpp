@@ -50,9 +50,7 @@ bool add_shard(const ClusterView& view, const pb::ShardLogRecord& record, Domain
 
 Task<void> DomainMonitor::run_as_manager(ServerContext context, SiteInspector& inspector, ActiveManager& manager) {
   const auto monitor = std::make_shared<DomainMonitor>(context, inspector, manager);
-  manager.add_status_source([weak_monitor = std::weak_ptr(monitor)](pb::SiteStatus& status) {
-    if (const auto locked = weak_monitor.lock()) locked->fill_status(status);
-  });
+  manager.add_weak_status_source(monitor, &DomainMonitor::fill_status);
   co_await monitor->poll_etcd();
 }
 

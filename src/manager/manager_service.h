@@ -25,6 +25,13 @@ class ActiveManager {
   virtual Duration get_down_duration(ServerId server_id) const = 0;
   // `function` fills in its part of every status reply while this manager is active.
   virtual void add_status_source(std::function<void(pb::SiteStatus&)> function) = 0;
+  // The same for `fill_status(*source, status)`, for as long as `source` lives.
+  template <typename Source, typename Function>
+  void add_weak_status_source(const std::shared_ptr<Source>& source, Function fill_status) {
+    add_status_source([weak_source = std::weak_ptr(source), fill_status](pb::SiteStatus& status) {
+      if (const auto locked = weak_source.lock()) std::invoke(fill_status, *locked, status);
+    });
+  }
 
   // Repair sets it, so that evacuation and rebalancing can yield.
   void set_repair_running(bool is_running) { is_repair_running_ = is_running; }

@@ -58,9 +58,7 @@ bool shows_unstored_failure(const pb::SiteStatus& status, const ClusterView& vie
 
 Task<void> RepairCoordinator::run_as_manager(ServerContext context, ShardRouter& router, ActiveManager& manager) {
   const auto coordinator = std::make_shared<RepairCoordinator>(context, router, manager);
-  manager.add_status_source([weak_coordinator = std::weak_ptr(coordinator)](pb::SiteStatus& status) {
-    if (const auto locked = weak_coordinator.lock()) locked->fill_status(status);
-  });
+  manager.add_weak_status_source(coordinator, &RepairCoordinator::fill_status);
   co_await coordinator->dispatch_tasks();
 }
 

@@ -48,23 +48,16 @@ class HistoryMerge {
 
   // Everything except files, which are found by their events.
   Task<Status> merge_directory(std::string path) {
-    ListRequest request{.path = std::move(path)};
-    for (bool has_more = true; has_more;) {
-      CO_ASSIGN_OR_RETURN(const pb::ListDirectory::Response page, co_await local_.list_directory(request));
-      has_more = page.has_more();
-      for (const pb::Entry& entry : page.entries()) {
-        request.start_after = get_sort_key(entry);
-        if (entry.type() != pb::ENTRY_TYPE_FILE && entry.sequence() > common_sequence_) {
-          CO_RETURN_IF_ERROR(
-              co_await store_entry(entry, true, std::bind_front(&HistoryMerge::make_entry, this, entry)));
-        }
-        if (entry.type() == pb::ENTRY_TYPE_DIRECTORY &&
-            get_directory_dataset(local_.get_settings(), entry.path()) == dataset_path_) {
-          CO_RETURN_IF_ERROR(co_await merge_directory(entry.path()));
-        }
+    return local_.visit_directory(std::move(path), [this](pb::Entry entry) -> Task<Status> {
+      if (entry.type() != pb::ENTRY_TYPE_FILE && entry.sequence() > common_sequence_) {
+        CO_RETURN_IF_ERROR(co_await store_entry(entry, true, std::bind_front(&HistoryMerge::make_entry, this, entry)));
       }
-    }
-    co_return Status{};
+      if (entry.type() == pb::ENTRY_TYPE_DIRECTORY &&
+          get_directory_dataset(local_.get_settings(), entry.path()) == dataset_path_) {
+        CO_RETURN_IF_ERROR(co_await merge_directory(entry.path()));
+      }
+      co_return Status{};
+    });
   }
 
   Task<Status> make_entry(pb::Entry entry, std::string path) {

@@ -11,20 +11,14 @@ using DatasetMap = std::map<std::string, pb::Dataset>;
 
 // Adds the children of `parent_path` whose entries are newer than their records, if they have any.
 Task<Status> add_empty_children(Client& client, std::string parent_path, DatasetMap& datasets) {
-  ListRequest request{.path = std::move(parent_path)};
-  for (bool has_more = true; has_more;) {
-    CO_ASSIGN_OR_RETURN(const pb::ListDirectory::Response page, co_await client.list_directory(request));
-    has_more = page.has_more();
-    for (const pb::Entry& entry : page.entries()) {
-      request.start_after = get_sort_key(entry);
-      if (entry.type() != pb::ENTRY_TYPE_DIRECTORY || !entry.is_replicated_from_peer()) continue;
-      pb::Dataset& dataset = datasets[entry.path()];
-      if (entry.sequence() <= dataset.parent_sequence()) continue;
-      dataset.set_path(entry.path());
-      dataset.set_state(pb::DATASET_STATE_OPEN);
-    }
-  }
-  co_return Status{};
+  return client.visit_directory(std::move(parent_path), [&datasets](pb::Entry entry) -> Task<Status> {
+    if (entry.type() != pb::ENTRY_TYPE_DIRECTORY || !entry.is_replicated_from_peer()) co_return Status{};
+    pb::Dataset& dataset = datasets[entry.path()];
+    if (entry.sequence() <= dataset.parent_sequence()) co_return Status{};
+    dataset.set_path(entry.path());
+    dataset.set_state(pb::DATASET_STATE_OPEN);
+    co_return Status{};
+  });
 }
 
 }  // namespace
