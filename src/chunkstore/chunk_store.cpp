@@ -27,16 +27,20 @@ Task<Status> commit_volume(VolumePointer volume) { co_return co_await volume->co
 
 class LocalChunkStore final : public ChunkStore {
  public:
-  LocalChunkStore(ServerContext context, DeviceProvider& device_provider, const ChunkStoreOptions& options)
-      : context_(context),
-        devices_(context, device_provider, options, table_),
-        space_(context, devices_, table_),
-        replication_read_ahead_(context.runtime.clock),
-        client_read_ahead_(context.runtime.clock, kClientReadAheadBlockCount) {}
+  LocalChunkStore(Runtime runtime, ServerId server_id, ClusterView& view, KeyRing& key_ring, RpcServer& rpc_server,
+                  DeviceProvider& device_provider, const ChunkStoreOptions& options)
+      : runtime_(runtime),
+        view_(view),
+        key_ring_(key_ring),
+        rpc_server_(rpc_server),
+        devices_(runtime, server_id, view, device_provider, options, table_),
+        space_(server_id, view, devices_, table_),
+        replication_read_ahead_(runtime.clock),
+        client_read_ahead_(runtime.clock, kClientReadAheadBlockCount) {}
 
   Task<Status> start_serving() {
     CO_RETURN_IF_ERROR(co_await devices_.open_devices());
-    drainer_.emplace(context_.runtime, devices_, table_, space_);
+    drainer_.emplace(runtime_, devices_, table_, space_);
     register_handler<pb::CreateChunk>(Access::kServer, &LocalChunkStore::handle_create);
     register_handler<pb::AppendChunk>(Access::kAnyKey, &LocalChunkStore::handle_append);
     register_handler<pb::ReadChunk>(Access::kAnyKey, &LocalChunkStore::handle_read);
@@ -118,10 +122,9 @@ class LocalChunkStore final : public ChunkStore {
   template <typename Method>
   void register_handler(Access access,
                         Outcome<Method> (LocalChunkStore::*handler)(CallContext&, typename Method::Request)) {
-    context_.rpc_server.register_method<Method>(access,
-                                                [this, handler](CallContext& call, typename Method::Request request) {
-                                                  return (this->*handler)(call, std::move(request));
-                                                });
+    rpc_server_.register_method<Method>(access, [this, handler](CallContext& call, typename Method::Request request) {
+      return (this->*handler)(call, std::move(request));
+    });
   }
 
   Result<Chunk*> create_chunk(const pb::CreateChunk::Request& request) {
@@ -133,15 +136,15 @@ class LocalChunkStore final : public ChunkStore {
     }
     ASSIGN_OR_RETURN(const VolumePointer volume, space_.choose_volume(request.tier(), DeviceId{request.device_id()},
                                                                       get_space_class(chunk_id, request.is_repair())));
-    const CopyMetadata metadata{chunk_id, context_.runtime.random.generate_uint64()};
+    const CopyMetadata metadata{chunk_id, runtime_.random.generate_uint64()};
     const CopyPointer copy = volume->is_flash() ? CopyPointer(std::make_shared<FlashCopy>(volume, metadata))
                                                 : std::make_shared<DiskCopy>(volume, metadata);
     volume->register_copy(copy->get_metadata());
     Chunk& chunk = table_.create_chunk(copy);
     chunk.is_repair = request.is_repair();
     chunk.margin = request.margin();
-    if (context_.view.get_map().role() == pb::SITE_ROLE_PRIMARY && !request.is_repair() &&
-        chunk_id.index < context_.view.get_settings().data_chunk_count()) {
+    if (view_.get_map().role() == pb::SITE_ROLE_PRIMARY && !request.is_repair() &&
+        chunk_id.index < view_.get_settings().data_chunk_count()) {
       chunk.replicated_length = 0;
     }
     return &chunk;
@@ -176,8 +179,8 @@ class LocalChunkStore final : public ChunkStore {
   Outcome<pb::AppendChunk> handle_append(CallContext& call, pb::AppendChunk::Request request) {
     const ChunkId chunk_id = from_proto(request.chunk_id());
     const std::uint64_t size = call.request_payload.size();
-    CO_RETURN_IF_ERROR(context_.key_ring.check_capability(
-        request.capability(), *call.principal, to_integer(chunk_id.segment_id), request.offset(), size, true));
+    CO_RETURN_IF_ERROR(key_ring_.check_capability(request.capability(), *call.principal,
+                                                  to_integer(chunk_id.segment_id), request.offset(), size, true));
     Chunk* chunk = table_.find_chunk(chunk_id);
     if (chunk == nullptr) co_return make_missing_chunk_error(chunk_id);
     if (!chunk->accepts_appends()) co_return make_error(ErrorCode::kSealed, "chunk {} accepts no appends", chunk_id);
@@ -194,7 +197,7 @@ class LocalChunkStore final : public ChunkStore {
     CO_ASSIGN_OR_RETURN(PreparedWrite write, copy->prepare_append(call.request_payload, request.checksum(),
                                                                   std::move(call.request_checksums)));
     if (get_space_class(chunk_id, chunk->is_repair) == SpaceClass::kIngest)
-      last_ingest_time_ = context_.runtime.clock.get_time();
+      last_ingest_time_ = runtime_.clock.get_time();
     table_.refresh_chunk(*chunk);
     CO_RETURN_IF_ERROR(co_await complete_append(copy, std::move(write), get_write_priority(*chunk)));
     co_return pb::AppendChunk::Response{};
@@ -214,7 +217,7 @@ class LocalChunkStore final : public ChunkStore {
     ReadAheadCache& cache = is_client ? client_read_ahead_ : replication_read_ahead_;
     ChunkData data;
     CO_ASSIGN_OR_RETURN(data.buffers, co_await cache.read_range(source, offset, length));
-    data.checksum = co_await context_.runtime.io_loops.run_function(
+    data.checksum = co_await runtime_.io_loops.run_function(
         describe_io_work(data.buffers), [buffers = data.buffers] { return compute_checksum(buffers); });
     co_return data;
   }
@@ -235,14 +238,14 @@ class LocalChunkStore final : public ChunkStore {
       read = read_with_read_ahead(chunk->disk_copy, request.offset(), request.length(), io_class);
     }
     // A read that waits for a disk leaves the queue when its caller has stopped waiting.
-    return run_with_deadline(context_.runtime.clock, deadline, std::move(read));
+    return run_with_deadline(runtime_.clock, deadline, std::move(read));
   }
 
   Outcome<pb::ReadChunk> handle_read(CallContext& call, pb::ReadChunk::Request request) {
     const ChunkId chunk_id = from_proto(request.chunk_id());
-    CO_RETURN_IF_ERROR(context_.key_ring.check_capability(request.capability(), *call.principal,
-                                                          to_integer(chunk_id.segment_id), request.offset(),
-                                                          request.length(), false));
+    CO_RETURN_IF_ERROR(key_ring_.check_capability(request.capability(), *call.principal,
+                                                  to_integer(chunk_id.segment_id), request.offset(), request.length(),
+                                                  false));
     if (request.length() > kMaxReadBytes) {
       co_return make_error(ErrorCode::kLimitExceeded, "length={} exceeds {}", request.length(), kMaxReadBytes);
     }
@@ -251,7 +254,7 @@ class LocalChunkStore final : public ChunkStore {
       options.priority = {request.io_class(), request.margin()};
     }
     pb::Tier tier = pb::TIER_FLASH;
-    const TimePoint start_time = context_.runtime.clock.get_time();
+    const TimePoint start_time = runtime_.clock.get_time();
     CO_ASSIGN_OR_RETURN(ChunkData data, co_await start_read(request, options, call.deadline, tier));
     if (options.priority.io_class == pb::IO_CLASS_REPLICATION) {
       table_.record_replication_read(chunk_id, request.offset() + request.length());
@@ -260,7 +263,7 @@ class LocalChunkStore final : public ChunkStore {
     pb::ReadChunk::Response response;
     response.set_checksum(data.checksum);
     response.set_tier(tier);
-    if (tier == pb::TIER_CAPACITY) response.set_disk_wait_ns((context_.runtime.clock.get_time() - start_time).count());
+    if (tier == pb::TIER_CAPACITY) response.set_disk_wait_ns((runtime_.clock.get_time() - start_time).count());
     co_return response;
   }
 
@@ -330,7 +333,10 @@ class LocalChunkStore final : public ChunkStore {
     co_return response;
   }
 
-  ServerContext context_;
+  Runtime runtime_;
+  ClusterView& view_;
+  KeyRing& key_ring_;
+  RpcServer& rpc_server_;
   ChunkTable table_;
   DeviceSet devices_;
   SpacePolicy space_;
@@ -344,9 +350,11 @@ class LocalChunkStore final : public ChunkStore {
 
 }  // namespace
 
-Task<Result<std::unique_ptr<ChunkStore>>> ChunkStore::open(ServerContext context, DeviceProvider& device_provider,
-                                                           ChunkStoreOptions options) {
-  auto store = std::make_unique<LocalChunkStore>(context, device_provider, options);
+Task<Result<std::unique_ptr<ChunkStore>>> ChunkStore::open(Runtime runtime, ServerId server_id, ClusterView& view,
+                                                           KeyRing& key_ring, RpcServer& rpc_server,
+                                                           DeviceProvider& device_provider, ChunkStoreOptions options) {
+  auto store =
+      std::make_unique<LocalChunkStore>(runtime, server_id, view, key_ring, rpc_server, device_provider, options);
   CO_RETURN_IF_ERROR(co_await store->start_serving());
   co_return std::move(store);
 }

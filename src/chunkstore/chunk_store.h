@@ -6,8 +6,11 @@
 #include <vector>
 
 #include "io/device.h"
+#include "io/runtime.h"
 #include "proto/chunkstore.pb.h"
-#include "topology/server_context.h"
+#include "rpc/rpc_server.h"
+#include "security/key_ring.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -53,8 +56,9 @@ class ChunkStore {
   // formatted only if the server is new or all its devices are blank. Any other device is failed and untouched.
   // Opening fails, with nothing formatted, if a device has a later format. If the server has no device of its own, it
   // also fails if a device is in use or has another owner, or, for a new server, if one holds unknown data.
-  static Task<Result<std::unique_ptr<ChunkStore>>> open(ServerContext context, DeviceProvider& device_provider,
-                                                        ChunkStoreOptions options);
+  static Task<Result<std::unique_ptr<ChunkStore>>> open(Runtime runtime, ServerId server_id, ClusterView& view,
+                                                        KeyRing& key_ring, RpcServer& rpc_server,
+                                                        DeviceProvider& device_provider, ChunkStoreOptions options);
   virtual ~ChunkStore() = default;
 
   virtual std::optional<LocalChunk> find_chunk(ChunkId chunk_id) const = 0;

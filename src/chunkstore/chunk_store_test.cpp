@@ -72,7 +72,7 @@ TEST_F(ChunkStoreTest, RefusesInvalidAppends) {
 
 TEST_F(ChunkStoreTest, ClientNeedsCapabilityForItsRange) {
   ASSERT_TRUE(is_ok(create_chunk(chunk_id)));
-  KeyRing& key_ring = server->get_context().key_ring;
+  KeyRing& key_ring = server->get_key_ring();
   const auto client =
       create_site_rpc_client(world.get_host("client").get_runtime(), key_ring.get_credentials(kAdminAccessKey), map);
   const auto call_as_client = [&]<typename Method>(const Method::Request& request, BufferList payload = {}) {

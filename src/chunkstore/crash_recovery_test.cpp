@@ -84,7 +84,9 @@ class CrashScenario : public ChunkStoreHarness {
     server.emplace(world, etcd, map, kServerId);
     TaskGroup recovery;
     recovery.spawn_task([this]() -> Task<void> {
-      store = require_value(co_await ChunkStore::open(server->get_context(), devices, options));
+      store =
+          require_value(co_await ChunkStore::open(server->get_runtime(), server->get_server_id(), server->get_view(),
+                                                  server->get_key_ring(), server->get_rpc_server(), devices, options));
     });
     world.run_for(Duration(random.generate_below(Duration(3ms).count())));
     recovery.cancel_tasks();

@@ -67,14 +67,16 @@ Task<Result<std::vector<CopyPointer>>> recover_copies(VolumePointer volume) {
 
 }  // namespace
 
-DeviceSet::DeviceSet(ServerContext context, DeviceProvider& provider, const ChunkStoreOptions& options,
-                     ChunkTable& table)
-    : context_(context),
+DeviceSet::DeviceSet(Runtime runtime, ServerId server_id, ClusterView& view, DeviceProvider& provider,
+                     const ChunkStoreOptions& options, ChunkTable& table)
+    : runtime_(runtime),
+      server_id_(server_id),
+      view_(view),
       provider_(provider),
       wrap_disk_(options.wrap_disk),
       scrub_period_(options.scrub_period),
       table_(table),
-      write_faults_(context.runtime.clock),
+      write_faults_(runtime.clock),
       slots_(create_slots(options)) {}
 
 std::list<DeviceSet::Slot> DeviceSet::create_slots(const ChunkStoreOptions& options) {
@@ -120,7 +122,7 @@ Task<Status> DeviceSet::inspect_at_startup(Slot& slot) {
   for (int attempt_count = 1;; ++attempt_count) {
     Status status = co_await inspect_device(slot);
     if (!status.has_error(ErrorCode::kConflict) || attempt_count == kMaxInUseAttemptCount) co_return status;
-    co_await context_.runtime.clock.sleep_for(kCheckInterval);
+    co_await runtime_.clock.sleep_for(kCheckInterval);
   }
 }
 
@@ -129,7 +131,7 @@ bool DeviceSet::has_own_device() const {
 }
 
 bool DeviceSet::has_started_before() const {
-  const pb::ServerInfo* server = context_.view.find_server(context_.server_id);
+  const pb::ServerInfo* server = view_.find_server(server_id_);
   return has_own_device() || (server != nullptr && std::ranges::any_of(server->devices(), &pb::DeviceInfo::device_id));
 }
 
@@ -168,7 +170,7 @@ Task<Status> DeviceSet::inspect_device(Slot& slot) {
     co_return make_error(ErrorCode::kIoError, "device {} has {} bytes; the minimum is {}", path, size_bytes,
                          kMinDeviceBytes);
   }
-  slot.device = std::make_shared<MonitoredDevice>(context_.runtime.clock, std::move(device), slot.wakeup);
+  slot.device = std::make_shared<MonitoredDevice>(runtime_.clock, std::move(device), slot.wakeup);
   CO_ASSIGN_OR_RETURN(const SalvagedBlocks blocks,
                       co_await salvage_blocks(*slot.device, 0, kSuperblockCopyCount * kBlockSize));
   Result<pb::DeviceSuperblock> superblock = decode_superblock(blocks.bytes);
@@ -199,10 +201,10 @@ Status DeviceSet::check_identity(const Slot& slot, const pb::DeviceSuperblock& s
     return make_error(ErrorCode::kInvalidArgument, "device {} belongs to {} {}, not to {} {}", slot.info.path(), name,
                       actual, name, expected);
   };
-  const pb::SiteSettings& settings = context_.view.get_settings();
+  const pb::SiteSettings& settings = view_.get_settings();
   RETURN_IF_ERROR(compare_field("cluster", superblock.cluster_id(), settings.cluster_id()));
   RETURN_IF_ERROR(compare_field("site", superblock.site_name(), settings.site_name()));
-  RETURN_IF_ERROR(compare_field("server", superblock.server_id(), to_integer(context_.server_id)));
+  RETURN_IF_ERROR(compare_field("server", superblock.server_id(), to_integer(server_id_)));
   for (const Slot& other : slots_) {
     if (other.device && other.superblock && other.superblock->device_id() == superblock.device_id()) {
       return make_error(ErrorCode::kIoError, "device {} is a copy of device {}", slot.info.path(), other.info.path());
@@ -218,12 +220,12 @@ Task<Status> DeviceSet::format_device(Slot& slot) {
                          "`paldera admin device replace`",
                          slot.info.path());
   }
-  const pb::SiteSettings& settings = context_.view.get_settings();
+  const pb::SiteSettings& settings = view_.get_settings();
   pb::DeviceSuperblock& superblock = slot.superblock.emplace();
   superblock.set_cluster_id(settings.cluster_id());
   superblock.set_site_name(settings.site_name());
-  superblock.set_server_id(to_integer(context_.server_id));
-  superblock.set_device_id(std::max<std::uint64_t>(1, context_.runtime.random.generate_uint64()));
+  superblock.set_server_id(to_integer(server_id_));
+  superblock.set_device_id(std::max<std::uint64_t>(1, runtime_.random.generate_uint64()));
   superblock.set_tier(slot.configured_tier);
   choose_geometry(superblock, slot.device->get_size_bytes(), settings.chunk_size_bytes());
   CO_ASSIGN_OR_RETURN(const Buffer block, encode_superblock(superblock));
@@ -235,7 +237,7 @@ Task<Status> DeviceSet::format_device(Slot& slot) {
 Task<Status> DeviceSet::attach_device(Slot& slot) {
   if (!slot.superblock) CO_RETURN_IF_ERROR(co_await format_device(slot));
   CO_RETURN_IF_ERROR(co_await write_faults_.check_device(DeviceId{slot.superblock->device_id()}, *slot.device));
-  const auto volume = std::make_shared<Volume>(context_.runtime, slot.device, *slot.superblock, wrap_disk_);
+  const auto volume = std::make_shared<Volume>(runtime_, slot.device, *slot.superblock, wrap_disk_);
   CO_ASSIGN_OR_RETURN(const std::vector<CopyPointer> copies, co_await recover_copies(volume));
   co_await table_.add_copies(copies);
   slot.volume = volume;
@@ -280,7 +282,7 @@ void DeviceSet::index_volumes() {
 // Returns when the volume has failed or the slot is removed.
 Task<Status> DeviceSet::watch_volume(Slot& slot) {
   Volume& volume = *slot.volume;
-  Scrubber scrubber(table_, slot.volume, context_.runtime.random);
+  Scrubber scrubber(table_, slot.volume, runtime_.random);
   while (volume.get_status().is_ok() && !slot.is_removed) {
     co_await slot.wakeup.wait();
     CO_RETURN_IF_ERROR(co_await volume.check_health());
@@ -300,7 +302,7 @@ Task<void> DeviceSet::watch_slot(Slot& slot) {
       if (slot.is_removed) break;
       co_await detach_device(slot, status.get_error());
       // The failed state lasts at least one whole interval, so that the server's reports show it.
-      co_await context_.runtime.clock.sleep_for(kCheckInterval);
+      co_await runtime_.clock.sleep_for(kCheckInterval);
     } else {
       co_await slot.wakeup.wait();
     }
@@ -315,9 +317,9 @@ Task<void> DeviceSet::watch_slot(Slot& slot) {
 
 Task<void> DeviceSet::run_check_timer() {
   while (true) {
-    co_await context_.runtime.clock.sleep_for(kCheckInterval);
+    co_await runtime_.clock.sleep_for(kCheckInterval);
     const std::uint64_t timeout_sample_count = std::max<std::uint64_t>(
-        kMinTimeoutSampleCount, kOperationTimeoutFactor * context_.view.get_failure_timeout() / kCheckInterval);
+        kMinTimeoutSampleCount, kOperationTimeoutFactor * view_.get_failure_timeout() / kCheckInterval);
     for (Slot& slot : slots_) {
       if (slot.device) {
         slot.device->sample_latency(slot.info.tier() == pb::TIER_FLASH ? kSlowFlashLatency : kSlowDiskLatency,
@@ -333,7 +335,7 @@ Task<void> DeviceSet::run_check_timer() {
 // Finds a removed or truncated device that has no I/O sooner than the full check, which costs a disk its seeks.
 Task<void> DeviceSet::run_presence_checks() {
   while (true) {
-    co_await context_.runtime.clock.sleep_for(kPresenceCheckInterval);
+    co_await runtime_.clock.sleep_for(kPresenceCheckInterval);
     // The copies outlive a detachment or a removal during the checks. A failure wakes watch_slot().
     std::vector<std::shared_ptr<MonitoredDevice>> devices;
     for (const Slot& slot : slots_) {

@@ -4,6 +4,8 @@
 
 #include "chunkstore/chunk_table.h"
 #include "chunkstore/write_fault_history.h"
+#include "io/runtime.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -12,7 +14,8 @@ class DeviceSet {
  public:
   static constexpr Duration kCheckInterval = 2s;
 
-  DeviceSet(ServerContext context, DeviceProvider& provider, const ChunkStoreOptions& options, ChunkTable& table);
+  DeviceSet(Runtime runtime, ServerId server_id, ClusterView& view, DeviceProvider& provider,
+            const ChunkStoreOptions& options, ChunkTable& table);
 
   // See ChunkStore::open().
   Task<Status> open_devices();
@@ -63,7 +66,9 @@ class DeviceSet {
   Task<void> run_check_timer();
   Task<void> run_presence_checks();
 
-  ServerContext context_;
+  Runtime runtime_;
+  ServerId server_id_;
+  ClusterView& view_;
   DeviceProvider& provider_;
   DeviceWrapper wrap_disk_;
   Duration scrub_period_;

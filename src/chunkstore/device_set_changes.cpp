@@ -9,14 +9,14 @@ namespace paldera {
 
 Task<void> DeviceSet::watch_map() {
   while (true) {
-    co_await context_.view.get_map_change_condition().wait();
+    co_await view_.get_map_change_condition().wait();
     update_evacuation_flags();
   }
 }
 
 // The disks of an evacuating server are not flagged, because its flash must still drain.
 void DeviceSet::update_evacuation_flags() {
-  const pb::ServerInfo* server = context_.view.find_server(context_.server_id);
+  const pb::ServerInfo* server = view_.find_server(server_id_);
   if (server == nullptr) return;
   for (const Slot& slot : slots_) {
     if (!slot.volume) continue;

@@ -38,7 +38,7 @@ SpacePolicy::CapacityUsage SpacePolicy::get_capacity_usage() const {
   if (usage.total_bytes == 0) return usage;
   // This server's share of the space of one server and two disks.
   const auto disk_count = static_cast<double>(devices_.get_configured_count(pb::TIER_CAPACITY));
-  const double reserve = (1 + 2 / disk_count) / std::max(1, context_.view.get_map().servers_size());
+  const double reserve = (1 + 2 / disk_count) / std::max(1, view_.get_map().servers_size());
   usage.limit_bytes =
       static_cast<std::uint64_t>(static_cast<double>(usage.total_bytes) * (1 - std::min(reserve, kMaxCapacityReserve)));
   usage.promised_bytes =
@@ -53,13 +53,13 @@ Status SpacePolicy::check_capacity(const Volume& volume, SpaceClass space_class,
   if (space_class == SpaceClass::kLog || devices_.get_configured_count(pb::TIER_CAPACITY) == 0) return {};
   const CapacityUsage usage = get_capacity_usage();
   if (usage.total_bytes == 0) {
-    return make_error(ErrorCode::kFull, "the capacity tier of server {} has no working disk", context_.server_id);
+    return make_error(ErrorCode::kFull, "the capacity tier of server {} has no working disk", server_id_);
   }
   if (space_class == SpaceClass::kRepair && volume.is_flash()) return {};
   const std::uint64_t limit_bytes = space_class == SpaceClass::kRepair ? usage.total_bytes : usage.limit_bytes;
   if (usage.used_bytes + usage.promised_bytes + chunk_bytes <= limit_bytes) return {};
   return make_error(ErrorCode::kFull, "the capacity tier of server {} is full: {} used and {} undrained of {}",
-                    context_.server_id, format_size(usage.used_bytes), format_size(usage.promised_bytes),
+                    server_id_, format_size(usage.used_bytes), format_size(usage.promised_bytes),
                     format_size(limit_bytes));
 }
 
@@ -71,7 +71,7 @@ Status SpacePolicy::admit_bytes(Volume& volume, SpaceClass space_class, std::uin
   const std::uint64_t limit_bytes = get_limit_bytes(volume, space_class);
   if (volume.get_used_bytes() + growth_bytes > limit_bytes) {
     return make_error(ErrorCode::kFull, "{} device {} of server {} is full: {} used of {}",
-                      volume.is_flash() ? "flash" : "capacity", volume.get_device_id(), context_.server_id,
+                      volume.is_flash() ? "flash" : "capacity", volume.get_device_id(), server_id_,
                       format_size(volume.get_used_bytes()), format_size(limit_bytes));
   }
   while (volume.get_free_bytes() < growth_bytes + total_bytes / kFreeFlashDivisor && table_.evict_chunk(volume)) {
@@ -85,7 +85,7 @@ Status SpacePolicy::admit_chunk(Volume& volume, SpaceClass space_class) {
   while (volume.get_free_copy_count() <= reserved_count) {
     if (table_.evict_chunk(volume)) continue;
     return make_error(ErrorCode::kFull, "device {} of server {} is full: it holds {} chunks", volume.get_device_id(),
-                      context_.server_id, volume.get_copies().size());
+                      server_id_, volume.get_copies().size());
   }
   const std::uint64_t headroom_bytes =
       space_class == SpaceClass::kLog ? volume.get_unit_size()
@@ -105,7 +105,7 @@ Result<VolumePointer> SpacePolicy::choose_volume(pb::Tier tier, DeviceId device_
                       static_cast<double>(expected_bytes) / static_cast<double>(volume->get_total_bytes()),
                       volume->get_device_id());
   });
-  Status status = make_error(ErrorCode::kIoError, "server {} has no working {} device", context_.server_id,
+  Status status = make_error(ErrorCode::kIoError, "server {} has no working {} device", server_id_,
                              tier == pb::TIER_FLASH ? "flash" : "capacity");
   for (const VolumePointer& volume : candidates) {
     status = admit_chunk(*volume, space_class);
@@ -131,7 +131,7 @@ pb::ServerLoad SpacePolicy::get_load() const {
   }
   const CapacityUsage usage = get_capacity_usage();
   pb::ServerLoad load;
-  load.set_server_id(to_integer(context_.server_id));
+  load.set_server_id(to_integer(server_id_));
   load.set_flash_total_bytes(flash_total_bytes);
   load.set_flash_used_bytes(flash_used_bytes);
   load.set_capacity_total_bytes(usage.limit_bytes);

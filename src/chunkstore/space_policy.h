@@ -1,6 +1,7 @@
 #pragma once
 
 #include "chunkstore/device_set.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -10,8 +11,8 @@ enum class SpaceClass { kIngest, kRepair, kLog };
 // Chooses devices for new chunks, keeps the reserves, and evicts cached chunks to free space.
 class SpacePolicy {
  public:
-  SpacePolicy(ServerContext context, const DeviceSet& devices, ChunkTable& table)
-      : context_(context), devices_(devices), table_(table) {}
+  SpacePolicy(ServerId server_id, ClusterView& view, const DeviceSet& devices, ChunkTable& table)
+      : server_id_(server_id), view_(view), devices_(devices), table_(table) {}
 
   // Returns the least loaded volume that admits a new chunk. A `device_id` other than 0 is preferred.
   Result<VolumePointer> choose_volume(pb::Tier tier, DeviceId device_id, SpaceClass space_class);
@@ -28,12 +29,13 @@ class SpacePolicy {
   };
 
   CapacityUsage get_capacity_usage() const;
-  std::uint64_t get_chunk_size() const { return context_.view.get_settings().chunk_size_bytes(); }
+  std::uint64_t get_chunk_size() const { return view_.get_settings().chunk_size_bytes(); }
   Status check_capacity(const Volume& volume, SpaceClass space_class, std::uint64_t chunk_bytes) const;
   bool has_repair_space(const Volume& disk, const CapacityUsage& usage) const;
   Status admit_chunk(Volume& volume, SpaceClass space_class);
 
-  ServerContext context_;
+  ServerId server_id_;
+  ClusterView& view_;
   const DeviceSet& devices_;
   ChunkTable& table_;
 };

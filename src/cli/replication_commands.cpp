@@ -21,8 +21,8 @@ struct ReplicationOptions {
 };
 
 template <typename Method>
-Task<Result<typename Method::Response>> call_board(Session& session, typename Method::Request request) {
-  request.set_shard_id(to_integer(kBoardShardId));
+Task<Result<typename Method::Response>> call_status_service(Session& session, typename Method::Request request) {
+  request.set_shard_id(to_integer(kReplicationStatusShardId));
   return session.get_client().get_router().call_leader<Method>(request,
                                                                session.get_clock().get_deadline(kRequestTimeout));
 }
@@ -105,11 +105,11 @@ Task<Status> set_priority(Session& session, const ReplicationOptions& options) {
   pb::SetReplicationPriority::Request request;
   request.set_path(options.path);
   request.set_is_prioritized(!options.removes_priority);
-  co_return to_status(co_await call_board<pb::SetReplicationPriority>(session, request));
+  co_return to_status(co_await call_status_service<pb::SetReplicationPriority>(session, request));
 }
 
 Task<Status> print_replication_status(Session& session) {
-  CO_ASSIGN_OR_RETURN(const auto status, co_await call_board<pb::GetReplicationStatus>(session, {}));
+  CO_ASSIGN_OR_RETURN(const auto status, co_await call_status_service<pb::GetReplicationStatus>(session, {}));
   for (const std::string& path : status.priority().paths()) {
     co_await session.print_result(JsonObject().add_string("type", "priority").add_string("path", path),
                                   "priority   " + escape_control_characters(path));

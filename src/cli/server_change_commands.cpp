@@ -30,11 +30,11 @@ Task<Status> show_server(Session& session, const ServerOptions& options) {
   CO_ASSIGN_OR_RETURN(const auto response, co_await site.call_for_server<pb::GetServerAssignments>(server));
   const pb::ServerAssignments& assignments = response.assignments();
   const std::string assigned_items = describe_assignments(assignments);
-  const std::string duties = describe_active_duties(assignments);
+  const std::string roles = describe_active_roles(assignments);
   std::string text;
   append_report_line(text, "Mode", get_mode_name(server.mode()));
   append_report_line(text, "Holds", assigned_items.empty() ? "nothing" : assigned_items);
-  append_report_line(text, "Active duties", duties.empty() ? "none" : duties);
+  append_report_line(text, "Active roles", roles.empty() ? "none" : roles);
   co_await session.print_result(JsonObject()
                                     .add_string("server", server.name())
                                     .add_string("mode", get_mode_name(server.mode()))
@@ -198,7 +198,7 @@ void add_server_change_commands(Command admin) {
   add_timeout_option(replace, options.timeout);
 
   const Command maintenance = admin.add_command("maintenance", "Take a server out of service for a limited time");
-  add_command(maintenance, "start", "Move the server's duties away, and suspend the rebuild of its chunks",
+  add_command(maintenance, "start", "Move the server's roles away, and suspend the rebuild of its chunks",
               [&](SiteOperator& site) { return start_maintenance(site, options); })
       .add_option("--duration", "DURATION", "Time after which the maintenance ends by itself (default: 4h)",
                   store_parsed(options.maintenance_duration, parse_duration));

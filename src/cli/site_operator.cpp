@@ -58,9 +58,9 @@ Task<Status> SiteOperator::start_maintenance(pb::ServerStatus server, Duration d
   CO_RETURN_IF_ERROR(co_await call_for_server<pb::SetServerMode>(server, request));
   SiteOperator handover(session_, kHandoverTimeoutFactor * session_.get_client().get_view().get_failure_timeout());
   const Status status = co_await handover.wait_until(
-      fmt::format("{} has handed over its duties", server.name()), [&]() -> Task<Result<std::string>> {
+      fmt::format("{} has handed over its roles", server.name()), [&]() -> Task<Result<std::string>> {
         CO_ASSIGN_OR_RETURN(const auto response, co_await call_for_server<pb::GetServerAssignments>(server));
-        co_return describe_active_duties(response.assignments());
+        co_return describe_active_roles(response.assignments());
       });
   if (!status.is_ok()) session_.report_status(co_await activate_server(server, pb::SERVER_MODE_MAINTENANCE));
   co_return status;

@@ -1,7 +1,7 @@
 #include "client/row_store.h"
 
 #include "base/log.h"
-#include "client/dataset_writer.h"
+#include "client/dataset_appender.h"
 
 namespace paldera {
 namespace {
@@ -15,10 +15,10 @@ RowStore::RowStore(SiteConnection& site)
 
 RowStore::~RowStore() = default;
 
-DatasetWriter& RowStore::get_dataset_writer(const std::string& dataset_path) {
+DatasetAppender& RowStore::get_dataset_appender(const std::string& dataset_path) {
   const auto [entry, is_new] = datasets_.try_emplace(dataset_path);
   if (is_new) {
-    entry->second = std::make_unique<DatasetWriter>(*this, dataset_path);
+    entry->second = std::make_unique<DatasetAppender>(*this, dataset_path);
     dataset_tasks_.spawn_task([this, entry]() -> Task<void> {
       co_await entry->second->run_until_idle();
       datasets_.erase(entry);
@@ -28,13 +28,13 @@ DatasetWriter& RowStore::get_dataset_writer(const std::string& dataset_path) {
 }
 
 void RowStore::store_row(const std::string& dataset_path, const std::shared_ptr<PendingRow>& row) {
-  get_dataset_writer(dataset_path).enqueue_row(row);
+  get_dataset_appender(dataset_path).enqueue_row(row);
 }
 
 void RowStore::rewrite_row(const std::string& dataset_path, const std::shared_ptr<PendingRow>& row,
                            const Error& error) {
   std::exchange(row->segment, nullptr)->mark_sealed();
-  get_dataset_writer(dataset_path).retry_row(row, error);
+  get_dataset_appender(dataset_path).retry_row(row, error);
 }
 
 pb::OpenSegment::Request RowStore::make_open_request(const std::string& dataset_path, std::uint64_t minimum_length,
@@ -72,7 +72,7 @@ Task<Result<std::shared_ptr<SegmentWriter>>> RowStore::open_segment(pb::OpenSegm
                                          found->second->handle_append_end(is_acknowledged);
                                      },
                                      [this, dataset_path](const std::shared_ptr<PendingRow>& row, const Error& error) {
-                                       get_dataset_writer(dataset_path).retry_row(row, error);
+                                       get_dataset_appender(dataset_path).retry_row(row, error);
                                      }};
   auto segment =
       std::make_shared<SegmentWriter>(site_, health_, rewrite_policy_, request, std::move(*response.mutable_location()),

@@ -6,7 +6,7 @@
 
 namespace paldera {
 
-class DatasetWriter;
+class DatasetAppender;
 
 // Stores the rows of all files of one client. It has state only for datasets that are being written.
 class RowStore {
@@ -22,9 +22,9 @@ class RowStore {
   Task<void> release_segments();
 
  private:
-  friend class DatasetWriter;
+  friend class DatasetAppender;
 
-  DatasetWriter& get_dataset_writer(const std::string& dataset_path);
+  DatasetAppender& get_dataset_appender(const std::string& dataset_path);
   pb::OpenSegment::Request make_open_request(const std::string& dataset_path, std::uint64_t minimum_length,
                                              std::uint64_t requested_length);
   Task<Result<std::shared_ptr<SegmentWriter>>> open_segment(pb::OpenSegment::Request request, Deadline deadline,
@@ -37,7 +37,7 @@ class RowStore {
   RewritePolicy rewrite_policy_;
   TimePoint next_stall_log_time_{};
   std::map<std::string, TimePoint> progress_times_;  // By beamline.
-  std::map<std::string, std::unique_ptr<DatasetWriter>> datasets_;
+  std::map<std::string, std::unique_ptr<DatasetAppender>> datasets_;
   TaskGroup segment_tasks_;
   TaskGroup dataset_tasks_;
 };

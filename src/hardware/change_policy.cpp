@@ -188,7 +188,7 @@ Status check_device_evacuation(const pb::ClusterMap& map, const SiteFacts& facts
   return device->tier() == pb::TIER_FLASH ? Status{} : check_remaining_space(changed_map, facts.status);
 }
 
-std::string describe_active_duties(const pb::ServerAssignments& assignments) {
+std::string describe_active_roles(const pb::ServerAssignments& assignments) {
   return join_counts({{assignments.led_shard_count(), "{} shard leaderships"},
                       {assignments.open_log_chunk_count(), "{} open log chunks"},
                       {assignments.open_chunk_count(), "{} open chunks"},

@@ -25,7 +25,7 @@ Status check_device_evacuation(const pb::ClusterMap& map, const SiteFacts& facts
                                DeviceId device_id);
 
 // Empty if a server can stop without a failover. Otherwise a list such as "3 shard leaderships, the manager".
-std::string describe_active_duties(const pb::ServerAssignments& assignments);
+std::string describe_active_roles(const pb::ServerAssignments& assignments);
 // The same for everything that an evacuation moves.
 std::string describe_assignments(const pb::ServerAssignments& assignments);
 

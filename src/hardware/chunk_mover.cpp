@@ -24,8 +24,9 @@ constexpr int kMaxSpreadingPassCount = 16;
 
 }  // namespace
 
-Task<void> ChunkMover::run_as_manager(ServerContext context, ShardRouter& router, ActiveManager& manager) {
-  const auto mover = std::make_shared<ChunkMover>(context, router, manager);
+Task<void> ChunkMover::run_as_manager(Runtime runtime, ClusterView& view, RpcClient& rpc_client, ShardRouter& router,
+                                      ActiveManager& manager) {
+  const auto mover = std::make_shared<ChunkMover>(runtime, view, rpc_client, router, manager);
   manager.add_weak_status_source(
       mover, [](ChunkMover& source, pb::SiteStatus& status) { source.fill_progress(*status.mutable_moves()); });
   co_await mover->poll_manager();
@@ -33,7 +34,7 @@ Task<void> ChunkMover::run_as_manager(ServerContext context, ShardRouter& router
 
 Task<void> ChunkMover::poll_manager() {
   while (true) {
-    const pb::ClusterMap& map = context_.view.get_map();
+    const pb::ClusterMap& map = view_.get_map();
     planner_.update_hardware(map, manager_.get_device_statistics(),
                              !map.is_rebalancing_paused() && !is_flash_under_pressure(), clock_.get_time());
     const bool has_new_map = std::exchange(map_version_, map.version()) != map.version();
@@ -52,14 +53,14 @@ Task<void> ChunkMover::poll_manager() {
     start_spreading_passes(has_new_map);
     record_progress();
     planner_changed_.notify_all();
-    co_await clock_.sleep_for(context_.view.get_failure_timeout() / 2);
+    co_await clock_.sleep_for(view_.get_failure_timeout() / 2);
   }
 }
 
 bool ChunkMover::is_flash_under_pressure() const {
   double undrained_bytes = 0;
   double total_bytes = 0;
-  for (const pb::ServerLoad* load : list_live_server_loads(context_.view)) {
+  for (const pb::ServerLoad* load : list_live_server_loads(view_)) {
     undrained_bytes += static_cast<double>(load->undrained_bytes());
     total_bytes += static_cast<double>(load->flash_total_bytes());
   }
@@ -78,8 +79,8 @@ void ChunkMover::record_progress() {
 Task<void> ChunkMover::run_pass(ServerId server_id) {
   Source& source = sources_.at(server_id);
   std::uint64_t blocked_count = 0;
-  const std::uint32_t shard_count = context_.view.get_settings().shard_count();
-  const auto first_shard = static_cast<std::uint32_t>(context_.runtime.random.generate_below(shard_count));
+  const std::uint32_t shard_count = view_.get_settings().shard_count();
+  const auto first_shard = static_cast<std::uint32_t>(runtime_.random.generate_below(shard_count));
   TaskGroup moves;
   for (std::uint32_t count = 0; count < shard_count; ++count) {
     const ShardId shard_id{(first_shard + count) % shard_count};
@@ -94,13 +95,13 @@ Task<void> ChunkMover::run_pass(ServerId server_id) {
 
 void ChunkMover::finish_pass(Source& source, int max_doublings) {
   source.idle_pass_count = source.moved_count > 0 ? 0 : std::min(source.idle_pass_count + 1, max_doublings);
-  source.next_pass_time = clock_.get_deadline(context_.view.get_failure_timeout() * (1 << source.idle_pass_count));
+  source.next_pass_time = clock_.get_deadline(view_.get_failure_timeout() * (1 << source.idle_pass_count));
   source.moved_count = 0;
   source.is_running = false;
 }
 
 void ChunkMover::start_spreading_passes(bool has_new_map) {
-  const FailureDomains& domains = context_.view.get_domains();
+  const FailureDomains& domains = view_.get_domains();
   std::vector<std::pair<TimePoint, ShardId>> due_shards;
   for (const auto& [shard_id, summary] : manager_.get_shard_summaries()) {
     Source& source = crowded_shards_[shard_id];
@@ -114,7 +115,7 @@ void ChunkMover::start_spreading_passes(bool has_new_map) {
   }
   std::ranges::sort(due_shards);
   for (const auto& [due_time, shard_id] : due_shards) {
-    if (spreading_pass_count_ == kMaxSpreadingPassCount || context_.view.get_map().is_rebalancing_paused()) break;
+    if (spreading_pass_count_ == kMaxSpreadingPassCount || view_.get_map().is_rebalancing_paused()) break;
     ++spreading_pass_count_;
     crowded_shards_[shard_id].is_running = true;
     passes_.spawn_task(run_spreading_pass(shard_id));
@@ -124,8 +125,8 @@ void ChunkMover::start_spreading_passes(bool has_new_map) {
 // Moves one chunk of each crowded segment, so that the most crowded chunks of all segments go first.
 Task<void> ChunkMover::run_spreading_pass(ShardId shard_id) {
   Source& source = crowded_shards_.at(shard_id);
-  const SegmentQueries queries(context_, router_, shard_id);
-  const auto is_needed = [this] { return !context_.view.get_map().is_rebalancing_paused(); };
+  const SegmentQueries queries(runtime_.clock, view_, router_, shard_id);
+  const auto is_needed = [this] { return !view_.get_map().is_rebalancing_paused(); };
   TaskGroup moves;
   for (pb::ListCrowdedSegments::Request request; is_needed();) {
     const auto page = co_await queries.call_leader<pb::ListCrowdedSegments>(request);
@@ -144,7 +145,7 @@ Task<void> ChunkMover::run_spreading_pass(ShardId shard_id) {
 
 Task<Status> ChunkMover::move_shard_chunks(ServerId server_id, ShardId shard_id, TaskGroup& moves,
                                            std::uint64_t& blocked_count) {
-  const SegmentQueries queries(context_, router_, shard_id);
+  const SegmentQueries queries(runtime_.clock, view_, router_, shard_id);
   const auto is_needed = [&] { return planner_.get_source_servers().contains(server_id); };
   for (std::optional cursor = SegmentId{}; cursor && is_needed();) {
     CO_ASSIGN_OR_RETURN(const auto page, co_await queries.list_segments(server_id, *cursor));
@@ -175,9 +176,9 @@ Task<std::variant<ChunkMove, NoMove>> ChunkMover::wait_for_move(
 
 Task<void> ChunkMover::run_move(ChunkMove move, Source& source) {
   const Result<pb::RepairChunk::Response> response =
-      co_await run_until_server_down(context_.view, move.destination_server_id,
-                                     context_.rpc_client.call_method<pb::RepairChunk>(
-                                         move.destination_server_id, move.request, clock_.get_deadline(kMoveTimeout)));
+      co_await run_until_server_down(view_, move.destination_server_id,
+                                     rpc_client_.call_method<pb::RepairChunk>(move.destination_server_id, move.request,
+                                                                              clock_.get_deadline(kMoveTimeout)));
   Status outcome = response.is_ok() ? from_proto(response->status()) : to_status(response);
   if (outcome.is_ok() && !response->has_location()) outcome = Error{ErrorCode::kConflict, "the chunk has changed"};
   planner_.finish_move(move, outcome, clock_.get_time());
@@ -193,7 +194,7 @@ void ChunkMover::fill_progress(pb::MoveProgress& progress) const {
   progress.set_rebalancing_remaining_bytes(planner_.get_rebalancing_bytes());
   progress.set_moved_bytes(moved_bytes_);
   progress.set_running_count(planner_.get_running_count());
-  progress.set_is_rebalancing_paused(context_.view.get_map().is_rebalancing_paused());
+  progress.set_is_rebalancing_paused(view_.get_map().is_rebalancing_paused());
   for (const auto& [server_id, source] : sources_) {
     progress.set_blocked_chunk_count(progress.blocked_chunk_count() + source.blocked_count);
   }

@@ -1,8 +1,12 @@
 #pragma once
 
 #include "hardware/move_planner.h"
+#include "io/clock.h"
+#include "io/runtime.h"
 #include "manager/manager_service.h"
 #include "repair/progress_window.h"
+#include "rpc/rpc_client.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -10,10 +14,16 @@ namespace paldera {
 // what is to be evacuated, and the segment tables what is left. It starts no move while a repair runs.
 class ChunkMover {
  public:
-  static Task<void> run_as_manager(ServerContext context, ShardRouter& router, ActiveManager& manager);
+  static Task<void> run_as_manager(Runtime runtime, ClusterView& view, RpcClient& rpc_client, ShardRouter& router,
+                                   ActiveManager& manager);
 
-  ChunkMover(ServerContext context, ShardRouter& router, ActiveManager& manager)
-      : context_(context), clock_(context.runtime.clock), router_(router), manager_(manager) {}
+  ChunkMover(Runtime runtime, ClusterView& view, RpcClient& rpc_client, ShardRouter& router, ActiveManager& manager)
+      : runtime_(runtime),
+        view_(view),
+        rpc_client_(rpc_client),
+        clock_(runtime.clock),
+        router_(router),
+        manager_(manager) {}
 
  private:
   // The passes over the segments of one server, or over the crowded segments of one shard.
@@ -38,7 +48,9 @@ class ChunkMover {
   Task<void> run_move(ChunkMove move, Source& source);
   void fill_progress(pb::MoveProgress& progress) const;
 
-  ServerContext context_;
+  Runtime runtime_;
+  ClusterView& view_;
+  RpcClient& rpc_client_;
   Clock& clock_;
   ShardRouter& router_;
   ActiveManager& manager_;

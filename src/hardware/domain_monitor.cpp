@@ -48,20 +48,20 @@ bool add_shard(const ClusterView& view, const pb::ShardLogRecord& record, Domain
 
 }  // namespace
 
-Task<void> DomainMonitor::run_as_manager(ServerContext context, SiteInspector& inspector, ActiveManager& manager) {
-  const auto monitor = std::make_shared<DomainMonitor>(context, inspector, manager);
+Task<void> DomainMonitor::run_as_manager(Clock& clock, ClusterView& view, SiteInspector& inspector,
+                                         ActiveManager& manager) {
+  const auto monitor = std::make_shared<DomainMonitor>(clock, view, inspector, manager);
   manager.add_weak_status_source(monitor, &DomainMonitor::fill_status);
   co_await monitor->poll_etcd();
 }
 
 Task<void> DomainMonitor::poll_etcd() {
-  Clock& clock = context_.runtime.clock;
   while (true) {
-    while (!context_.view.get_domains().has_shared_domains()) {
+    while (!view_.get_domains().has_shared_domains()) {
       shard_records_.reset();
-      co_await context_.view.get_map_change_condition().wait();
+      co_await view_.get_map_change_condition().wait();
     }
-    const Deadline deadline = clock.get_deadline(kPollPeriod * context_.view.get_failure_timeout());
+    const Deadline deadline = clock_.get_deadline(kPollPeriod * view_.get_failure_timeout());
     // After a failure the last answers stand.
     if (auto records = co_await inspector_.list_shard_records(deadline); records.is_ok()) {
       shard_records_ = *std::move(records);
@@ -69,14 +69,13 @@ Task<void> DomainMonitor::poll_etcd() {
     if (auto members = co_await inspector_.list_etcd_members(deadline); members.is_ok()) {
       etcd_members_ = *std::move(members);
     }
-    co_await clock.sleep_until(deadline);
+    co_await clock_.sleep_until(deadline);
   }
 }
 
 void DomainMonitor::fill_status(pb::SiteStatus& status) const {
-  const ClusterView& view = context_.view;
-  const FailureDomains& domains = view.get_domains();
-  const pb::SiteSettings& settings = view.get_settings();
+  const FailureDomains& domains = view_.get_domains();
+  const pb::SiteSettings& settings = view_.get_settings();
   pb::DomainStatus& result = *status.mutable_domains();
   result.set_host_count(domains.get_host_count());
   result.set_rack_count(settings.racks_size());
@@ -105,7 +104,7 @@ void DomainMonitor::fill_status(pb::SiteStatus& status) const {
   }
   if (shard_records_) {
     for (const pb::ShardLogRecord& record : *shard_records_) {
-      if (add_shard(view, record, margins)) result.set_crowded_shard_count(result.crowded_shard_count() + 1);
+      if (add_shard(view_, record, margins)) result.set_crowded_shard_count(result.crowded_shard_count() + 1);
     }
   }
   const SpreadLimits etcd_limits = domains.compute_even_limits(static_cast<int>(etcd_members_.size()));

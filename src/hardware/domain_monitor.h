@@ -3,7 +3,9 @@
 #include <optional>
 
 #include "hardware/site_inspector.h"
+#include "io/clock.h"
 #include "manager/manager_service.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -11,16 +13,17 @@ namespace paldera {
 class DomainMonitor {
  public:
   // Start it after repair's manager task, whose part of the status it completes.
-  static Task<void> run_as_manager(ServerContext context, SiteInspector& inspector, ActiveManager& manager);
+  static Task<void> run_as_manager(Clock& clock, ClusterView& view, SiteInspector& inspector, ActiveManager& manager);
 
-  DomainMonitor(ServerContext context, SiteInspector& inspector, ActiveManager& manager)
-      : context_(context), inspector_(inspector), manager_(manager) {}
+  DomainMonitor(Clock& clock, ClusterView& view, SiteInspector& inspector, ActiveManager& manager)
+      : clock_(clock), view_(view), inspector_(inspector), manager_(manager) {}
 
  private:
   Task<void> poll_etcd();
   void fill_status(pb::SiteStatus& status) const;
 
-  ServerContext context_;
+  Clock& clock_;
+  ClusterView& view_;
   SiteInspector& inspector_;
   ActiveManager& manager_;
   // Read only at a site with shared domains.

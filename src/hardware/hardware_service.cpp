@@ -39,32 +39,38 @@ Status check_mode_change(const pb::ClusterMap& map, const SiteFacts& facts, cons
 
 }  // namespace
 
-HardwareService::HardwareService(ServerContext context, ShardRouter& router, ManagerService& manager_service,
+HardwareService::HardwareService(Dependencies dependencies, ShardRouter& router, ManagerService& manager_service,
                                  bool supervises_etcd)
-    : context_(context), manager_service_(manager_service), inspector_(context, router, supervises_etcd) {
+    : dependencies_(dependencies),
+      manager_service_(manager_service),
+      inspector_(dependencies.runtime.clock, dependencies.server_id, dependencies.view, dependencies.rpc_client,
+                 dependencies.coordinator, router, supervises_etcd) {
   register_change<pb::SetServerMode>(&HardwareService::set_server_mode);
   register_change<pb::SetDeviceEvacuation>(&HardwareService::set_device_evacuation);
   register_change<pb::SetRebalancing>(&HardwareService::set_rebalancing);
   register_change<pb::RemoveServer>(&HardwareService::remove_server);
   using Query = pb::GetServerAssignments;
-  context.rpc_server.register_method<Query>(
+  dependencies.rpc_server.register_method<Query>(
       Access::kAdmin, [this](CallContext& call, Query::Request request) -> Task<Result<Query::Response>> {
         Query::Response response;
         CO_ASSIGN_OR_RETURN(*response.mutable_assignments(),
                             co_await inspector_.collect_assignments(ServerId{request.server_id()}, call.deadline));
         co_return response;
       });
-  manager_service.add_manager_task(
-      [context, &router](ActiveManager& manager) { return ChunkMover::run_as_manager(context, router, manager); });
-  manager_service.add_manager_task(
-      [this](ActiveManager& manager) { return DomainMonitor::run_as_manager(context_, inspector_, manager); });
+  manager_service.add_manager_task([dependencies, &router](ActiveManager& manager) {
+    return ChunkMover::run_as_manager(dependencies.runtime, dependencies.view, dependencies.rpc_client, router,
+                                      manager);
+  });
+  manager_service.add_manager_task([this](ActiveManager& manager) {
+    return DomainMonitor::run_as_manager(dependencies_.runtime.clock, dependencies_.view, inspector_, manager);
+  });
   manager_service.add_manager_task([this](ActiveManager&) { return end_expired_maintenance(); });
 }
 
 template <typename Method>
 void HardwareService::register_change(Task<Status> (HardwareService::*handler)(typename Method::Request, Deadline)) {
   register_audited_method<Method>(
-      context_.rpc_server,
+      dependencies_.rpc_server,
       [this, handler](CallContext& call, typename Method::Request request) -> Task<Result<typename Method::Response>> {
         CO_RETURN_IF_ERROR(co_await (this->*handler)(std::move(request), call.deadline));
         // The operator's next status must show the change.
@@ -147,7 +153,7 @@ Task<Status> HardwareService::remove_server(pb::RemoveServer::Request request, D
   };
   // This also loads the stored map, which the shards must have before their segments are counted.
   CO_RETURN_IF_ERROR(co_await manager_service_.change_map(check_mode, deadline));
-  if (context_.view.find_server(server_id) == nullptr) co_return Status{};
+  if (dependencies_.view.find_server(server_id) == nullptr) co_return Status{};
 
   CO_ASSIGN_OR_RETURN(const pb::ServerAssignments assignments,
                       co_await inspector_.collect_assignments(server_id, deadline));
@@ -171,7 +177,7 @@ Task<Status> HardwareService::remove_server(pb::RemoveServer::Request request, D
 
 // A maintenance that no operator ends must not suspend the rebuild of a dead server indefinitely.
 Task<void> HardwareService::end_expired_maintenance() {
-  Clock& clock = context_.runtime.clock;
+  Clock& clock = dependencies_.runtime.clock;
   const auto has_expired = [this](const pb::ServerInfo& server) {
     return server.mode() == pb::SERVER_MODE_MAINTENANCE && server.maintenance_end_unix_ns() <= get_unix_time_ns();
   };
@@ -184,9 +190,9 @@ Task<void> HardwareService::end_expired_maintenance() {
     return Status{};
   };
   while (true) {
-    co_await clock.sleep_for(2 * context_.view.get_failure_timeout());
-    if (std::ranges::none_of(context_.view.get_map().servers(), has_expired)) continue;
-    const Deadline deadline = clock.get_deadline(kExpiryTimeoutFactor * context_.view.get_failure_timeout());
+    co_await clock.sleep_for(2 * dependencies_.view.get_failure_timeout());
+    if (std::ranges::none_of(dependencies_.view.get_map().servers(), has_expired)) continue;
+    const Deadline deadline = clock.get_deadline(kExpiryTimeoutFactor * dependencies_.view.get_failure_timeout());
     std::ignore = co_await manager_service_.change_map(change, deadline);  // The next round repeats a failure.
   }
 }

@@ -1,7 +1,12 @@
 #pragma once
 
 #include "hardware/site_inspector.h"
+#include "io/coordinator.h"
+#include "io/runtime.h"
 #include "manager/manager_service.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -9,8 +14,19 @@ namespace paldera {
 // ends maintenance periods.
 class HardwareService {
  public:
+  // All of them outlive the service, and belong to its loop.
+  struct Dependencies {
+    Runtime runtime;
+    ServerId server_id;
+    ClusterView& view;
+    RpcServer& rpc_server;
+    RpcClient& rpc_client;
+    Coordinator& coordinator;
+  };
+
   // Without `supervises_etcd`, as in the simulator, no server hosts a member of the coordinator.
-  HardwareService(ServerContext context, ShardRouter& router, ManagerService& manager_service, bool supervises_etcd);
+  HardwareService(Dependencies dependencies, ShardRouter& router, ManagerService& manager_service,
+                  bool supervises_etcd);
 
  private:
   using ServerChange = std::function<Status(pb::ClusterMap&, pb::ServerInfo&)>;
@@ -24,9 +40,9 @@ class HardwareService {
 
   template <typename Method>
   void register_change(Task<Status> (HardwareService::*handler)(typename Method::Request, Deadline));
-  std::int64_t get_unix_time_ns() const { return to_unix_nanoseconds(context_.runtime.clock.get_wall_time()); }
+  std::int64_t get_unix_time_ns() const { return to_unix_nanoseconds(dependencies_.runtime.clock.get_wall_time()); }
 
-  ServerContext context_;
+  Dependencies dependencies_;
   ManagerService& manager_service_;
   SiteInspector inspector_;
 };

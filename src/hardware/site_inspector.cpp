@@ -16,25 +16,22 @@ constexpr std::uint32_t kSegmentCountLimit = 32;  // For each shard.
 Task<Result<pb::SiteStatus>> SiteInspector::fetch_status(Deadline deadline) {
   pb::GetStatus::Request request;
   request.set_includes_devices(true);
-  const std::uint64_t map_version = context_.view.get_map().version();
+  const std::uint64_t map_version = view_.get_map().version();
   while (true) {
-    CO_ASSIGN_OR_RETURN(auto response,
-                        co_await context_.rpc_client.call_method<pb::GetStatus>(context_.server_id, request, deadline));
+    CO_ASSIGN_OR_RETURN(auto response, co_await rpc_client_.call_method<pb::GetStatus>(server_id_, request, deadline));
     if (response.status().map_version() >= map_version) co_return std::move(*response.mutable_status());
-    co_await context_.runtime.clock.sleep_for(context_.view.get_failure_timeout() / 20);
+    co_await clock_.sleep_for(view_.get_failure_timeout() / 20);
   }
 }
 
 Task<Result<std::vector<pb::ListEtcdMembers::Member>>> SiteInspector::list_etcd_members(Deadline deadline) {
   if (!supervises_etcd_) co_return std::vector<pb::ListEtcdMembers::Member>();
-  CO_ASSIGN_OR_RETURN(const auto list,
-                      co_await context_.rpc_client.call_method<pb::ListEtcdMembers>(context_.server_id, {}, deadline));
+  CO_ASSIGN_OR_RETURN(const auto list, co_await rpc_client_.call_method<pb::ListEtcdMembers>(server_id_, {}, deadline));
   co_return std::vector(list.members().begin(), list.members().end());
 }
 
 Task<Result<std::vector<pb::ShardLogRecord>>> SiteInspector::list_shard_records(Deadline deadline) {
-  CO_ASSIGN_OR_RETURN(const auto entries,
-                      co_await context_.coordinator.list_entries(shardlog::kShardKeyPrefix, deadline));
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await coordinator_.list_entries(shardlog::kShardKeyPrefix, deadline));
   std::vector<pb::ShardLogRecord> records;
   for (const CoordinatorEntry& entry : entries) {
     CO_ASSIGN_OR_RETURN(records.emplace_back(), shardlog::parse_record(entry.value));
@@ -70,7 +67,7 @@ Task<Result<std::uint64_t>> SiteInspector::count_segments(ServerId server_id, st
                                                           Deadline deadline) {
   pb::GetShardSummary::Request map_barrier;
   map_barrier.set_shard_id(shard_id);
-  map_barrier.set_min_map_version(context_.view.get_map().version());
+  map_barrier.set_min_map_version(view_.get_map().version());
   CO_RETURN_IF_ERROR(co_await router_.call_leader<pb::GetShardSummary>(map_barrier, deadline));
   pb::ListSegments::Request request;
   request.set_shard_id(shard_id);
@@ -96,7 +93,7 @@ Task<Result<pb::ServerAssignments>> SiteInspector::collect_assignments(ServerId 
   }
   CO_RETURN_IF_ERROR(co_await count_log_assignments(server_id, assignments, deadline));
   std::vector<Task<Result<std::uint64_t>>> queries;
-  for (std::uint32_t shard_id = 0; shard_id < context_.view.get_settings().shard_count(); ++shard_id) {
+  for (std::uint32_t shard_id = 0; shard_id < view_.get_settings().shard_count(); ++shard_id) {
     queries.push_back(count_segments(server_id, shard_id, deadline));
   }
   for (const Result<std::uint64_t>& count : co_await wait_for_all(std::move(queries))) {

@@ -1,17 +1,27 @@
 #pragma once
 
 #include "hardware/change_policy.h"
+#include "io/clock.h"
+#include "io/coordinator.h"
 #include "proto/shardlog.pb.h"
+#include "rpc/rpc_client.h"
 #include "shardlog/shard_router.h"
-#include "topology/server_context.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
 // Collects what the decisions about hardware depend on, from the manager, etcd and the shards.
 class SiteInspector {
  public:
-  SiteInspector(ServerContext context, ShardRouter& router, bool supervises_etcd)
-      : context_(context), router_(router), supervises_etcd_(supervises_etcd) {}
+  SiteInspector(Clock& clock, ServerId server_id, ClusterView& view, RpcClient& rpc_client, Coordinator& coordinator,
+                ShardRouter& router, bool supervises_etcd)
+      : clock_(clock),
+        server_id_(server_id),
+        view_(view),
+        rpc_client_(rpc_client),
+        coordinator_(coordinator),
+        router_(router),
+        supervises_etcd_(supervises_etcd) {}
 
   // With devices, from a manager that has this server's cluster map.
   Task<Result<pb::SiteStatus>> fetch_status(Deadline deadline);
@@ -26,7 +36,11 @@ class SiteInspector {
   Task<Status> count_log_assignments(ServerId server_id, pb::ServerAssignments& assignments, Deadline deadline);
   Task<Result<std::uint64_t>> count_segments(ServerId server_id, std::uint32_t shard_id, Deadline deadline);
 
-  ServerContext context_;
+  Clock& clock_;
+  ServerId server_id_;
+  ClusterView& view_;
+  RpcClient& rpc_client_;
+  Coordinator& coordinator_;
   ShardRouter& router_;
   bool supervises_etcd_;
 };

@@ -2,9 +2,13 @@
 
 #include <vector>
 
+#include "io/coordinator.h"
+#include "io/runtime.h"
 #include "manager/key_store.h"
 #include "manager/map_store.h"
 #include "proto/manager.pb.h"
+#include "rpc/rpc_client.h"
+#include "topology/cluster_view.h"
 #include "topology/coordinator_timeout.h"
 
 namespace paldera {
@@ -17,7 +21,8 @@ Duration compute_candidacy_delay(const pb::ClusterMap& map, ServerId manager_id,
 // most of a sample of other servers also get no answer from it.
 class Election {
  public:
-  Election(ServerContext context, MapStore& map_store, KeyStore& key_store);
+  Election(Runtime runtime, ServerId server_id, std::uint64_t incarnation, ClusterView& view, RpcClient& rpc_client,
+           Coordinator& coordinator, MapStore& map_store, KeyStore& key_store);
 
   Task<void> run_election_loop();
 
@@ -43,8 +48,7 @@ class Election {
     const Promise<Result<typename Method::Response>> promise;
     TaskGroup group;
     group.spawn_task([&]() -> Task<void> {
-      promise.set_value(
-          co_await context_.rpc_client.call_method<Method>(ServerId{manager.server_id()}, request, deadline));
+      promise.set_value(co_await rpc_client_.call_method<Method>(ServerId{manager.server_id()}, request, deadline));
     });
     group.spawn_task([&]() -> Task<void> {
       while (manager_.term() == manager.term()) co_await manager_changed_.wait();
@@ -68,7 +72,12 @@ class Election {
   void set_manager(const pb::ManagerIdentity& manager);
   Deadline get_coordinator_deadline() const;
 
-  ServerContext context_;
+  Runtime runtime_;
+  ServerId server_id_;
+  std::uint64_t incarnation_;
+  ClusterView& view_;
+  RpcClient& rpc_client_;
+  Coordinator& coordinator_;
   MapStore& map_store_;
   KeyStore& key_store_;
   pb::ManagerIdentity manager_;

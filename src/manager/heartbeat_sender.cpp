@@ -26,15 +26,16 @@ bool record_change(const google::protobuf::MessageLite& message, std::string& se
 
 }  // namespace
 
-HeartbeatSender::HeartbeatSender(ServerContext context, HeartbeatComponents components)
-    : context_(context), components_(components) {}
+HeartbeatSender::HeartbeatSender(Runtime runtime, ServerId server_id, std::uint64_t incarnation, ClusterView& view,
+                                 HeartbeatComponents components)
+    : runtime_(runtime), server_id_(server_id), incarnation_(incarnation), view_(view), components_(components) {}
 
 Task<void> HeartbeatSender::run_heartbeat_loop(HeartbeatSources sources, CoalescedOperation& heartbeat) {
-  Clock& clock = context_.runtime.clock;
+  Clock& clock = runtime_.clock;
   for (TimePoint next_time = clock.get_time();;) {
     co_await heartbeat.begin_execution(next_time);
     // A server with one hung loop must be marked down, because the connections of that loop get no answers.
-    co_await context_.runtime.io_loops.wait_for_each_loop();
+    co_await runtime_.io_loops.wait_for_each_loop();
     co_await sources.refresh_sources();
     const TimePoint start_time = clock.get_time();
     if (components_.election.get_manager().term() != 0) {
@@ -45,8 +46,8 @@ Task<void> HeartbeatSender::run_heartbeat_loop(HeartbeatSources sources, Coalesc
       }
     }
     heartbeat.end_execution();
-    next_time = start_time + std::min(context_.view.get_failure_timeout() / 2, kMaxHeartbeatInterval);
-    const Duration spacing = kEarlyHeartbeatSpacingPerServer * context_.view.get_map().servers_size();
+    next_time = start_time + std::min(view_.get_failure_timeout() / 2, kMaxHeartbeatInterval);
+    const Duration spacing = kEarlyHeartbeatSpacingPerServer * view_.get_map().servers_size();
     co_await clock.sleep_until(std::min(start_time + spacing, next_time));
   }
 }
@@ -55,13 +56,13 @@ Task<Status> HeartbeatSender::send_heartbeat(const HeartbeatSources& sources) {
   const std::int64_t term = components_.election.get_manager().term();
   pb::ServerLoad load = components_.chunk_store.get_load();
   sources.complete_load(load);
-  const TimePoint start_time = context_.runtime.clock.get_time();
-  const Deadline deadline = start_time + kResponseTimeoutFactor * context_.view.get_failure_timeout();
+  const TimePoint start_time = runtime_.clock.get_time();
+  const Deadline deadline = start_time + kResponseTimeoutFactor * view_.get_failure_timeout();
   CO_ASSIGN_OR_RETURN(auto response, co_await components_.election.call_manager<pb::SendHeartbeat>(
                                          build_request(sources, load), deadline));
   if (components_.election.get_manager().term() != term) co_return Status{};
   if (!response.lacks_coordinator()) {
-    components_.election.record_manager_response(context_.runtime.clock.get_time() - start_time);
+    components_.election.record_manager_response(runtime_.clock.get_time() - start_time);
   }
   if (!response.loads().empty()) sources.observe_loads({response.loads().begin(), response.loads().end()});
   apply_response(std::move(response), load);
@@ -69,7 +70,7 @@ Task<Status> HeartbeatSender::send_heartbeat(const HeartbeatSources& sources) {
 }
 
 pb::SendHeartbeat::Request HeartbeatSender::build_request(const HeartbeatSources& sources, const pb::ServerLoad& load) {
-  const TimePoint now = context_.runtime.clock.get_time();
+  const TimePoint now = runtime_.clock.get_time();
   pb::SendHeartbeat::Request request;
   request.set_term(components_.election.get_manager().term());
   if (sent_.term != request.term()) sent_ = {.term = request.term()};
@@ -77,15 +78,15 @@ pb::SendHeartbeat::Request HeartbeatSender::build_request(const HeartbeatSources
   if (std::exchange(sent_.configuration_serial, configuration_serial) != configuration_serial) {
     *request.mutable_configuration() = extract_shared_configuration(components_.map_store.get_configured_map());
   }
-  request.set_server_id(to_integer(context_.server_id));
-  request.set_incarnation(context_.incarnation);
+  request.set_server_id(to_integer(server_id_));
+  request.set_incarnation(incarnation_);
   request.set_serial(++serial_);
   request.set_is_reconciled(sources.is_reconciled());
-  request.set_map_version(context_.view.get_map().version());
+  request.set_map_version(view_.get_map().version());
   request.set_key_revision(components_.key_store.get_revision());
   if (now >= sent_.next_loads_time) {
     request.set_load_serial(sent_.load_serial);
-    sent_.next_loads_time = now + kDetailIntervalPerServer * context_.view.get_map().servers_size();
+    sent_.next_loads_time = now + kDetailIntervalPerServer * view_.get_map().servers_size();
   }
   for (const ServerId server_id : components_.prober.list_unreachable_servers()) {
     request.add_unreachable_server_ids(to_integer(server_id));
@@ -103,10 +104,10 @@ void HeartbeatSender::add_device_reports(pb::SendHeartbeat::Request& request) {
   }
   if (!record_change(request.device_list(), sent_.device_list)) request.clear_device_list();
 
-  const TimePoint now = context_.runtime.clock.get_time();
+  const TimePoint now = runtime_.clock.get_time();
   const bool are_counters_due = now >= sent_.next_counters_time || request.has_device_list();
   if (are_counters_due) {
-    sent_.next_counters_time = now + kDetailIntervalPerServer * context_.view.get_map().servers_size();
+    sent_.next_counters_time = now + kDetailIntervalPerServer * view_.get_map().servers_size();
   }
   for (const DeviceStatistics& statistics : components_.chunk_store.get_device_statistics()) {
     request.set_drained_bytes(request.drained_bytes() + statistics.drain_write_bytes);
@@ -129,12 +130,12 @@ void HeartbeatSender::add_shard_reports(pb::SendHeartbeat::Request& request, std
 }
 
 void HeartbeatSender::apply_response(pb::SendHeartbeat::Response response, const pb::ServerLoad& load) {
-  for (const pb::ServerLoad& server_load : response.loads()) context_.view.update_load(server_load);
+  for (const pb::ServerLoad& server_load : response.loads()) view_.update_load(server_load);
   sent_.load_serial = std::max(sent_.load_serial, response.load_serial());
   if (response.has_map()) components_.map_store.install_update(response);
   components_.key_store.import_changes(response);
   if (response.has_shares()) {
-    components_.pacer.update_shares(std::move(*response.mutable_shares()), load, context_.runtime.clock.get_time());
+    components_.pacer.update_shares(std::move(*response.mutable_shares()), load, runtime_.clock.get_time());
   }
 }
 

@@ -3,9 +3,11 @@
 #include <map>
 #include <string>
 
+#include "io/runtime.h"
 #include "manager/admission/server_gate.h"
 #include "manager/manager_service.h"
 #include "manager/peer_prober.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -22,7 +24,8 @@ struct HeartbeatComponents {
 // Reports this server to the manager, and applies the map, keys, loads and shares in the responses.
 class HeartbeatSender {
  public:
-  HeartbeatSender(ServerContext context, HeartbeatComponents components);
+  HeartbeatSender(Runtime runtime, ServerId server_id, std::uint64_t incarnation, ClusterView& view,
+                  HeartbeatComponents components);
 
   // Sends a heartbeat at regular intervals, and whenever an execution of `heartbeat` is requested.
   Task<void> run_heartbeat_loop(HeartbeatSources sources, CoalescedOperation& heartbeat);
@@ -47,7 +50,10 @@ class HeartbeatSender {
   void add_shard_reports(pb::SendHeartbeat::Request& request, std::vector<pb::ShardSummary> summaries);
   void apply_response(pb::SendHeartbeat::Response response, const pb::ServerLoad& load);
 
-  ServerContext context_;
+  Runtime runtime_;
+  ServerId server_id_;
+  std::uint64_t incarnation_;
+  ClusterView& view_;
   HeartbeatComponents components_;
   std::uint64_t serial_ = 0;
   SentState sent_;

@@ -45,9 +45,16 @@ Status validate_key(const pb::AccessKey& key) {
 
 }  // namespace
 
-KeyStore::KeyStore(ServerContext context, std::function<void()> on_change)
-    : context_(context), on_change_(std::move(on_change)), reload_(context.runtime.clock) {
-  context.rpc_server.register_method<pb::CreateKey>(
+KeyStore::KeyStore(Runtime runtime, ClusterView& view, KeyRing& key_ring, RpcServer& rpc_server, RpcClient& rpc_client,
+                   Coordinator& coordinator, std::function<void()> on_change)
+    : runtime_(runtime),
+      view_(view),
+      key_ring_(key_ring),
+      rpc_client_(rpc_client),
+      coordinator_(coordinator),
+      on_change_(std::move(on_change)),
+      reload_(runtime.clock) {
+  rpc_server.register_method<pb::CreateKey>(
       Access::kAdmin,
       [this](CallContext& call, pb::CreateKey::Request request) -> Task<Result<pb::CreateKey::Response>> {
         auto response = co_await create_key(request.key(), call.deadline);
@@ -56,21 +63,21 @@ KeyStore::KeyStore(ServerContext context, std::function<void()> on_change)
             to_status(response)));
         co_return response;
       });
-  register_audited_method<pb::RevokeKey>(context.rpc_server, [this](CallContext& call, const auto& request) {
+  register_audited_method<pb::RevokeKey>(rpc_server, [this](CallContext& call, const auto& request) {
     return revoke_key(request, call.principal->is_server() && request.has_peer_record(), call.deadline);
   });
-  context.rpc_server.register_method<pb::ApplyRevocation>(
+  rpc_server.register_method<pb::ApplyRevocation>(
       Access::kServer,
       [this](CallContext&, pb::ApplyRevocation::Request request) -> Task<Result<pb::ApplyRevocation::Response>> {
-        context_.key_ring.update_key(request.key());
+        key_ring_.update_key(request.key());
         co_return pb::ApplyRevocation::Response{};
       });
-  context.rpc_server.register_method<pb::ListKeys>(
-      Access::kAdmin, [this](CallContext& call, const auto&) { return list_keys(call.deadline); });
+  rpc_server.register_method<pb::ListKeys>(Access::kAdmin,
+                                           [this](CallContext& call, const auto&) { return list_keys(call.deadline); });
 }
 
 Deadline KeyStore::get_attempt_deadline() const {
-  return context_.runtime.clock.get_deadline(kAttemptTimeoutFactor * context_.view.get_failure_timeout());
+  return runtime_.clock.get_deadline(kAttemptTimeoutFactor * view_.get_failure_timeout());
 }
 
 Task<void> KeyStore::run_reload_loop() {
@@ -80,7 +87,7 @@ Task<void> KeyStore::run_reload_loop() {
     if (!status.is_ok()) log_debug("cannot reload the access keys: {}", status.get_error().message);
     last_reload_status_ = status;
     reload_.end_execution();
-    co_await context_.runtime.clock.sleep_for(kMinReloadInterval);
+    co_await runtime_.clock.sleep_for(kMinReloadInterval);
   }
 }
 
@@ -90,12 +97,12 @@ Task<Status> KeyStore::wait_for_reload() {
 }
 
 Task<Status> KeyStore::reload_keys(Deadline deadline) {
-  CO_ASSIGN_OR_RETURN(const auto entries, co_await context_.coordinator.list_entries(kKeyPrefix, deadline));
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await coordinator_.list_entries(kKeyPrefix, deadline));
   std::int64_t newest_revision = records_revision_;
   for (const CoordinatorEntry& entry : entries) {
     if (entry.revision <= records_revision_) continue;
     CO_ASSIGN_OR_RETURN(const pb::SiteRecord record, decode_site_record(entry));
-    context_.key_ring.update_key(record.key());
+    key_ring_.update_key(record.key());
     records_[record.key().access_key()] = {record.key(), entry.revision};
     newest_revision = std::max(newest_revision, entry.revision);
   }
@@ -113,24 +120,24 @@ void KeyStore::export_changes(std::int64_t known_revision, pb::SendHeartbeat::Re
 }
 
 void KeyStore::import_changes(const pb::SendHeartbeat::Response& response) {
-  for (const pb::AccessKey& key : response.keys()) context_.key_ring.update_key(key);
+  for (const pb::AccessKey& key : response.keys()) key_ring_.update_key(key);
   revision_ = std::max(revision_, response.key_revision());
 }
 
 Task<Status> KeyStore::try_store_key(const pb::AccessKey& key, Deadline deadline) {
   const std::string coordinator_key = kKeyPrefix + key.access_key();
-  CO_ASSIGN_OR_RETURN(const auto entry, co_await context_.coordinator.get_entry(coordinator_key, deadline));
+  CO_ASSIGN_OR_RETURN(const auto entry, co_await coordinator_.get_entry(coordinator_key, deadline));
   CO_ASSIGN_OR_RETURN(pb::SiteRecord record, decode_site_record(entry));
   if (record.has_key() && (record.key().is_revoked() || !key.is_revoked())) co_return Status{};
   *record.mutable_key() = key;
-  CO_RETURN_IF_ERROR(co_await context_.coordinator.compare_and_swap(coordinator_key, entry.revision,
-                                                                    encode_site_record(record), deadline));
-  context_.key_ring.update_key(key);
+  CO_RETURN_IF_ERROR(
+      co_await coordinator_.compare_and_swap(coordinator_key, entry.revision, encode_site_record(record), deadline));
+  key_ring_.update_key(key);
   co_return Status{};
 }
 
 Task<Status> KeyStore::store_key(pb::AccessKey key, Deadline deadline) {
-  Clock& clock = context_.runtime.clock;
+  Clock& clock = runtime_.clock;
   for (;;) {
     Status status = co_await try_store_key(key, std::min(deadline, get_attempt_deadline()));
     if (status.is_ok()) co_return status;
@@ -160,12 +167,12 @@ Task<Status> KeyStore::merge_keys(std::vector<pb::AccessKey> keys, Deadline dead
 
 Task<Result<pb::CreateKey::Response>> KeyStore::create_key(pb::AccessKey key, Deadline deadline) {
   CO_RETURN_IF_ERROR(validate_key(key));
-  key.set_access_key(generate_access_key(context_.runtime.random));
+  key.set_access_key(generate_access_key(runtime_.random));
   key.set_is_revoked(false);
-  key.set_secret_generation(context_.key_ring.get_secrets().current.generation);
+  key.set_secret_generation(key_ring_.get_secrets().current.generation);
   CO_RETURN_IF_ERROR(co_await merge_keys({key}, deadline));
   pb::CreateKey::Response response;
-  response.set_secret_key(context_.key_ring.get_credentials(key.access_key()).secret_key);
+  response.set_secret_key(key_ring_.get_credentials(key.access_key()).secret_key);
   *response.mutable_key() = std::move(key);
   co_return response;
 }
@@ -187,11 +194,11 @@ Task<Status> KeyStore::apply_revocation_at_servers(const pb::AccessKey& key, Dea
   *request.mutable_key() = key;
   const auto apply_at_server = [&](ServerId server_id) -> Task<Status> {
     const auto response = co_await run_until_server_down(
-        context_.view, server_id, context_.rpc_client.call_method<pb::ApplyRevocation>(server_id, request, deadline));
-    co_return context_.view.is_server_down(server_id) ? Status{} : to_status(response);
+        view_, server_id, rpc_client_.call_method<pb::ApplyRevocation>(server_id, request, deadline));
+    co_return view_.is_server_down(server_id) ? Status{} : to_status(response);
   };
   std::vector<Task<Status>> calls;
-  for (const pb::ServerInfo& server : context_.view.get_map().servers()) {
+  for (const pb::ServerInfo& server : view_.get_map().servers()) {
     if (server.format_version() >= 2) calls.push_back(apply_at_server(ServerId{server.server_id()}));
   }
   for (const Status& status : co_await wait_for_all(std::move(calls))) CO_RETURN_IF_ERROR(status);
@@ -208,13 +215,13 @@ Task<Result<pb::RevokeKey::Response>> KeyStore::revoke_key(pb::RevokeKey::Reques
   CO_RETURN_IF_ERROR(co_await merge_keys({key}, deadline));
   // An etcd member persists that an entry is committed only with the next entry. Without one, a recovery from that
   // member's directory would drop the revocation. A conflict means that another write has followed.
-  (void)co_await overwrite_entry(context_.coordinator, kBarrierKey, key.access_key(),
+  (void)co_await overwrite_entry(coordinator_, kBarrierKey, key.access_key(),
                                  std::min(deadline, get_attempt_deadline()));
   CO_RETURN_IF_ERROR(co_await apply_revocation_at_servers(key, deadline));
   pb::RevokeKey::Response response;
   if (!is_from_peer && revoke_at_peer_) {
     // The caller must still be waiting when the peer turns out to be silent.
-    const TimePoint now = context_.runtime.clock.get_time();
+    const TimePoint now = runtime_.clock.get_time();
     *response.mutable_peer_status() = to_proto(co_await revoke_at_peer_(key, now + (deadline - now) * 3 / 4));
   }
   co_return response;

@@ -4,9 +4,14 @@
 #include <string>
 #include <vector>
 
+#include "io/coordinator.h"
+#include "io/runtime.h"
 #include "manager/coalesced_operation.h"
 #include "proto/manager.pb.h"
-#include "topology/server_context.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "security/key_ring.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -17,7 +22,8 @@ using PeerRevocation = std::function<Task<Status>(pb::AccessKey key, Deadline de
 class KeyStore {
  public:
   // Registers the key methods of admin.proto. `on_change` is called when this server has stored a record.
-  KeyStore(ServerContext context, std::function<void()> on_change);
+  KeyStore(Runtime runtime, ClusterView& view, KeyRing& key_ring, RpcServer& rpc_server, RpcClient& rpc_client,
+           Coordinator& coordinator, std::function<void()> on_change);
 
   // Serves request_reload() and wait_for_reload().
   Task<void> run_reload_loop();
@@ -51,7 +57,11 @@ class KeyStore {
   Task<Status> try_store_key(const pb::AccessKey& key, Deadline deadline);
   Deadline get_attempt_deadline() const;
 
-  ServerContext context_;
+  Runtime runtime_;
+  ClusterView& view_;
+  KeyRing& key_ring_;
+  RpcClient& rpc_client_;
+  Coordinator& coordinator_;
   std::function<void()> on_change_;
   PeerRevocation revoke_at_peer_;
   std::map<std::string, Record> records_;  // As of this server's last reload.

@@ -65,22 +65,25 @@ Status mark_devices_failed(pb::ClusterMap& map, const pb::DeclareDevicesDead::Re
 
 class ManagerServiceImpl final : public ManagerService {
  public:
-  ManagerServiceImpl(ServerContext context, ChunkStore& chunk_store, ShardRouter& router)
-      : context_(context),
+  ManagerServiceImpl(Dependencies dependencies, ChunkStore& chunk_store, ShardRouter& router)
+      : dependencies_(dependencies),
         router_(router),
-        heartbeat_(context.runtime.clock),
-        map_store_(context),
-        key_store_(context, [this] { heartbeat_.request_execution(); }),
-        election_(context, map_store_, key_store_),
-        prober_(context, election_),
-        gate_(context.runtime.clock, heartbeat_, [&chunk_store] { return chunk_store.get_load(); }),
-        sender_(context, {chunk_store, map_store_, key_store_, election_, prober_, gate_.get_pacer()}) {
+        heartbeat_(dependencies.runtime.clock),
+        map_store_(dependencies.runtime, dependencies.server_id, dependencies.view, dependencies.coordinator),
+        key_store_(dependencies.runtime, dependencies.view, dependencies.key_ring, dependencies.rpc_server,
+                   dependencies.rpc_client, dependencies.coordinator, [this] { heartbeat_.request_execution(); }),
+        election_(dependencies.runtime, dependencies.server_id, dependencies.incarnation, dependencies.view,
+                  dependencies.rpc_client, dependencies.coordinator, map_store_, key_store_),
+        prober_(dependencies.runtime, dependencies.server_id, dependencies.view, election_),
+        gate_(dependencies.runtime.clock, heartbeat_, [&chunk_store] { return chunk_store.get_load(); }),
+        sender_(dependencies.runtime, dependencies.server_id, dependencies.incarnation, dependencies.view,
+                {chunk_store, map_store_, key_store_, election_, prober_, gate_.get_pacer()}) {
     register_methods();
     tasks_.spawn_task(key_store_.run_reload_loop());
-    context.key_ring.set_refresh_function([this] { return key_store_.wait_for_reload(); });
+    dependencies.key_ring.set_refresh_function([this] { return key_store_.wait_for_reload(); });
   }
 
-  ~ManagerServiceImpl() override { context_.key_ring.set_refresh_function({}); }
+  ~ManagerServiceImpl() override { dependencies_.key_ring.set_refresh_function({}); }
 
   AdmissionGate& get_admission_gate() override { return gate_; }
   void add_manager_task(ManagerTask function) override { manager_tasks_.push_back(std::move(function)); }
@@ -115,7 +118,7 @@ class ManagerServiceImpl final : public ManagerService {
 
  private:
   void register_methods() {
-    RpcServer& server = context_.rpc_server;
+    RpcServer& server = dependencies_.rpc_server;
     server.register_method<pb::SendHeartbeat>(Access::kServer, bind_handler(&ManagerServiceImpl::handle_heartbeat));
     server.register_method<pb::ProbeServer>(Access::kServer, bind_handler(&ManagerServiceImpl::handle_probe));
     server.register_method<pb::GetManagerStatus>(Access::kServer,
@@ -150,8 +153,9 @@ class ManagerServiceImpl final : public ManagerService {
     }
     if (!site_manager_ && election_.is_manager()) {
       log_info("became the manager: term={}", term);
-      site_manager_ =
-          std::make_unique<SiteManager>(context_, router_, map_store_, key_store_, election_, manager_tasks_);
+      site_manager_ = std::make_unique<SiteManager>(dependencies_.runtime.clock, dependencies_.server_id,
+                                                    dependencies_.view, dependencies_.key_ring, router_, map_store_,
+                                                    key_store_, election_, manager_tasks_);
     }
     heartbeat_.request_execution();
   }
@@ -180,7 +184,7 @@ class ManagerServiceImpl final : public ManagerService {
   }
 
   Task<Result<pb::GetStatus::Response>> get_status(CallContext& call, pb::GetStatus::Request request) {
-    Clock& clock = context_.runtime.clock;
+    Clock& clock = dependencies_.runtime.clock;
     const Deadline deadline = std::min(call.deadline, clock.get_deadline(kMaxStatusTimeout));
     pb::GetManagerStatus::Request manager_request;
     manager_request.set_includes_devices(request.includes_devices());
@@ -192,7 +196,7 @@ class ManagerServiceImpl final : public ManagerService {
         remove_hidden_status(*response.mutable_status(), *call.principal);
         co_return response;
       }
-      const Duration retry_delay = context_.view.get_failure_timeout() / 10;
+      const Duration retry_delay = dependencies_.view.get_failure_timeout() / 10;
       if (!is_transient(reply.get_error().code) || clock.get_deadline(2 * retry_delay) >= deadline) {
         co_return add_context(reply.get_error(), "the site's manager does not answer");
       }
@@ -207,7 +211,7 @@ class ManagerServiceImpl final : public ManagerService {
         *response.add_refusals() = std::move(refusal);
       }
     }
-    const pb::ClusterMap& map = context_.view.get_map();
+    const pb::ClusterMap& map = dependencies_.view.get_map();
     if (!request.has_known_version() || request.known_version() != map.version()) {
       *response.mutable_map() = map;
       remove_hidden_map_entries(*response.mutable_map(), *call.principal);
@@ -223,7 +227,7 @@ class ManagerServiceImpl final : public ManagerService {
     co_return pb::DeclareDevicesDead::Response();
   }
 
-  ServerContext context_;
+  Dependencies dependencies_;
   ShardRouter& router_;
   CoalescedOperation heartbeat_;
   MapStore map_store_;
@@ -239,9 +243,9 @@ class ManagerServiceImpl final : public ManagerService {
 
 }  // namespace
 
-std::unique_ptr<ManagerService> ManagerService::create(ServerContext context, ChunkStore& chunk_store,
+std::unique_ptr<ManagerService> ManagerService::create(Dependencies dependencies, ChunkStore& chunk_store,
                                                        ShardRouter& router) {
-  return std::make_unique<ManagerServiceImpl>(context, chunk_store, router);
+  return std::make_unique<ManagerServiceImpl>(dependencies, chunk_store, router);
 }
 
 }  // namespace paldera

@@ -6,10 +6,16 @@
 #include <vector>
 
 #include "chunkstore/chunk_store.h"
+#include "io/coordinator.h"
+#include "io/runtime.h"
 #include "metadata/admission_gate.h"
 #include "proto/admin.pb.h"
 #include "proto/segments.pb.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "security/key_ring.h"
 #include "shardlog/shard_router.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -58,7 +64,20 @@ struct HeartbeatSources {
 // methods of admin.proto, and becomes the manager when there is none.
 class ManagerService {
  public:
-  static std::unique_ptr<ManagerService> create(ServerContext context, ChunkStore& chunk_store, ShardRouter& router);
+  // All of them outlive the service, and belong to its loop.
+  struct Dependencies {
+    Runtime runtime;
+    ServerId server_id;
+    std::uint64_t incarnation;
+    ClusterView& view;
+    KeyRing& key_ring;
+    RpcServer& rpc_server;
+    RpcClient& rpc_client;
+    Coordinator& coordinator;
+  };
+
+  static std::unique_ptr<ManagerService> create(Dependencies dependencies, ChunkStore& chunk_store,
+                                                ShardRouter& router);
   virtual ~ManagerService() = default;
 
   virtual AdmissionGate& get_admission_gate() = 0;

@@ -174,7 +174,7 @@ TEST(ManagerService, MapShowsReconcilingServersAndFailedDevices) {
   site.world.run_for(2s);
   const pb::ServerInfo server = site.get_map(1).servers(4);
   EXPECT_EQ(server.state(), pb::SERVER_STATE_RECONCILING);
-  EXPECT_EQ(server.incarnation(), site.get_context(4).incarnation);
+  EXPECT_EQ(server.incarnation(), site.get_fixture(4).get_incarnation());
   EXPECT_TRUE(server.devices(2).is_failed());
   EXPECT_EQ(site.get_status().failed_device_count(), 1);
   site.servers[4].is_reconciled = true;
@@ -290,11 +290,11 @@ class KeyTest : public testing::Test {
 
 TEST_F(KeyTest, KeyWorksAtOnceAndRevocationReachesEveryServer) {
   const pb::AccessKey key = require_value(create_key("/a")).key();
-  EXPECT_TRUE(is_ok(site_.world.run_task(site_.get_context(6).key_ring.resolve_principal(key.access_key()))));
+  EXPECT_TRUE(is_ok(site_.world.run_task(site_.get_fixture(6).get_key_ring().resolve_principal(key.access_key()))));
   ASSERT_TRUE(is_ok(revoke_key(key.access_key())));
   site_.world.run_for(500ms);
   for (std::size_t index = 0; index < 8; ++index) {
-    EXPECT_THAT(site_.get_context(index).key_ring.find_principal(key.access_key()).get_error().message,
+    EXPECT_THAT(site_.get_fixture(index).get_key_ring().find_principal(key.access_key()).get_error().message,
                 HasSubstr("revoked"));
   }
   ASSERT_TRUE(is_ok(site_.world.run_task(site_.servers[0].service->merge_keys({key}, kNoDeadline))));

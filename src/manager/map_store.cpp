@@ -20,8 +20,8 @@ Task<Status> MapStore::join_site() {
   const Semaphore::Permit permit = co_await join_mutex_.acquire_permit();
   while (!join_outcome_) {
     const Status status = co_await change_map(
-        [this](pb::ClusterMap& map) { return apply_server_configuration(map, configured_map_, context_.server_id); },
-        context_.runtime.clock.get_deadline(kJoinWarningInterval));
+        [this](pb::ClusterMap& map) { return apply_server_configuration(map, configured_map_, server_id_); },
+        runtime_.clock.get_deadline(kJoinWarningInterval));
     if (status.is_ok() || !is_transient(status.get_error().code)) {
       join_outcome_ = status;
     } else {
@@ -37,7 +37,7 @@ void MapStore::update_configured_map(pb::ClusterMap configured_map) {
 }
 
 Task<Status> MapStore::change_map(MapChange change, Deadline deadline) {
-  Clock& clock = context_.runtime.clock;
+  Clock& clock = runtime_.clock;
   for (Duration backoff = kInitialBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
     bool is_rejected = false;
     const MapChange checked_change = [&](pb::ClusterMap& map) {
@@ -46,12 +46,12 @@ Task<Status> MapStore::change_map(MapChange change, Deadline deadline) {
       return change_status;
     };
     // An attempt makes two calls.
-    const Duration timeout = coordinator_timeout_.get_timeout(context_.view.get_failure_timeout());
+    const Duration timeout = coordinator_timeout_.get_timeout(view_.get_failure_timeout());
     Status status = co_await try_change_map(checked_change, std::min(deadline, clock.get_deadline(2 * timeout)));
     coordinator_timeout_.record_attempt(!status.has_error(ErrorCode::kTimeout), timeout);
     if (status.is_ok() || is_rejected) co_return status;
     if (!is_transient(status.get_error().code) && !status.has_error(ErrorCode::kConflict)) co_return status;
-    const TimePoint retry_time = clock.get_deadline(Duration(context_.runtime.random.generate_below(backoff.count())));
+    const TimePoint retry_time = clock.get_deadline(Duration(runtime_.random.generate_below(backoff.count())));
     if (retry_time >= deadline) {
       co_return make_error(ErrorCode::kTimeout, "cannot change the cluster map: {}", status.get_error().message);
     }
@@ -60,21 +60,21 @@ Task<Status> MapStore::change_map(MapChange change, Deadline deadline) {
 }
 
 Task<Status> MapStore::try_change_map(const MapChange& change, Deadline deadline) {
-  CO_ASSIGN_OR_RETURN(const CoordinatorEntry entry, co_await context_.coordinator.get_entry(kMapKey, deadline));
+  CO_ASSIGN_OR_RETURN(const CoordinatorEntry entry, co_await coordinator_.get_entry(kMapKey, deadline));
   CO_ASSIGN_OR_RETURN(pb::SiteRecord record, decode_site_record(entry));
   pb::ClusterMap& map = *record.mutable_map();
   const std::string stored_bytes = map.SerializeAsString();
   if (entry.revision == 0) map = make_initial_map(configured_map_);
   // Either the entry has just been replaced, and the swap fails, or the coordinator has lost changes.
-  if (map.version() < context_.view.get_map().version()) map = context_.view.get_map();
+  if (map.version() < view_.get_map().version()) map = view_.get_map();
 
   CO_RETURN_IF_ERROR(change(map));
   if (map.SerializeAsString() != stored_bytes) {
     map.set_version(map.version() + 1);
     CO_RETURN_IF_ERROR(
-        co_await context_.coordinator.compare_and_swap(kMapKey, entry.revision, encode_site_record(record), deadline));
+        co_await coordinator_.compare_and_swap(kMapKey, entry.revision, encode_site_record(record), deadline));
   }
-  context_.view.update_map(std::move(map));
+  view_.update_map(std::move(map));
   co_return Status{};
 }
 
@@ -84,23 +84,22 @@ Task<Status> MapStore::reload_map(Deadline deadline) {
 }
 
 void MapStore::install_update(pb::SendHeartbeat::Response& response) {
-  ClusterView& view = context_.view;
   pb::ClusterMap& map = *response.mutable_map();
-  if (map.version() <= view.get_map().version()) return;
+  if (map.version() <= view_.get_map().version()) return;
   for (const std::uint32_t server_id : response.same_device_server_ids()) {
     pb::ServerInfo* server = find_mutable_server(map, ServerId{server_id});
-    const pb::ServerInfo* known = view.find_server(ServerId{server_id});
+    const pb::ServerInfo* known = view_.find_server(ServerId{server_id});
     if (server != nullptr && known != nullptr) *server->mutable_devices() = known->devices();
   }
   if (response.is_map_partial()) {
-    auto changed_servers = std::exchange(*map.mutable_servers(), view.get_map().servers());
+    auto changed_servers = std::exchange(*map.mutable_servers(), view_.get_map().servers());
     for (pb::ServerInfo& server : changed_servers) {
       pb::ServerInfo* known = find_mutable_server(map, ServerId{server.server_id()});
       *(known != nullptr ? known : map.add_servers()) = std::move(server);
     }
     erase_removed_servers(map);
   }
-  view.update_map(std::move(map));
+  view_.update_map(std::move(map));
 }
 
 }  // namespace paldera

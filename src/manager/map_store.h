@@ -4,9 +4,11 @@
 #include <optional>
 
 #include "base/semaphore.h"
+#include "io/coordinator.h"
+#include "io/runtime.h"
 #include "manager/site_record.h"
+#include "topology/cluster_view.h"
 #include "topology/coordinator_timeout.h"
-#include "topology/server_context.h"
 
 namespace paldera {
 
@@ -16,7 +18,12 @@ class MapStore {
   using MapChange = std::function<Status(pb::ClusterMap&)>;
 
   // The view must still hold the configured map.
-  explicit MapStore(ServerContext context) : context_(context), configured_map_(context.view.get_map()) {}
+  explicit MapStore(Runtime runtime, ServerId server_id, ClusterView& view, Coordinator& coordinator)
+      : runtime_(runtime),
+        server_id_(server_id),
+        view_(view),
+        coordinator_(coordinator),
+        configured_map_(view.get_map()) {}
 
   const pb::ClusterMap& get_configured_map() const { return configured_map_; }
   void update_configured_map(pb::ClusterMap configured_map);
@@ -35,7 +42,10 @@ class MapStore {
  private:
   Task<Status> try_change_map(const MapChange& change, Deadline deadline);
 
-  ServerContext context_;
+  Runtime runtime_;
+  ServerId server_id_;
+  ClusterView& view_;
+  Coordinator& coordinator_;
   pb::ClusterMap configured_map_;
   std::uint64_t configuration_serial_ = 1;
   CoordinatorTimeout coordinator_timeout_{2};

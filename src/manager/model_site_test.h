@@ -109,9 +109,13 @@ class ModelSite {
     // A node follows its map with the addresses of its RPC client.
     const pb::ServerInfo& info = configured_map.servers(static_cast<int>(index));
     for (const Server& other : servers) {
-      if (other.fixture) other.fixture->get_context().rpc_client.set_addresses(ServerId(index + 1), {info.address()});
+      if (other.fixture) other.fixture->get_rpc_client().set_addresses(ServerId(index + 1), {info.address()});
     }
-    server.service = ManagerService::create(server.fixture->get_context(), server.chunk_store, shards);
+    ServerFixture& fixture = *server.fixture;
+    server.service = ManagerService::create(
+        {fixture.get_runtime(), fixture.get_server_id(), fixture.get_incarnation(), fixture.get_view(),
+         fixture.get_key_ring(), fixture.get_rpc_server(), fixture.get_rpc_client(), fixture.get_coordinator()},
+        server.chunk_store, shards);
     server.service->start_service({.get_shard_summaries = [this, index] { return list_led_shards(index); },
                                    .is_reconciled = [&server] { return server.is_reconciled; }});
   }
@@ -119,14 +123,14 @@ class ModelSite {
   void kill_server(std::size_t index) {
     Server& server = servers.at(index);
     if (!server.service) return;
-    server.fixture->get_context().rpc_server.stop_serving();
+    server.fixture->get_rpc_server().stop_serving();
     server.service->stop_service();
     server.service.reset();
     server.fixture.reset();
   }
 
-  ServerContext get_context(std::size_t index) { return servers.at(index).fixture->get_context(); }
-  const pb::ClusterMap& get_map(std::size_t index) { return get_context(index).view.get_map(); }
+  ServerFixture& get_fixture(std::size_t index) { return *servers.at(index).fixture; }
+  const pb::ClusterMap& get_map(std::size_t index) { return get_fixture(index).get_view().get_map(); }
   SimulatedHost& get_host(std::size_t index) {
     return world.get_host(options.map.servers(static_cast<int>(index)).name());
   }
@@ -137,8 +141,8 @@ class ModelSite {
 
   template <typename Method>
   Result<typename Method::Response> call_server(std::size_t index, const typename Method::Request& request) {
-    return world.run_task(get_context(index).rpc_client.call_method<Method>(ServerId(index + 1), request,
-                                                                            world.get_clock().get_deadline(10s)));
+    return world.run_task(get_fixture(index).get_rpc_client().call_method<Method>(ServerId(index + 1), request,
+                                                                                  world.get_clock().get_deadline(10s)));
   }
   pb::SiteStatus get_status(std::size_t index = 0) {
     return require_value(call_server<pb::GetStatus>(index, {})).status();

@@ -11,15 +11,14 @@ constexpr int kReportedFailureCount = 3;
 }  // namespace
 
 Task<void> PeerProber::run_probe_loop() {
-  Clock& clock = context_.runtime.clock;
+  Clock& clock = runtime_.clock;
   for (;;) {
-    const Deadline round_end = clock.get_deadline(context_.view.get_failure_timeout());
-    const auto& servers = context_.view.get_map().servers();
-    const ServerId random_id{
-        servers[static_cast<int>(context_.runtime.random.generate_below(servers.size()))].server_id()};
+    const Deadline round_end = clock.get_deadline(view_.get_failure_timeout());
+    const auto& servers = view_.get_map().servers();
+    const ServerId random_id{servers[static_cast<int>(runtime_.random.generate_below(servers.size()))].server_id()};
     TaskGroup probes;
     for (const auto& [server_id, suspect] : suspects_) probes.spawn_task(probe_peer(server_id));
-    if (random_id != context_.server_id && !suspects_.contains(random_id) && !context_.view.is_server_down(random_id)) {
+    if (random_id != server_id_ && !suspects_.contains(random_id) && !view_.is_server_down(random_id)) {
       probes.spawn_task(probe_peer(random_id));
     }
     co_await probes.join_tasks();
@@ -32,11 +31,11 @@ Task<void> PeerProber::probe_peer(ServerId server_id) {
     suspects_.erase(server_id);
     co_return;
   }
-  const pb::ServerInfo* server = context_.view.find_server(server_id);
+  const pb::ServerInfo* server = view_.find_server(server_id);
   if (server == nullptr) co_return;
   if (!suspects_.contains(server_id) && suspects_.size() >= kMaxUnreachableServerCount) {
     // A new suspect replaces those that are already down.
-    std::erase_if(suspects_, [&](const auto& entry) { return context_.view.is_server_down(entry.first); });
+    std::erase_if(suspects_, [&](const auto& entry) { return view_.is_server_down(entry.first); });
     if (suspects_.size() >= kMaxUnreachableServerCount) co_return;
   }
   Suspect& suspect = suspects_[server_id];
@@ -46,13 +45,13 @@ Task<void> PeerProber::probe_peer(ServerId server_id) {
 
 std::vector<ServerId> PeerProber::list_unreachable_servers() const {
   // In a large site, a probe of a random server usually opens a new connection.
-  const std::int64_t min_failure_count = kReportedFailureCount + compute_connection_allowance(context_.view.get_map()) /
-                                                                     context_.view.get_failure_timeout();
+  const std::int64_t min_failure_count =
+      kReportedFailureCount + compute_connection_allowance(view_.get_map()) / view_.get_failure_timeout();
   std::vector<ServerId> server_ids;
   for (const auto& [server_id, suspect] : suspects_) {
     // The report travels in a heartbeat, so its arrival would refute it.
     if (server_id == ServerId{election_.get_manager().server_id()}) continue;
-    const pb::ServerInfo* server = context_.view.find_server(server_id);
+    const pb::ServerInfo* server = view_.find_server(server_id);
     if (suspect.failure_count >= min_failure_count && server != nullptr &&
         server->incarnation() == suspect.incarnation) {
       server_ids.push_back(server_id);

@@ -3,7 +3,9 @@
 #include <map>
 #include <vector>
 
+#include "io/runtime.h"
 #include "manager/election.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -11,7 +13,8 @@ namespace paldera {
 // random server and the servers that failed their last probe.
 class PeerProber {
  public:
-  PeerProber(ServerContext context, Election& election) : context_(context), election_(election) {}
+  PeerProber(Runtime runtime, ServerId server_id, ClusterView& view, Election& election)
+      : runtime_(runtime), server_id_(server_id), view_(view), election_(election) {}
 
   Task<void> run_probe_loop();
   // The servers whose present incarnation has failed several probes in a row.
@@ -25,7 +28,9 @@ class PeerProber {
 
   Task<void> probe_peer(ServerId server_id);
 
-  ServerContext context_;
+  Runtime runtime_;
+  ServerId server_id_;
+  ClusterView& view_;
   Election& election_;
   std::map<ServerId, Suspect> suspects_;
 };

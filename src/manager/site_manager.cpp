@@ -30,16 +30,20 @@ void record_beamline(pb::ClusterMap& map, const std::string& name) {
 
 }  // namespace
 
-SiteManager::SiteManager(ServerContext context, ShardRouter& router, MapStore& map_store, KeyStore& key_store,
-                         Election& election, const std::vector<ManagerTask>& manager_tasks)
-    : context_(context),
+SiteManager::SiteManager(Clock& clock, ServerId server_id, ClusterView& view, KeyRing& key_ring, ShardRouter& router,
+                         MapStore& map_store, KeyStore& key_store, Election& election,
+                         const std::vector<ManagerTask>& manager_tasks)
+    : clock_(clock),
+      server_id_(server_id),
+      view_(view),
+      key_ring_(key_ring),
       router_(router),
       map_store_(map_store),
       key_store_(key_store),
       election_(election),
       term_(election.get_manager().term()),
-      state_(context.view, election.get_previous_manager_id(), context.runtime.clock.get_time()),
-      coordinator_response_time_(context.runtime.clock.get_time()) {
+      state_(view, election.get_previous_manager_id(), clock.get_time()),
+      coordinator_response_time_(clock.get_time()) {
   log_server_changes();
   for (const ManagerTask& function : manager_tasks) {
     tasks_.spawn_task([this, &function]() { return function(*this); });
@@ -65,7 +69,7 @@ const std::map<DeviceId, DeviceStatistics>& SiteManager::get_device_statistics()
 }
 
 Duration SiteManager::get_down_duration(ServerId server_id) const {
-  return state_.get_health().get_down_duration(server_id, context_.runtime.clock.get_time());
+  return state_.get_health().get_down_duration(server_id, clock_.get_time());
 }
 
 void SiteManager::add_status_source(std::function<void(pb::SiteStatus&)> function) {
@@ -73,15 +77,14 @@ void SiteManager::add_status_source(std::function<void(pb::SiteStatus&)> functio
 }
 
 Deadline SiteManager::get_deadline(int failure_timeout_count) const {
-  return context_.runtime.clock.get_deadline(failure_timeout_count * context_.view.get_failure_timeout());
+  return clock_.get_deadline(failure_timeout_count * view_.get_failure_timeout());
 }
 
 Result<pb::SendHeartbeat::Response> SiteManager::handle_heartbeat(const pb::SendHeartbeat::Request& request) {
-  const TimePoint now = context_.runtime.clock.get_time();
+  const TimePoint now = clock_.get_time();
   newest_reported_map_version_ = std::max(newest_reported_map_version_, request.map_version());
   if (request.key_revision() > key_store_.get_revision()) key_store_.request_reload();
-  if (request.has_device_list() || request.map_version() > context_.view.get_map().version())
-    decision_due_.notify_all();
+  if (request.has_device_list() || request.map_version() > view_.get_map().version()) decision_due_.notify_all();
   RETURN_IF_ERROR(state_.record_heartbeat(request, now));
   if (state_.get_admission().take_poll_request()) request_heartbeats(false);
 
@@ -90,19 +93,18 @@ Result<pb::SendHeartbeat::Response> SiteManager::handle_heartbeat(const pb::Send
   key_store_.export_changes(request.key_revision(), response);
   // A manager in maintenance asks for its replacement in the same way.
   response.set_lacks_coordinator(now - coordinator_response_time_ >
-                                     kCoordinatorLossFactor * context_.view.get_failure_timeout() ||
-                                 !context_.view.is_server_active(context_.server_id));
+                                     kCoordinatorLossFactor * view_.get_failure_timeout() ||
+                                 !view_.is_server_active(server_id_));
   return response;
 }
 
 void SiteManager::request_heartbeats(bool only_silent_servers) {
   // Bounds the probes in flight. A server that is skipped sends its regular heartbeat.
-  if (probes_.get_task_count() > static_cast<std::size_t>(context_.view.get_map().servers_size())) return;
-  const TimePoint now = context_.runtime.clock.get_time();
+  if (probes_.get_task_count() > static_cast<std::size_t>(view_.get_map().servers_size())) return;
+  const TimePoint now = clock_.get_time();
   // The servers of a large site are late when the manager is busy, and probes would add to its load.
-  const Duration silence_limit =
-      context_.view.get_failure_timeout() + compute_connection_allowance(context_.view.get_map());
-  for (const pb::ServerInfo& server : context_.view.get_map().servers()) {
+  const Duration silence_limit = view_.get_failure_timeout() + compute_connection_allowance(view_.get_map());
+  for (const pb::ServerInfo& server : view_.get_map().servers()) {
     const ServerId server_id{server.server_id()};
     if (only_silent_servers && !state_.get_health().is_silent(server_id, now, silence_limit)) continue;
     probes_.spawn_task(
@@ -111,16 +113,15 @@ void SiteManager::request_heartbeats(bool only_silent_servers) {
 }
 
 Task<void> SiteManager::run_decision_loop() {
-  Clock& clock = context_.runtime.clock;
   std::tuple<std::uint64_t, std::int64_t, int, bool> announced_state;
   for (TimePoint next_announcement{};;) {
-    const TimePoint now = clock.get_time();
+    const TimePoint now = clock_.get_time();
     state_.update_health(now);
     state_.update_admission(now);
     map_check_due_.notify_all();
     // Servers fetch a new map, new keys and refusals at once. Silent servers may not know this manager yet.
     // In a large site, the bounded rate of map updates would make most of the probes useless.
-    const pb::ClusterMap& map = context_.view.get_map();
+    const pb::ClusterMap& map = view_.get_map();
     const std::uint64_t announced_version = map.servers_size() > kMaxSmallSiteServerCount ? 0 : map.version();
     const std::tuple present_state{announced_version, key_store_.get_revision(),
                                    state_.get_admission().get_refusal_count(), state_.is_warmed_up()};
@@ -129,16 +130,16 @@ Task<void> SiteManager::run_decision_loop() {
       request_heartbeats(!has_changed);
       next_announcement = get_deadline(1);
     }
-    const Duration interval = std::min(context_.view.get_failure_timeout() / 5, kMaxDecisionInterval);
-    co_await clock.sleep_for(interval / 10);
-    co_await clock.wait_for_notification(decision_due_, now + interval);
+    const Duration interval = std::min(view_.get_failure_timeout() / 5, kMaxDecisionInterval);
+    co_await clock_.sleep_for(interval / 10);
+    co_await clock_.wait_for_notification(decision_due_, now + interval);
   }
 }
 
 Task<void> SiteManager::run_map_loop() {
   // The previous manager may have stored a map that no server has received.
   for (bool has_loaded_map = false;;) {
-    const std::uint64_t previous_version = context_.view.get_map().version();
+    const std::uint64_t previous_version = view_.get_map().version();
     Status status;
     if (!has_loaded_map || newest_reported_map_version_ > previous_version) {
       status = co_await map_store_.reload_map(get_deadline(kMapChangeFactor));
@@ -147,12 +148,12 @@ Task<void> SiteManager::run_map_loop() {
     if (status.is_ok()) status = co_await store_map_changes();
     if (!status.is_ok()) {
       log_debug("cannot update the cluster map: {}", status.get_error().message);
-      co_await context_.runtime.clock.sleep_for(context_.view.get_failure_timeout() / 5);
+      co_await clock_.sleep_for(view_.get_failure_timeout() / 5);
     }
-    if (context_.view.get_map().version() != previous_version) {
+    if (view_.get_map().version() != previous_version) {
       log_server_changes();
       decision_due_.notify_all();
-      co_await context_.runtime.clock.sleep_for(kMapChangeSpacingPerServer * context_.view.get_map().servers_size());
+      co_await clock_.sleep_for(kMapChangeSpacingPerServer * view_.get_map().servers_size());
     }
     co_await map_check_due_.wait();
   }
@@ -167,8 +168,7 @@ Task<Status> SiteManager::store_map_changes() {
     const Deadline check_expiry = get_deadline(kTermCheckFactor);
     const MapStore::MapChange change = [&](pb::ClusterMap& map) {
       // Retries can outlast the check above, for example across a pause of this process.
-      if (context_.runtime.clock.get_time() > check_expiry)
-        return Status{Error{ErrorCode::kTimeout, "the term must be checked again"}};
+      if (clock_.get_time() > check_expiry) return Status{Error{ErrorCode::kTimeout, "the term must be checked again"}};
       state_.apply_server_changes(map);
       for (const std::string& name : beamline_names) record_beamline(map, name);
       return Status{};
@@ -185,7 +185,7 @@ Task<Status> SiteManager::adopt_configuration(pb::ClusterMap configuration) {
   std::vector<std::string> existing_names;
   for (const pb::BeamlineSettings& beamline : configuration.settings().beamlines()) {
     if (beamline.dataset_depth() == 0 || beamline.dataset_depth() == kDefaultDatasetDepth ||
-        find_beamline_settings(context_.view.get_settings(), beamline.name()) != nullptr) {
+        find_beamline_settings(view_.get_settings(), beamline.name()) != nullptr) {
       continue;
     }
     CO_ASSIGN_OR_RETURN(const bool exists, co_await check_beamline_exists(beamline.name()));
@@ -198,14 +198,14 @@ Task<Status> SiteManager::adopt_configuration(pb::ClusterMap configuration) {
   };
   CO_RETURN_IF_ERROR(co_await map_store_.change_map(change, get_deadline(kMapChangeFactor)));
   log_info("adopted the settings in the configuration of most servers");
-  const Status check = check_fixed_settings(context_.view.get_settings(), configuration.settings());
+  const Status check = check_fixed_settings(view_.get_settings(), configuration.settings());
   if (!check.is_ok()) log_error("{}", check.get_error().message);
   co_return Status{};
 }
 
 Task<Result<bool>> SiteManager::check_beamline_exists(std::string beamline_name) {
   pb::LookUp::Request request;
-  request.set_shard_id(to_integer(get_dataset_shard(context_.view.get_settings(), "/")));
+  request.set_shard_id(to_integer(get_dataset_shard(view_.get_settings(), "/")));
   request.set_path("/" + beamline_name);
   const auto response = co_await router_.call_leader<pb::LookUp>(request, get_deadline(1));
   if (response.has_error(ErrorCode::kNotFound)) co_return false;
@@ -214,7 +214,7 @@ Task<Result<bool>> SiteManager::check_beamline_exists(std::string beamline_name)
 }
 
 void SiteManager::log_server_changes() {
-  for (const pb::ServerInfo& server : context_.view.get_map().servers()) {
+  for (const pb::ServerInfo& server : view_.get_map().servers()) {
     const std::pair state(server.state(), server.is_slow());
     const auto [entry, is_first] = logged_states_.try_emplace(ServerId{server.server_id()}, state);
     if (std::exchange(entry->second, state) == state) continue;
@@ -224,15 +224,14 @@ void SiteManager::log_server_changes() {
 }
 
 Task<void> SiteManager::run_coordinator_check_loop() {
-  Clock& clock = context_.runtime.clock;
   for (TimePoint next_key_reload{};;) {
-    if (clock.get_time() >= next_key_reload) {
+    if (clock_.get_time() >= next_key_reload) {
       key_store_.request_reload();
       next_key_reload =
-          clock.get_deadline(kMinKeyReloadInterval + kKeyReloadIntervalPerKey * key_store_.get_key_count());
+          clock_.get_deadline(kMinKeyReloadInterval + kKeyReloadIntervalPerKey * key_store_.get_key_count());
     }
-    if ((co_await election_.reload_manager()).is_ok()) coordinator_response_time_ = clock.get_time();
-    co_await clock.sleep_for(context_.view.get_failure_timeout());
+    if ((co_await election_.reload_manager()).is_ok()) coordinator_response_time_ = clock_.get_time();
+    co_await clock_.sleep_for(view_.get_failure_timeout());
   }
 }
 
@@ -248,44 +247,42 @@ Task<Result<pb::SiteStatus>> SiteManager::request_status(bool includes_devices) 
 }
 
 Task<void> SiteManager::run_status_loop() {
-  Clock& clock = context_.runtime.clock;
   while (!state_.is_warmed_up()) co_await map_check_due_.wait();
   for (;;) {
     while (status_requests_.empty()) co_await status_requested_.wait();
     // Requests that arrive during the queries wait for the next round.
     const auto request_count = static_cast<std::ptrdiff_t>(status_requests_.size());
-    const pb::SiteRole role = context_.view.get_map().role();
+    const pb::SiteRole role = view_.get_map().role();
     const std::uint32_t answer_count = co_await refresh_shard_summaries();
-    if (context_.view.get_map().role() != role) continue;
-    state_.update_admission(clock.get_time());
+    if (view_.get_map().role() != role) continue;
+    state_.update_admission(clock_.get_time());
     for (const StatusRequest& request : std::span(status_requests_).first(request_count)) {
       pb::SiteStatus status;
       status.set_shards_available(answer_count);
-      if (const auto* server = context_.view.find_server(context_.server_id)) status.set_manager_name(server->name());
-      *status.mutable_secret() = context_.key_ring.describe_secrets();
-      state_.fill_status(status, request.includes_devices, clock.get_time());
+      if (const auto* server = view_.find_server(server_id_)) status.set_manager_name(server->name());
+      *status.mutable_secret() = key_ring_.describe_secrets();
+      state_.fill_status(status, request.includes_devices, clock_.get_time());
       for (const auto& fill_status : status_sources_) fill_status(status);
       request.promise.set_value(std::move(status));
     }
     status_requests_.erase(status_requests_.begin(), status_requests_.begin() + request_count);
-    co_await clock.sleep_for(kMinStatusInterval);
+    co_await clock_.sleep_for(kMinStatusInterval);
   }
 }
 
 Task<std::uint32_t> SiteManager::refresh_shard_summaries() {
   std::vector<Task<Result<pb::GetShardSummary::Response>>> queries;
-  for (std::uint32_t shard_id = 0; shard_id < context_.view.get_settings().shard_count(); ++shard_id) {
+  for (std::uint32_t shard_id = 0; shard_id < view_.get_settings().shard_count(); ++shard_id) {
     pb::GetShardSummary::Request request;
     request.set_shard_id(shard_id);
     // A status that says "fenced" must mean that the shards refuse writes.
-    if (context_.view.get_map().role() == pb::SITE_ROLE_FENCED)
-      request.set_min_map_version(context_.view.get_map().version());
+    if (view_.get_map().role() == pb::SITE_ROLE_FENCED) request.set_min_map_version(view_.get_map().version());
     queries.push_back(router_.call_leader<pb::GetShardSummary>(request, get_deadline(kShardQueryFactor)));
   }
   std::uint32_t answer_count = 0;
   for (const auto& response : co_await wait_for_all(std::move(queries))) {
     if (!response.is_ok()) continue;
-    state_.record_shard_summary(response->summary(), context_.runtime.clock.get_time());
+    state_.record_shard_summary(response->summary(), clock_.get_time());
     ++answer_count;
   }
   co_return answer_count;

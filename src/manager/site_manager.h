@@ -3,9 +3,12 @@
 #include <functional>
 #include <vector>
 
+#include "io/clock.h"
 #include "manager/election.h"
 #include "manager/manager_service.h"
 #include "manager/site_state.h"
+#include "security/key_ring.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -14,7 +17,8 @@ using ManagerTask = std::function<Task<void>(ActiveManager&)>;
 // One term of this server as the manager: the tasks around a SiteState. Destroying it ends them.
 class SiteManager final : public ActiveManager {
  public:
-  SiteManager(ServerContext context, ShardRouter& router, MapStore& map_store, KeyStore& key_store, Election& election,
+  SiteManager(Clock& clock, ServerId server_id, ClusterView& view, KeyRing& key_ring, ShardRouter& router,
+              MapStore& map_store, KeyStore& key_store, Election& election,
               const std::vector<ManagerTask>& manager_tasks);
   ~SiteManager() override;
 
@@ -49,7 +53,10 @@ class SiteManager final : public ActiveManager {
   void log_server_changes();
   Deadline get_deadline(int failure_timeout_count) const;
 
-  ServerContext context_;
+  Clock& clock_;
+  ServerId server_id_;
+  ClusterView& view_;
+  KeyRing& key_ring_;
   ShardRouter& router_;
   MapStore& map_store_;
   KeyStore& key_store_;

@@ -18,14 +18,16 @@ namespace {
 
 class MetadataServiceImpl final : public MetadataService {
  public:
-  MetadataServiceImpl(ServerContext context, ChunkStore& chunk_store, KeyValueStore& store, ShardRouter& router,
+  MetadataServiceImpl(Dependencies dependencies, ChunkStore& chunk_store, KeyValueStore& store, ShardRouter& router,
                       AdmissionGate& admission_gate, LoopChannel chunk_store_channel)
-      : context_(context),
+      : dependencies_(dependencies),
         lifecycle_(router),
-        messenger_(context),
-        allocator_(lifecycle_, messenger_, admission_gate),
-        state_machine_(context.view, std::bind_front(&MetadataServiceImpl::handle_effects, this)),
-        shard_host_(ShardHost::create(context, chunk_store, store, state_machine_, std::move(chunk_store_channel))) {
+        chunk_servers_(dependencies.runtime.clock, dependencies.view, dependencies.rpc_client),
+        allocator_(lifecycle_, chunk_servers_, admission_gate),
+        state_machine_(dependencies.view, std::bind_front(&MetadataServiceImpl::handle_effects, this)),
+        shard_host_(ShardHost::create({dependencies.runtime, dependencies.server_id, dependencies.view,
+                                       dependencies.rpc_server, dependencies.rpc_client, dependencies.coordinator},
+                                      chunk_store, store, state_machine_, std::move(chunk_store_channel))) {
     shard_host_->add_leader_task(std::bind_front(&MetadataServiceImpl::lead_shard, this));
     register_methods();
   }
@@ -86,7 +88,7 @@ class MetadataServiceImpl final : public MetadataService {
   template <typename Method, typename Handler>
   void register_method(Access access, Handler handler) {
     using Response = Result<typename Method::Response>;
-    context_.rpc_server.register_method<Method>(
+    dependencies_.rpc_server.register_method<Method>(
         access, [this, handler](CallContext& call, typename Method::Request request) -> Task<Response> {
           CO_ASSIGN_OR_RETURN(const std::shared_ptr<ShardSession> session, find_session(ShardId{request.shard_id()}));
           Response response = co_await handler(*session, call, std::move(request));
@@ -108,7 +110,9 @@ class MetadataServiceImpl final : public MetadataService {
 
   Task<void> lead_shard(std::shared_ptr<ShardLeader> leader) {
     const ShardId shard_id = leader->get_shard_id();
-    const auto session = std::make_shared<ShardSession>(context_, std::move(leader), read_observer_);
+    const auto session =
+        std::make_shared<ShardSession>(dependencies_.runtime, dependencies_.server_id, dependencies_.view,
+                                       dependencies_.key_ring, std::move(leader), read_observer_);
     sessions_[shard_id] = session;
     const ScopeExit end_session([&] {
       session->end_session();
@@ -126,15 +130,15 @@ class MetadataServiceImpl final : public MetadataService {
     const std::shared_ptr<ShardSession> session = found->second;
     session->record_effects(effects);
     allocator_.track_open_segments(*session, effects);
-    messenger_.push_effects(effects, session->get_leader_pointer());
+    chunk_servers_.push_effects(effects, session->get_leader_pointer());
   }
 
-  ServerContext context_;
+  Dependencies dependencies_;
   ReadObserver read_observer_;
   ReadGate read_gate_;
   DatasetLifecycle lifecycle_;
   PendingEventFinder pending_event_finder_;
-  ChunkMessenger messenger_;
+  ChunkServerClient chunk_servers_;
   SegmentAllocator allocator_;
   std::map<ShardId, std::shared_ptr<ShardSession>> sessions_;
   MetadataStateMachine state_machine_;
@@ -146,11 +150,11 @@ class MetadataServiceImpl final : public MetadataService {
 
 namespace paldera {
 
-std::unique_ptr<MetadataService> MetadataService::create(ServerContext context, ChunkStore& chunk_store,
+std::unique_ptr<MetadataService> MetadataService::create(Dependencies dependencies, ChunkStore& chunk_store,
                                                          KeyValueStore& store, ShardRouter& router,
                                                          AdmissionGate& admission_gate,
                                                          LoopChannel chunk_store_channel) {
-  return std::make_unique<metadata::MetadataServiceImpl>(context, chunk_store, store, router, admission_gate,
+  return std::make_unique<metadata::MetadataServiceImpl>(dependencies, chunk_store, store, router, admission_gate,
                                                          std::move(chunk_store_channel));
 }
 

@@ -5,10 +5,16 @@
 #include <string_view>
 #include <vector>
 
+#include "io/coordinator.h"
+#include "io/runtime.h"
 #include "metadata/admission_gate.h"
 #include "proto/segments.pb.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "security/key_ring.h"
 #include "shardlog/shard_host.h"
 #include "shardlog/shard_router.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -16,11 +22,22 @@ namespace paldera {
 // namespace.proto and segments.proto, seals segments, and expires drafts, request ids and deleted files.
 class MetadataService {
  public:
+  // All of them outlive the service, and belong to its loop.
+  struct Dependencies {
+    Runtime runtime;
+    ServerId server_id;
+    ClusterView& view;
+    KeyRing& key_ring;
+    RpcServer& rpc_server;
+    RpcClient& rpc_client;
+    Coordinator& coordinator;
+  };
+
   // The caller adds its own leader tasks to the host, then starts and finally stops the replicas. See
   // ShardHost::create() for `chunk_store_channel`.
-  static std::unique_ptr<MetadataService> create(ServerContext context, ChunkStore& chunk_store, KeyValueStore& store,
-                                                 ShardRouter& router, AdmissionGate& admission_gate,
-                                                 LoopChannel chunk_store_channel = {});
+  static std::unique_ptr<MetadataService> create(Dependencies dependencies, ChunkStore& chunk_store,
+                                                 KeyValueStore& store, ShardRouter& router,
+                                                 AdmissionGate& admission_gate, LoopChannel chunk_store_channel = {});
   virtual ~MetadataService() = default;
 
   virtual ShardHost& get_shard_host() = 0;

@@ -216,7 +216,7 @@ TEST_F(ReplicationTest, ListingWithAMapVersionFencesLaterLeaders) {
   fenced_map.set_version(1);
   fenced_map.set_role(pb::SITE_ROLE_FENCED);
   const ServerId leader_id = primary_site.find_leader(kDataset);
-  primary_site.servers.at(leader_id).fixture.get_context().view.update_map(fenced_map);
+  primary_site.servers.at(leader_id).fixture.get_view().update_map(fenced_map);
   ASSERT_TRUE(is_ok(primary.call_method<pb::ListDatasets>(kDataset, request)));
   primary_site.servers.erase(leader_id);
   EXPECT_TRUE(has_error(primary.apply_mutation(make_close("/b/p/d/g")), ErrorCode::kReadOnlySite));

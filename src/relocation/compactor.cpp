@@ -78,7 +78,7 @@ ExtentItems take_batch(ExtentItems& items) {
 Task<void> Compactor::run_compaction() {
   while (true) {
     const Candidates candidates = co_await list_candidates();
-    co_await context_.runtime.clock.sleep_for(kSettleDuration);
+    co_await clock_.sleep_for(kSettleDuration);
     bool has_logged_failure = false;
     for (const pb::ListSparseSegments::Item& candidate : candidates) {
       const Status status = co_await compact_segment(candidate);
@@ -88,18 +88,18 @@ Task<void> Compactor::run_compaction() {
   }
 }
 
-Deadline Compactor::get_call_deadline() const { return context_.runtime.clock.get_deadline(kCallTimeout); }
+Deadline Compactor::get_call_deadline() const { return clock_.get_deadline(kCallTimeout); }
 
 bool Compactor::may_compact(ShardId shard_id) const {
   return metadata_service_.get_shard_host().find_leader(shard_id).is_ok() &&
-         context_.view.get_map().role() != pb::SITE_ROLE_FENCED &&
+         view_.get_map().role() != pb::SITE_ROLE_FENCED &&
          // Flash cannot drain to full disks, so waiting for it would never end.
-         (get_site_usage(context_.view, get_flash_space).level < kMaxFlashLevel ||
-          get_site_usage(context_.view, get_capacity_space).level >= kCapacityPolicy.setpoint);
+         (get_site_usage(view_, get_flash_space).level < kMaxFlashLevel ||
+          get_site_usage(view_, get_capacity_space).level >= kCapacityPolicy.setpoint);
 }
 
 Task<Compactor::Candidates> Compactor::list_candidates() {
-  const bool is_scarce = get_site_usage(context_.view, get_capacity_space).level >= kScarceCapacityLevel;
+  const bool is_scarce = get_site_usage(view_, get_capacity_space).level >= kScarceCapacityLevel;
   Candidates candidates;
   for (const pb::ShardSummary& summary : metadata_service_.get_shard_summaries()) {
     if (summary.sparse_segment_count() == 0) continue;
@@ -130,7 +130,7 @@ Task<Status> Compactor::compact_segment(pb::ListSparseSegments::Item candidate) 
     if (page.has_error(ErrorCode::kNotFound)) break;
     CO_RETURN_IF_ERROR(page);
     if (request.cursor().empty() && page->live_length() != candidate.live_length()) break;
-    if (is_beyond_repair(page->segment(), context_.view.get_settings())) break;
+    if (is_beyond_repair(page->segment(), view_.get_settings())) break;
     std::vector<const pb::ListSegmentExtents::Item*> items(page->extents().pointer_begin(),
                                                            page->extents().pointer_end());
     std::ranges::sort(items, {}, [](const auto* item) { return item->extent().chunk_offset(); });

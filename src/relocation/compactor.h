@@ -4,9 +4,11 @@
 #include <string>
 #include <vector>
 
+#include "io/clock.h"
 #include "metadata/metadata_service.h"
 #include "proto/relocation.pb.h"
 #include "replication/site_clients.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -14,8 +16,8 @@ namespace paldera {
 // The shard then removes the segment like any other that has no extent (I5). It keeps no durable state.
 class Compactor {
  public:
-  Compactor(ServerContext context, MetadataService& metadata_service, SiteClients& clients)
-      : context_(context), metadata_service_(metadata_service), clients_(clients) {}
+  Compactor(Clock& clock, ClusterView& view, MetadataService& metadata_service, SiteClients& clients)
+      : clock_(clock), view_(view), metadata_service_(metadata_service), clients_(clients) {}
 
   // Runs until it is cancelled.
   Task<void> run_compaction();
@@ -29,7 +31,8 @@ class Compactor {
   bool may_compact(ShardId shard_id) const;
   Deadline get_call_deadline() const;
 
-  ServerContext context_;
+  Clock& clock_;
+  ClusterView& view_;
   MetadataService& metadata_service_;
   SiteClients& clients_;
   std::map<std::uint32_t, std::string> cursors_;  // By shard id, so that segments which fail hide no others.

@@ -16,9 +16,11 @@ namespace {
 
 class RangeConfirmation {
  public:
-  RangeConfirmation(ServerContext context, Client& client, const CallContext& call,
+  RangeConfirmation(Clock& clock, ClusterView& view, RpcClient& rpc_client, Client& client, const CallContext& call,
                     pb::ConfirmFileRange::Request request)
-      : context_(context),
+      : clock_(clock),
+        view_(view),
+        rpc_client_(rpc_client),
         client_(client),
         call_(call),
         request_(std::move(request)),
@@ -106,9 +108,9 @@ class RangeConfirmation {
                                             [](const auto& candidate) { return candidate.segment().segment_id(); });
     if (location == layout.segments().end()) co_return Error{ErrorCode::kInternal, "the layout lacks a segment"};
     // Half of the time remains for storing the row again.
-    const TimePoint now = context_.runtime.clock.get_time();
+    const TimePoint now = clock_.get_time();
     const InspectedRow row =
-        co_await inspect_row(context_, location->segment(), extent, {}, now + (call_.deadline - now) / 2);
+        co_await inspect_row(view_, rpc_client_, location->segment(), extent, {}, now + (call_.deadline - now) / 2);
     for (std::size_t index = 0; index < row.cells.size(); ++index) {
       if (!row.cells[index].empty() && row.cells[index].as_string_view() != expected.cells[index].as_string_view()) {
         co_return make_difference_error();
@@ -141,7 +143,9 @@ class RangeConfirmation {
     co_return make_error(ErrorCode::kUnavailable, "a row of '{}' was relocated during its comparison", request_.path());
   }
 
-  ServerContext context_;
+  Clock& clock_;
+  ClusterView& view_;
+  RpcClient& rpc_client_;
   Client& client_;
   const CallContext& call_;
   pb::ConfirmFileRange::Request request_;
@@ -150,22 +154,22 @@ class RangeConfirmation {
   std::map<std::uint64_t, std::map<std::uint64_t, pb::ExtentReference>> references_;  // By segment id and offset.
 };
 
-Task<Result<pb::ConfirmFileRange::Response>> confirm_file_range(ServerContext context, SiteClients& clients,
-                                                                const CallContext& call,
+Task<Result<pb::ConfirmFileRange::Response>> confirm_file_range(Clock& clock, ClusterView& view, RpcClient& rpc_client,
+                                                                SiteClients& clients, const CallContext& call,
                                                                 pb::ConfirmFileRange::Request request) {
   CO_RETURN_IF_ERROR(validate_path(request.path()));
   CO_RETURN_IF_ERROR(call.principal->check_permission(pb::PERMISSION_WRITE, request.path()));
-  const pb::SiteRole role = context.view.get_map().role();
+  const pb::SiteRole role = view.get_map().role();
   if (is_read_only_site(role)) {
-    co_return make_error(ErrorCode::kReadOnlySite, "site {} is read-only", context.view.get_settings().site_name());
+    co_return make_error(ErrorCode::kReadOnlySite, "site {} is read-only", view.get_settings().site_name());
   }
   if (compute_checksum(call.request_payload) != request.payload_checksum()) {
     co_return make_error(ErrorCode::kUnavailable, "the bytes for '{}' were corrupted in transit", request.path());
   }
   CO_ASSIGN_OR_RETURN(Client* const client, co_await clients.get_local_client());
-  RangeConfirmation confirmation(context, *client, call, std::move(request));
+  RangeConfirmation confirmation(clock, view, rpc_client, *client, call, std::move(request));
   CO_ASSIGN_OR_RETURN(const std::uint64_t end_offset,
-                      co_await run_with_deadline(context.runtime.clock, call.deadline, confirmation.confirm_range()));
+                      co_await run_with_deadline(clock, call.deadline, confirmation.confirm_range()));
   pb::ConfirmFileRange::Response response;
   response.set_end_offset(end_offset);
   co_return response;
@@ -173,10 +177,12 @@ Task<Result<pb::ConfirmFileRange::Response>> confirm_file_range(ServerContext co
 
 }  // namespace
 
-void register_file_confirmation_method(ServerContext context, SiteClients& clients) {
-  context.rpc_server.register_method<pb::ConfirmFileRange>(
-      Access::kAnyKey, [context, &clients](CallContext& call, pb::ConfirmFileRange::Request request) {
-        return confirm_file_range(context, clients, call, std::move(request));
+void register_file_confirmation_method(Clock& clock, ClusterView& view, RpcServer& rpc_server, RpcClient& rpc_client,
+                                       SiteClients& clients) {
+  rpc_server.register_method<pb::ConfirmFileRange>(
+      Access::kAnyKey,
+      [&clock, &view, &rpc_client, &clients](CallContext& call, pb::ConfirmFileRange::Request request) {
+        return confirm_file_range(clock, view, rpc_client, clients, call, std::move(request));
       });
 }
 

@@ -12,9 +12,12 @@ ClientOptions make_client_options() {
 
 }  // namespace
 
-RelocationService::RelocationService(ServerContext context, MetadataService& metadata_service)
-    : clients_(context, make_client_options()), compactor_(context, metadata_service, clients_) {
-  register_file_confirmation_method(context, clients_);
+RelocationService::RelocationService(Dependencies dependencies, MetadataService& metadata_service)
+    : clients_(dependencies.runtime, dependencies.server_id, dependencies.view, dependencies.key_ring,
+               make_client_options()),
+      compactor_(dependencies.runtime.clock, dependencies.view, metadata_service, clients_) {
+  register_file_confirmation_method(dependencies.runtime.clock, dependencies.view, dependencies.rpc_server,
+                                    dependencies.rpc_client, clients_);
   tasks_.spawn_task(compactor_.run_compaction());
 }
 

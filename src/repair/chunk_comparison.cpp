@@ -5,17 +5,17 @@
 namespace paldera {
 namespace {
 
-pb::ReportChunks::Report make_report(const ChunkFacts& facts, const pb::ChunkLocation& location) {
+pb::ReportChunks::Report make_report(const ChunkObservation& observation, const pb::ChunkLocation& location) {
   pb::ReportChunks::Report report;
-  *report.mutable_chunk_id() = to_proto(facts.chunk_id);
-  report.set_device_id(facts.local_chunk ? to_integer(facts.local_chunk->device_id) : location.device_id());
-  report.set_tier(facts.local_chunk ? facts.local_chunk->tier : location.tier());
+  *report.mutable_chunk_id() = to_proto(observation.chunk_id);
+  report.set_device_id(observation.local_chunk ? to_integer(observation.local_chunk->device_id) : location.device_id());
+  report.set_tier(observation.local_chunk ? observation.local_chunk->tier : location.tier());
   return report;
 }
 
-ChunkVerdict compare_unusable_chunk(const ChunkFacts& facts, const pb::ChunkLocation& location) {
-  const pb::Segment& segment = *facts.segment;
-  pb::ReportChunks::Report report = make_report(facts, location);
+ChunkVerdict compare_unusable_chunk(const ChunkObservation& observation, const pb::ChunkLocation& location) {
+  const pb::Segment& segment = *observation.segment;
+  pb::ReportChunks::Report report = make_report(observation, location);
   if (segment.length() > 0) {
     if (location.is_damaged()) return {};
     report.set_is_damaged(true);
@@ -24,20 +24,22 @@ ChunkVerdict compare_unusable_chunk(const ChunkFacts& facts, const pb::ChunkLoca
   if (segment.is_sealed()) return {};
   // The leader commits a segment before it creates the chunks, so this one may be about to appear. It may also have
   // been lost with rows whose commit is still in flight: only the length after sealing shows whether data is missing.
-  const bool may_be_in_creation = !facts.local_chunk && location.device_id() == 0 && !facts.was_absent_before;
+  const bool may_be_in_creation =
+      !observation.local_chunk && location.device_id() == 0 && !observation.was_absent_before;
   if (may_be_in_creation) return {ChunkAction::kRecheckLater};
   report.set_seals_segment(true);
   return {ChunkAction::kRecheckLater, report};
 }
 
-ChunkVerdict compare_referenced_chunk(const ChunkFacts& facts, const pb::ChunkLocation& location) {
-  const pb::Segment& segment = *facts.segment;
-  const std::optional<LocalChunk>& local = facts.local_chunk;
-  if (!local || local->is_damaged || local->length < segment.length()) return compare_unusable_chunk(facts, location);
+ChunkVerdict compare_referenced_chunk(const ChunkObservation& observation, const pb::ChunkLocation& location) {
+  const pb::Segment& segment = *observation.segment;
+  const std::optional<LocalChunk>& local = observation.local_chunk;
+  if (!local || local->is_damaged || local->length < segment.length())
+    return compare_unusable_chunk(observation, location);
 
   ChunkVerdict verdict;
   if (!local->is_sealed) verdict.action = segment.is_sealed() ? ChunkAction::kSeal : ChunkAction::kRecheckLater;
-  pb::ReportChunks::Report report = make_report(facts, location);
+  pb::ReportChunks::Report report = make_report(observation, location);
   report.set_seals_segment(!segment.is_sealed() && !local->accepts_appends);
   if (report.seals_segment() || location.is_damaged() || report.device_id() != location.device_id() ||
       report.tier() != location.tier()) {
@@ -53,29 +55,29 @@ bool is_generation_retired(const pb::ChunkLocation& location, std::uint32_t gene
          (generation == location.repair_generation() && location.repair_server_id() == 0);
 }
 
-ChunkVerdict compare_unreferenced_chunk(const ChunkFacts& facts, bool is_retired) {
-  if (!facts.local_chunk) return {};
+ChunkVerdict compare_unreferenced_chunk(const ChunkObservation& observation, bool is_retired) {
+  if (!observation.local_chunk) return {};
   return {is_retired ? ChunkAction::kDelete : ChunkAction::kQuarantine};
 }
 
 }  // namespace
 
-ChunkVerdict compare_chunk(const ChunkFacts& facts) {
-  const ChunkId& chunk_id = facts.chunk_id;
-  if (facts.segment == nullptr) return compare_unreferenced_chunk(facts, facts.is_segment_removed);
-  if (chunk_id.index >= static_cast<std::uint32_t>(facts.segment->chunks_size())) {
-    return compare_unreferenced_chunk(facts, false);
+ChunkVerdict compare_chunk(const ChunkObservation& observation) {
+  const ChunkId& chunk_id = observation.chunk_id;
+  if (observation.segment == nullptr) return compare_unreferenced_chunk(observation, observation.is_segment_removed);
+  if (chunk_id.index >= static_cast<std::uint32_t>(observation.segment->chunks_size())) {
+    return compare_unreferenced_chunk(observation, false);
   }
 
-  const pb::ChunkLocation& location = facts.segment->chunks(static_cast<int>(chunk_id.index));
-  const std::uint32_t server_id = to_integer(facts.server_id);
+  const pb::ChunkLocation& location = observation.segment->chunks(static_cast<int>(chunk_id.index));
+  const std::uint32_t server_id = to_integer(observation.server_id);
   if (location.generation() == chunk_id.generation && location.server_id() == server_id) {
-    return compare_referenced_chunk(facts, location);
+    return compare_referenced_chunk(observation, location);
   }
   if (location.repair_generation() == chunk_id.generation && location.repair_server_id() == server_id) {
-    return {facts.is_under_repair ? ChunkAction::kRecheckLater : ChunkAction::kAbortRepair};
+    return {observation.is_under_repair ? ChunkAction::kRecheckLater : ChunkAction::kAbortRepair};
   }
-  return compare_unreferenced_chunk(facts, is_generation_retired(location, chunk_id.generation));
+  return compare_unreferenced_chunk(observation, is_generation_retired(location, chunk_id.generation));
 }
 
 }  // namespace paldera

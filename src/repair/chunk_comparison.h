@@ -8,7 +8,7 @@
 namespace paldera {
 
 // What one server and one shard know about a chunk. The segment must have been read before the local chunk.
-struct ChunkFacts {
+struct ChunkObservation {
   ServerId server_id{};
   ChunkId chunk_id;
   const pb::Segment* segment = nullptr;  // Null if the shard has no such segment.
@@ -33,7 +33,7 @@ struct ChunkVerdict {
 };
 
 // Decides how to bring the segment table and the local chunk into agreement. It returns kDelete only if a record of
-// the shard says that no later state can reference the chunk (I5), even if `facts.segment` is out of date.
-ChunkVerdict compare_chunk(const ChunkFacts& facts);
+// the shard says that no later state can reference the chunk (I5), even if `observation.segment` is out of date.
+ChunkVerdict compare_chunk(const ChunkObservation& observation);
 
 }  // namespace paldera

@@ -17,13 +17,13 @@ class ChunkComparison : public testing::Test {
     location_.set_server_id(kServer);
     location_.set_generation(2);
     location_.set_device_id(kDevice);
-    facts_ = {
+    observation_ = {
         .server_id = ServerId{kServer}, .chunk_id = {make_data_segment_id(ShardId{1}, 5), 0, 2}, .segment = &segment_};
   }
 
   ChunkVerdict compute_verdict() {
-    facts_.local_chunk = is_present_ ? std::optional(local_) : std::nullopt;
-    return compare_chunk(facts_);
+    observation_.local_chunk = is_present_ ? std::optional(local_) : std::nullopt;
+    return compare_chunk(observation_);
   }
   ChunkAction get_action() { return compute_verdict().action; }
   bool has_report() { return compute_verdict().report.has_value(); }
@@ -36,7 +36,7 @@ class ChunkComparison : public testing::Test {
   pb::ChunkLocation& location_ = *segment_.add_chunks();
   LocalChunk local_{.device_id = DeviceId{kDevice}, .length = 100, .is_sealed = true};
   bool is_present_ = true;
-  ChunkFacts facts_;
+  ChunkObservation observation_;
 };
 
 TEST_F(ChunkComparison, DoesNothingWhenBothSidesAgree) {
@@ -92,7 +92,7 @@ TEST_F(ChunkComparison, WaitsForAChunkInCreationAndThenHasItsSegmentSealed) {
   is_present_ = false;
   EXPECT_FALSE(has_report());
   EXPECT_EQ(get_action(), ChunkAction::kRecheckLater);
-  facts_.was_absent_before = true;
+  observation_.was_absent_before = true;
   EXPECT_TRUE(get_report().seals_segment());
   EXPECT_FALSE(get_report().is_damaged());
 }
@@ -104,9 +104,9 @@ TEST_F(ChunkComparison, IgnoresAnAbsentChunkOfAnEmptySealedSegment) {
 }
 
 TEST_F(ChunkComparison, DeletesAChunkOfAnAbsentSegmentOnlyOnARecordOfItsRemoval) {
-  facts_.segment = nullptr;
+  observation_.segment = nullptr;
   EXPECT_EQ(get_action(), ChunkAction::kQuarantine);
-  facts_.is_segment_removed = true;
+  observation_.is_segment_removed = true;
   EXPECT_EQ(get_action(), ChunkAction::kDelete);
 }
 
@@ -130,9 +130,9 @@ TEST_F(ChunkComparison, DeletesAnAbandonedRepairOnlyAfterItsAbort) {
   location_.set_generation(1);
   location_.set_repair_generation(2);
   location_.set_repair_server_id(kServer);
-  facts_.is_under_repair = true;
+  observation_.is_under_repair = true;
   EXPECT_EQ(get_action(), ChunkAction::kRecheckLater);
-  facts_.is_under_repair = false;
+  observation_.is_under_repair = false;
   EXPECT_EQ(get_action(), ChunkAction::kAbortRepair);
   location_.set_repair_server_id(0);
   EXPECT_EQ(get_action(), ChunkAction::kDelete);

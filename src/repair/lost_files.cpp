@@ -71,15 +71,15 @@ Task<Result<std::string>> append_segment_files(const SegmentQueries& queries, Se
   co_return cursor;
 }
 
-Task<Result<pb::ListLostFiles::Response>> list_lost_files(ServerContext context, ShardRouter& router,
+Task<Result<pb::ListLostFiles::Response>> list_lost_files(Clock& clock, ClusterView& view, ShardRouter& router,
                                                           pb::ListLostFiles::Cursor cursor) {
   const SegmentId first_id{cursor.segment_id()};
-  const SegmentId end_id = make_data_segment_id(ShardId{context.view.get_settings().shard_count()}, 0);
+  const SegmentId end_id = make_data_segment_id(ShardId{view.get_settings().shard_count()}, 0);
   if (first_id >= end_id) {
     co_return make_error(ErrorCode::kInvalidArgument, "cursor segment_id={} belongs to no shard", first_id);
   }
-  const SegmentQueries queries(context, router, get_segment_shard(first_id));
-  CO_ASSIGN_OR_RETURN(const LostSegmentPage page, co_await find_lost_segments(context.view, queries, first_id));
+  const SegmentQueries queries(clock, view, router, get_segment_shard(first_id));
+  CO_ASSIGN_OR_RETURN(const LostSegmentPage page, co_await find_lost_segments(view, queries, first_id));
 
   pb::ListLostFiles::Response response;
   for (const SegmentId segment_id : page.segment_ids) {
@@ -98,10 +98,10 @@ Task<Result<pb::ListLostFiles::Response>> list_lost_files(ServerContext context,
 
 }  // namespace
 
-void register_lost_files_method(ServerContext context, ShardRouter& router) {
-  context.rpc_server.register_method<pb::ListLostFiles>(
-      Access::kAdmin, [context, &router](CallContext&, const pb::ListLostFiles::Request& request) {
-        return list_lost_files(context, router, request.cursor());
+void register_lost_files_method(Clock& clock, ClusterView& view, RpcServer& rpc_server, ShardRouter& router) {
+  rpc_server.register_method<pb::ListLostFiles>(
+      Access::kAdmin, [&clock, &view, &router](CallContext&, const pb::ListLostFiles::Request& request) {
+        return list_lost_files(clock, view, router, request.cursor());
       });
 }
 

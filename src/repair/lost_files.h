@@ -1,11 +1,13 @@
 #pragma once
 
+#include "io/clock.h"
+#include "rpc/rpc_server.h"
 #include "shardlog/shard_router.h"
-#include "topology/server_context.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
 // Serves ListLostFiles from the segment tables and this server's cluster map, so it needs no manager.
-void register_lost_files_method(ServerContext context, ShardRouter& router);
+void register_lost_files_method(Clock& clock, ClusterView& view, RpcServer& rpc_server, ShardRouter& router);
 
 }  // namespace paldera

@@ -51,7 +51,7 @@ Task<Result<Buffer>> RebuildVerifier::correct_slice(std::uint64_t offset, Buffer
   auto check_cells = [cells = std::move(slice_cells), offset, slice] {
     return std::ranges::none_of(cells, [&](const Cell& cell) { return is_cell_wrong(cell, offset, slice); });
   };
-  if (co_await context_.runtime.io_loops.run_function(describe_io_work(slice), std::move(check_cells))) co_return slice;
+  if (co_await runtime_.io_loops.run_function(describe_io_work(slice), std::move(check_cells))) co_return slice;
   // The other chunks' checksums are fetched only now, because a segment can have millions of extents.
   std::vector<pb::Extent> extents;
   CO_RETURN_IF_ERROR(co_await visit_extents([&](const pb::Extent& extent) {
@@ -69,7 +69,7 @@ Task<Result<Buffer>> RebuildVerifier::decode_cell(const pb::Extent& extent) cons
   pb::ReadChunk::Request read;
   read.set_io_class(pb::IO_CLASS_REPAIR);
   read.set_margin(options_.margin);
-  const InspectedRow row = co_await inspect_row(context_, segment_, extent, read, options_.deadline);
+  const InspectedRow row = co_await inspect_row(view_, rpc_client_, segment_, extent, read, options_.deadline);
   if (!row.cells[options_.chunk_index].empty()) co_return row.cells[options_.chunk_index];
   if (row.valid_count >= code_.get_data_count()) {
     CO_ASSIGN_OR_RETURN(const BufferList decoded, code_.decode_cells(row.cells, {options_.chunk_index}));

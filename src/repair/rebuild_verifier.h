@@ -4,8 +4,11 @@
 #include <vector>
 
 #include "erasure/erasure_code.h"
+#include "io/runtime.h"
 #include "proto/namespace.pb.h"
 #include "repair/segment_queries.h"
+#include "rpc/rpc_client.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -20,9 +23,15 @@ class RebuildVerifier {
   };
 
   // `code` and `segment` must outlive the object.
-  RebuildVerifier(ServerContext context, SegmentQueries queries, const ErasureCode& code, const pb::Segment& segment,
-                  Options options)
-      : context_(context), queries_(queries), code_(code), segment_(segment), options_(options) {}
+  RebuildVerifier(Runtime runtime, ClusterView& view, RpcClient& rpc_client, SegmentQueries queries,
+                  const ErasureCode& code, const pb::Segment& segment, Options options)
+      : runtime_(runtime),
+        view_(view),
+        rpc_client_(rpc_client),
+        queries_(queries),
+        code_(code),
+        segment_(segment),
+        options_(options) {}
 
   // Must precede the other methods.
   Task<Status> load_cells();
@@ -43,7 +52,9 @@ class RebuildVerifier {
   static bool is_cell_wrong(const Cell& cell, std::uint64_t slice_offset, const Buffer& slice);
   Task<Result<Buffer>> decode_cell(const pb::Extent& extent) const;
 
-  ServerContext context_;
+  Runtime runtime_;
+  ClusterView& view_;
+  RpcClient& rpc_client_;
   SegmentQueries queries_;
   const ErasureCode& code_;
   const pb::Segment& segment_;

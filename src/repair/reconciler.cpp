@@ -6,7 +6,7 @@ namespace paldera {
 
 Reconciler::Reconciler(ReconcilerContext context)
     : context_(std::move(context)), device_set_version_(context_.chunk_store.get_device_set_version()) {
-  for (std::uint32_t shard = 0; shard < context_.server.view.get_settings().shard_count(); ++shard) {
+  for (std::uint32_t shard = 0; shard < context_.view.get_settings().shard_count(); ++shard) {
     shards_.emplace_back(context_, ShardId{shard}, comparison_permits_);
   }
   tasks_.spawn_task(start_shards());
@@ -18,14 +18,14 @@ Reconciler::Reconciler(ReconcilerContext context)
 // Waits until the map has this process. In a starting site no shard answers before etcd and the manager work, and the
 // search for the leaders would add to etcd's load.
 Task<void> Reconciler::start_shards() {
-  ClusterView& view = context_.server.view;
+  ClusterView& view = context_.view;
   const auto is_in_map = [&] {
-    const pb::ServerInfo* server = view.find_server(context_.server.server_id);
-    return server != nullptr && server->incarnation() == context_.server.incarnation;
+    const pb::ServerInfo* server = view.find_server(context_.server_id);
+    return server != nullptr && server->incarnation() == context_.incarnation;
   };
   while (!is_in_map()) co_await view.get_map_change_condition().wait();
   // The servers begin with different shards.
-  const std::uint64_t first_index = context_.server.runtime.random.generate_below(shards_.size());
+  const std::uint64_t first_index = context_.runtime.random.generate_below(shards_.size());
   for (std::size_t offset = 0; offset < shards_.size(); ++offset) {
     tasks_.spawn_task(shards_[(first_index + offset) % shards_.size()].run_loop());
   }
@@ -64,7 +64,7 @@ Task<void> Reconciler::forward_changed_chunks() {
 
 Task<void> Reconciler::watch_devices() {
   while (true) {
-    co_await context_.server.runtime.clock.sleep_for(context_.server.view.get_failure_timeout() / 2);
+    co_await context_.runtime.clock.sleep_for(context_.view.get_failure_timeout() / 2);
     const std::uint64_t version = context_.chunk_store.get_device_set_version();
     if (std::exchange(device_set_version_, version) == version) continue;
     for (ShardReconciler& shard : shards_) shard.handle_device_change();
@@ -73,11 +73,11 @@ Task<void> Reconciler::watch_devices() {
 
 // A server that was considered down has missed seals and deletions.
 Task<void> Reconciler::watch_server_state() {
-  ClusterView& view = context_.server.view;
+  ClusterView& view = context_.view;
   while (true) {
-    const bool was_down = view.is_server_down(context_.server.server_id);
+    const bool was_down = view.is_server_down(context_.server_id);
     co_await view.get_map_change_condition().wait();
-    if (!was_down || view.is_server_down(context_.server.server_id) || !is_reconciled()) continue;
+    if (!was_down || view.is_server_down(context_.server_id) || !is_reconciled()) continue;
     for (ShardReconciler& shard : shards_) shard.request_comparison();
   }
 }

@@ -56,20 +56,23 @@ bool shows_unstored_failure(const pb::SiteStatus& status, const ClusterView& vie
 
 }  // namespace
 
-Task<void> RepairCoordinator::run_as_manager(ServerContext context, ShardRouter& router, ActiveManager& manager) {
-  const auto coordinator = std::make_shared<RepairCoordinator>(context, router, manager);
+Task<void> RepairCoordinator::run_as_manager(Clock& clock, ClusterView& view, RpcClient& rpc_client,
+                                             ShardRouter& router, ActiveManager& manager) {
+  const auto coordinator = std::make_shared<RepairCoordinator>(clock, view, rpc_client, router, manager);
   manager.add_weak_status_source(coordinator, &RepairCoordinator::fill_status);
   co_await coordinator->dispatch_tasks();
 }
 
-RepairCoordinator::RepairCoordinator(ServerContext context, ShardRouter& router, ActiveManager& manager)
-    : context_(context),
-      clock_(context.runtime.clock),
+RepairCoordinator::RepairCoordinator(Clock& clock, ClusterView& view, RpcClient& rpc_client, ShardRouter& router,
+                                     ActiveManager& manager)
+    : view_(view),
+      rpc_client_(rpc_client),
+      clock_(clock),
       manager_(manager),
-      scheduler_(make_repair_options(context.view)),
+      scheduler_(make_repair_options(view)),
       announced_margin_(scheduler_.get_urgent_margin(clock_.get_time())) {
-  for (std::uint32_t shard = 0; shard < context.view.get_settings().shard_count(); ++shard) {
-    scanners_.emplace_back(context, router, ShardId{shard}, scheduler_, scheduler_changed_);
+  for (std::uint32_t shard = 0; shard < view.get_settings().shard_count(); ++shard) {
+    scanners_.emplace_back(clock, view, router, ShardId{shard}, scheduler_, scheduler_changed_);
   }
   update_hardware();
   tasks_.spawn_task(poll_manager());
@@ -87,21 +90,21 @@ Task<void> RepairCoordinator::poll_manager() {
     if (poll_count == 0 && scheduler_.get_segment_count() > 0) update_hardware();
     record_progress();
     manager_.set_repair_running(scheduler_.get_running_count() > 0);
-    co_await clock_.sleep_for(context_.view.get_failure_timeout() / kPollsPerFailureTimeout);
+    co_await clock_.sleep_for(view_.get_failure_timeout() / kPollsPerFailureTimeout);
   }
 }
 
 Task<void> RepairCoordinator::watch_map() {
   while (true) {
-    if (context_.view.get_map().version() != map_version_) update_hardware();
-    co_await context_.view.get_map_change_condition().wait();
+    if (view_.get_map().version() != map_version_) update_hardware();
+    co_await view_.get_map_change_condition().wait();
   }
 }
 
 void RepairCoordinator::update_hardware() {
-  const pb::ClusterMap& map = context_.view.get_map();
+  const pb::ClusterMap& map = view_.get_map();
   map_version_ = map.version();
-  scheduler_.update_domains(context_.view.get_domains());
+  scheduler_.update_domains(view_.get_domains());
   scheduler_.update_health(get_server_health());
   scheduler_changed_.notify_all();
   std::vector<std::uint64_t> signature = get_hardware_signature(map);
@@ -119,20 +122,20 @@ void RepairCoordinator::update_hardware() {
   }
   for (ShardScanner& scanner : scanners_) scanner.handle_hardware_change(unprotected_servers);
   // A server that flaps must not suspend repair for more than half of the time.
-  const Duration timeout = context_.view.get_failure_timeout();
+  const Duration timeout = view_.get_failure_timeout();
   if (clock_.get_time() >= scan_wait_end_ + timeout) scan_wait_end_ = clock_.get_deadline(timeout);
 }
 
 std::vector<ServerHealth> RepairCoordinator::get_server_health() const {
   const std::map<DeviceId, DeviceStatistics>& statistics = manager_.get_device_statistics();
-  const std::uint64_t chunk_size_bytes = context_.view.get_settings().chunk_size_bytes();
+  const std::uint64_t chunk_size_bytes = view_.get_settings().chunk_size_bytes();
   std::vector<ServerHealth> servers;
-  for (const pb::ServerInfo& info : context_.view.get_map().servers()) {
+  for (const pb::ServerInfo& info : view_.get_map().servers()) {
     const ServerId server_id{info.server_id()};
     ServerHealth& server = servers.emplace_back(
         ServerHealth{server_id, info.state(), clock_.get_time() - manager_.get_down_duration(server_id)});
     server.mode = info.mode();
-    const pb::ServerLoad* const load = context_.view.find_load(server_id);
+    const pb::ServerLoad* const load = view_.find_load(server_id);
     for (const pb::DeviceInfo& device : info.devices()) {
       const auto position = statistics.find(DeviceId{device.device_id()});
       const std::uint64_t used_bytes = position == statistics.end() ? 0 : position->second.used_bytes;
@@ -143,7 +146,7 @@ std::vector<ServerHealth> RepairCoordinator::get_server_health() const {
            .is_slow = device.is_slow(),
            .has_space = used_bytes + chunk_size_bytes <= device.size_bytes() &&
                         (load == nullptr || std::ranges::count(load->full_device_ids(), device.device_id()) == 0) &&
-                        !context_.view.is_device_evacuating(server_id, DeviceId{device.device_id()})});
+                        !view_.is_device_evacuating(server_id, DeviceId{device.device_id()})});
     }
   }
   return servers;
@@ -187,9 +190,9 @@ Deadline RepairCoordinator::update_suspension() {
   const std::uint32_t margin = scheduler_.get_urgent_margin(clock_.get_time());
   if (margin == announced_margin_ && clock_.get_time() < suspension_renewal_time_) return suspension_renewal_time_;
   announced_margin_ = margin;
-  const bool suspends_repairs = margin + 1 < context_.view.get_settings().parity_chunk_count();
-  suspension_renewal_time_ = suspends_repairs ? clock_.get_deadline(context_.view.get_failure_timeout()) : kNoDeadline;
-  for (const pb::ServerInfo& server : context_.view.get_map().servers()) {
+  const bool suspends_repairs = margin + 1 < view_.get_settings().parity_chunk_count();
+  suspension_renewal_time_ = suspends_repairs ? clock_.get_deadline(view_.get_failure_timeout()) : kNoDeadline;
+  for (const pb::ServerInfo& server : view_.get_map().servers()) {
     if (server.state() != pb::SERVER_STATE_DOWN)
       tasks_.spawn_task(send_suspension(ServerId{server.server_id()}, margin));
   }
@@ -198,12 +201,11 @@ Deadline RepairCoordinator::update_suspension() {
 
 // A failure only affects the order: the next renewal repeats a suspension, and one that is not renewed expires.
 Task<void> RepairCoordinator::send_suspension(ServerId server_id, std::uint32_t max_margin) {
-  const Duration timeout = context_.view.get_failure_timeout();
+  const Duration timeout = view_.get_failure_timeout();
   pb::SuspendRepairs::Request request;
   request.set_max_margin(max_margin);
   request.set_duration_ns((kSuspensionFailureTimeouts * timeout).count());
-  std::ignore =
-      co_await context_.rpc_client.call_method<pb::SuspendRepairs>(server_id, request, clock_.get_deadline(timeout));
+  std::ignore = co_await rpc_client_.call_method<pb::SuspendRepairs>(server_id, request, clock_.get_deadline(timeout));
 }
 
 // After a failure, the repair keeps its higher priority.
@@ -211,16 +213,15 @@ Task<void> RepairCoordinator::send_demotion(RepairDemotion demotion) {
   pb::DemoteRepair::Request request;
   request.set_segment_id(to_integer(demotion.segment_id));
   request.set_margin(demotion.margin);
-  std::ignore = co_await context_.rpc_client.call_method<pb::DemoteRepair>(
-      demotion.destination_server_id, request, clock_.get_deadline(context_.view.get_failure_timeout()));
+  std::ignore = co_await rpc_client_.call_method<pb::DemoteRepair>(demotion.destination_server_id, request,
+                                                                   clock_.get_deadline(view_.get_failure_timeout()));
 }
 
 Task<void> RepairCoordinator::run_task(RepairTask task) {
   const Duration timeout = kMinTaskTimeout + from_seconds(static_cast<double>(task.length) / kMinTaskBytesPerSecond);
-  Result<pb::RepairChunk::Response> result =
-      co_await run_until_server_down(context_.view, task.destination_server_id,
-                                     context_.rpc_client.call_method<pb::RepairChunk>(
-                                         task.destination_server_id, task.request, clock_.get_deadline(timeout)));
+  Result<pb::RepairChunk::Response> result = co_await run_until_server_down(
+      view_, task.destination_server_id,
+      rpc_client_.call_method<pb::RepairChunk>(task.destination_server_id, task.request, clock_.get_deadline(timeout)));
   pb::RepairChunk::Response response;
   if (result.is_ok()) {
     response = *std::move(result);
@@ -243,12 +244,12 @@ void RepairCoordinator::record_progress() {
 }
 
 void RepairCoordinator::fill_status(pb::SiteStatus& status) {
-  if (context_.view.get_map().version() != map_version_) update_hardware();
+  if (view_.get_map().version() != map_version_) update_hardware();
   const std::map<ShardId, pb::ShardSummary>& summaries = manager_.get_shard_summaries();
   std::uint64_t healthy_count = 0;
   std::uint64_t degraded_count = 0;
   std::uint32_t unexamined_count = 0;
-  const bool is_map_current = !shows_unstored_failure(status, context_.view);
+  const bool is_map_current = !shows_unstored_failure(status, view_);
   for (std::uint32_t shard = 0; shard < scanners_.size(); ++shard) {
     const auto position = summaries.find(ShardId{shard});
     const bool has_summary = position != summaries.end();
@@ -266,7 +267,7 @@ void RepairCoordinator::fill_status(pb::SiteStatus& status) {
   }
   auto& segments_by_margin = *status.mutable_segments_by_margin();
   for (const auto& [margin, count] : scheduler_.get_counters().segments_by_margin) segments_by_margin[margin] = count;
-  segments_by_margin[static_cast<int>(context_.view.get_settings().parity_chunk_count())] = healthy_count;
+  segments_by_margin[static_cast<int>(view_.get_settings().parity_chunk_count())] = healthy_count;
   status.set_degraded_segment_count(degraded_count);
   status.mutable_repair()->set_unexamined_shard_count(unexamined_count);
   fill_progress(*status.mutable_repair());

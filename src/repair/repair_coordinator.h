@@ -3,19 +3,24 @@
 #include <deque>
 #include <memory>
 
+#include "io/clock.h"
 #include "manager/manager_service.h"
 #include "repair/progress_window.h"
 #include "repair/repair_scheduler.h"
 #include "repair/shard_scanner.h"
+#include "rpc/rpc_client.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
 // Drives the scheduler while this server is the manager, and fills in the repair fields of the site status.
 class RepairCoordinator {
  public:
-  static Task<void> run_as_manager(ServerContext context, ShardRouter& router, ActiveManager& manager);
+  static Task<void> run_as_manager(Clock& clock, ClusterView& view, RpcClient& rpc_client, ShardRouter& router,
+                                   ActiveManager& manager);
 
-  RepairCoordinator(ServerContext context, ShardRouter& router, ActiveManager& manager);
+  RepairCoordinator(Clock& clock, ClusterView& view, RpcClient& rpc_client, ShardRouter& router,
+                    ActiveManager& manager);
 
  private:
   Task<void> poll_manager();
@@ -33,7 +38,8 @@ class RepairCoordinator {
   void fill_status(pb::SiteStatus& status);
   void fill_progress(pb::RepairProgress& progress) const;
 
-  ServerContext context_;
+  ClusterView& view_;
+  RpcClient& rpc_client_;
   Clock& clock_;
   ActiveManager& manager_;
   RepairScheduler scheduler_;

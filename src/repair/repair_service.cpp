@@ -13,17 +13,22 @@ namespace {
 
 class RepairServiceImpl final : public RepairService {
  public:
-  RepairServiceImpl(ServerContext context, ChunkStore& chunk_store, ShardRouter& router,
+  RepairServiceImpl(Dependencies dependencies, ChunkStore& chunk_store, ShardRouter& router,
                     ManagerService& manager_service)
-      : worker_(context, chunk_store, router, [this](ChunkId chunk_id) { reconciler_.add_changed_chunk(chunk_id); }),
-        reconciler_({context, chunk_store, router,
-                     [this](SegmentId segment_id) { return worker_.is_under_repair(segment_id); }, quarantine_}) {
-    register_chunk_listing_method(context.rpc_server, chunk_store);
-    register_quarantine_methods(context.rpc_server, quarantine_, reconciler_);
-    register_lost_files_method(context, router);
-    register_wrong_cell_method(context, chunk_store, router);
-    manager_service.add_manager_task([context, &router](ActiveManager& manager) {
-      return RepairCoordinator::run_as_manager(context, router, manager);
+      : worker_(dependencies.runtime, dependencies.server_id, dependencies.view, dependencies.rpc_server,
+                dependencies.rpc_client, chunk_store, router,
+                [this](ChunkId chunk_id) { reconciler_.add_changed_chunk(chunk_id); }),
+        reconciler_({dependencies.runtime, dependencies.server_id, dependencies.incarnation, dependencies.view,
+                     chunk_store, router, [this](SegmentId segment_id) { return worker_.is_under_repair(segment_id); },
+                     quarantine_}) {
+    register_chunk_listing_method(dependencies.rpc_server, chunk_store);
+    register_quarantine_methods(dependencies.rpc_server, quarantine_, reconciler_);
+    register_lost_files_method(dependencies.runtime.clock, dependencies.view, dependencies.rpc_server, router);
+    register_wrong_cell_method(dependencies.server_id, dependencies.view, dependencies.key_ring,
+                               dependencies.rpc_server, dependencies.rpc_client, chunk_store, router);
+    manager_service.add_manager_task([dependencies, &router](ActiveManager& manager) {
+      return RepairCoordinator::run_as_manager(dependencies.runtime.clock, dependencies.view, dependencies.rpc_client,
+                                               router, manager);
     });
   }
 
@@ -41,9 +46,9 @@ class RepairServiceImpl final : public RepairService {
 
 }  // namespace
 
-std::unique_ptr<RepairService> RepairService::create(ServerContext context, ChunkStore& chunk_store,
+std::unique_ptr<RepairService> RepairService::create(Dependencies dependencies, ChunkStore& chunk_store,
                                                      ShardRouter& router, ManagerService& manager_service) {
-  return std::make_unique<RepairServiceImpl>(context, chunk_store, router, manager_service);
+  return std::make_unique<RepairServiceImpl>(dependencies, chunk_store, router, manager_service);
 }
 
 }  // namespace paldera

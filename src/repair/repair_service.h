@@ -2,7 +2,12 @@
 
 #include <memory>
 
+#include "io/runtime.h"
 #include "manager/manager_service.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "security/key_ring.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -10,8 +15,19 @@ namespace paldera {
 // request, and schedules repairs while the server is the manager.
 class RepairService {
  public:
+  // All of them outlive the service, and belong to its loop.
+  struct Dependencies {
+    Runtime runtime;
+    ServerId server_id;
+    std::uint64_t incarnation;
+    ClusterView& view;
+    KeyRing& key_ring;
+    RpcServer& rpc_server;
+    RpcClient& rpc_client;
+  };
+
   // Adds its manager task, so it must be called before ManagerService::start_service().
-  static std::unique_ptr<RepairService> create(ServerContext context, ChunkStore& chunk_store, ShardRouter& router,
+  static std::unique_ptr<RepairService> create(Dependencies dependencies, ChunkStore& chunk_store, ShardRouter& router,
                                                ManagerService& manager_service);
   virtual ~RepairService() = default;
 

@@ -73,21 +73,26 @@ Task<Result<Buffer>> decode_range(IoLoops& io_loops, const ErasureCode& code, So
 
 }  // namespace
 
-RepairWorker::RepairWorker(ServerContext context, ChunkStore& chunk_store, ShardRouter& router,
+RepairWorker::RepairWorker(Runtime runtime, ServerId server_id, ClusterView& view, RpcServer& rpc_server,
+                           RpcClient& rpc_client, ChunkStore& chunk_store, ShardRouter& router,
                            std::function<void(ChunkId)> on_chunk_changed)
-    : context_(context),
+    : runtime_(runtime),
+      server_id_(server_id),
+      view_(view),
+      rpc_server_(rpc_server),
+      rpc_client_(rpc_client),
       chunk_store_(chunk_store),
       router_(router),
       on_chunk_changed_(std::move(on_chunk_changed)),
-      code_(context.view.get_settings().data_chunk_count(), context.view.get_settings().parity_chunk_count()) {
-  context_.rpc_server.register_method<pb::RepairChunk>(Access::kServer,
-                                                       [this](CallContext& call, pb::RepairChunk::Request request) {
-                                                         return handle_repair_chunk(call.deadline, std::move(request));
-                                                       });
-  context_.rpc_server.register_method<pb::SuspendRepairs>(
+      code_(view.get_settings().data_chunk_count(), view.get_settings().parity_chunk_count()) {
+  rpc_server_.register_method<pb::RepairChunk>(Access::kServer,
+                                               [this](CallContext& call, pb::RepairChunk::Request request) {
+                                                 return handle_repair_chunk(call.deadline, std::move(request));
+                                               });
+  rpc_server_.register_method<pb::SuspendRepairs>(
       Access::kServer,
       [this](CallContext&, pb::SuspendRepairs::Request request) { return handle_suspend_repairs(std::move(request)); });
-  context_.rpc_server.register_method<pb::DemoteRepair>(
+  rpc_server_.register_method<pb::DemoteRepair>(
       Access::kServer,
       [this](CallContext&, pb::DemoteRepair::Request request) { return handle_demote_repair(std::move(request)); });
 }
@@ -102,14 +107,14 @@ Task<Result<pb::DemoteRepair::Response>> RepairWorker::handle_demote_repair(pb::
 
 Task<Result<pb::SuspendRepairs::Response>> RepairWorker::handle_suspend_repairs(pb::SuspendRepairs::Request request) {
   max_running_margin_ = request.max_margin();
-  suspension_end_ = context_.runtime.clock.get_deadline(Duration(request.duration_ns()));
+  suspension_end_ = runtime_.clock.get_deadline(Duration(request.duration_ns()));
   suspension_changed_.notify_all();
   co_return pb::SuspendRepairs::Response{};
 }
 
 // Moves have their own rule for yielding to repair.
 Task<void> RepairWorker::wait_while_suspended(const Attempt& attempt) {
-  Clock& clock = context_.runtime.clock;
+  Clock& clock = runtime_.clock;
   while (!attempt.request.is_move() && attempt.request.margin() > max_running_margin_ &&
          clock.get_time() < suspension_end_) {
     co_await clock.wait_for_notification(suspension_changed_, suspension_end_);
@@ -145,8 +150,7 @@ Status RepairWorker::validate_request(const pb::RepairChunk::Request& request) c
     return make_error(ErrorCode::kConflict, "a repair of segment_id={} precedes the move", chunk_id.segment_id);
   }
   if (attempts_.size() >= kMaxAttemptCount) {
-    return make_error(ErrorCode::kUnavailable, "server_id={} already runs {} repairs", context_.server_id,
-                      attempts_.size());
+    return make_error(ErrorCode::kUnavailable, "server_id={} already runs {} repairs", server_id_, attempts_.size());
   }
   return {};
 }
@@ -154,13 +158,13 @@ Status RepairWorker::validate_request(const pb::RepairChunk::Request& request) c
 Task<Result<pb::RepairChunk::Response>> RepairWorker::handle_repair_chunk(Deadline deadline,
                                                                           pb::RepairChunk::Request request) {
   if (Attempt* const running = find_adoptable_attempt(request)) {
-    co_return co_await run_with_deadline(context_.runtime.clock, deadline, adopt_attempt(*running, request.margin()));
+    co_return co_await run_with_deadline(runtime_.clock, deadline, adopt_attempt(*running, request.margin()));
   }
   CO_RETURN_IF_ERROR(validate_request(request));
   const ChunkId chunk_id = from_proto(request.chunk_id());
   const SegmentId segment_id = chunk_id.segment_id;
   Attempt attempt{.request = std::move(request),
-                  .queries = SegmentQueries(context_, router_, get_segment_shard(segment_id)),
+                  .queries = SegmentQueries(runtime_.clock, view_, router_, get_segment_shard(segment_id)),
                   .deadline = deadline};
   if (const Attempt* earlier = std::exchange(attempts_[segment_id], &attempt)) {
     earlier->outcome.set_value(Error{ErrorCode::kConflict, "a later request superseded the repair"});
@@ -173,7 +177,7 @@ Task<Result<pb::RepairChunk::Response>> RepairWorker::handle_repair_chunk(Deadli
 
   TaskGroup group;
   group.spawn_task([&]() -> Task<void> { attempt.outcome.set_value(co_await run_attempt(attempt)); });
-  const Status status = co_await run_with_deadline(context_.runtime.clock, deadline, attempt.outcome.take_value());
+  const Status status = co_await run_with_deadline(runtime_.clock, deadline, attempt.outcome.take_value());
   group.cancel_tasks();
   // A move conflicts whenever another has just put a chunk of the segment on this server.
   const bool is_expected = attempt.request.is_move() && status.has_error(ErrorCode::kConflict);
@@ -197,8 +201,8 @@ Task<Status> RepairWorker::run_attempt(Attempt& attempt) {
   create.set_device_id(attempt.request.device_id());
   create.set_is_repair(true);
   create.set_margin(attempt.request.margin());
-  CO_ASSIGN_OR_RETURN(const auto created, co_await context_.rpc_client.call_method<pb::CreateChunk>(
-                                              context_.server_id, create, attempt.deadline));
+  CO_ASSIGN_OR_RETURN(const auto created,
+                      co_await rpc_client_.call_method<pb::CreateChunk>(server_id_, create, attempt.deadline));
   CO_RETURN_IF_ERROR(co_await copy_slices(attempt, *segment, chunk_id));
   co_await wait_while_suspended(attempt);
   CO_RETURN_IF_ERROR(co_await chunk_store_.seal_chunk(chunk_id, segment->length()));
@@ -224,8 +228,7 @@ Task<Status> RepairWorker::delete_moved_chunk(const Attempt& attempt, const pb::
   *request.mutable_chunk_id() = attempt.request.chunk_id();
   const ServerId server_id{segment.chunks(static_cast<int>(request.chunk_id().index())).server_id()};
   co_return to_status(co_await run_until_server_down(
-      context_.view, server_id,
-      context_.rpc_client.call_method<pb::DeleteChunk>(server_id, request, attempt.deadline)));
+      view_, server_id, rpc_client_.call_method<pb::DeleteChunk>(server_id, request, attempt.deadline)));
 }
 
 Task<Result<std::optional<pb::Segment>>> RepairWorker::begin_repair(Attempt& attempt) {
@@ -240,7 +243,7 @@ Task<Result<std::optional<pb::Segment>>> RepairWorker::begin_repair(Attempt& att
   // An abandoned attempt of this server for another chunk would make BeginRepair refuse it as a destination.
   for (std::uint32_t index = 0; index < code_.get_total_count(); ++index) {
     const pb::ChunkLocation& location = current->chunks(static_cast<int>(index));
-    if (index == lost_id.index || ServerId{location.repair_server_id()} != context_.server_id) continue;
+    if (index == lost_id.index || ServerId{location.repair_server_id()} != server_id_) continue;
     CO_RETURN_IF_ERROR(
         co_await attempt.queries.abort_repair({lost_id.segment_id, index, location.repair_generation()}));
   }
@@ -248,7 +251,7 @@ Task<Result<std::optional<pb::Segment>>> RepairWorker::begin_repair(Attempt& att
   pb::BeginRepair::Request request;
   request.set_segment_id(to_integer(lost_id.segment_id));
   request.set_chunk_index(lost_id.index);
-  request.set_destination_server_id(to_integer(context_.server_id));
+  request.set_destination_server_id(to_integer(server_id_));
   Result<pb::BeginRepair::Response> response = co_await attempt.queries.call_leader<pb::BeginRepair>(request);
   if (response.has_error(ErrorCode::kNotFound)) co_return std::nullopt;
   CO_RETURN_IF_ERROR(response);
@@ -263,10 +266,10 @@ Task<Result<std::optional<pb::Segment>>> RepairWorker::begin_repair(Attempt& att
 
 // No disk scheduler limits a repair that reads flash, so it would take every core that ingest needs.
 Task<void> RepairWorker::yield_to_ingest(std::uint32_t margin) {
-  Clock& clock = context_.runtime.clock;
+  Clock& clock = runtime_.clock;
   const TimePoint now = clock.get_time();
   if (margin < kMinYieldingMargin || chunk_store_.get_last_ingest_time() < now - kRecentIngestWindow ||
-      context_.runtime.io_loops.get_busy_fraction() < kMinYieldingBusyFraction) {
+      runtime_.io_loops.get_busy_fraction() < kMinYieldingBusyFraction) {
     co_return;
   }
   next_slice_time_ = std::max(next_slice_time_ + kYieldingSliceInterval, now);
@@ -286,7 +289,7 @@ Task<Result<Buffer>> RepairWorker::read_slice(Attempt& attempt, SourceReader& re
     read.spawn_task([&]() -> Task<void> {
       slice.emplace(co_await (attempt.request.is_move()
                                   ? reader.read_cell(index, offset, length)
-                                  : decode_range(context_.runtime.io_loops, code_, reader, index, offset, length)));
+                                  : decode_range(runtime_.io_loops, code_, reader, index, offset, length)));
       attempt.read_changed.notify_all();
     });
     while (!slice && attempt.request.margin() >= margin) co_await attempt.read_changed.wait();
@@ -296,10 +299,10 @@ Task<Result<Buffer>> RepairWorker::read_slice(Attempt& attempt, SourceReader& re
 
 // Reads the next slice while the previous one is written.
 Task<Status> RepairWorker::copy_slices(Attempt& attempt, const pb::Segment& segment, ChunkId chunk_id) {
-  SourceReader reader(context_, segment,
+  SourceReader reader(runtime_, view_, rpc_client_, segment,
                       {order_sources(segment, attempt.request), attempt.request.margin(), attempt.deadline},
                       attempt.failed_source_indexes);
-  RebuildVerifier verifier(context_, attempt.queries, code_, segment,
+  RebuildVerifier verifier(runtime_, view_, rpc_client_, attempt.queries, code_, segment,
                            {chunk_id.index, attempt.request.margin(), attempt.deadline});
   CO_RETURN_IF_ERROR(co_await verifier.load_cells());
   Status append_status;
@@ -332,9 +335,9 @@ Task<Status> RepairWorker::append_slices(ChunkId chunk_id, std::uint64_t offset,
   *request.mutable_chunk_id() = to_proto(chunk_id);
   request.set_offset(offset);
   auto compute = [slices] { return compute_checksum(slices); };
-  request.set_checksum(co_await context_.runtime.io_loops.run_function(describe_io_work(slices), std::move(compute)));
-  co_return to_status(co_await context_.rpc_client.call_with_payload<pb::AppendChunk>(
-      context_.server_id, request, {deadline, Lane::kBulk, std::move(slices)}));
+  request.set_checksum(co_await runtime_.io_loops.run_function(describe_io_work(slices), std::move(compute)));
+  co_return to_status(co_await rpc_client_.call_with_payload<pb::AppendChunk>(
+      server_id_, request, {deadline, Lane::kBulk, std::move(slices)}));
 }
 
 }  // namespace paldera

@@ -6,10 +6,14 @@
 
 #include "chunkstore/chunk_store.h"
 #include "erasure/erasure_code.h"
+#include "io/runtime.h"
 #include "proto/repair.pb.h"
 #include "proto/repair_suspension.pb.h"
 #include "repair/segment_queries.h"
 #include "repair/source_reader.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -21,8 +25,8 @@ inline constexpr std::uint64_t kRepairSliceBytes = 8 * kMiB;
 class RepairWorker {
  public:
   // `on_chunk_changed` is called at the end of every attempt that began, so that what it left behind is reconciled.
-  RepairWorker(ServerContext context, ChunkStore& chunk_store, ShardRouter& router,
-               std::function<void(ChunkId)> on_chunk_changed);
+  RepairWorker(Runtime runtime, ServerId server_id, ClusterView& view, RpcServer& rpc_server, RpcClient& rpc_client,
+               ChunkStore& chunk_store, ShardRouter& router, std::function<void(ChunkId)> on_chunk_changed);
 
   bool is_under_repair(SegmentId segment_id) const { return attempts_.contains(segment_id); }
 
@@ -56,7 +60,11 @@ class RepairWorker {
   Task<Status> copy_slices(Attempt& attempt, const pb::Segment& segment, ChunkId chunk_id);
   Task<Status> append_slices(ChunkId chunk_id, std::uint64_t offset, BufferList slices, Deadline deadline);
 
-  ServerContext context_;
+  Runtime runtime_;
+  ServerId server_id_;
+  ClusterView& view_;
+  RpcServer& rpc_server_;
+  RpcClient& rpc_client_;
   ChunkStore& chunk_store_;
   ShardRouter& router_;
   std::function<void(ChunkId)> on_chunk_changed_;

@@ -2,7 +2,8 @@
 
 #include "proto/chunkstore.pb.h"
 #include "proto/namespace.pb.h"
-#include "topology/server_context.h"
+#include "rpc/rpc_client.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -14,7 +15,7 @@ struct InspectedRow {
 
 // Reads all k+m cells of the extent, with the I/O class and margin of `read_template`, and has each chunk whose cell
 // contradicts the extent marked as damaged.
-Task<InspectedRow> inspect_row(ServerContext context, const pb::Segment& segment, const pb::Extent& extent,
-                               pb::ReadChunk::Request read_template, Deadline deadline);
+Task<InspectedRow> inspect_row(ClusterView& view, RpcClient& rpc_client, const pb::Segment& segment,
+                               const pb::Extent& extent, pb::ReadChunk::Request read_template, Deadline deadline);
 
 }  // namespace paldera

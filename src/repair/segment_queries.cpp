@@ -51,11 +51,11 @@ Task<Status> SegmentQueries::abort_repair(ChunkId chunk_id) const {
 }
 
 std::size_t SegmentQueries::get_page_size() const {
-  return std::clamp<std::size_t>(kPageSizeOverAllShards / context_.view.get_settings().shard_count(), 32, 1024);
+  return std::clamp<std::size_t>(kPageSizeOverAllShards / view_.get_settings().shard_count(), 32, 1024);
 }
 
 Deadline SegmentQueries::get_call_deadline() const {
-  return context_.runtime.clock.get_deadline(kCallFailureTimeouts * context_.view.get_failure_timeout());
+  return clock_.get_deadline(kCallFailureTimeouts * view_.get_failure_timeout());
 }
 
 std::optional<SegmentId> get_next_cursor(const pb::ListSegments::Response& page) {

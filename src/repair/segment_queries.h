@@ -4,9 +4,10 @@
 #include <set>
 #include <span>
 
+#include "io/clock.h"
 #include "proto/segments.pb.h"
 #include "shardlog/shard_router.h"
-#include "topology/server_context.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -23,8 +24,8 @@ class SegmentQueries {
     bool may_lack_removal_record(SegmentId segment_id) const;
   };
 
-  SegmentQueries(ServerContext context, ShardRouter& router, ShardId shard_id)
-      : context_(context), router_(router), shard_id_(shard_id) {}
+  SegmentQueries(Clock& clock, ClusterView& view, ShardRouter& router, ShardId shard_id)
+      : clock_(clock), view_(view), router_(router), shard_id_(shard_id) {}
 
   template <typename Method>
   Task<Result<typename Method::Response>> call_leader(typename Method::Request request) const {
@@ -42,7 +43,8 @@ class SegmentQueries {
  private:
   Deadline get_call_deadline() const;
 
-  ServerContext context_;
+  Clock& clock_;
+  ClusterView& view_;
   ShardRouter& router_;
   ShardId shard_id_;
 };

@@ -22,9 +22,9 @@ constexpr Duration kComparisonPeriodPerChunk = 3ms;
 
 ShardReconciler::ShardReconciler(const ReconcilerContext& context, ShardId shard_id, Semaphore& comparison_permits)
     : context_(context),
-      clock_(context.server.runtime.clock),
+      clock_(context.runtime.clock),
       shard_id_(shard_id),
-      queries_(context.server, context.router, shard_id),
+      queries_(context.runtime.clock, context.view, context.router, shard_id),
       page_size_(queries_.get_page_size()),
       comparison_permits_(comparison_permits),
       comparison_time_(clock_.get_time()) {}
@@ -74,7 +74,7 @@ Task<void> ShardReconciler::run_loop() {
     if (!status.is_ok()) {
       comparison_permit_ = {};
       log_debug("reconciliation of shard_id={} will be retried: {}", shard_id_, status.get_error().message);
-      co_await clock_.sleep_for(context_.server.view.get_failure_timeout() / 2);
+      co_await clock_.sleep_for(context_.view.get_failure_timeout() / 2);
     }
   }
 }
@@ -175,14 +175,14 @@ Task<Result<std::uint64_t>> ShardReconciler::release_quarantined_chunks(std::vec
 
 Task<Status> ShardReconciler::compare_next_page() {
   const SegmentId cursor = comparison_cursor_.value_or(SegmentId{});
-  CO_ASSIGN_OR_RETURN(const auto response, co_await queries_.list_segments(context_.server.server_id, cursor));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await queries_.list_segments(context_.server_id, cursor));
 
   std::set<ChunkId> listed_chunks;
   std::vector<Finding> findings;
   for (const pb::Segment& segment : response.segments()) {
     for (int index = 0; index < segment.chunks_size(); ++index) {
       const pb::ChunkLocation& location = segment.chunks(index);
-      if (ServerId{location.server_id()} != context_.server.server_id) continue;
+      if (ServerId{location.server_id()} != context_.server_id) continue;
       const ChunkId chunk_id{SegmentId{segment.segment_id()}, static_cast<std::uint32_t>(index), location.generation()};
       listed_chunks.insert(chunk_id);
       findings.push_back(evaluate_chunk(chunk_id, &segment, false));
@@ -229,22 +229,22 @@ void ShardReconciler::finish_comparison() {
   if (was_requested_again) return;
   needs_comparison_ = false;
   const auto chunk_count =
-      static_cast<std::int64_t>(compared_chunk_count_ * context_.server.view.get_settings().shard_count());
+      static_cast<std::int64_t>(compared_chunk_count_ * context_.view.get_settings().shard_count());
   const Duration period = std::max(kMinComparisonPeriod, kComparisonPeriodPerChunk * chunk_count);
-  const double jitter = 0.5 + context_.server.runtime.random.generate_fraction();
+  const double jitter = 0.5 + context_.runtime.random.generate_fraction();
   comparison_time_ = clock_.get_deadline(from_seconds(to_seconds(period) * jitter));
 }
 
 ShardReconciler::Finding ShardReconciler::evaluate_chunk(ChunkId chunk_id, const pb::Segment* segment,
                                                          bool is_segment_removed) {
-  const ChunkFacts facts{.server_id = context_.server.server_id,
-                         .chunk_id = chunk_id,
-                         .segment = segment,
-                         .is_segment_removed = is_segment_removed,
-                         .local_chunk = context_.chunk_store.find_chunk(chunk_id),
-                         .is_under_repair = context_.is_under_repair(chunk_id.segment_id),
-                         .was_absent_before = absent_chunks_.contains(chunk_id)};
-  return {chunk_id, compare_chunk(facts), segment != nullptr ? segment->length() : 0};
+  const ChunkObservation observation{.server_id = context_.server_id,
+                                     .chunk_id = chunk_id,
+                                     .segment = segment,
+                                     .is_segment_removed = is_segment_removed,
+                                     .local_chunk = context_.chunk_store.find_chunk(chunk_id),
+                                     .is_under_repair = context_.is_under_repair(chunk_id.segment_id),
+                                     .was_absent_before = absent_chunks_.contains(chunk_id)};
+  return {chunk_id, compare_chunk(observation), segment != nullptr ? segment->length() : 0};
 }
 
 Task<Status> ShardReconciler::apply_findings(std::vector<Finding> findings) {
@@ -287,14 +287,14 @@ Task<Status> ShardReconciler::send_reports(pb::ReportChunks::Request request) {
   // The wall clock only saves a round trip after a restart: the shard's reply corrects a serial that is too low.
   const auto wall_time_ns = static_cast<std::uint64_t>(to_unix_nanoseconds(clock_.get_wall_time()));
   report_serial_ = std::max(report_serial_ + 1, wall_time_ns);
-  request.set_server_id(to_integer(context_.server.server_id));
+  request.set_server_id(to_integer(context_.server_id));
   request.set_report_serial(report_serial_);
   has_unresolved_report_ = true;
   CO_ASSIGN_OR_RETURN(const auto response, co_await queries_.call_leader<pb::ReportChunks>(request));
   if (response.highest_report_serial() > report_serial_) {
     // A delayed report of an earlier process may have the next serial, and a reply with that serial would look like
     // the acknowledgement of this process's report.
-    report_serial_ = response.highest_report_serial() + context_.server.runtime.random.generate_below(kMaxSerialStep);
+    report_serial_ = response.highest_report_serial() + context_.runtime.random.generate_below(kMaxSerialStep);
     co_return make_error(ErrorCode::kConflict, "report_serial={} is not above highest_report_serial={}",
                          request.report_serial(), response.highest_report_serial());
   }
@@ -315,7 +315,7 @@ void ShardReconciler::update_quarantine(const Finding& finding) {
 
 void ShardReconciler::recheck_later(ChunkId chunk_id) {
   if (recheck_chunks_.empty()) {
-    recheck_time_ = clock_.get_deadline(kRecheckFailureTimeouts * context_.server.view.get_failure_timeout());
+    recheck_time_ = clock_.get_deadline(kRecheckFailureTimeouts * context_.view.get_failure_timeout());
   }
   // The periodic comparison finds the chunks that exceed the bound.
   if (recheck_chunks_.size() < kMaxQueuedPageCount * page_size_ / 2) recheck_chunks_.insert(chunk_id);

@@ -13,7 +13,10 @@
 namespace paldera {
 
 struct ReconcilerContext {
-  ServerContext server;
+  Runtime runtime;
+  ServerId server_id;
+  std::uint64_t incarnation;
+  ClusterView& view;
   ChunkStore& chunk_store;
   ShardRouter& router;
   std::function<bool(SegmentId)> is_under_repair;

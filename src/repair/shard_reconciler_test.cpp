@@ -36,7 +36,13 @@ TEST(ShardReconciler, DoesNotReuseReportSerialOfPreviousProcess) {
   ASSERT_TRUE(harness.start_server().is_ok());
   ShardWithDelayedReport shard;
   Quarantine quarantine;
-  const ReconcilerContext context{harness.server->get_context(), *harness.store, shard, [](SegmentId) { return false; },
+  const ReconcilerContext context{harness.server->get_runtime(),
+                                  harness.server->get_server_id(),
+                                  harness.server->get_incarnation(),
+                                  harness.server->get_view(),
+                                  *harness.store,
+                                  shard,
+                                  [](SegmentId) { return false; },
                                   quarantine};
   Semaphore comparison_permits{1};
   ShardReconciler reconciler(context, ShardId{0}, comparison_permits);
@@ -66,7 +72,13 @@ TEST(ShardReconciler, WaitsForTheRemovalRecordsOfFormat1InsteadOfQuarantining) {
   UpgradedShard shard;
   shard.response.set_next_serial(5);
   Quarantine quarantine;
-  const ReconcilerContext context{harness.server->get_context(), *harness.store, shard, [](SegmentId) { return false; },
+  const ReconcilerContext context{harness.server->get_runtime(),
+                                  harness.server->get_server_id(),
+                                  harness.server->get_incarnation(),
+                                  harness.server->get_view(),
+                                  *harness.store,
+                                  shard,
+                                  [](SegmentId) { return false; },
                                   quarantine};
   Semaphore comparison_permits{1};
   ShardReconciler reconciler(context, ShardId{1}, comparison_permits);

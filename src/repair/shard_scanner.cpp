@@ -15,14 +15,15 @@ constexpr int kMaxCursorCount = 128;
 
 }  // namespace
 
-ShardScanner::ShardScanner(ServerContext context, ShardRouter& router, ShardId shard_id, RepairScheduler& scheduler,
-                           Condition& scheduler_changed)
-    : context_(context),
-      queries_(context, router, shard_id),
+ShardScanner::ShardScanner(Clock& clock, ClusterView& view, ShardRouter& router, ShardId shard_id,
+                           RepairScheduler& scheduler, Condition& scheduler_changed)
+    : clock_(clock),
+      view_(view),
+      queries_(clock, view, router, shard_id),
       shard_id_(shard_id),
       scheduler_(scheduler),
       scheduler_changed_(scheduler_changed),
-      last_refresh_time_(context.runtime.clock.get_time()) {}
+      last_refresh_time_(clock.get_time()) {}
 
 void ShardScanner::set_damage_version(std::uint64_t damage_version) {
   if (std::exchange(damage_version_, damage_version) != damage_version) work_available_.notify_all();
@@ -52,9 +53,8 @@ Deadline ShardScanner::get_refresh_time() const {
 }
 
 Task<void> ShardScanner::run_loop() {
-  Clock& clock = context_.runtime.clock;
   while (true) {
-    if (clock.get_time() >= get_refresh_time()) {
+    if (clock_.get_time() >= get_refresh_time()) {
       const std::vector<SegmentId> segment_ids = scheduler_.list_segments(shard_id_, false);
       stale_segments_.insert(segment_ids.begin(), segment_ids.end());
       for (auto& [server_id, cursor] : server_cursors_) {
@@ -63,17 +63,17 @@ Task<void> ShardScanner::run_loop() {
         const bool was_listed = unlisted_servers_.insert(server_id).second;
         if (was_listed && segment_ids.size() < queries_.get_page_size()) cursor = SegmentId{};
       }
-      last_refresh_time_ = clock.get_time();
+      last_refresh_time_ = clock_.get_time();
     }
     if (is_examined() && !needs_damage_listing() && stale_segments_.empty() && unlisted_servers_.empty()) {
-      co_await clock.wait_for_notification(work_available_, get_refresh_time());
+      co_await clock_.wait_for_notification(work_available_, get_refresh_time());
       continue;
     }
     const Status status = co_await run_step();
     scheduler_changed_.notify_all();
     if (!status.is_ok()) {
       log_debug("the scan of shard_id={} will be retried: {}", shard_id_, status.get_error().message);
-      co_await clock.sleep_for(context_.view.get_failure_timeout() / 2);
+      co_await clock_.sleep_for(view_.get_failure_timeout() / 2);
     }
   }
 }
@@ -139,7 +139,7 @@ Task<Status> ShardScanner::refresh_segments() {
   CO_ASSIGN_OR_RETURN(const auto lookup, co_await queries_.get_segments(segment_ids));
   for (const SegmentId segment_id : segment_ids) {
     if (const pb::Segment* segment = lookup.find_segment(segment_id)) {
-      scheduler_.update_segment(*segment, context_.runtime.clock.get_time());
+      scheduler_.update_segment(*segment, clock_.get_time());
     } else {
       scheduler_.remove_segment(segment_id);
     }
@@ -148,7 +148,7 @@ Task<Status> ShardScanner::refresh_segments() {
 }
 
 void ShardScanner::update_scheduler(const google::protobuf::RepeatedPtrField<pb::Segment>& segments) {
-  const TimePoint now = context_.runtime.clock.get_time();
+  const TimePoint now = clock_.get_time();
   for (const pb::Segment& segment : segments) scheduler_.update_segment(segment, now);
   scheduler_changed_.notify_all();
 }

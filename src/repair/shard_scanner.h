@@ -3,8 +3,10 @@
 #include <optional>
 #include <set>
 
+#include "io/clock.h"
 #include "repair/repair_scheduler.h"
 #include "repair/segment_queries.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -13,7 +15,7 @@ namespace paldera {
 class ShardScanner {
  public:
   // `scheduler_changed` is notified after every update of `scheduler`.
-  ShardScanner(ServerContext context, ShardRouter& router, ShardId shard_id, RepairScheduler& scheduler,
+  ShardScanner(Clock& clock, ClusterView& view, ShardRouter& router, ShardId shard_id, RepairScheduler& scheduler,
                Condition& scheduler_changed);
 
   Task<void> run_loop();
@@ -36,7 +38,8 @@ class ShardScanner {
   Task<Status> refresh_segments();
   void update_scheduler(const google::protobuf::RepeatedPtrField<pb::Segment>& segments);
 
-  ServerContext context_;
+  Clock& clock_;
+  ClusterView& view_;
   SegmentQueries queries_;
   ShardId shard_id_;
   RepairScheduler& scheduler_;

@@ -15,8 +15,8 @@ constexpr int kLateFactor = 4;
 }  // namespace
 
 Task<Result<BufferList>> SourceReader::read_cells(std::uint64_t offset, std::uint64_t length) {
-  Clock& clock = context_.runtime.clock;
-  const std::size_t data_count = context_.view.get_settings().data_chunk_count();
+  Clock& clock = runtime_.clock;
+  const std::size_t data_count = view_.get_settings().data_chunk_count();
   const std::vector<std::uint32_t> indexes = options_.source_indexes;
   const TimePoint start_time = clock.get_time();
   SliceRead slice{.offset = offset, .length = length, .cells = BufferList(segment_.chunks_size())};
@@ -34,8 +34,7 @@ Task<Result<BufferList>> SourceReader::read_cells(std::uint64_t offset, std::uin
       co_return add_context(slice.last_error, fmt::format("too few readable chunks at offset={}", offset));
     }
     if (late_count == 0 && late_time == kNoDeadline && 2 * slice.cell_count >= data_count) {
-      late_time =
-          start_time + kLateFactor * std::max(clock.get_time() - start_time, context_.view.get_failure_timeout());
+      late_time = start_time + kLateFactor * std::max(clock.get_time() - start_time, view_.get_failure_timeout());
     }
     co_await clock.wait_for_notification(slice.progress, late_time);
     if (clock.get_time() >= late_time) {
@@ -78,12 +77,11 @@ Task<Result<Buffer>> SourceReader::read_cell(std::uint32_t index, std::uint64_t 
   request.set_length(length);
   request.set_io_class(pb::IO_CLASS_REPAIR);
   request.set_margin(options_.margin);
-  auto call =
-      context_.rpc_client.call_with_payload<pb::ReadChunk>(server_id, request, {options_.deadline, Lane::kBulk});
-  CO_ASSIGN_OR_RETURN(auto reply, co_await run_until_server_down(context_.view, server_id, std::move(call)));
+  auto call = rpc_client_.call_with_payload<pb::ReadChunk>(server_id, request, {options_.deadline, Lane::kBulk});
+  CO_ASSIGN_OR_RETURN(auto reply, co_await run_until_server_down(view_, server_id, std::move(call)));
   auto compute = [payload = reply.payload] { return compute_checksum(payload); };
   const Checksum checksum =
-      co_await context_.runtime.io_loops.run_function(describe_io_work(reply.payload), std::move(compute));
+      co_await runtime_.io_loops.run_function(describe_io_work(reply.payload), std::move(compute));
   if (reply.payload.size() != length || checksum != reply.message.checksum()) {
     co_return make_error(ErrorCode::kChecksumMismatch, "the reply of server_id={} for offset={} length={} is corrupt",
                          server_id, offset, length);

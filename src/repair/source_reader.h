@@ -3,9 +3,11 @@
 #include <set>
 #include <vector>
 
+#include "io/runtime.h"
 #include "proto/segments.pb.h"
+#include "rpc/rpc_client.h"
+#include "topology/cluster_view.h"
 #include "topology/server_calls.h"
-#include "topology/server_context.h"
 
 namespace paldera {
 
@@ -20,9 +22,14 @@ class SourceReader {
   };
 
   // The indexes of the sources that fail are added to `failed_indexes`.
-  SourceReader(ServerContext context, const pb::Segment& segment, Options options,
+  SourceReader(Runtime runtime, ClusterView& view, RpcClient& rpc_client, const pb::Segment& segment, Options options,
                std::set<std::uint32_t>& failed_indexes)
-      : context_(context), segment_(segment), options_(std::move(options)), failed_indexes_(failed_indexes) {}
+      : runtime_(runtime),
+        view_(view),
+        rpc_client_(rpc_client),
+        segment_(segment),
+        options_(std::move(options)),
+        failed_indexes_(failed_indexes) {}
 
   // Returns k+m cells, of which at least k are present and verified. kChecksumMismatch if there are too few
   // and at least one source failed for that reason.
@@ -46,7 +53,9 @@ class SourceReader {
   Task<void> read_into_slice(SliceRead& slice, std::uint32_t index);
   void demote_source(std::uint32_t index);
 
-  ServerContext context_;
+  Runtime runtime_;
+  ClusterView& view_;
+  RpcClient& rpc_client_;
   const pb::Segment& segment_;
   Options options_;
   std::set<std::uint32_t>& failed_indexes_;

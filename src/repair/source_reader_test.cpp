@@ -21,11 +21,12 @@ class SourceReading : public testing::Test {
     for (std::uint32_t id = 1; id <= 6; ++id) {
       segment_.add_chunks()->set_server_id(id);
       servers_.push_back(std::make_unique<ServerFixture>(world_, etcd_, make_test_cluster_map(6), ServerId{id}));
-      servers_.back()->get_context().rpc_server.register_method<pb::ReadChunk>(
+      servers_.back()->get_rpc_server().register_method<pb::ReadChunk>(
           Access::kServer,
           [this](CallContext& call, const pb::ReadChunk::Request& request) { return serve_read(call, request); });
     }
-    reader_ = std::make_unique<SourceReader>(servers_.back()->get_context(), segment_,
+    ServerFixture& server = *servers_.back();
+    reader_ = std::make_unique<SourceReader>(server.get_runtime(), server.get_view(), server.get_rpc_client(), segment_,
                                              SourceReader::Options{{0, 1, 2, 3, 4}, 1, kNoDeadline}, failed_indexes_);
   }
 

@@ -40,24 +40,24 @@ std::optional<RecordedCell> find_recorded_cell(const pb::Layout& layout, const p
   return std::nullopt;
 }
 
-Task<Status> check_reported_cell(ServerContext context, ChunkStore& chunk_store, ShardRouter& router,
-                                 const CallContext& call, pb::ReportWrongCell::Request report) {
+Task<Status> check_reported_cell(ServerId server_id, ClusterView& view, KeyRing& key_ring, RpcClient& rpc_client,
+                                 ChunkStore& chunk_store, ShardRouter& router, const CallContext& call,
+                                 pb::ReportWrongCell::Request report) {
   if (report.has_confirmed_chunk_id() && call.principal->is_server()) {
     co_return co_await chunk_store.mark_chunk_damaged(from_proto(report.confirmed_chunk_id()));
   }
   pb::GetLayout::Request query;
-  query.set_shard_id(to_integer(get_dataset_shard(context.view.get_settings(), report.dataset_path())));
+  query.set_shard_id(to_integer(get_dataset_shard(view.get_settings(), report.dataset_path())));
   query.set_dataset_path(report.dataset_path());
   query.set_file_id(report.file_id());
   query.set_offset(report.file_offset());
   CO_ASSIGN_OR_RETURN(const auto page, co_await router.call_leader<pb::GetLayout>(query, call.deadline));
-  const std::optional<RecordedCell> cell = find_recorded_cell(page.layout(), report, context.server_id);
+  const std::optional<RecordedCell> cell = find_recorded_cell(page.layout(), report, server_id);
   if (!cell) co_return Status{};
-  CO_RETURN_IF_ERROR(context.key_ring.check_capability(report.capability(), *call.principal,
-                                                       cell->read.chunk_id().segment_id(), cell->read.offset(),
-                                                       cell->read.length(), false));
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await context.rpc_client.call_with_payload<pb::ReadChunk>(
-                                            context.server_id, cell->read, {call.deadline, Lane::kBulk}));
+  CO_RETURN_IF_ERROR(key_ring.check_capability(report.capability(), *call.principal, cell->read.chunk_id().segment_id(),
+                                               cell->read.offset(), cell->read.length(), false));
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await rpc_client.call_with_payload<pb::ReadChunk>(
+                                            server_id, cell->read, {call.deadline, Lane::kBulk}));
   if (compute_checksum(reply.payload) == cell->checksum) co_return Status{};
   const ChunkId chunk_id = from_proto(cell->read.chunk_id());
   log_warning("chunk {} contradicts the record of file_id={} at offset={}", chunk_id, report.file_id(),
@@ -67,13 +67,15 @@ Task<Status> check_reported_cell(ServerContext context, ChunkStore& chunk_store,
 
 }  // namespace
 
-void register_wrong_cell_method(ServerContext context, ChunkStore& chunk_store, ShardRouter& router) {
-  context.rpc_server.register_method<pb::ReportWrongCell>(
+void register_wrong_cell_method(ServerId server_id, ClusterView& view, KeyRing& key_ring, RpcServer& rpc_server,
+                                RpcClient& rpc_client, ChunkStore& chunk_store, ShardRouter& router) {
+  rpc_server.register_method<pb::ReportWrongCell>(
       Access::kAnyKey,
-      [context, &chunk_store, &router](
+      [server_id, &view, &key_ring, &rpc_client, &chunk_store, &router](
           CallContext& call, pb::ReportWrongCell::Request report) -> Task<Result<pb::ReportWrongCell::Response>> {
         // The outcome would tell a key whether a file exists in a dataset that it may not read.
-        const Status status = co_await check_reported_cell(context, chunk_store, router, call, std::move(report));
+        const Status status = co_await check_reported_cell(server_id, view, key_ring, rpc_client, chunk_store, router,
+                                                           call, std::move(report));
         if (!status.is_ok()) log_debug("cannot check a reported cell: {}", status.get_error().message);
         co_return pb::ReportWrongCell::Response();
       });

@@ -31,14 +31,14 @@ Task<Status> check_without_primary(Client& client, pb::Dataset dataset) {
   co_return co_await visit_deleted_files(client, path, [&](pb::DeletedFile) -> Task<Status> { co_return error; });
 }
 
-Task<Result<Response>> check_copy(ServerContext context, SiteClients& clients, Request request, Deadline deadline) {
-  Clock& clock = context.runtime.clock;
+Task<Result<Response>> check_copy(Clock& clock, ClusterView& view, SiteClients& clients, Request request,
+                                  Deadline deadline) {
   const std::string& path = request.dataset_path();
   CO_ASSIGN_OR_RETURN(Client* const client, co_await clients.get_local_client());
-  const bool is_replica = context.view.get_map().role() == pb::SITE_ROLE_REPLICA;
+  const bool is_replica = view.get_map().role() == pb::SITE_ROLE_REPLICA;
   Result<pb::Dataset> primary_dataset = Error{ErrorCode::kPrimaryUnreachable, "the primary was not asked"};
   if (is_replica && !request.skips_primary()) {
-    const Duration timeout = kTimeoutInFailureTimeouts * context.view.get_failure_timeout();
+    const Duration timeout = kTimeoutInFailureTimeouts * view.get_failure_timeout();
     primary_dataset =
         co_await run_with_deadline(clock, clock.get_deadline(timeout), read_primary_dataset(clients, path));
   }
@@ -72,15 +72,15 @@ Task<Result<Response>> check_copy(ServerContext context, SiteClients& clients, R
 
 }  // namespace
 
-void register_copy_check_method(ServerContext context, SiteClients& clients) {
-  context.rpc_server.register_method<pb::CheckDatasetCopy>(
-      Access::kAnyKey, [context, &clients](CallContext& call, Request request) -> Task<Result<Response>> {
+void register_copy_check_method(Clock& clock, ClusterView& view, RpcServer& rpc_server, SiteClients& clients) {
+  rpc_server.register_method<pb::CheckDatasetCopy>(
+      Access::kAnyKey, [&clock, &view, &clients](CallContext& call, Request request) -> Task<Result<Response>> {
         const std::string& path = request.dataset_path();
         CO_RETURN_IF_ERROR(validate_path(path));
         if (!call.principal->has_grant_within(path)) {
           CO_RETURN_IF_ERROR(call.principal->check_permission(pb::PERMISSION_READ, path));
         }
-        co_return co_await check_copy(context, clients, std::move(request), call.deadline);
+        co_return co_await check_copy(clock, view, clients, std::move(request), call.deadline);
       });
 }
 

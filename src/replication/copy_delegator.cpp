@@ -13,22 +13,26 @@ constexpr Duration kFailedServerDelay = 10s;
 
 }  // namespace
 
-CopyDelegator::CopyDelegator(ServerContext context, std::string dataset_path, WorkerLoads& loads)
-    : context_(context),
+CopyDelegator::CopyDelegator(Clock& clock, ServerId server_id, ClusterView& view, RpcClient& rpc_client,
+                             std::string dataset_path, WorkerLoads& loads)
+    : clock_(clock),
+      server_id_(server_id),
+      view_(view),
+      rpc_client_(rpc_client),
       dataset_path_(std::move(dataset_path)),
       loads_(loads),
       first_server_index_(compute_checksum(as_byte_span(dataset_path_)) >> 32) {}
 
 std::optional<ServerId> CopyDelegator::choose_server() {
   if (!loads_.is_busy()) return std::nullopt;
-  const auto& servers = context_.view.get_map().servers();
-  const TimePoint now = context_.runtime.clock.get_time();
+  const auto& servers = view_.get_map().servers();
+  const TimePoint now = clock_.get_time();
   std::erase_if(retry_times_, [now](const auto& entry) { return entry.second <= now; });
   std::vector<ServerId> candidate_ids;
   for (int count = 0; count < servers.size(); ++count) {
     const pb::ServerInfo& server = servers[static_cast<int>((first_server_index_ + count) % servers.size())];
     const ServerId server_id{server.server_id()};
-    if (server_id == context_.server_id || server.state() == pb::SERVER_STATE_DOWN) continue;
+    if (server_id == server_id_ || server.state() == pb::SERVER_STATE_DOWN) continue;
     if (!retry_times_.contains(server_id)) candidate_ids.push_back(server_id);
   }
   return loads_.choose_server(candidate_ids);
@@ -72,19 +76,17 @@ void CopyDelegator::add_layout(Batch& batch, const SourceFile& file, pb::Layout&
 // A draft whose response is lost expires with its lease.
 Task<void> CopyDelegator::send_batch(std::shared_ptr<Batch> batch) {
   if (unsent_batch_ == batch) unsent_batch_.reset();
-  Clock& clock = context_.runtime.clock;
   batch->request.set_dataset_path(dataset_path_);
   batch->request.set_accepts_extents(has_format_2());
-  Result<pb::CopyFiles::Response> response =
-      co_await run_until_server_down(context_.view, batch->server_id,
-                                     context_.rpc_client.call_method<pb::CopyFiles>(batch->server_id, batch->request,
-                                                                                    clock.get_deadline(kCopyTimeout)));
+  Result<pb::CopyFiles::Response> response = co_await run_until_server_down(
+      view_, batch->server_id,
+      rpc_client_.call_method<pb::CopyFiles>(batch->server_id, batch->request, clock_.get_deadline(kCopyTimeout)));
   batch->loads.clear();
   batch->memory.clear();
   for (int index = 0; index < batch->request.files_size(); ++index) {
     const bool is_copied = response.is_ok() && index < response->outcomes_size() &&
                            (response->outcomes(index).draft_id() != 0 || !response->outcomes(index).extents().empty());
-    if (!is_copied) retry_times_[batch->server_id] = clock.get_deadline(kFailedServerDelay);
+    if (!is_copied) retry_times_[batch->server_id] = clock_.get_deadline(kFailedServerDelay);
     batch->completions[index](is_copied ? response->mutable_outcomes(index) : nullptr);
   }
 }

@@ -5,9 +5,11 @@
 #include <set>
 
 #include "base/semaphore.h"
+#include "io/clock.h"
 #include "replication/source_file.h"
 #include "replication/worker_loads.h"
-#include "topology/server_context.h"
+#include "rpc/rpc_client.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -19,10 +21,11 @@ class CopyDelegator {
   // Gets null if the range was not copied.
   using Completion = std::function<void(pb::CopyFiles::Outcome*)>;
 
-  CopyDelegator(ServerContext context, std::string dataset_path, WorkerLoads& loads);
+  CopyDelegator(Clock& clock, ServerId server_id, ClusterView& view, RpcClient& rpc_client, std::string dataset_path,
+                WorkerLoads& loads);
 
   // Whether every server of this site can copy and publish parts of files, and rows without a draft.
-  bool has_format_2() const { return context_.view.get_format_version() >= 2; }
+  bool has_format_2() const { return view_.get_format_version() >= 2; }
   // Returns false if this server should copy the range itself. Otherwise it takes `memory`, and `on_completion` is
   // called later.
   bool add_range(const SourceFile& file, std::uint64_t offset, std::uint64_t size, Semaphore::Permit& memory,
@@ -43,7 +46,10 @@ class CopyDelegator {
   void add_layout(Batch& batch, const SourceFile& file, pb::Layout& layout) const;
   Task<void> send_batch(std::shared_ptr<Batch> batch);
 
-  ServerContext context_;
+  Clock& clock_;
+  ServerId server_id_;
+  ClusterView& view_;
+  RpcClient& rpc_client_;
   std::string dataset_path_;
   WorkerLoads& loads_;
   std::uint64_t first_server_index_;

@@ -87,9 +87,9 @@ class BatchCopy {
 
 }  // namespace
 
-CopyWorker::CopyWorker(ServerContext context, SiteClients& clients) : clients_(clients) {
-  context.rpc_server.register_method<pb::CopyFiles>(
-      Access::kServer, [this, &clock = context.runtime.clock](CallContext& call, pb::CopyFiles::Request request) {
+CopyWorker::CopyWorker(Clock& clock, RpcServer& rpc_server, SiteClients& clients) : clients_(clients) {
+  rpc_server.register_method<pb::CopyFiles>(
+      Access::kServer, [this, &clock = clock](CallContext& call, pb::CopyFiles::Request request) {
         return run_with_deadline(clock, call.deadline, copy_files(std::move(request)));
       });
 }

@@ -32,7 +32,7 @@ FileCopier::FileCopier(ReplicationResources resources, std::string dataset_path)
       dataset_path_(std::move(dataset_path)),
       scheduler_(resources.local_client.get_runtime().clock, resources.local_client.get_runtime().random,
                  resources.limits, make_scheduler_options(resources, dataset_path_)),
-      delegator_(resources.server, dataset_path_, loads_) {}
+      delegator_(resources.clock, resources.server_id, resources.view, resources.rpc_client, dataset_path_, loads_) {}
 
 void FileCopier::add_copy(const pb::Event& event, pb::Layout layout, std::shared_ptr<const SegmentLocations> segments,
                           Completion on_completion) {

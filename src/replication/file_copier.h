@@ -12,7 +12,10 @@ namespace paldera {
 
 // What the dataset replicators of one server share.
 struct ReplicationResources {
-  ServerContext server;
+  Clock& clock;
+  ServerId server_id;
+  ClusterView& view;
+  RpcClient& rpc_client;
   Client& local_client;
   Client& peer_client;
   TransferLimits& limits;

@@ -20,9 +20,9 @@ constexpr int kMaxReportedFailures = 100;
 
 }  // namespace
 
-LinkShares::LinkShares(ServerContext context, ShardRouter& router)
-    : context_(context), clock_(context.runtime.clock), router_(router) {
-  tasks_.spawn_task(report_to_board());
+LinkShares::LinkShares(Clock& clock, ServerId server_id, ClusterView& view, ShardRouter& router)
+    : server_id_(server_id), view_(view), clock_(clock), router_(router) {
+  tasks_.spawn_task(report_replication());
 }
 
 double LinkShares::claim_allowance_bytes(const std::string& dataset_path) {
@@ -31,11 +31,11 @@ double LinkShares::claim_allowance_bytes(const std::string& dataset_path) {
     own_weight_ += weight;
     became_active_.notify_all();
   }
-  return kSiteAllowanceBytes * weight / (std::max(own_weight_, weight) + board_.other_weight());
+  return kSiteAllowanceBytes * weight / (std::max(own_weight_, weight) + status_service_.other_weight());
 }
 
 void LinkShares::record_read(std::string_view dataset_path) {
-  if (context_.view.get_map().role() != pb::SITE_ROLE_REPLICA) return;
+  if (view_.get_map().role() != pb::SITE_ROLE_REPLICA) return;
   if (const auto found = read_times_.find(dataset_path); found != read_times_.end()) {
     found->second = clock_.get_time();
   } else if (read_times_.size() < kMaxReadDatasets) {
@@ -62,7 +62,7 @@ std::optional<ErrorCode> LinkShares::find_failure_code(const std::string& datase
 }
 
 double LinkShares::get_weight(const std::string& dataset_path) const {
-  const auto& paths = board_.priority().paths();
+  const auto& paths = status_service_.priority().paths();
   if (std::any_of(paths.begin(), paths.end(),
                   [&](const std::string& path) { return is_path_within(dataset_path, path); })) {
     return kOperatorWeight;
@@ -79,13 +79,13 @@ void LinkShares::forget_old_entries() {
   for (const auto& [dataset_path, claim_time] : claim_times_) own_weight_ += get_weight(dataset_path);
 }
 
-Task<void> LinkShares::report_to_board() {
+Task<void> LinkShares::report_replication() {
   while (true) {
     if (claim_times_.empty() && failures_.empty()) co_await became_active_.wait();
     forget_old_entries();
     pb::ReportReplication::Request request;
-    request.set_shard_id(to_integer(kBoardShardId));
-    request.set_server_id(to_integer(context_.server_id));
+    request.set_shard_id(to_integer(kReplicationStatusShardId));
+    request.set_server_id(to_integer(server_id_));
     request.set_weight(own_weight_);
     for (auto& [dataset_path, failure] : failures_) {
       failure.dataset.set_seconds(to_seconds(clock_.get_time() - failure.first_time));
@@ -93,7 +93,7 @@ Task<void> LinkShares::report_to_board() {
     }
     // Without a reply the last shares hold.
     auto response = co_await router_.call_leader<pb::ReportReplication>(request, clock_.get_deadline(kReportTimeout));
-    if (response.is_ok()) board_ = *std::move(response);
+    if (response.is_ok()) status_service_ = *std::move(response);
     co_await clock_.sleep_for(kReportInterval);
   }
 }

@@ -4,22 +4,23 @@
 #include <optional>
 #include <string>
 
+#include "io/clock.h"
 #include "proto/replication.pb.h"
 #include "shardlog/shard_router.h"
-#include "topology/server_context.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
-// The replication board lives at the leader of this shard.
-inline constexpr ShardId kBoardShardId{0};
+// ReplicationStatusService runs at the leader of this shard.
+inline constexpr ShardId kReplicationStatusShardId{0};
 // The bytes that all datasets together keep queued beyond the target delay of their TransferWindows.
 inline constexpr double kSiteAllowanceBytes = 12 * kMiB;
 
 // One server's part in sharing the WAN links between datasets. It weighs the datasets that it replicates, exchanges the
-// sum with the replication board, and divides a site-wide allowance of queued bytes by weight.
+// sum with ReplicationStatusService, and divides a site-wide allowance of queued bytes by weight.
 class LinkShares {
  public:
-  LinkShares(ServerContext context, ShardRouter& router);
+  LinkShares(Clock& clock, ServerId server_id, ClusterView& view, ShardRouter& router);
 
   // Call it whenever the dataset has bytes to transfer.
   double claim_allowance_bytes(const std::string& dataset_path);
@@ -40,18 +41,19 @@ class LinkShares {
     TimePoint last_time;
   };
 
-  Task<void> report_to_board();
+  Task<void> report_replication();
   void forget_old_entries();
   double get_weight(const std::string& dataset_path) const;
 
-  ServerContext context_;
+  ServerId server_id_;
+  ClusterView& view_;
   Clock& clock_;
   ShardRouter& router_;
   std::map<std::string, TimePoint> claim_times_;
   std::map<std::string, TimePoint, std::less<>> read_times_;
   std::map<std::string, Failure> failures_;
   double own_weight_ = 0;
-  pb::ReportReplication::Response board_;
+  pb::ReportReplication::Response status_service_;
   Condition became_active_;
   TaskGroup tasks_;
 };

@@ -15,16 +15,16 @@ constexpr int kTimeoutInFailureTimeouts = 6;
 
 }  // namespace
 
-MissResolver::MissResolver(ServerContext context, SiteClients& clients) : context_(context), clients_(clients) {
-  context.rpc_server.register_method<pb::ResolveAtPrimary>(
+MissResolver::MissResolver(Clock& clock, ClusterView& view, RpcServer& rpc_server, SiteClients& clients)
+    : clock_(clock), view_(view), clients_(clients) {
+  rpc_server.register_method<pb::ResolveAtPrimary>(
       Access::kAnyKey,
       [this](CallContext& call, pb::ResolveAtPrimary::Request request) -> Task<Result<pb::ResolveAtPrimary::Response>> {
         CO_RETURN_IF_ERROR(validate_path(request.path()));
         if (!call.principal->has_grant_within(request.path())) {
           CO_RETURN_IF_ERROR(call.principal->check_permission(pb::PERMISSION_READ, request.path()));
         }
-        if (context_.view.get_map().role() != pb::SITE_ROLE_REPLICA)
-          co_return co_await explain_after_loss(request.path());
+        if (view_.get_map().role() != pb::SITE_ROLE_REPLICA) co_return co_await explain_after_loss(request.path());
         const std::string& path = request.path();
         if (co_await is_name_excluded(path)) co_return make_error(ErrorCode::kNotFound, "'{}' does not exist", path);
         pb::ResolveAtPrimary::Response response;
@@ -33,16 +33,15 @@ MissResolver::MissResolver(ServerContext context, SiteClients& clients) : contex
             co_await ask_primary(look_up_at_primary(path), fmt::format("{} is not at this site, but may exist", path)));
         co_return response;
       });
-  context.rpc_server.register_method<pb::GetPendingEventsAtPrimary>(
-      Access::kAnyKey, std::bind_front(&MissResolver::serve_pending_events, this));
+  rpc_server.register_method<pb::GetPendingEventsAtPrimary>(Access::kAnyKey,
+                                                            std::bind_front(&MissResolver::serve_pending_events, this));
 }
 
 // Only the primary's own "not found" is passed on.
 template <typename T>
 Task<Result<T>> MissResolver::ask_primary(Task<Result<T>> call, std::string unknown_fact) {
-  Clock& clock = context_.runtime.clock;
-  const Duration timeout = kTimeoutInFailureTimeouts * context_.view.get_failure_timeout();
-  Result<T> answer = co_await run_with_deadline(clock, clock.get_deadline(timeout), std::move(call));
+  const Duration timeout = kTimeoutInFailureTimeouts * view_.get_failure_timeout();
+  Result<T> answer = co_await run_with_deadline(clock_, clock_.get_deadline(timeout), std::move(call));
   if (answer.is_ok() || answer.has_error(ErrorCode::kNotFound) || answer.has_error(ErrorCode::kNotDirectory) ||
       answer.has_error(ErrorCode::kPrimaryUnreachable))
     co_return answer;
@@ -54,13 +53,13 @@ Task<Result<T>> MissResolver::ask_primary(Task<Result<T>> call, std::string unkn
 Task<bool> MissResolver::is_name_excluded(std::string path) {
   const Result<Client*> client = co_await clients_.get_local_client();
   if (!client.is_ok()) co_return false;
-  const pb::SiteSettings& settings = context_.view.get_settings();
+  const pb::SiteSettings& settings = view_.get_settings();
   pb::LookUp::Request request;
   request.set_shard_id(to_integer(get_dataset_shard(settings, get_entry_dataset(settings, path))));
   request.set_path(std::move(path));
   request.set_checks_seal(true);
   const auto response = co_await (*client)->get_router().call_leader<pb::LookUp>(
-      request, context_.runtime.clock.get_deadline(kTimeoutInFailureTimeouts * context_.view.get_failure_timeout()));
+      request, clock_.get_deadline(kTimeoutInFailureTimeouts * view_.get_failure_timeout()));
   co_return response.is_ok() && response->is_excluded();
 }
 
@@ -68,7 +67,7 @@ Task<Result<pb::GetPendingEventsAtPrimary::Response>> MissResolver::serve_pendin
     CallContext& call, pb::GetPendingEventsAtPrimary::Request request) {
   const std::vector<std::string> paths(request.paths().begin(), request.paths().end());
   CO_RETURN_IF_ERROR(metadata::check_pending_event_paths(*call.principal, request.paths()));
-  if (context_.view.get_map().role() != pb::SITE_ROLE_REPLICA) {
+  if (view_.get_map().role() != pb::SITE_ROLE_REPLICA) {
     co_return Error{ErrorCode::kPrimaryUnreachable, "this site is not a replica and has no primary site"};
   }
   CO_ASSIGN_OR_RETURN(
@@ -105,7 +104,7 @@ Task<Result<pb::Entry>> MissResolver::look_up_at_primary(std::string path) {
 Task<Error> MissResolver::explain_after_loss(std::string path) {
   const Result<Client*> client = co_await clients_.get_local_client();
   if (!client.is_ok()) co_return client.get_error();
-  std::string dataset_path(get_entry_dataset(context_.view.get_settings(), path));
+  std::string dataset_path(get_entry_dataset(view_.get_settings(), path));
   Result<pb::Dataset> dataset = co_await read_local_dataset(**client, dataset_path);
   while ((dataset.has_error(ErrorCode::kNotFound) || dataset.has_error(ErrorCode::kNotDirectory)) &&
          dataset_path != "/") {

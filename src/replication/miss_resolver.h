@@ -1,7 +1,10 @@
 #pragma once
 
+#include "io/clock.h"
 #include "proto/remote_safety.pb.h"
 #include "replication/site_clients.h"
+#include "rpc/rpc_server.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -9,7 +12,7 @@ namespace paldera {
 // GetPendingEventsAtPrimary: what it lacks below a directory that it has.
 class MissResolver {
  public:
-  MissResolver(ServerContext context, SiteClients& clients);
+  MissResolver(Clock& clock, ClusterView& view, RpcServer& rpc_server, SiteClients& clients);
 
  private:
   // kPrimaryUnreachable, with a message that begins with `unknown_fact`, unless the primary answers `call` in time.
@@ -22,7 +25,8 @@ class MissResolver {
   Task<Result<pb::Entry>> look_up_at_primary(std::string path);
   Task<Error> explain_after_loss(std::string path);
 
-  ServerContext context_;
+  Clock& clock_;
+  ClusterView& view_;
   SiteClients& clients_;
 };
 

@@ -16,26 +16,31 @@ constexpr std::size_t kMaxAlertCount = 100;
 
 }  // namespace
 
-PeerSiteService::PeerSiteService(ServerContext context, ShardRouter& router, ManagerService& manager_service,
+PeerSiteService::PeerSiteService(Runtime runtime, ServerId server_id, ClusterView& view, KeyRing& key_ring,
+                                 RpcServer& rpc_server, ShardRouter& router, ManagerService& manager_service,
                                  MapBarrier map_barrier)
-    : context_(context), router_(router), manager_service_(manager_service), clients_(context) {
-  register_site_loss_methods(context, manager_service, std::move(map_barrier));
+    : runtime_(runtime),
+      view_(view),
+      router_(router),
+      manager_service_(manager_service),
+      clients_(runtime, server_id, view, key_ring) {
+  register_site_loss_methods(runtime.clock, view, rpc_server, manager_service, std::move(map_barrier));
   manager_service.set_peer_revocation([this](pb::AccessKey key, Deadline deadline) {
-    return run_with_deadline(context_.runtime.clock, deadline, revoke_key_at_peer(std::move(key)));
+    return run_with_deadline(runtime_.clock, deadline, revoke_key_at_peer(std::move(key)));
   });
   manager_service.add_manager_task([this](ActiveManager& /*manager*/) {
-    return run_in_role(context_.view, pb::SITE_ROLE_REPLICA, [this] { return replicate_keys(); });
+    return run_in_role(view_, pb::SITE_ROLE_REPLICA, [this] { return replicate_keys(); });
   });
   manager_service.add_manager_task([this](ActiveManager& /*manager*/) {
-    return run_in_role(context_.view, pb::SITE_ROLE_PROMOTED,
-                       [this] { return fence_former_primary(context_.runtime.clock, clients_); });
+    return run_in_role(view_, pb::SITE_ROLE_PROMOTED,
+                       [this] { return fence_former_primary(runtime_.clock, clients_); });
   });
   manager_service.add_manager_task(std::bind_front(&PeerSiteService::report_held_back_datasets, this));
 }
 
 Task<void> PeerSiteService::report_held_back_datasets(ActiveManager& manager) {
   const auto alerts = std::make_shared<std::vector<pb::HeldBackDataset>>();
-  manager.add_status_source([alerts, &manager, &view = context_.view](pb::SiteStatus& status) {
+  manager.add_status_source([alerts, &manager, &view = view_](pb::SiteStatus& status) {
     status.mutable_held_back_datasets()->Add(alerts->begin(), alerts->end());
     if (!metadata::enforces_history_marks(view.get_map().role())) return;
     for (const auto& [shard_id, summary] : manager.get_shard_summaries()) {
@@ -43,19 +48,20 @@ Task<void> PeerSiteService::report_held_back_datasets(ActiveManager& manager) {
     }
   });
   while (true) {
-    co_await context_.runtime.clock.sleep_for(kAlertInterval);
-    const Result<pb::GetReplicationStatus::Response> board = co_await read_board(manager);
-    if (!board.is_ok()) continue;
+    co_await runtime_.clock.sleep_for(kAlertInterval);
+    const Result<pb::GetReplicationStatus::Response> replication = co_await read_replication_status(manager);
+    if (!replication.is_ok()) continue;
     alerts->clear();
-    for (const pb::HeldBackDataset& dataset : board->held_back_datasets()) {
+    for (const pb::HeldBackDataset& dataset : replication->held_back_datasets()) {
       if (dataset.seconds() >= kMinAlertSeconds && alerts->size() < kMaxAlertCount) alerts->push_back(dataset);
     }
   }
 }
 
 // The response is empty if nothing can be held back.
-Task<Result<pb::GetReplicationStatus::Response>> PeerSiteService::read_board(const ActiveManager& manager) {
-  const pb::SiteRole role = context_.view.get_map().role();
+Task<Result<pb::GetReplicationStatus::Response>> PeerSiteService::read_replication_status(
+    const ActiveManager& manager) {
+  const pb::SiteRole role = view_.get_map().role();
   ShardRouter* router = &router_;
   if (role == pb::SITE_ROLE_PRIMARY && std::ranges::any_of(manager.get_shard_summaries(), [](const auto& entry) {
         return entry.second.backlog_event_count() > 0;
@@ -66,13 +72,13 @@ Task<Result<pb::GetReplicationStatus::Response>> PeerSiteService::read_board(con
     co_return pb::GetReplicationStatus::Response{};
   }
   pb::GetReplicationStatus::Request request;
-  request.set_shard_id(to_integer(kBoardShardId));
+  request.set_shard_id(to_integer(kReplicationStatusShardId));
   co_return co_await router->call_leader<pb::GetReplicationStatus>(request,
-                                                                   context_.runtime.clock.get_deadline(kAlertInterval));
+                                                                   runtime_.clock.get_deadline(kAlertInterval));
 }
 
 Task<void> PeerSiteService::replicate_keys() {
-  Clock& clock = context_.runtime.clock;
+  Clock& clock = runtime_.clock;
   bool has_failed = false;
   while (true) {
     const Status status = co_await run_with_deadline(clock, clock.get_deadline(kKeyCopyTimeout), copy_keys());
@@ -85,7 +91,7 @@ Task<void> PeerSiteService::replicate_keys() {
 }
 
 Task<Status> PeerSiteService::revoke_key_at_peer(pb::AccessKey key) {
-  const pb::SiteRole role = context_.view.get_map().role();
+  const pb::SiteRole role = view_.get_map().role();
   if (role == pb::SITE_ROLE_STANDALONE || role == pb::SITE_ROLE_PROMOTED) co_return Status{};
   pb::RevokeKey::Request request;
   request.set_access_key(key.access_key());
@@ -98,7 +104,7 @@ Task<Status> PeerSiteService::copy_keys() {
   CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
   CO_ASSIGN_OR_RETURN(const pb::ListKeys::Response response, co_await peer_client->call_site<pb::ListKeys>({}));
   co_return co_await manager_service_.merge_keys({response.keys().begin(), response.keys().end()},
-                                                 context_.runtime.clock.get_deadline(kKeyCopyTimeout));
+                                                 runtime_.clock.get_deadline(kKeyCopyTimeout));
 }
 
 }  // namespace paldera

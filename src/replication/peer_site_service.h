@@ -1,6 +1,10 @@
 #pragma once
 
+#include "io/runtime.h"
 #include "replication/site_loss.h"
+#include "rpc/rpc_server.h"
+#include "security/key_ring.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -9,16 +13,18 @@ namespace paldera {
 class PeerSiteService {
  public:
   // Adds manager tasks, so it must be constructed before that service starts.
-  PeerSiteService(ServerContext context, ShardRouter& router, ManagerService& manager_service, MapBarrier map_barrier);
+  PeerSiteService(Runtime runtime, ServerId server_id, ClusterView& view, KeyRing& key_ring, RpcServer& rpc_server,
+                  ShardRouter& router, ManagerService& manager_service, MapBarrier map_barrier);
 
  private:
   Task<void> report_held_back_datasets(ActiveManager& manager);
-  Task<Result<pb::GetReplicationStatus::Response>> read_board(const ActiveManager& manager);
+  Task<Result<pb::GetReplicationStatus::Response>> read_replication_status(const ActiveManager& manager);
   Task<void> replicate_keys();
   Task<Status> copy_keys();
   Task<Status> revoke_key_at_peer(pb::AccessKey key);
 
-  ServerContext context_;
+  Runtime runtime_;
+  ClusterView& view_;
   ShardRouter& router_;
   ManagerService& manager_service_;
   SiteClients clients_;

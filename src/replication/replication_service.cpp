@@ -17,29 +17,31 @@ constexpr Duration kRestoreInterval = 10s;
 
 }  // namespace
 
-ReplicationService::ReplicationService(ServerContext context, ShardRouter& router, MetadataService& metadata_service)
-    : context_(context),
+ReplicationService::ReplicationService(Dependencies dependencies, ShardRouter& router,
+                                       MetadataService& metadata_service)
+    : dependencies_(dependencies),
       metadata_service_(metadata_service),
-      clients_(context),
-      copy_worker_(context, clients_),
-      link_shares_(context, router),
-      board_(context, metadata_service.get_shard_host()),
-      miss_resolver_(context, clients_) {
-  register_copy_check_method(context, clients_);
+      clients_(dependencies.runtime, dependencies.server_id, dependencies.view, dependencies.key_ring),
+      copy_worker_(dependencies.runtime.clock, dependencies.rpc_server, clients_),
+      link_shares_(dependencies.runtime.clock, dependencies.server_id, dependencies.view, router),
+      status_service_(dependencies.runtime.clock, dependencies.view, dependencies.rpc_server, dependencies.coordinator,
+                      metadata_service.get_shard_host()),
+      miss_resolver_(dependencies.runtime.clock, dependencies.view, dependencies.rpc_server, clients_) {
+  register_copy_check_method(dependencies.runtime.clock, dependencies.view, dependencies.rpc_server, clients_);
   register_shard_methods();
   metadata_service.set_read_gate(std::bind_front(&ReplicationService::wait_for_first_comparison, this));
   metadata_service.set_read_observer(std::bind_front(&LinkShares::record_read, &link_shares_));
   metadata_service.get_shard_host().add_leader_task([this](const std::shared_ptr<ShardLeader>& leader) {
-    return run_in_role(context_.view, pb::SITE_ROLE_REPLICA,
+    return run_in_role(dependencies_.view, pb::SITE_ROLE_REPLICA,
                        [this, shard_id = leader->get_shard_id()] { return replicate_shard(shard_id); });
   });
   for (const pb::SiteRole role : {pb::SITE_ROLE_PRIMARY, pb::SITE_ROLE_REPLICA}) {
-    tasks_.spawn_task(run_in_role(context_.view, role, [this] { return restore_lost_segments(); }));
+    tasks_.spawn_task(run_in_role(dependencies_.view, role, [this] { return restore_lost_segments(); }));
   }
 }
 
 void ReplicationService::register_shard_methods() {
-  context_.rpc_server.register_method<pb::ExpediteDataset>(
+  dependencies_.rpc_server.register_method<pb::ExpediteDataset>(
       Access::kServer,
       [this](CallContext&, pb::ExpediteDataset::Request request) -> Task<Result<pb::ExpediteDataset::Response>> {
         CO_ASSIGN_OR_RETURN(ReplicaShard* const shard, find_replica_shard(ShardId{request.shard_id()}));
@@ -51,7 +53,7 @@ void ReplicationService::register_shard_methods() {
     CO_ASSIGN_OR_RETURN(ReplicaShard* const shard, find_replica_shard(ShardId{request.shard_id()}));
     co_return shard->poll_reconciliation(request.dataset_path());
   };
-  context_.rpc_server.register_method<pb::ReconcileDataset>(
+  dependencies_.rpc_server.register_method<pb::ReconcileDataset>(
       Access::kAdmin, [poll, audited = make_audited_handler<pb::ReconcileDataset>(poll)](
                           CallContext& call, pb::ReconcileDataset::Request request) {
         return request.is_repetition() ? poll(call, std::move(request)) : audited(call, std::move(request));
@@ -66,8 +68,8 @@ Result<ReplicaShard*> ReplicationService::find_replica_shard(ShardId shard_id) {
 }
 
 Task<Status> ReplicationService::wait_for_first_comparison(ShardId shard_id, Deadline deadline) {
-  Clock& clock = context_.runtime.clock;
-  deadline = std::min(deadline, clock.get_deadline(context_.view.get_failure_timeout()));
+  Clock& clock = dependencies_.runtime.clock;
+  deadline = std::min(deadline, clock.get_deadline(dependencies_.view.get_failure_timeout()));
   while (!readable_shards_.contains(shard_id)) {
     if (!co_await clock.wait_for_notification(shard_became_readable_, deadline)) {
       co_return make_error(ErrorCode::kUnavailable, "shard {} is being compared with the primary site", shard_id);
@@ -86,7 +88,7 @@ Task<void> ReplicationService::replicate_shard(ShardId shard_id) {
   bool has_timed_out = false;
   TaskGroup contact_timer;
   contact_timer.spawn_task([&]() -> Task<void> {
-    co_await context_.runtime.clock.sleep_for(kFirstContactTimeout);
+    co_await dependencies_.runtime.clock.sleep_for(kFirstContactTimeout);
     has_timed_out = true;
     const auto shard = replica_shards_.find(shard_id);
     if (shard == replica_shards_.end() || !shard->second->get_comparer().has_reached_primary()) admit_reads(shard_id);
@@ -95,7 +97,7 @@ Task<void> ReplicationService::replicate_shard(ShardId shard_id) {
     const Status status = co_await prepare_and_replicate_shard(shard_id);
     if (has_timed_out) admit_reads(shard_id);
     log_debug("replication of shard {} cannot start: {}", shard_id, status.get_error().message);
-    co_await context_.runtime.clock.sleep_for(kConnectRetryDelay);
+    co_await dependencies_.runtime.clock.sleep_for(kConnectRetryDelay);
   }
 }
 
@@ -104,14 +106,16 @@ Task<Status> ReplicationService::prepare_and_replicate_shard(ShardId shard_id) {
   CO_ASSIGN_OR_RETURN(Client* const local_client, co_await clients_.get_local_client());
   CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
   const std::uint32_t peer_shard_count = peer_client->get_view().get_settings().shard_count();
-  if (peer_shard_count != context_.view.get_settings().shard_count()) {
-    if (const TimePoint now = context_.runtime.clock.get_time(); now >= next_mismatch_log_time_) {
+  if (peer_shard_count != dependencies_.view.get_settings().shard_count()) {
+    if (const TimePoint now = dependencies_.runtime.clock.get_time(); now >= next_mismatch_log_time_) {
       next_mismatch_log_time_ = now + kMismatchLogInterval;
       log_error("the primary site has shard_count={}; replication needs the same value here", peer_shard_count);
     }
     co_return Error{ErrorCode::kConflict, "the shard counts differ"};
   }
-  ReplicaShard shard({context_, *local_client, *peer_client, transfer_limits_, link_shares_}, shard_id);
+  ReplicaShard shard({dependencies_.runtime.clock, dependencies_.server_id, dependencies_.view,
+                      dependencies_.rpc_client, *local_client, *peer_client, transfer_limits_, link_shares_},
+                     shard_id);
   replica_shards_[shard_id] = &shard;
   const ScopeExit unregister([&] { replica_shards_.erase(shard_id); });
   // This site may have been emptied or rolled back since it last led the shard, and nothing in it would show that.
@@ -124,7 +128,7 @@ Task<Status> ReplicationService::prepare_and_replicate_shard(ShardId shard_id) {
 Task<void> ReplicationService::restore_lost_segments() {
   PeerRestorer restorer(clients_);
   while (true) {
-    co_await context_.runtime.clock.sleep_for(kRestoreInterval);
+    co_await dependencies_.runtime.clock.sleep_for(kRestoreInterval);
     for (const pb::ShardSummary& summary : metadata_service_.get_shard_summaries()) {
       if (summary.damaged_segment_count() == 0) continue;
       const Status status = co_await restorer.restore_shard(summary);

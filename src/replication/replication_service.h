@@ -3,14 +3,20 @@
 #include <map>
 #include <set>
 
+#include "io/coordinator.h"
+#include "io/runtime.h"
 #include "metadata/metadata_service.h"
 #include "replication/copy_worker.h"
 #include "replication/file_copier.h"
 #include "replication/link_shares.h"
 #include "replication/miss_resolver.h"
 #include "replication/replica_shard.h"
-#include "replication/replication_board.h"
+#include "replication/replication_status_service.h"
 #include "replication/site_clients.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "security/key_ring.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -18,8 +24,19 @@ namespace paldera {
 // each shard pulls the same shard of the primary.
 class ReplicationService {
  public:
+  // All of them outlive the service, and belong to its loop.
+  struct Dependencies {
+    Runtime runtime;
+    ServerId server_id;
+    ClusterView& view;
+    KeyRing& key_ring;
+    RpcServer& rpc_server;
+    RpcClient& rpc_client;
+    Coordinator& coordinator;
+  };
+
   // Adds a leader task, so it must be constructed before the replicas start.
-  ReplicationService(ServerContext context, ShardRouter& router, MetadataService& metadata_service);
+  ReplicationService(Dependencies dependencies, ShardRouter& router, MetadataService& metadata_service);
 
  private:
   void register_shard_methods();
@@ -32,13 +49,13 @@ class ReplicationService {
   Task<Status> prepare_and_replicate_shard(ShardId shard_id);
   Task<void> restore_lost_segments();
 
-  ServerContext context_;
+  Dependencies dependencies_;
   MetadataService& metadata_service_;
   SiteClients clients_;
   TransferLimits transfer_limits_;
   CopyWorker copy_worker_;
   LinkShares link_shares_;
-  ReplicationBoard board_;
+  ReplicationStatusService status_service_;
   MissResolver miss_resolver_;
   std::map<ShardId, ReplicaShard*> replica_shards_;
   std::set<ShardId> readable_shards_;

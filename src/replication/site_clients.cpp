@@ -13,15 +13,15 @@ constexpr Duration kReconnectDelay = 250ms;
 Task<Result<Client*>> SiteClients::get_local_client() {
   if (local_.client) co_return local_.client.get();
   ClientOptions options = local_options_;
-  if (const auto* server = context_.view.find_server(context_.server_id)) options.seed_addresses = {server->address()};
+  if (const auto* server = view_.find_server(server_id_)) options.seed_addresses = {server->address()};
   co_return co_await connect_once(local_, std::move(options));
 }
 
 Task<Result<Client*>> SiteClients::get_peer_client() {
   if (peer_.client) co_return peer_.client.get();
   ClientOptions options;
-  options.remote_site = context_.view.get_map().peer();
-  options.get_current_remote_site = [this]() -> const pb::PeerSite& { return context_.view.get_map().peer(); };
+  options.remote_site = view_.get_map().peer();
+  options.get_current_remote_site = [this]() -> const pb::PeerSite& { return view_.get_map().peer(); };
   options.io_class = pb::IO_CLASS_REPLICATION;
   // Reads get a quarter, and this client writes nothing.
   options.memory_budget_bytes = 4 * (kTransferBudgetBytes + kWorkerBudgetBytes);
@@ -29,12 +29,12 @@ Task<Result<Client*>> SiteClients::get_peer_client() {
 }
 
 Task<Result<Client*>> SiteClients::connect_once(LazyClient& lazy_client, ClientOptions options) {
-  Clock& clock = context_.runtime.clock;
+  Clock& clock = runtime_.clock;
   const Semaphore::Permit permit = co_await lazy_client.connect_mutex.acquire_permit();
   if (!lazy_client.client && clock.get_time() >= lazy_client.retry_time) {
-    options.credentials = context_.key_ring.get_credentials(kServerAccessKey);
+    options.credentials = key_ring_.get_credentials(kServerAccessKey);
     Result<std::unique_ptr<Client>> connected = co_await run_with_deadline(
-        clock, clock.get_deadline(kConnectTimeout), Client::connect(context_.runtime, std::move(options)));
+        clock, clock.get_deadline(kConnectTimeout), Client::connect(runtime_, std::move(options)));
     if (connected.is_ok()) {
       lazy_client.client = *std::move(connected);
     } else {

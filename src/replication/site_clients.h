@@ -4,15 +4,22 @@
 
 #include "base/semaphore.h"
 #include "client/client.h"
-#include "topology/server_context.h"
+#include "io/runtime.h"
+#include "security/key_ring.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
 // A server's clients of its own site and of the peer site, with the server key. Each connects on first use.
 class SiteClients {
  public:
-  explicit SiteClients(ServerContext context, ClientOptions local_options = {})
-      : context_(context), local_options_(std::move(local_options)) {}
+  explicit SiteClients(Runtime runtime, ServerId server_id, ClusterView& view, KeyRing& key_ring,
+                       ClientOptions local_options = {})
+      : runtime_(runtime),
+        server_id_(server_id),
+        view_(view),
+        key_ring_(key_ring),
+        local_options_(std::move(local_options)) {}
 
   // The returned clients live as long as this object.
   Task<Result<Client*>> get_local_client();
@@ -28,7 +35,10 @@ class SiteClients {
 
   Task<Result<Client*>> connect_once(LazyClient& lazy_client, ClientOptions options);
 
-  ServerContext context_;
+  Runtime runtime_;
+  ServerId server_id_;
+  ClusterView& view_;
+  KeyRing& key_ring_;
   ClientOptions local_options_;
   LazyClient local_;
   LazyClient peer_;

@@ -11,9 +11,9 @@ namespace {
 constexpr Duration kFenceInterval = 1s;
 constexpr Duration kFenceTimeout = 5s;
 
-Task<Status> change_role(ServerContext context, ManagerService& manager_service, pb::SiteRole old_role,
+Task<Status> change_role(ClusterView& view, ManagerService& manager_service, pb::SiteRole old_role,
                          pb::SiteRole new_role, Deadline deadline) {
-  if (context.view.get_map().role() == new_role) co_return Status{};
+  if (view.get_map().role() == new_role) co_return Status{};
   CO_RETURN_IF_ERROR(co_await manager_service.change_map(
       [&](pb::ClusterMap& map) -> Status {
         if (map.role() != old_role && map.role() != new_role) {
@@ -57,26 +57,26 @@ Task<void> run_in_role(ClusterView& view, pb::SiteRole role, std::function<Task<
   }
 }
 
-void register_site_loss_methods(ServerContext context, ManagerService& manager_service, MapBarrier map_barrier) {
-  const auto apply_role = [context, &manager_service, barrier = std::move(map_barrier)](
+void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_server, ManagerService& manager_service,
+                                MapBarrier map_barrier) {
+  const auto apply_role = [&clock, &view, &manager_service, barrier = std::move(map_barrier)](
                               pb::SiteRole old_role, pb::SiteRole new_role, Deadline deadline) -> Task<Status> {
-    CO_RETURN_IF_ERROR(co_await change_role(context, manager_service, old_role, new_role, deadline));
-    co_return co_await run_with_deadline(context.runtime.clock, deadline, barrier());
+    CO_RETURN_IF_ERROR(co_await change_role(view, manager_service, old_role, new_role, deadline));
+    co_return co_await run_with_deadline(clock, deadline, barrier());
   };
   register_audited_method<pb::DeclarePrimaryLost>(
-      context.rpc_server,
-      [context, apply_role](CallContext& call, auto) -> Task<Result<pb::DeclarePrimaryLost::Response>> {
+      rpc_server, [&view, apply_role](CallContext& call, auto) -> Task<Result<pb::DeclarePrimaryLost::Response>> {
         CO_RETURN_IF_ERROR(co_await apply_role(pb::SITE_ROLE_REPLICA, pb::SITE_ROLE_PROMOTED, call.deadline));
         pb::DeclarePrimaryLost::Response response;
-        response.set_map_version(context.view.get_map().version());
+        response.set_map_version(view.get_map().version());
         co_return response;
       });
   register_audited_method<pb::ResumePurges>(
-      context.rpc_server, [&manager_service](CallContext& call, auto) -> Task<Result<pb::ResumePurges::Response>> {
+      rpc_server, [&manager_service](CallContext& call, auto) -> Task<Result<pb::ResumePurges::Response>> {
         CO_RETURN_IF_ERROR(co_await manager_service.change_map(resume_purges, call.deadline));
         co_return pb::ResumePurges::Response{};
       });
-  context.rpc_server.register_method<pb::FencePrimary>(
+  rpc_server.register_method<pb::FencePrimary>(
       Access::kServer, [apply_role](CallContext& call, auto) -> Task<Result<pb::FencePrimary::Response>> {
         CO_RETURN_IF_ERROR(co_await apply_role(pb::SITE_ROLE_PRIMARY, pb::SITE_ROLE_FENCED, call.deadline));
         co_return pb::FencePrimary::Response{};

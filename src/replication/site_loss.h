@@ -1,7 +1,10 @@
 #pragma once
 
+#include "io/clock.h"
 #include "manager/manager_service.h"
 #include "replication/site_clients.h"
+#include "rpc/rpc_server.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -12,7 +15,8 @@ Task<void> run_in_role(ClusterView& view, pb::SiteRole role, std::function<Task<
 using MapBarrier = std::function<Task<Status>()>;
 
 // Serves DeclarePrimaryLost and FencePrimary, the two changes of a site's role, and ResumePurges.
-void register_site_loss_methods(ServerContext context, ManagerService& manager_service, MapBarrier map_barrier);
+void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_server, ManagerService& manager_service,
+                                MapBarrier map_barrier);
 
 // For the manager of a promoted site. Keeps trying to fence the former primary, which may return at any time, also from
 // a backup.

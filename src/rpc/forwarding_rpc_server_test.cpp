@@ -31,8 +31,8 @@ class ForwardingRpcServerTest : public testing::Test {
       calls_.spawn_task([this, index]() -> Task<void> {
         pb::ProbeReplica::Request request;
         request.set_shard_id(index);
-        outcomes_.push_back(to_status(co_await context_.rpc_client.call_method<pb::ProbeReplica>(
-            context_.server_id, request, world_.get_clock().get_deadline(1min))));
+        outcomes_.push_back(to_status(co_await fixture_.get_rpc_client().call_method<pb::ProbeReplica>(
+            fixture_.get_server_id(), request, world_.get_clock().get_deadline(1min))));
       });
     }
     world_.run_for(1s);
@@ -42,11 +42,10 @@ class ForwardingRpcServerTest : public testing::Test {
   SimulatedEtcd etcd_;
   const pb::ClusterMap map_ = make_test_cluster_map(1, 1, 0);
   ServerFixture fixture_{world_, etcd_, map_, ServerId{1}};
-  ServerContext context_ = fixture_.get_context();
   SimulatedLoop& target_ = fixture_.get_host().add_loop();
-  LoopChannel channel_{context_.runtime.loop, target_};
+  LoopChannel channel_{fixture_.get_runtime().loop, target_};
   ForwardingRpcServer server_{
-      context_.rpc_server,
+      fixture_.get_rpc_server(),
       {channel_, get_text_audit_log(), 4 * kKiB* kMaxQueuedCallCount, [](MethodId, const Buffer&, CallContext&) {}}};
   std::vector<std::uint32_t> started_indexes_;
   std::vector<Status> outcomes_;

@@ -15,15 +15,15 @@ class RpcTest : public testing::Test {
  protected:
   RpcTest() {
     // Echoes the payload after `length` milliseconds, and records the order of arrival.
-    context_.rpc_server.register_method<pb::ReadChunk>(
+    server_->get_rpc_server().register_method<pb::ReadChunk>(
         Access::kAnyKey,
         [this](CallContext& call, pb::ReadChunk::Request request) -> Task<Result<pb::ReadChunk::Response>> {
           arrived_offsets_.push_back(request.offset());
-          co_await context_.runtime.clock.sleep_for(std::chrono::milliseconds(request.length()));
+          co_await server_->get_runtime().clock.sleep_for(std::chrono::milliseconds(request.length()));
           call.response_payload = {call.request_payload};
           co_return pb::ReadChunk::Response{};
         });
-    context_.rpc_server.register_method<pb::SealChunk>(
+    server_->get_rpc_server().register_method<pb::SealChunk>(
         Access::kServer, [](CallContext&, pb::SealChunk::Request) -> Task<Result<pb::SealChunk::Response>> {
           co_return Error{ErrorCode::kDataLoss, "too short"};
         });
@@ -49,7 +49,6 @@ class RpcTest : public testing::Test {
   SimulatedWorld world_;
   SimulatedEtcd etcd_;
   std::optional<ServerFixture> server_{std::in_place, world_, etcd_, make_test_cluster_map(1), kServerId};
-  ServerContext context_ = server_->get_context();
   Credentials admin_ = derive_credentials(kTestClusterSecret, kAdminAccessKey);
   std::vector<std::uint64_t> arrived_offsets_;
 };
@@ -92,11 +91,11 @@ TEST_F(RpcTest, RequestsOfAllClientsShareOneMemoryLimitAndDoNotBlockServers) {
   std::uint64_t active_bytes = 0;
   std::uint64_t peak_bytes = 0;
   std::size_t completed_count = 0;
-  context_.rpc_server.register_method<pb::AppendChunk>(
+  server_->get_rpc_server().register_method<pb::AppendChunk>(
       Access::kAnyKey, [&](CallContext& call, pb::AppendChunk::Request) -> Task<Result<pb::AppendChunk::Response>> {
         if (call.principal->is_server()) co_return pb::AppendChunk::Response{};
         peak_bytes = std::max(peak_bytes, active_bytes += call.request_payload.size());
-        co_await context_.runtime.clock.sleep_for(10s);
+        co_await server_->get_runtime().clock.sleep_for(10s);
         active_bytes -= call.request_payload.size();
         co_return pb::AppendChunk::Response{};
       });
@@ -111,7 +110,7 @@ TEST_F(RpcTest, RequestsOfAllClientsShareOneMemoryLimitAndDoNotBlockServers) {
     });
   }
   world_.run_for(5s);
-  EXPECT_TRUE(world_.run_task(call_append(context_.rpc_client, 1s)).is_ok());
+  EXPECT_TRUE(world_.run_task(call_append(server_->get_rpc_client(), 1s)).is_ok());
   world_.run_task(calls.join_tasks());
   EXPECT_EQ(completed_count, kClientCount);
   EXPECT_LE(peak_bytes, RpcLimits().memory_bytes / 16);
@@ -131,32 +130,34 @@ TEST_F(RpcTest, ReservesServerMethodsAndReturnsHandlerErrors) {
   const Deadline deadline = world_.get_clock().get_deadline(1s);
   EXPECT_TRUE(has_error(world_.run_task(create_client(admin_)->call_method<pb::SealChunk>(kServerId, {}, deadline)),
                         ErrorCode::kPermissionDenied));
-  EXPECT_TRUE(has_error(world_.run_task(context_.rpc_client.call_method<pb::SealChunk>(kServerId, {}, deadline)),
+  EXPECT_TRUE(has_error(world_.run_task(server_->get_rpc_client().call_method<pb::SealChunk>(kServerId, {}, deadline)),
                         ErrorCode::kDataLoss));
 }
 
 TEST_F(RpcTest, RevocationReachesOpenConnections) {
   pb::AccessKey key;
   key.set_access_key("VISITOR");
-  context_.key_ring.set_refresh_function([&]() -> Task<Status> {
-    context_.key_ring.update_key(key);
+  server_->get_key_ring().set_refresh_function([&]() -> Task<Status> {
+    server_->get_key_ring().update_key(key);
     co_return Status{};
   });
   const auto client = create_client(derive_credentials(kTestClusterSecret, "VISITOR"));
   EXPECT_TRUE(is_ok(world_.run_task(call_echo(*client))));
   key.set_is_revoked(true);
-  context_.key_ring.update_key(key);
+  server_->get_key_ring().update_key(key);
   key.set_is_revoked(false);
-  context_.key_ring.update_key(key);
+  server_->get_key_ring().update_key(key);
   EXPECT_TRUE(has_error(world_.run_task(call_echo(*client)), ErrorCode::kUnauthenticated));
 }
 
 TEST_F(RpcTest, KeyIsUnknownOnlyAfterSuccessfulRefresh) {
   Status refresh_status = Error{ErrorCode::kUnavailable, "no coordinator"};
-  context_.key_ring.set_refresh_function([&]() -> Task<Status> { co_return refresh_status; });
-  EXPECT_TRUE(has_error(world_.run_task(context_.key_ring.resolve_principal("VISITOR")), ErrorCode::kUnavailable));
+  server_->get_key_ring().set_refresh_function([&]() -> Task<Status> { co_return refresh_status; });
+  EXPECT_TRUE(
+      has_error(world_.run_task(server_->get_key_ring().resolve_principal("VISITOR")), ErrorCode::kUnavailable));
   refresh_status = {};
-  EXPECT_TRUE(has_error(world_.run_task(context_.key_ring.resolve_principal("VISITOR")), ErrorCode::kUnauthenticated));
+  EXPECT_TRUE(
+      has_error(world_.run_task(server_->get_key_ring().resolve_principal("VISITOR")), ErrorCode::kUnauthenticated));
 }
 
 TEST_F(RpcTest, DistinguishesSlowHandlersFromSilentAndDeadServers) {
@@ -175,7 +176,7 @@ TEST_F(RpcTest, UsesBothLinksAndAvoidsTheCutOne) {
   std::array<SimulatedLink, 2> links;
   const std::vector<std::string> addresses{"primary-1:7001", "primary-1:7002"};
   for (std::size_t index = 0; index < links.size(); ++index) {
-    ASSERT_TRUE(is_ok(context_.rpc_server.start_listener(addresses[index], {})));
+    ASSERT_TRUE(is_ok(server_->get_rpc_server().start_listener(addresses[index], {})));
     world_.get_network().route_address(addresses[index], links[index], links[index]);
   }
   auto client = create_client(admin_, addresses);

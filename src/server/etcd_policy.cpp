@@ -48,24 +48,24 @@ std::optional<ServerId> find_crowded_etcd_voter(const FailureDomains& domains, c
   return crowded_id;
 }
 
-std::optional<std::string> compute_bootstrap_token(const EtcdSurvey& survey,
+std::optional<std::string> compute_bootstrap_token(const EtcdHostStates& host_states,
                                                    const std::vector<ServerId>& initial_members) {
   std::string nonces;
   for (const ServerId server_id : initial_members) {
-    const auto found = survey.find(server_id);
-    if (found == survey.end() || found->second.bootstrap_nonce().empty()) return std::nullopt;
+    const auto found = host_states.find(server_id);
+    if (found == host_states.end() || found->second.bootstrap_nonce().empty()) return std::nullopt;
     nonces += found->second.bootstrap_nonce();
   }
-  for (const auto& [server_id, state] : survey) {
+  for (const auto& [server_id, state] : host_states) {
     if (state.has_directory() && std::ranges::count(initial_members, server_id) == 0) return std::nullopt;
   }
   return fmt::format("paldera-{:016x}", compute_checksum(as_byte_span(nonces)));
 }
 
-ColdStartVerdict assess_cold_start(const EtcdSurvey& survey, std::size_t member_count) {
+ColdStartVerdict assess_cold_start(const EtcdHostStates& host_states, std::size_t member_count) {
   std::size_t directory_count = 0;
   std::size_t restarted_count = 0;
-  for (const auto& [server_id, state] : survey) {
+  for (const auto& [server_id, state] : host_states) {
     if (!state.has_directory() && !state.is_running()) continue;
     ++directory_count;
     if (!state.is_running() || state.is_cold_starting()) ++restarted_count;
@@ -77,10 +77,11 @@ ColdStartVerdict assess_cold_start(const EtcdSurvey& survey, std::size_t member_
   return can_others_form_quorum ? ColdStartVerdict::kPossible : ColdStartVerdict::kNecessary;
 }
 
-bool has_quorum_without(const EtcdSurvey& survey, const std::vector<ServerId>& voters, ServerId leaving_server) {
+bool has_quorum_without(const EtcdHostStates& host_states, const std::vector<ServerId>& voters,
+                        ServerId leaving_server) {
   const auto running_count = std::ranges::count_if(voters, [&](ServerId server_id) {
-    const auto found = survey.find(server_id);
-    return server_id != leaving_server && found != survey.end() && found->second.is_running();
+    const auto found = host_states.find(server_id);
+    return server_id != leaving_server && found != host_states.end() && found->second.is_running();
   });
   return static_cast<std::size_t>(running_count) >= get_majority(voters.size());
 }

@@ -13,8 +13,8 @@
 // The decisions of the etcd supervisor, as pure functions.
 namespace paldera {
 
-// The states of the servers that replied to a survey, the surveying server included.
-using EtcdSurvey = std::map<ServerId, pb::EtcdHostState>;
+// The states of the servers that replied to GetEtcdHostState, the calling server included.
+using EtcdHostStates = std::map<ServerId, pb::EtcdHostState>;
 
 // 2m-1, or every server if there are fewer.
 std::size_t get_etcd_member_count(std::uint32_t parity_chunk_count, std::size_t server_count);
@@ -35,7 +35,7 @@ std::optional<ServerId> find_crowded_etcd_voter(const FailureDomains& domains, c
 
 // The token of a new etcd cluster on `initial_members`, if every one of them proves with a nonce that the site is new.
 // Member ids derive from the token, so a server that has lost its directory cannot resume an earlier identity.
-std::optional<std::string> compute_bootstrap_token(const EtcdSurvey& survey,
+std::optional<std::string> compute_bootstrap_token(const EtcdHostStates& host_states,
                                                    const std::vector<ServerId>& initial_members);
 
 enum class ColdStartVerdict {
@@ -45,9 +45,10 @@ enum class ColdStartVerdict {
 };
 
 // Whether a member that sees no quorum should start from its directory, which may have been rolled back.
-ColdStartVerdict assess_cold_start(const EtcdSurvey& survey, std::size_t member_count);
+ColdStartVerdict assess_cold_start(const EtcdHostStates& host_states, std::size_t member_count);
 
 // True if the `voters` other than `leaving_server` that are running form a majority of all `voters`.
-bool has_quorum_without(const EtcdSurvey& survey, const std::vector<ServerId>& voters, ServerId leaving_server);
+bool has_quorum_without(const EtcdHostStates& host_states, const std::vector<ServerId>& voters,
+                        ServerId leaving_server);
 
 }  // namespace paldera

@@ -10,18 +10,18 @@ namespace {
 
 // One letter for each server from id 1: '-' silent, 'e' empty, 'n' new (has a nonce), 's' stopped with a directory,
 // 'r' running, 'c' cold-starting.
-EtcdSurvey make_survey(std::string_view letters) {
-  EtcdSurvey survey;
+EtcdHostStates make_host_states(std::string_view letters) {
+  EtcdHostStates host_states;
   for (std::uint32_t index = 0; index < letters.size(); ++index) {
     const char letter = letters[index];
     if (letter == '-') continue;
-    pb::EtcdHostState& state = survey[ServerId{index + 1}];
+    pb::EtcdHostState& state = host_states[ServerId{index + 1}];
     state.set_is_running(letter == 'r' || letter == 'c');
     state.set_is_cold_starting(letter == 'c');
     state.set_has_directory(state.is_running() || letter == 's');
     if (letter == 'n') state.set_bootstrap_nonce(std::to_string(index));
   }
-  return survey;
+  return host_states;
 }
 
 const std::vector kThreeServers{ServerId{1}, ServerId{2}, ServerId{3}};
@@ -33,37 +33,37 @@ TEST(EtcdPolicy, MemberCountFollowsParityAndServerCount) {
 }
 
 TEST(EtcdPolicy, BootstrapNeedsNonceOfEveryInitialMember) {
-  EXPECT_TRUE(compute_bootstrap_token(make_survey("nnn-"), kThreeServers));
+  EXPECT_TRUE(compute_bootstrap_token(make_host_states("nnn-"), kThreeServers));
   for (const char* letters : {"nn-", "nne", "nns", "nnr", "eee", "nnns"}) {
-    EXPECT_FALSE(compute_bootstrap_token(make_survey(letters), kThreeServers)) << letters;
+    EXPECT_FALSE(compute_bootstrap_token(make_host_states(letters), kThreeServers)) << letters;
   }
 }
 
 TEST(EtcdPolicy, BootstrapTokenChangesWithAnyNonce) {
-  EtcdSurvey survey = make_survey("nnn");
-  const auto token = compute_bootstrap_token(survey, kThreeServers);
-  survey[ServerId{2}].set_has_directory(true);
-  EXPECT_EQ(compute_bootstrap_token(survey, kThreeServers), token);
-  survey[ServerId{3}].set_bootstrap_nonce("other");
-  EXPECT_NE(compute_bootstrap_token(survey, kThreeServers), token);
+  EtcdHostStates host_states = make_host_states("nnn");
+  const auto token = compute_bootstrap_token(host_states, kThreeServers);
+  host_states[ServerId{2}].set_has_directory(true);
+  EXPECT_EQ(compute_bootstrap_token(host_states, kThreeServers), token);
+  host_states[ServerId{3}].set_bootstrap_nonce("other");
+  EXPECT_NE(compute_bootstrap_token(host_states, kThreeServers), token);
 }
 
 TEST(EtcdPolicy, ColdStartIsImmediateOnlyIfRunningMembersCannotFormQuorum) {
   for (const char* letters : {"sssssss", "ssss---", "ssssrrr", "sccceee", "scccrrr"}) {
-    EXPECT_EQ(assess_cold_start(make_survey(letters), 7), ColdStartVerdict::kNecessary) << letters;
+    EXPECT_EQ(assess_cold_start(make_host_states(letters), 7), ColdStartVerdict::kNecessary) << letters;
   }
   for (const char* letters : {"srrrrrr", "sssrrrr", "srrr---", "sssrrrrs", "sssr---"}) {
-    EXPECT_EQ(assess_cold_start(make_survey(letters), 7), ColdStartVerdict::kPossible) << letters;
+    EXPECT_EQ(assess_cold_start(make_host_states(letters), 7), ColdStartVerdict::kPossible) << letters;
   }
   for (const char* letters : {"s------", "ssseeee", "srr----"}) {
-    EXPECT_EQ(assess_cold_start(make_survey(letters), 7), ColdStartVerdict::kNoQuorum) << letters;
+    EXPECT_EQ(assess_cold_start(make_host_states(letters), 7), ColdStartVerdict::kNoQuorum) << letters;
   }
 }
 
 TEST(EtcdPolicy, LeavingMemberDoesNotCountTowardQuorum) {
-  EXPECT_TRUE(has_quorum_without(make_survey("rrr"), kThreeServers, ServerId{1}));
-  EXPECT_TRUE(has_quorum_without(make_survey("-rr"), kThreeServers, ServerId{1}));
-  EXPECT_FALSE(has_quorum_without(make_survey("rrsr"), kThreeServers, ServerId{1}));
+  EXPECT_TRUE(has_quorum_without(make_host_states("rrr"), kThreeServers, ServerId{1}));
+  EXPECT_TRUE(has_quorum_without(make_host_states("-rr"), kThreeServers, ServerId{1}));
+  EXPECT_FALSE(has_quorum_without(make_host_states("rrsr"), kThreeServers, ServerId{1}));
 }
 
 std::vector<ServerId> make_ids(const std::vector<std::uint32_t>& numbers) {

@@ -118,8 +118,8 @@ Task<Result<EtcdContents>> read_contents(Coordinator& coordinator, Deadline dead
 
 }  // namespace
 
-EtcdRecovery::EtcdRecovery(Components components) : components_(components), context_(components.node.get_context()) {
-  context_.rpc_server.register_method<pb::GetEtcdEvidence>(
+EtcdRecovery::EtcdRecovery(Components components) : components_(components), node_(components.node) {
+  node_.get_rpc_server().register_method<pb::GetEtcdEvidence>(
       Access::kServer,
       [this](CallContext&, pb::GetEtcdEvidence::Request) -> Task<Result<pb::GetEtcdEvidence::Response>> {
         pb::GetEtcdEvidence::Response response;
@@ -127,28 +127,28 @@ EtcdRecovery::EtcdRecovery(Components components) : components_(components), con
         co_return response;
       });
   register_audited_method<pb::RecoverEtcd>(
-      context_.rpc_server,
+      node_.get_rpc_server(),
       [this](CallContext& call, pb::RecoverEtcd::Request request) -> Task<Result<pb::RecoverEtcd::Response>> {
         const ServerId server_id{request.server_id()};
-        if (server_id == context_.server_id) {
+        if (server_id == node_.get_server_id()) {
           CO_RETURN_IF_ERROR(co_await recover_cluster());
           co_return pb::RecoverEtcd::Response();
         }
         const auto response =
-            co_await context_.rpc_client.call_method<pb::RecoverEtcd>(server_id, request, call.deadline);
+            co_await node_.get_rpc_client().call_method<pb::RecoverEtcd>(server_id, request, call.deadline);
         if (!response.has_error(ErrorCode::kUnavailable)) co_return response;
         co_return Error{ErrorCode::kConflict, "it must run: " + response.get_error().message};
       });
 }
 
 Task<Result<pb::EtcdEvidence>> EtcdRecovery::collect_own_evidence() {
-  CO_ASSIGN_OR_RETURN(const std::vector<std::int64_t> revisions, co_await components_.node.read_shard_revisions());
+  CO_ASSIGN_OR_RETURN(const std::vector<std::int64_t> revisions, co_await node_.read_shard_revisions());
   pb::EtcdEvidence evidence;
   *evidence.mutable_state() = components_.supervisor.get_host_state();
-  evidence.set_is_recovering(is_checking_ || context_.runtime.clock.get_time() < recovery_end_time_);
-  evidence.set_map_version(context_.view.get_map().version());
-  evidence.set_key_revision(components_.node.get_key_revision());
-  const ChunkStore& chunk_store = components_.node.get_chunk_store();
+  evidence.set_is_recovering(is_checking_ || node_.get_runtime().clock.get_time() < recovery_end_time_);
+  evidence.set_map_version(node_.get_view().get_map().version());
+  evidence.set_key_revision(node_.get_key_revision());
+  const ChunkStore& chunk_store = node_.get_chunk_store();
   for (const pb::DeviceInfo& device : chunk_store.get_devices()) {
     if (device.tier() == pb::TIER_FLASH && !device.is_failed()) evidence.add_working_flash_ids(device.device_id());
   }
@@ -172,11 +172,12 @@ Task<Result<pb::EtcdEvidence>> EtcdRecovery::collect_own_evidence() {
 
 Task<Result<SiteEvidence>> EtcdRecovery::collect_site_evidence() {
   const Deadline deadline =
-      context_.runtime.clock.get_deadline(kEvidenceTimeoutFactor * context_.view.get_failure_timeout());
-  const auto servers = context_.view.get_map().servers();
+      node_.get_runtime().clock.get_deadline(kEvidenceTimeoutFactor * node_.get_view().get_failure_timeout());
+  const auto servers = node_.get_view().get_map().servers();
   std::vector<Task<Result<pb::GetEtcdEvidence::Response>>> calls;
   for (const pb::ServerInfo& server : servers) {
-    calls.push_back(context_.rpc_client.call_method<pb::GetEtcdEvidence>(ServerId{server.server_id()}, {}, deadline));
+    calls.push_back(
+        node_.get_rpc_client().call_method<pb::GetEtcdEvidence>(ServerId{server.server_id()}, {}, deadline));
   }
   SiteEvidence evidence;
   for (int index = 0; const auto& response : co_await wait_for_all(std::move(calls))) {
@@ -193,7 +194,7 @@ Task<Result<SiteEvidence>> EtcdRecovery::collect_site_evidence() {
 
 Task<Status> EtcdRecovery::recover_cluster() {
   const Semaphore::Permit permit = co_await recovery_mutex_.acquire_permit();
-  Clock& clock = context_.runtime.clock;
+  Clock& clock = node_.get_runtime().clock;
   if (clock.get_time() < recovery_end_time_) co_return Status{};
   if (!components_.member.get_state().has_directory())
     co_return Error{ErrorCode::kNotFound, "it has no etcd directory"};
@@ -202,14 +203,14 @@ Task<Status> EtcdRecovery::recover_cluster() {
   const ScopeExit end_check([this] { is_checking_ = false; });
   CO_ASSIGN_OR_RETURN(SiteEvidence evidence, co_await collect_site_evidence());
   const std::size_t member_count =
-      get_etcd_member_count(context_.view.get_settings().parity_chunk_count(), evidence.size());
-  CO_RETURN_IF_ERROR(check_quorum_is_lost(evidence, context_.server_id, member_count));
+      get_etcd_member_count(node_.get_view().get_settings().parity_chunk_count(), evidence.size());
+  CO_RETURN_IF_ERROR(check_quorum_is_lost(evidence, node_.get_server_id(), member_count));
 
   components_.supervisor.suspend_supervision();
   const Status status = co_await replace_directory(std::move(evidence));
   components_.supervisor.resume_supervision();
   if (status.is_ok()) {
-    recovery_end_time_ = clock.get_deadline(kRecoverySettleFactor * context_.view.get_failure_timeout());
+    recovery_end_time_ = clock.get_deadline(kRecoverySettleFactor * node_.get_view().get_failure_timeout());
   }
   // The caller must not repeat a failed attempt as if it had not been made.
   if (!status.is_ok() && is_transient(status.get_error().code))
@@ -225,9 +226,9 @@ Task<Result<EtcdContents>> EtcdRecovery::read_forced_copy(ServerConfig server) {
   CO_RETURN_IF_ERROR(co_await copy->force_new_cluster());
   CO_ASSIGN_OR_RETURN(const auto client, EtcdClient::create(loop, {.addresses = {server.etcd_client_address},
                                                                    .tls = components_.inputs.secrets.cluster_tls}));
-  EtcdCoordinator coordinator(*client, context_.runtime);
-  const Deadline deadline = context_.runtime.clock.get_deadline(kCopyStartTimeout);
-  CO_RETURN_IF_ERROR(co_await force_snapshot(context_.runtime.clock, *client, coordinator, server, deadline));
+  EtcdCoordinator coordinator(*client, node_.get_runtime());
+  const Deadline deadline = node_.get_runtime().clock.get_deadline(kCopyStartTimeout);
+  CO_RETURN_IF_ERROR(co_await force_snapshot(node_.get_runtime().clock, *client, coordinator, server, deadline));
   co_return co_await read_contents(coordinator, deadline);
 }
 

@@ -32,7 +32,7 @@ class EtcdRecovery {
   Task<Status> replace_directory(SiteEvidence evidence);
 
   Components components_;
-  ServerContext context_;
+  Node& node_;
   Semaphore recovery_mutex_{1};
   bool is_checking_ = false;
   // Until then, this server's recovery counts as in progress, and a repeated request succeeds.

@@ -20,26 +20,29 @@ constexpr Duration kWarningPeriod = 30s;
 
 }  // namespace
 
-EtcdSupervisor::EtcdSupervisor(ServerContext context, EtcdClient& client, EtcdMember& member, const SiteConfig& site,
+EtcdSupervisor::EtcdSupervisor(Clock& clock, ClusterView& view, RpcServer& rpc_server, RpcClient& rpc_client,
+                               Coordinator& coordinator, EtcdClient& client, EtcdMember& member, const SiteConfig& site,
                                const ServerConfig& server)
-    : context_(context),
-      clock_(context.runtime.clock),
+    : view_(view),
+      rpc_server_(rpc_server),
+      rpc_client_(rpc_client),
+      clock_(clock),
       member_(member),
       site_(site),
       server_(server),
-      membership_(clock_, client, context.coordinator, site, server),
+      membership_(clock_, client, coordinator, site, server),
       failure_timeout_(site.settings.failure_timeout_ns()),
       member_count_(get_etcd_member_count(site.settings.parity_chunk_count(), site.servers.size())),
       initial_members_(choose_initial_etcd_members(make_configured_map(site, ""), member_count_)),
       no_quorum_since_(clock_.get_time()) {
-  context_.rpc_server.register_method<pb::GetEtcdHostState>(
+  rpc_server_.register_method<pb::GetEtcdHostState>(
       Access::kServer,
       [this](CallContext&, pb::GetEtcdHostState::Request) -> Task<Result<pb::GetEtcdHostState::Response>> {
         pb::GetEtcdHostState::Response response;
         *response.mutable_state() = get_host_state();
         co_return response;
       });
-  context_.rpc_server.register_method<pb::ListEtcdMembers>(
+  rpc_server_.register_method<pb::ListEtcdMembers>(
       Access::kAdmin, [this](CallContext&, const pb::ListEtcdMembers::Request&) { return list_members(); });
   tasks_.spawn_task(run_supervision());
 }
@@ -59,14 +62,14 @@ Task<Result<pb::ListEtcdMembers::Response>> EtcdSupervisor::list_members() {
   }
   CO_ASSIGN_OR_RETURN(const EtcdMemberList list, co_await membership_.fetch_members());
   CO_ASSIGN_OR_RETURN(const std::string leader_id, co_await membership_.fetch_leader_id(list));
-  const EtcdSurvey survey = co_await survey_servers(list.list_voters());
+  const EtcdHostStates host_states = co_await collect_host_states(list.list_voters());
   pb::ListEtcdMembers::Response response;
   for (const EtcdMemberRecord& record : list.members) {
     pb::ListEtcdMembers::Member& member = *response.add_members();
     member.set_member_id(record.member_id);
     member.set_server_id(to_integer(record.get_server_id()));
-    const auto state = survey.find(record.get_server_id());
-    member.set_is_healthy_voter(!record.is_learner && state != survey.end() && state->second.is_healthy_voter());
+    const auto state = host_states.find(record.get_server_id());
+    member.set_is_healthy_voter(!record.is_learner && state != host_states.end() && state->second.is_healthy_voter());
     member.set_is_learner(record.is_learner);
     member.set_is_leader(record.member_id == leader_id);
   }
@@ -78,12 +81,12 @@ Task<void> EtcdSupervisor::run_supervision() {
     const pb::EtcdHostState state = member_.get_state();
     const bool may_bootstrap = !state.bootstrap_nonce().empty() && std::ranges::count(initial_members_, server_.id) > 0;
     if (no_quorum_since_ && !state.is_running() && (state.has_directory() || may_bootstrap)) {
-      const EtcdSurvey survey = co_await survey_servers(membership_.list_server_ids());
-      const Status status = co_await start_without_quorum(survey);
+      const EtcdHostStates host_states = co_await collect_host_states(membership_.list_server_ids());
+      const Status status = co_await start_without_quorum(host_states);
       if (!status.is_ok()) log_error("cannot start etcd: {}", status.get_error().message);
       const auto is_running = [](const auto& entry) { return entry.second.is_running(); };
-      if (status.is_ok() && !member_.is_running() && std::ranges::none_of(survey, is_running)) {
-        report_missing_quorum(fmt::format("no member is running, and {} servers reply", survey.size()));
+      if (status.is_ok() && !member_.is_running() && std::ranges::none_of(host_states, is_running)) {
+        report_missing_quorum(fmt::format("no member is running, and {} servers reply", host_states.size()));
         co_await clock_.sleep_for(failure_timeout_ / 10);
         continue;
       }
@@ -100,7 +103,7 @@ Task<void> EtcdSupervisor::run_supervision() {
 
 std::vector<ServerId> EtcdSupervisor::list_inactive_servers() const {
   std::vector<ServerId> server_ids;
-  for (const pb::ServerInfo& server : context_.view.get_map().servers()) {
+  for (const pb::ServerInfo& server : view_.get_map().servers()) {
     if (server.mode() != pb::SERVER_MODE_ACTIVE) server_ids.push_back(ServerId{server.server_id()});
   }
   return server_ids;
@@ -110,17 +113,17 @@ Task<void> EtcdSupervisor::wait_for_next_step(Duration delay) {
   const Deadline deadline = clock_.get_deadline(delay);
   const std::vector<ServerId> inactive_servers = list_inactive_servers();
   while (inactive_servers == list_inactive_servers() &&
-         co_await clock_.wait_for_notification(context_.view.get_map_change_condition(), deadline)) {
+         co_await clock_.wait_for_notification(view_.get_map_change_condition(), deadline)) {
   }
 }
 
 Task<Status> EtcdSupervisor::hand_over_leadership(const EtcdMemberList& list) {
   CO_ASSIGN_OR_RETURN(const std::string leader_id, co_await membership_.fetch_leader_id(list));
   if (list.find_member(server_.id)->member_id != leader_id) co_return Status{};
-  const EtcdSurvey survey = co_await survey_servers(list.list_voters());
+  const EtcdHostStates host_states = co_await collect_host_states(list.list_voters());
   for (const EtcdMemberRecord& record : list.members) {
-    const auto state = survey.find(record.get_server_id());
-    if (state == survey.end() || !state->second.is_healthy_voter() || !context_.view.is_server_active(state->first)) {
+    const auto state = host_states.find(record.get_server_id());
+    if (state == host_states.end() || !state->second.is_healthy_voter() || !view_.is_server_active(state->first)) {
       continue;
     }
     co_return co_await membership_.transfer_leadership(record.member_id);
@@ -138,9 +141,9 @@ void EtcdSupervisor::report_missing_quorum(std::string_view cause) {
   log_warning("no etcd quorum for {:.0f} s: {}", to_seconds(now - *no_quorum_since_), cause);
 }
 
-Task<Status> EtcdSupervisor::start_without_quorum(const EtcdSurvey& survey) {
+Task<Status> EtcdSupervisor::start_without_quorum(const EtcdHostStates& host_states) {
   if (!member_.get_state().has_directory()) {
-    const std::optional<std::string> token = compute_bootstrap_token(survey, initial_members_);
+    const std::optional<std::string> token = compute_bootstrap_token(host_states, initial_members_);
     if (!token) co_return Status{};
     std::vector<const ServerConfig*> members;
     for (const ServerConfig& server : site_.servers) {
@@ -150,11 +153,11 @@ Task<Status> EtcdSupervisor::start_without_quorum(const EtcdSurvey& survey) {
     log_info("bootstrapping etcd with {} members", members.size());
     co_return co_await member_.bootstrap_cluster(std::move(members), *token);
   }
-  const ColdStartVerdict verdict = assess_cold_start(survey, member_count_);
+  const ColdStartVerdict verdict = assess_cold_start(host_states, member_count_);
   const Duration waited = clock_.get_time() - *no_quorum_since_;
   if (verdict == ColdStartVerdict::kPossible && waited < kQuorumWait * failure_timeout_) co_return Status{};
   if (verdict == ColdStartVerdict::kNoQuorum &&
-      (survey.size() == 1 || waited < kUnconditionalColdStartWait * failure_timeout_)) {
+      (host_states.size() == 1 || waited < kUnconditionalColdStartWait * failure_timeout_)) {
     co_return Status{};
   }
   log_info("cold start of etcd from its directory");
@@ -167,7 +170,7 @@ Task<void> EtcdSupervisor::wait_for_bootstrap_turn() {
   const Deadline deadline = clock_.get_deadline(index * 2 * failure_timeout_);
   while (index > 0 && clock_.get_time() < deadline) {
     const ServerId predecessor_id = initial_members_[index - 1];
-    const auto reply = co_await context_.rpc_client.call_method<pb::GetEtcdHostState>(predecessor_id, {}, deadline);
+    const auto reply = co_await rpc_client_.call_method<pb::GetEtcdHostState>(predecessor_id, {}, deadline);
     if (reply.is_ok() && reply->state().has_directory()) break;
     co_await clock_.sleep_for(failure_timeout_ / 25);
   }
@@ -184,7 +187,7 @@ Task<Duration> EtcdSupervisor::supervise_with_quorum(EtcdMemberList list) {
     down_since_.clear();
     if (!co_await must_rejoin(*own_record)) {
       if (!is_healthy_voter_) co_return failure_timeout_ / 5;
-      if (!context_.view.is_server_active(server_.id)) {
+      if (!view_.is_server_active(server_.id)) {
         status = co_await hand_over_leadership(list);
         if (!status.is_ok()) log_warning("cannot transfer the etcd leadership: {}", status.get_error().message);
         co_return 2 * failure_timeout_;
@@ -208,8 +211,7 @@ Task<Duration> EtcdSupervisor::supervise_with_quorum(EtcdMemberList list) {
 
 // Uses local checks only, which cost far less than calls to etcd. Returns at a fault or after one poll period.
 Task<void> EtcdSupervisor::watch_healthy_member() {
-  for (int step = 0; step < kMembershipPollPeriod && is_healthy_voter_ && context_.view.is_server_active(server_.id);
-       ++step) {
+  for (int step = 0; step < kMembershipPollPeriod && is_healthy_voter_ && view_.is_server_active(server_.id); ++step) {
     co_await wait_for_next_step(failure_timeout_);
     is_healthy_voter_ = member_.is_running() && co_await member_.check_directory();
   }
@@ -247,8 +249,8 @@ Task<Status> EtcdSupervisor::rejoin_under_lock(std::string replaced_member_id) {
 
   // The quorum that was just seen proves nothing if the leaving member may have been part of it.
   if (does_voter_leave && (leaving->get_server_id() != server_.id || member_.is_running())) {
-    const EtcdSurvey survey = co_await survey_servers(voters);
-    if (!has_quorum_without(survey, voters, leaving->get_server_id())) {
+    const EtcdHostStates host_states = co_await collect_host_states(voters);
+    if (!has_quorum_without(host_states, voters, leaving->get_server_id())) {
       co_return Error{ErrorCode::kUnavailable, "the other members would have no quorum"};
     }
   }
@@ -267,7 +269,7 @@ Task<Status> EtcdSupervisor::rejoin_under_lock(std::string replaced_member_id) {
 Task<std::optional<std::string>> EtcdSupervisor::find_member_to_replace(const EtcdMemberList& list) {
   const auto rank = static_cast<int>(get_candidate_rank(list));
   const std::map<std::string, TimePoint> previous = std::exchange(down_since_, {});
-  if (rank >= kMaxReplacementCandidates || !context_.view.is_server_active(server_.id)) co_return std::nullopt;
+  if (rank >= kMaxReplacementCandidates || !view_.is_server_active(server_.id)) co_return std::nullopt;
   const auto measure_downtime = [&](const std::string& member_id) {
     const auto found = previous.find(member_id);
     down_since_[member_id] = found != previous.end() ? found->second : clock_.get_time();
@@ -276,19 +278,19 @@ Task<std::optional<std::string>> EtcdSupervisor::find_member_to_replace(const Et
 
   const std::vector<ServerId> voters = list.list_voters();
   if (voters.size() < member_count_ && measure_downtime("") >= rank * site_.etcd_replacement_delay) co_return "";
-  const EtcdSurvey survey = co_await survey_servers(voters);
+  const EtcdHostStates host_states = co_await collect_host_states(voters);
   std::optional<std::string> replaced_member_id;
   for (const EtcdMemberRecord& record : list.members) {
-    const auto state = survey.find(record.get_server_id());
-    const bool is_running = state != survey.end() && state->second.is_running();
-    const bool is_evacuating = context_.view.is_server_evacuating(record.get_server_id());
+    const auto state = host_states.find(record.get_server_id());
+    const bool is_running = state != host_states.end() && state->second.is_running();
+    const bool is_evacuating = view_.is_server_evacuating(record.get_server_id());
     if (record.is_learner || (is_running && !is_evacuating)) continue;
     const Duration delay =
         is_evacuating ? rank * kEvacuationStagger * failure_timeout_ : (rank + 1) * site_.etcd_replacement_delay;
     if (measure_downtime(record.member_id) >= delay) replaced_member_id = record.member_id;
   }
   const auto is_healthy = [](const auto& entry) { return entry.second.is_healthy_voter(); };
-  if (!down_since_.empty() || std::cmp_less(std::ranges::count_if(survey, is_healthy), member_count_)) {
+  if (!down_since_.empty() || std::cmp_less(std::ranges::count_if(host_states, is_healthy), member_count_)) {
     co_return replaced_member_id;
   }
   replaced_member_id = co_await find_crowded_member(list);
@@ -300,7 +302,7 @@ Task<std::optional<std::string>> EtcdSupervisor::find_member_to_replace(const Et
 
 // The leader stays, because its removal would interrupt etcd.
 Task<std::optional<std::string>> EtcdSupervisor::find_crowded_member(const EtcdMemberList& list) {
-  const FailureDomains& domains = context_.view.get_domains();
+  const FailureDomains& domains = view_.get_domains();
   if (!find_crowded_etcd_voter(domains, list.list_voters(), ServerId{}, server_.id)) co_return std::nullopt;
   const Result<std::string> leader_id = co_await membership_.fetch_leader_id(list);
   if (!leader_id.is_ok()) co_return std::nullopt;
@@ -315,24 +317,24 @@ std::size_t EtcdSupervisor::get_candidate_rank(const EtcdMemberList& list) const
   std::vector<ServerId> member_ids;
   for (const EtcdMemberRecord& record : list.members) member_ids.push_back(record.get_server_id());
   const std::vector<ServerId> candidates =
-      rank_etcd_candidates(context_.view, membership_.list_server_ids(), member_ids, member_count_, server_.id);
+      rank_etcd_candidates(view_, membership_.list_server_ids(), member_ids, member_count_, server_.id);
   return std::ranges::find(candidates, server_.id) - candidates.begin();
 }
 
-Task<EtcdSurvey> EtcdSupervisor::survey_servers(std::vector<ServerId> server_ids) {
-  EtcdSurvey survey;
+Task<EtcdHostStates> EtcdSupervisor::collect_host_states(std::vector<ServerId> server_ids) {
+  EtcdHostStates host_states;
   const Deadline deadline = clock_.get_deadline(2 * failure_timeout_);
   TaskGroup calls;
   for (const ServerId server_id : server_ids) {
     if (server_id == server_.id || server_id == ServerId{0}) continue;
     calls.spawn_task([&, server_id]() -> Task<void> {
-      const auto reply = co_await context_.rpc_client.call_method<pb::GetEtcdHostState>(server_id, {}, deadline);
-      if (reply.is_ok()) survey[server_id] = reply->state();
+      const auto reply = co_await rpc_client_.call_method<pb::GetEtcdHostState>(server_id, {}, deadline);
+      if (reply.is_ok()) host_states[server_id] = reply->state();
     });
   }
   co_await calls.join_tasks();
-  survey[server_.id] = get_host_state();
-  co_return survey;
+  host_states[server_.id] = get_host_state();
+  co_return host_states;
 }
 
 }  // namespace paldera

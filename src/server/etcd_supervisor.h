@@ -4,9 +4,13 @@
 #include <optional>
 #include <string>
 
+#include "io/clock.h"
+#include "io/coordinator.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
 #include "server/etcd_membership.h"
 #include "server/etcd_policy.h"
-#include "topology/server_context.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -17,7 +21,8 @@ namespace paldera {
 class EtcdSupervisor {
  public:
   // The RPC server must stop serving before the event loop runs again after this object is destroyed.
-  EtcdSupervisor(ServerContext context, EtcdClient& client, EtcdMember& member, const SiteConfig& site,
+  EtcdSupervisor(Clock& clock, ClusterView& view, RpcServer& rpc_server, RpcClient& rpc_client,
+                 Coordinator& coordinator, EtcdClient& client, EtcdMember& member, const SiteConfig& site,
                  const ServerConfig& server);
 
   void add_servers(const std::vector<ServerConfig>& servers) { membership_.add_servers(servers); }
@@ -29,8 +34,8 @@ class EtcdSupervisor {
  private:
   Task<Result<pb::ListEtcdMembers::Response>> list_members();
   Task<void> run_supervision();
-  // Bootstraps or cold-starts the member if `survey` permits it.
-  Task<Status> start_without_quorum(const EtcdSurvey& survey);
+  // Bootstraps or cold-starts the member if `host_states` permit it.
+  Task<Status> start_without_quorum(const EtcdHostStates& host_states);
   Task<void> wait_for_bootstrap_turn();
   // Returns the delay before the next step.
   Task<Duration> supervise_with_quorum(EtcdMemberList list);
@@ -48,9 +53,11 @@ class EtcdSupervisor {
   Task<std::optional<std::string>> find_member_to_replace(const EtcdMemberList& list);
   Task<std::optional<std::string>> find_crowded_member(const EtcdMemberList& list);
   std::size_t get_candidate_rank(const EtcdMemberList& list) const;
-  Task<EtcdSurvey> survey_servers(std::vector<ServerId> server_ids);
+  Task<EtcdHostStates> collect_host_states(std::vector<ServerId> server_ids);
 
-  ServerContext context_;
+  ClusterView& view_;
+  RpcServer& rpc_server_;
+  RpcClient& rpc_client_;
   Clock& clock_;
   EtcdMember& member_;
   const SiteConfig& site_;

@@ -20,12 +20,15 @@ constexpr std::uint64_t kQueuedCallMemoryDivisor = 16;
 }  // namespace
 
 struct MetadataHost::Services {
-  Services(ServerContext context, ChunkStore& chunk_store, LoopChannel chunk_store_channel, KeyValueStore& store,
-           ShardRouter& router, AdmissionGate& admission_gate)
-      : metadata(MetadataService::create(context, chunk_store, store, router, admission_gate,
-                                         std::move(chunk_store_channel))),
-        replication(context, router, *metadata),
-        relocation(context, *metadata) {}
+  Services(MetadataService::Dependencies loop, ChunkStore& chunk_store, LoopChannel chunk_store_channel,
+           KeyValueStore& store, ShardRouter& router, AdmissionGate& admission_gate)
+      : metadata(
+            MetadataService::create(loop, chunk_store, store, router, admission_gate, std::move(chunk_store_channel))),
+        replication({loop.runtime, loop.server_id, loop.view, loop.key_ring, loop.rpc_server, loop.rpc_client,
+                     loop.coordinator},
+                    router, *metadata),
+        relocation({loop.runtime, loop.server_id, loop.view, loop.key_ring, loop.rpc_server, loop.rpc_client},
+                   *metadata) {}
 
   std::unique_ptr<MetadataService> metadata;
   ReplicationService replication;
@@ -35,13 +38,13 @@ struct MetadataHost::Services {
 // The metadata loop's own instances of what the main loop's services share.
 struct MetadataHost::LoopContext {
   LoopContext(MetadataHost& host, Runtime runtime, const Dependencies& main)
-      : view(main.context.view.get_map()),
-        key_ring(runtime.clock, main.context.key_ring.get_secrets(), view.get_settings().site_name()),
-        coordinator(runtime.clock, host.to_main_loop_, main.context.coordinator),
+      : view(main.view.get_map()),
+        key_ring(runtime.clock, main.key_ring.get_secrets(), view.get_settings().site_name()),
+        coordinator(runtime.clock, host.to_main_loop_, main.environment.coordinator),
         admission_gate(runtime.clock, host.to_main_loop_, main.admission_gate),
         audit_log(host.to_main_loop_, main.environment.audit_log),
         rpc_server(
-            main.context.rpc_server,
+            main.rpc_server,
             {host.to_metadata_loop_, audit_log, main.rpc_limits.memory_bytes / kQueuedCallMemoryDivisor,
              [&host, &chunk_store = main.chunk_store](MethodId method_id, const Buffer& request, CallContext& call) {
                host.publish_map();
@@ -50,9 +53,7 @@ struct MetadataHost::LoopContext {
                }
              }}),
         rpc_client(RpcClient::create(runtime, {key_ring.get_credentials(kServerAccessKey)})),
-        router(ShardRouter::create(runtime, *rpc_client, view)),
-        context{runtime,    main.context.server_id, main.context.incarnation, view, key_ring, rpc_server, *rpc_client,
-                coordinator} {
+        router(ShardRouter::create(runtime, *rpc_client, view)) {
     set_server_addresses(*rpc_client, view.get_map());
   }
 
@@ -64,27 +65,37 @@ struct MetadataHost::LoopContext {
   ForwardingRpcServer rpc_server;
   std::unique_ptr<RpcClient> rpc_client;
   std::unique_ptr<ShardRouter> router;
-  ServerContext context;
 };
 
 MetadataHost::MetadataHost(const Dependencies& dependencies)
-    : clock_(dependencies.context.runtime.clock),
-      view_(dependencies.context.view),
+    : clock_(dependencies.environment.runtime.clock),
+      view_(dependencies.view),
       store_(dependencies.environment.store),
       metadata_loop_(dependencies.environment.metadata_loop),
       published_map_version_(view_.get_map().version()) {
   if (!metadata_loop_) {
-    services_ = std::make_unique<Services>(dependencies.context, dependencies.chunk_store, to_main_loop_, store_,
+    const MetadataService::Dependencies of_main_loop{dependencies.environment.runtime,
+                                                     dependencies.server_id,
+                                                     dependencies.view,
+                                                     dependencies.key_ring,
+                                                     dependencies.rpc_server,
+                                                     dependencies.rpc_client,
+                                                     dependencies.environment.coordinator};
+    services_ = std::make_unique<Services>(of_main_loop, dependencies.chunk_store, to_main_loop_, store_,
                                            dependencies.router, dependencies.admission_gate);
     return;
   }
-  Loop& main_loop = dependencies.context.runtime.loop;
+  Loop& main_loop = dependencies.environment.runtime.loop;
   to_metadata_loop_ = LoopChannel(main_loop, metadata_loop_->loop);
   to_main_loop_ = LoopChannel(metadata_loop_->loop, main_loop);
   metadata_loop_->call_synchronously([&] {
-    loop_context_ = std::make_unique<LoopContext>(*this, metadata_loop_->loop.get_runtime(), dependencies);
-    services_ = std::make_unique<Services>(loop_context_->context, dependencies.chunk_store, to_main_loop_, store_,
-                                           *loop_context_->router, loop_context_->admission_gate);
+    const Runtime runtime = metadata_loop_->loop.get_runtime();
+    loop_context_ = std::make_unique<LoopContext>(*this, runtime, dependencies);
+    LoopContext& own = *loop_context_;
+    const MetadataService::Dependencies of_metadata_loop{
+        runtime, dependencies.server_id, own.view, own.key_ring, own.rpc_server, *own.rpc_client, own.coordinator};
+    services_ = std::make_unique<Services>(of_metadata_loop, dependencies.chunk_store, to_main_loop_, store_,
+                                           *own.router, own.admission_gate);
   });
 }
 

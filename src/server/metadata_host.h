@@ -16,7 +16,11 @@ class MetadataHost {
   // All of the main loop, except for `environment.store`.
   struct Dependencies {
     const NodeEnvironment& environment;
-    ServerContext context;
+    ServerId server_id;
+    ClusterView& view;
+    KeyRing& key_ring;
+    RpcServer& rpc_server;
+    RpcClient& rpc_client;
     ChunkStore& chunk_store;
     ShardRouter& router;
     AdmissionGate& admission_gate;

@@ -34,21 +34,29 @@ class NodeImpl final : public Node {
   }
 
   Task<Status> start_services(NodeOptions options) {
-    const ServerContext context = get_context();
-    CO_ASSIGN_OR_RETURN(chunk_store_,
-                        co_await ChunkStore::open(context, environment_.device_provider, options.chunk_store));
-    manager_service_ = ManagerService::create(context, *chunk_store_, *router_);
-    metadata_host_.emplace(MetadataHost::Dependencies{environment_, context, *chunk_store_, *router_,
+    const Runtime runtime = environment_.runtime;
+    Coordinator& coordinator = environment_.coordinator;
+    CO_ASSIGN_OR_RETURN(chunk_store_, co_await ChunkStore::open(runtime, server_id_, view_, key_ring_, *rpc_server_,
+                                                                environment_.device_provider, options.chunk_store));
+    manager_service_ = ManagerService::create(
+        {runtime, server_id_, incarnation_, view_, key_ring_, *rpc_server_, *rpc_client_, coordinator}, *chunk_store_,
+        *router_);
+    metadata_host_.emplace(MetadataHost::Dependencies{environment_, server_id_, view_, key_ring_, *rpc_server_,
+                                                      *rpc_client_, *chunk_store_, *router_,
                                                       manager_service_->get_admission_gate(), options.rpc_limits});
-    repair_service_ = RepairService::create(context, *chunk_store_, *router_, *manager_service_);
-    hardware_service_.emplace(context, *router_, *manager_service_, options.supervises_etcd);
-    peer_site_service_.emplace(context, *router_, *manager_service_,
+    repair_service_ =
+        RepairService::create({runtime, server_id_, incarnation_, view_, key_ring_, *rpc_server_, *rpc_client_},
+                              *chunk_store_, *router_, *manager_service_);
+    hardware_service_.emplace(
+        HardwareService::Dependencies{runtime, server_id_, view_, *rpc_server_, *rpc_client_, coordinator}, *router_,
+        *manager_service_, options.supervises_etcd);
+    peer_site_service_.emplace(runtime, server_id_, view_, key_ring_, *rpc_server_, *router_, *manager_service_,
                                [this] { return metadata_host_->wait_for_current_map(); });
 
     CO_RETURN_IF_ERROR(rpc_server_->start_listener(options.listen_address, {}));
     if (options.redirect_bytes_per_second != 0) {
-      redirect_pacer_.emplace(context.runtime.clock, static_cast<double>(options.redirect_bytes_per_second) /
-                                                         options.configured_map.servers_size());
+      redirect_pacer_.emplace(runtime.clock, static_cast<double>(options.redirect_bytes_per_second) /
+                                                 options.configured_map.servers_size());
     }
     for (const std::string& address : options.wan_listen_addresses) {
       CO_RETURN_IF_ERROR(
@@ -64,10 +72,13 @@ class NodeImpl final : public Node {
     co_return Status{};
   }
 
-  ServerContext get_context() override {
-    return {environment_.runtime,    server_id_, incarnation_, view_, key_ring_, *rpc_server_, *rpc_client_,
-            environment_.coordinator};
-  }
+  Runtime get_runtime() const override { return environment_.runtime; }
+  ServerId get_server_id() const override { return server_id_; }
+  std::uint64_t get_incarnation() const override { return incarnation_; }
+  ClusterView& get_view() override { return view_; }
+  KeyRing& get_key_ring() override { return key_ring_; }
+  RpcServer& get_rpc_server() override { return *rpc_server_; }
+  RpcClient& get_rpc_client() override { return *rpc_client_; }
   ChunkStore& get_chunk_store() override { return *chunk_store_; }
   std::int64_t get_key_revision() const override { return manager_service_->get_key_revision(); }
   Task<Result<std::vector<std::int64_t>>> read_shard_revisions() override {

@@ -12,7 +12,10 @@
 #include "io/key_value_store.h"
 #include "io/runtime.h"
 #include "proto/topology.pb.h"
+#include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
+#include "security/key_ring.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -56,7 +59,14 @@ class Node {
   static Task<Result<std::unique_ptr<Node>>> start(NodeEnvironment environment, NodeOptions options);
   virtual ~Node() = default;
 
-  virtual ServerContext get_context() = 0;
+  // The references belong to the main loop.
+  virtual Runtime get_runtime() const = 0;
+  virtual ServerId get_server_id() const = 0;
+  virtual std::uint64_t get_incarnation() const = 0;
+  virtual ClusterView& get_view() = 0;
+  virtual KeyRing& get_key_ring() = 0;
+  virtual RpcServer& get_rpc_server() = 0;
+  virtual RpcClient& get_rpc_client() = 0;
   virtual ChunkStore& get_chunk_store() = 0;
   // See ManagerService::get_key_revision().
   virtual std::int64_t get_key_revision() const = 0;

@@ -21,12 +21,12 @@ auto ProcessService::make_forwarding_handler(Handler<Method> handler, ErrorCode 
   return [this, handler, down_code](CallContext& call,
                                     typename Method::Request request) -> Task<Result<typename Method::Response>> {
     const ServerId server_id{request.server_id()};
-    const pb::ServerInfo* server = context_.view.find_server(server_id);
+    const pb::ServerInfo* server = node_.get_view().find_server(server_id);
     if (server == nullptr) co_return make_unknown_server_error(server_id);
     const std::string name = server->name();
-    if (server_id != context_.server_id) {
-      if (context_.view.is_server_down(server_id)) co_return make_error(down_code, "server {} is down", name);
-      co_return co_await context_.rpc_client.call_method<Method>(server_id, request, call.deadline);
+    if (server_id != node_.get_server_id()) {
+      if (node_.get_view().is_server_down(server_id)) co_return make_error(down_code, "server {} is down", name);
+      co_return co_await node_.get_rpc_client().call_method<Method>(server_id, request, call.deadline);
     }
     auto response = co_await (this->*handler)(std::move(request), call.deadline);
     if (response.is_ok() || is_transient(response.get_error().code)) co_return response;
@@ -38,12 +38,11 @@ ProcessService::ProcessService(EventLoop& loop, Node& node, EtcdSupervisor& etcd
                                ServerInvocation invocation, ServerInputs inputs)
     : loop_(loop),
       node_(node),
-      context_(node.get_context()),
       etcd_supervisor_(etcd_supervisor),
       invocation_(std::move(invocation)),
       inputs_(std::move(inputs)),
-      start_time_(context_.runtime.clock.get_wall_time()) {
-  RpcServer& server = context_.rpc_server;
+      start_time_(node_.get_runtime().clock.get_wall_time()) {
+  RpcServer& server = node_.get_rpc_server();
   server.register_method<pb::GetServerProcess>(
       Access::kAdmin, make_forwarding_handler<pb::GetServerProcess>(&ProcessService::get_process));
   register_audited_method<pb::ReloadConfiguration>(
@@ -59,13 +58,14 @@ void ProcessService::register_restart_method() {
   // A server that is down may be restarting after a response that was lost, so the caller must repeat its request.
   const auto check_request = make_audited_handler<pb::RestartServer>(
       make_forwarding_handler<pb::RestartServer>(&ProcessService::check_restart, ErrorCode::kUnavailable));
-  context_.rpc_server.register_method<pb::RestartServer>(
+  node_.get_rpc_server().register_method<pb::RestartServer>(
       Access::kAdmin,
       [this, check_request](CallContext& call,
                             pb::RestartServer::Request request) -> Task<Result<pb::RestartServer::Response>> {
         // The restart waits for the audit record, whose sync may take longer than kRestartDelay.
         CO_RETURN_IF_ERROR(co_await check_request(call, request));
-        if (ServerId{request.server_id()} == context_.server_id && request.incarnation() == context_.incarnation) {
+        if (ServerId{request.server_id()} == node_.get_server_id() &&
+            request.incarnation() == node_.get_incarnation()) {
           CO_RETURN_IF_ERROR(check_restart_is_expected(call.deadline));
           restart_request_.set_value(true);
         }
@@ -75,22 +75,22 @@ void ProcessService::register_restart_method() {
 
 Task<void> ProcessService::wait_for_restart_request() {
   co_await restart_request_.take_value();
-  co_await context_.runtime.clock.sleep_for(kRestartDelay);
+  co_await node_.get_runtime().clock.sleep_for(kRestartDelay);
 }
 
 Task<Result<ServerInputs>> ProcessService::load_inputs() {
   CO_ASSIGN_OR_RETURN(ServerInputs loaded, co_await loop_.run_blocking(
                                                [invocation = invocation_] { return load_server_inputs(invocation); }));
-  if (loaded.get_server().id != context_.server_id) {
+  if (loaded.get_server().id != node_.get_server_id()) {
     co_return make_error(ErrorCode::kInvalidArgument, "{} changes its id from {} to {}",
-                         invocation_.config_path.string(), context_.server_id, loaded.get_server().id);
+                         invocation_.config_path.string(), node_.get_server_id(), loaded.get_server().id);
   }
   co_return loaded;
 }
 
 pb::ServerProcess ProcessService::describe_process(const ServerInputs& loaded) const {
   pb::ServerProcess process;
-  process.set_incarnation(context_.incarnation);
+  process.set_incarnation(node_.get_incarnation());
   process.set_version(PALDERA_VERSION);
   process.set_start_unix_ns(to_unix_nanoseconds(start_time_));
   for (std::string& name : list_changed_inputs(inputs_, loaded)) process.add_changed_inputs(std::move(name));
@@ -137,9 +137,9 @@ Status ProcessService::check_devices_remain(const ServerInputs& loaded) const {
 
 // After a pause of this process its map may be out of date, so the times count as well as the mode.
 Status ProcessService::check_restart_is_expected(Deadline deadline) const {
-  const Clock& clock = context_.runtime.clock;
+  const Clock& clock = node_.get_runtime().clock;
   if (clock.get_time() > deadline) return Error{ErrorCode::kTimeout, "the request has expired"};
-  const pb::ServerInfo* server = context_.view.find_server(context_.server_id);
+  const pb::ServerInfo* server = node_.get_view().find_server(node_.get_server_id());
   if (server == nullptr || server->mode() != pb::SERVER_MODE_MAINTENANCE ||
       server->maintenance_end_unix_ns() <= to_unix_nanoseconds(clock.get_wall_time())) {
     return Error{ErrorCode::kConflict, "its maintenance has ended"};
@@ -149,7 +149,7 @@ Status ProcessService::check_restart_is_expected(Deadline deadline) const {
 
 // The program on the host may be another version, so it checks the files itself.
 Task<Status> ProcessService::check_installed_program(Deadline deadline) {
-  Clock& clock = context_.runtime.clock;
+  Clock& clock = node_.get_runtime().clock;
   const std::filesystem::path log_path = inputs_.get_server().state_directory / "restart-check.log";
   CO_RETURN_IF_ERROR(remove_host_tree(log_path));
   std::vector<std::string> arguments = invocation_.get_arguments();
@@ -167,19 +167,19 @@ Task<Status> ProcessService::check_installed_program(Deadline deadline) {
 Task<Result<pb::RestartServer::Response>> ProcessService::check_restart(pb::RestartServer::Request request,
                                                                         Deadline deadline) {
   const Semaphore::Permit permit = co_await change_mutex_.acquire_permit();
-  if (request.incarnation() != context_.incarnation) co_return pb::RestartServer::Response();
+  if (request.incarnation() != node_.get_incarnation()) co_return pb::RestartServer::Response();
   // The map that starts the maintenance may still be on its way.
-  ClusterView& view = context_.view;
-  const Deadline map_deadline = context_.runtime.clock.get_deadline(2 * view.get_failure_timeout());
-  while (view.is_server_active(context_.server_id) || view.is_server_evacuating(context_.server_id)) {
-    if (!co_await context_.runtime.clock.wait_for_notification(view.get_map_change_condition(), map_deadline)) {
+  ClusterView& view = node_.get_view();
+  const Deadline map_deadline = node_.get_runtime().clock.get_deadline(2 * view.get_failure_timeout());
+  while (view.is_server_active(node_.get_server_id()) || view.is_server_evacuating(node_.get_server_id())) {
+    if (!co_await node_.get_runtime().clock.wait_for_notification(view.get_map_change_condition(), map_deadline)) {
       co_return Error{ErrorCode::kConflict, "it is not in maintenance"};
     }
   }
   CO_RETURN_IF_ERROR(co_await check_installed_program(deadline));
   // A newer program may accept keys that this one rejects.
   if (const Result<ServerInputs> loaded = co_await load_inputs(); loaded.is_ok()) {
-    CO_RETURN_IF_ERROR(check_fixed_settings(context_.view.get_settings(), loaded->site.settings));
+    CO_RETURN_IF_ERROR(check_fixed_settings(node_.get_view().get_settings(), loaded->site.settings));
     CO_RETURN_IF_ERROR(check_devices_remain(*loaded));
   }
   CO_RETURN_IF_ERROR(check_restart_is_expected(deadline));

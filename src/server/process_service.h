@@ -40,7 +40,6 @@ class ProcessService {
 
   EventLoop& loop_;
   Node& node_;
-  ServerContext context_;
   EtcdSupervisor& etcd_supervisor_;
   ServerInvocation invocation_;
   ServerInputs inputs_;

@@ -45,7 +45,7 @@ EtcdClientOptions make_etcd_client_options(const ServerSetup& setup) {
 // Null if the server has no gateway.
 Result<std::unique_ptr<s3::Gateway>> start_gateway(EventLoop& loop, Node& node, const ServerSetup& setup) {
   if (setup.server.s3_address.empty()) return nullptr;
-  return s3::Gateway::start(loop, node.get_context().key_ring,
+  return s3::Gateway::start(loop, node.get_key_ring(),
                             {.address = setup.server.s3_address,
                              .tls = setup.secrets.s3_tls,
                              .seed_addresses = {setup.server.address},
@@ -57,7 +57,8 @@ Result<std::unique_ptr<s3::Gateway>> start_gateway(EventLoop& loop, Node& node, 
 // Null if the server has no status_address.
 Result<std::unique_ptr<StatusServer>> start_status_server(EventLoop& loop, Node& node, const ServerConfig& server) {
   if (server.status_address.empty()) return nullptr;
-  return StatusServer::start(loop, node.get_context(), node.get_chunk_store(), server.status_address);
+  return StatusServer::start(loop, node.get_server_id(), node.get_view(), node.get_key_ring(), node.get_rpc_server(),
+                             node.get_rpc_client(), node.get_chunk_store(), server.status_address);
 }
 
 Task<Result<std::unique_ptr<Node>>> start_node(NodeEnvironment environment, NodeOptions options) {
@@ -92,11 +93,13 @@ Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
 
   // The components beside the node start here, and are destroyed before it. A front end finds its address in
   // setup.server (s3_address, status_address) and its certificate in setup.secrets.s3_tls.
-  EtcdSupervisor etcd_supervisor(node->get_context(), *etcd_client, *etcd_member, setup.site, setup.server);
+  EtcdSupervisor etcd_supervisor(node->get_runtime().clock, node->get_view(), node->get_rpc_server(),
+                                 node->get_rpc_client(), coordinator, *etcd_client, *etcd_member, setup.site,
+                                 setup.server);
   EtcdRecovery etcd_recovery({loop, *node, *etcd_member, etcd_supervisor, setup.inputs});
   ProcessService process_service(loop, *node, etcd_supervisor, setup.invocation, setup.inputs);
   // Requests in progress hold locks of the three components above.
-  const ScopeExit stop_serving([&] { node->get_context().rpc_server.stop_serving(); });
+  const ScopeExit stop_serving([&] { node->get_rpc_server().stop_serving(); });
   CO_ASSIGN_OR_RETURN(const auto gateway, start_gateway(loop, *node, setup));
   CO_ASSIGN_OR_RETURN(const auto status_server, start_status_server(loop, *node, setup.server));
 

@@ -53,7 +53,7 @@ Task<void> monitor_state_space(EventLoop& loop, Node& node, std::filesystem::pat
       log_warning("the state directory {} {}", state_directory.string(), was_full ? "is full" : "has space again");
       node.set_state_directory_full(was_full);
     }
-    co_await loop.get_runtime().clock.sleep_for(node.get_context().view.get_failure_timeout() / 2);
+    co_await loop.get_runtime().clock.sleep_for(node.get_view().get_failure_timeout() / 2);
   }
 }
 

@@ -93,16 +93,17 @@ Task<void> run_server(Site& site, EventLoop& loop, ServerId server_id) {
     rpc_client->set_addresses(ServerId{server.server_id()}, {server.address()});
   }
   const auto rpc_server = RpcServer::create(runtime, server_id, key_ring);
-  const ServerContext context{runtime, server_id, 1, view, key_ring, *rpc_server, *rpc_client, site.coordinator};
 
   const std::filesystem::path flash_path = site.directory / fmt::format("flash-{}", server_id);
   std::ofstream(flash_path).close();
   std::filesystem::resize_file(flash_path, kGiB);
   const auto devices = *create_file_device_provider(loop);
-  const auto chunk_store = *co_await ChunkStore::open(context, *devices, {.flash_paths = {flash_path}});
+  const auto chunk_store = *co_await ChunkStore::open(runtime, server_id, view, key_ring, *rpc_server, *devices,
+                                                      {.flash_paths = {flash_path}});
   const auto store = *open_rocksdb_store(loop, site.directory / fmt::format("store-{}", server_id), 256 * kMiB);
   PutStateMachine state_machine;
-  const auto host = ShardHost::create(context, *chunk_store, *store, state_machine);
+  const auto host = ShardHost::create({runtime, server_id, view, *rpc_server, *rpc_client, site.coordinator},
+                                      *chunk_store, *store, state_machine);
   host->add_leader_task([&](auto leader) { return submit_commands(site, runtime.clock, std::move(leader)); });
   CHECK(rpc_server->start_listener(view.find_server(server_id)->address(), {}).is_ok());
   site.listening.arrive_and_wait();

@@ -19,7 +19,7 @@ void HeartbeatExchange::send_heartbeats() {
     }
   }
   for (auto& [server_id, request] : requests) {
-    request.set_sender_id(to_integer(host_.server.server_id));
+    request.set_sender_id(to_integer(host_.server_id));
     request.set_is_unanswered(links_[server_id].is_unanswered);
     links_[server_id].is_outstanding = true;
     tasks_.spawn_task(exchange_heartbeat(server_id, std::move(request)));
@@ -29,10 +29,10 @@ void HeartbeatExchange::send_heartbeats() {
 Task<void> HeartbeatExchange::exchange_heartbeat(ServerId server_id, pb::ShardHeartbeat::Request request) {
   host_.peers.record_request(server_id);
   Result<pb::ShardHeartbeat::Response> response = pb::ShardHeartbeat::Response();
-  if (server_id == host_.server.server_id) {
+  if (server_id == host_.server_id) {
     response = process_heartbeat(request, co_await host_.local_chunks.describe_chunks(request));
   } else {
-    response = co_await host_.server.rpc_client.call_method<pb::ShardHeartbeat>(
+    response = co_await host_.rpc_client.call_method<pb::ShardHeartbeat>(
         server_id, request, host_.clock.get_deadline(2 * host_.get_failure_timeout()));
   }
   links_[server_id] = {.is_unanswered = !response.is_ok()};
@@ -60,7 +60,7 @@ pb::ShardHeartbeat::Response HeartbeatExchange::process_heartbeat(const pb::Shar
     replica.process_heartbeat(sender_id, !request.is_unanswered(), heartbeat);
     *response.mutable_shards(index)->mutable_status() = replica.get_status(heartbeat.revision());
   }
-  const bool is_peer = sender_id != host_.server.server_id && host_.server.view.find_server(sender_id) != nullptr;
+  const bool is_peer = sender_id != host_.server_id && host_.view.find_server(sender_id) != nullptr;
   if (is_peer && !replicas_.empty() && watched_servers_.insert(sender_id).second) {
     tasks_.spawn_task(watch_sender(sender_id));
   }
@@ -73,7 +73,7 @@ Task<void> HeartbeatExchange::watch_sender(ServerId server_id) {
   const Duration duration = kWatchDuration * host_.get_failure_timeout();
   pb::WatchShardHost::Request request;
   request.set_duration_ns(duration.count());
-  const auto response = co_await host_.server.rpc_client.call_method<pb::WatchShardHost>(
+  const auto response = co_await host_.rpc_client.call_method<pb::WatchShardHost>(
       server_id, request, host_.clock.get_deadline(2 * duration));
   if (!response.has_error(ErrorCode::kUnavailable)) co_return;
   for (Replica& replica : replicas_) replica.process_disconnection(server_id);

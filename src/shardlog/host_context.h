@@ -38,22 +38,26 @@ struct HostContext {
   static constexpr std::uint64_t kMaxConcurrentSeedCount = 4;
   static constexpr int kStalledFlushTimeout = 40;  // In failure timeouts.
 
-  Duration get_failure_timeout() const { return server.view.get_failure_timeout(); }
+  Duration get_failure_timeout() const { return view.get_failure_timeout(); }
   Duration get_etcd_timeout() const { return etcd_timeout.get_timeout(get_failure_timeout()); }
   // m+1: the number of replicas of a shard, and of chunks of a log segment.
-  std::size_t get_copy_count() const { return server.view.get_settings().parity_chunk_count() + 1; }
+  std::size_t get_copy_count() const { return view.get_settings().parity_chunk_count() + 1; }
   bool has_working_store() const { return !is_store_recovering && store.get_status().is_ok(); }
   // A store whose flush hangs still answers from memory, but does not count as a replica.
   bool is_flush_stalled() const {
     return flush_start_time && clock.get_time() - *flush_start_time > kStalledFlushTimeout * get_failure_timeout();
   }
 
-  ServerContext server;
+  Runtime runtime;
+  ServerId server_id;
+  ClusterView& view;
+  RpcClient& rpc_client;  // Knows every server of the site, this one included.
+  Coordinator& coordinator;
   LocalChunks local_chunks;
   KeyValueStore& store;
   StateMachine& state_machine;
-  Clock& clock = server.runtime.clock;
-  PeerMonitor peers{clock, server.view};
+  Clock& clock = runtime.clock;
+  PeerMonitor peers{clock, view};
   BucketCache bucket_cache{store.get_user_cache_bytes()};
   LogLimits log_limits;
   std::vector<std::function<Task<void>(std::shared_ptr<ShardLeader>)>> leader_functions;

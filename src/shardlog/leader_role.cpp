@@ -50,7 +50,7 @@ void LeaderRole::end_role(Error cause) {
 
 Task<void> LeaderRole::run_role() {
   if (const Status status = co_await complete_takeover(); !status.is_ok()) co_return end_role(status.get_error());
-  log_debug("server {} leads shard {} in epoch {}", host_.server.server_id, state_.get_shard_id(), record_.epoch());
+  log_debug("server {} leads shard {} in epoch {}", host_.server_id, state_.get_shard_id(), record_.epoch());
   for (const auto& function : host_.leader_functions) tasks_.spawn_task(function(writer_));
   while (!end_cause_) {
     const Status status = co_await (needs_new_segment() ? replace_open_segment() : maintain_record());
@@ -156,8 +156,8 @@ bool LeaderRole::needs_new_segment() const {
     return true;
   }
   // A leader that is not preferred hands the shard over instead, and its successor opens a log segment anyway.
-  const ClusterView& view = host_.server.view;
-  if (host_.clock.get_time() < next_log_move_time_ || !view.is_server_preferred(host_.server.server_id)) return false;
+  const ClusterView& view = host_.view;
+  if (host_.clock.get_time() < next_log_move_time_ || !view.is_server_preferred(host_.server_id)) return false;
   const LogChunks& chunks = record_.chain().rbegin()->chunks();
   return can_spread_log_chunks(host_, chunks) || std::ranges::any_of(chunks, [&](const pb::LogChunk& chunk) {
            const ServerId server_id{chunk.server_id()};
@@ -171,7 +171,7 @@ Task<Status> LeaderRole::replace_open_segment() {
   next_log_move_time_ = host_.clock.get_deadline(kLogMoveInterval * host_.get_failure_timeout());
   if (const std::optional<Error>& failure = writer_->get_segment_failure()) {
     const bool is_cut_off = std::ranges::none_of(peers_, [&](ServerId server_id) {
-      return server_id != host_.server.server_id && host_.peers.has_recent_reply(server_id);
+      return server_id != host_.server_id && host_.peers.has_recent_reply(server_id);
     });
     if (is_cut_off) {
       end_role(add_context(*failure, "no peer answers"));
@@ -205,7 +205,7 @@ bool LeaderRole::is_log_large() const { return 3 * get_closed_flash_bytes() >= h
 
 bool LeaderRole::is_chunk_lost(const pb::LogChunk& chunk) const {
   return damaged_chunks_.contains(from_proto(chunk.chunk_id())) ||
-         host_.server.view.is_device_evacuating(ServerId{chunk.server_id()}, DeviceId{chunk.device_id()}) ||
+         host_.view.is_device_evacuating(ServerId{chunk.server_id()}, DeviceId{chunk.device_id()}) ||
          host_.peers.get_failure_duration(ServerId{chunk.server_id()}) >
              kChunkRepairGrace * host_.get_failure_timeout();
 }
@@ -291,13 +291,13 @@ Task<Status> LeaderRole::repair_closed_segment(int segment_index) {
 }
 
 void LeaderRole::check_health() {
-  const std::uint64_t map_version = host_.server.view.get_map().version();
+  const std::uint64_t map_version = host_.view.get_map().version();
   if (std::exchange(map_version_, map_version) != map_version) next_log_move_time_ = {};
   if (planner_.update_home_servers()) update_peers();
   planner_.update_health();
   // A leader is never removed from the replica set, so it hands the shard over first.
   const auto is_successor = [&](ServerId server_id) {
-    return server_id != host_.server.server_id && planner_.is_ready(server_id, record_);
+    return server_id != host_.server_id && planner_.is_ready(server_id, record_);
   };
   if (host_.is_flush_stalled() && std::ranges::any_of(get_replicas(record_), is_successor)) {
     return end_role({ErrorCode::kTimeout, "a flush of the metadata store does not complete"});

@@ -60,7 +60,7 @@ Task<Result<pb::LogChunk>> create_chunk(HostContext& host, ServerId server_id, C
   pb::LogChunk chunk;
   *chunk.mutable_chunk_id() = request.chunk_id();
   chunk.set_server_id(to_integer(server_id));
-  const auto response = co_await host.server.rpc_client.call_method<pb::CreateChunk>(server_id, request, deadline);
+  const auto response = co_await host.rpc_client.call_method<pb::CreateChunk>(server_id, request, deadline);
   if (!response.is_ok()) {
     co_return add_context(response.get_error(), fmt::format("creating log chunk {} on server {}", chunk_id, server_id));
   }
@@ -71,7 +71,7 @@ Task<Result<pb::LogChunk>> create_chunk(HostContext& host, ServerId server_id, C
 // Returns a preferred server unless another is less crowded.
 std::optional<ServerId> choose_next_server(HostContext& host, const ChunkCreation& creation,
                                            const std::set<ServerId>& tried_servers) {
-  const ClusterView& view = host.server.view;
+  const ClusterView& view = host.view;
   std::vector<ServerId> candidates = creation.preferred_servers;
   std::erase_if(candidates, [&](ServerId server_id) {
     return host.peers.is_avoided(server_id) || !view.is_server_preferred(server_id) ||
@@ -84,7 +84,7 @@ std::optional<ServerId> choose_next_server(HostContext& host, const ChunkCreatio
                                    .member_servers = creation.member_servers,
                                    .excluded_servers = tried_servers,
                                    .avoided_servers = host.peers.get_avoided_servers()};
-    const auto servers = choose_servers(view, request, host.server.runtime.random);
+    const auto servers = choose_servers(view, request, host.runtime.random);
     if (servers.is_ok() &&
         (candidates.empty() || (!view.is_server_down(servers->front()) && view.is_server_preferred(servers->front()) &&
                                 !host.peers.is_avoided(servers->front())))) {
@@ -110,7 +110,7 @@ Task<Result<Buffer>> read_chunk(HostContext& host, const pb::LogChunk& chunk, st
   *request.mutable_chunk_id() = chunk.chunk_id();
   request.set_offset(offset);
   request.set_length(length);
-  CO_ASSIGN_OR_RETURN(const auto reply, co_await host.server.rpc_client.call_with_payload<pb::ReadChunk>(
+  CO_ASSIGN_OR_RETURN(const auto reply, co_await host.rpc_client.call_with_payload<pb::ReadChunk>(
                                             ServerId{chunk.server_id()}, request,
                                             {host.clock.get_deadline(kReadTimeout * host.get_failure_timeout())}));
   if (reply.payload.size() != length || compute_checksum(reply.payload) != reply.message.checksum()) {
@@ -151,12 +151,11 @@ Task<Result<LogChunks>> create_log_chunks(HostContext& host, ChunkCreation creat
 }
 
 bool can_spread_log_chunks(HostContext& host, const LogChunks& chunks) {
-  const ClusterView& view = host.server.view;
+  const ClusterView& view = host.view;
   if (!make_member_spread(view.get_domains(), view.get_domains().get_copy_limits(), chunks).is_crowded()) return false;
   std::vector<ServerId> server_ids;
   for (const pb::LogChunk& chunk : chunks) server_ids.push_back(ServerId{chunk.server_id()});
-  return find_less_crowded_server(view, server_ids, host.peers.get_avoided_servers(), host.server.runtime.random)
-      .has_value();
+  return find_less_crowded_server(view, server_ids, host.peers.get_avoided_servers(), host.runtime.random).has_value();
 }
 
 Task<Status> append_to_chunk(HostContext& host, const pb::LogChunk& chunk, std::uint64_t offset, Buffer bytes,
@@ -166,7 +165,7 @@ Task<Status> append_to_chunk(HostContext& host, const pb::LogChunk& chunk, std::
   *request.mutable_chunk_id() = chunk.chunk_id();
   request.set_offset(offset);
   request.set_checksum(checksum);
-  co_return to_status(co_await host.server.rpc_client.call_with_payload<pb::AppendChunk>(
+  co_return to_status(co_await host.rpc_client.call_with_payload<pb::AppendChunk>(
       server_id, request, {.deadline = deadline, .payload = {std::move(bytes)}}));
 }
 
@@ -179,7 +178,7 @@ Task<Status> copy_to_chunks(HostContext& host, LogChunks chunks, std::uint64_t o
 Task<Result<Buffer>> read_from_chunks(HostContext& host, LogChunks chunks, std::uint64_t offset, std::uint64_t length) {
   std::ranges::sort(chunks, {}, [&](const pb::LogChunk& chunk) {
     const ServerId server_id{chunk.server_id()};
-    return std::tuple(server_id != host.server.server_id, host.peers.is_avoided(server_id), chunk.chunk_id().index(),
+    return std::tuple(server_id != host.server_id, host.peers.is_avoided(server_id), chunk.chunk_id().index(),
                       server_id);
   });
   int next_index = 0;
@@ -197,8 +196,7 @@ Task<void> delete_log_chunks(HostContext& host, LogChunks chunks) {
   for (const pb::LogChunk& chunk : chunks) {
     pb::DeleteChunk::Request request;
     *request.mutable_chunk_id() = chunk.chunk_id();
-    calls.push_back(
-        host.server.rpc_client.call_method<pb::DeleteChunk>(ServerId{chunk.server_id()}, request, deadline));
+    calls.push_back(host.rpc_client.call_method<pb::DeleteChunk>(ServerId{chunk.server_id()}, request, deadline));
   }
   co_await wait_for_all(std::move(calls));
 }

@@ -176,7 +176,7 @@ Task<void> LogWriter::run_read_checks() {
 Task<void> LogWriter::check_chunk(const pb::LogChunk& chunk, std::size_t& passed_count, Condition& passed) {
   pb::CheckChunks::Request request;
   *request.add_chunk_ids() = chunk.chunk_id();
-  const auto response = co_await host_.server.rpc_client.call_method<pb::CheckChunks>(
+  const auto response = co_await host_.rpc_client.call_method<pb::CheckChunks>(
       ServerId{chunk.server_id()}, request, host_.clock.get_deadline(kCheckTimeout * host_.get_failure_timeout()));
   if (!response.is_ok()) co_return fail_chunk(chunk, response.get_error());
   if (response->is_open_size() != 1 || !response->is_open(0)) {

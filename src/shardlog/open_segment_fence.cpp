@@ -49,15 +49,14 @@ Task<Result<FenceReply>> OpenSegmentFence::request_fence(const pb::LogChunk& chu
   *request.mutable_chunk_id() = chunk.chunk_id();
   request.set_device_id(chunk.device_id());
   const Deadline deadline = std::min(deadline_, host_.clock.get_deadline(2 * host_.get_failure_timeout()));
-  co_return co_await host_.server.rpc_client.call_method<pb::FenceChunk>(ServerId{chunk.server_id()}, request,
-                                                                         deadline);
+  co_return co_await host_.rpc_client.call_method<pb::FenceChunk>(ServerId{chunk.server_id()}, request, deadline);
 }
 
 Task<void> OpenSegmentFence::fence_chunk(int index) {
   const pb::LogChunk& chunk = segment_.chunks(index);
   while (true) {
     const Result<FenceReply> reply = co_await request_fence(chunk);
-    if (reply.is_ok() || is_declared_dead(host_.server.view, chunk)) {
+    if (reply.is_ok() || is_declared_dead(host_.view, chunk)) {
       replies_[index] = reply.is_ok() ? *reply : make_dead_device_reply();
       replied_.notify_all();
       co_return;

@@ -83,12 +83,12 @@ Task<void> Replica::compare_digests() {
       compare_checkpoints(state_.get_store().get_checkpoints(), statuses, replica_count);
   if (comparison.mismatch_position && !has_digest_mismatch_) {
     log_error("the state of shard {} on server {} differs from that of another replica at position {}",
-              state_.get_shard_id(), host_.server.server_id, *comparison.mismatch_position);
+              state_.get_shard_id(), host_.server_id, *comparison.mismatch_position);
   }
   has_digest_mismatch_ = comparison.mismatch_position.has_value();
   if (!comparison.is_outvoted) co_return;
   log_error("server {} discards its replica of shard {}, because a majority of the replicas has another digest",
-            host_.server.server_id, state_.get_shard_id());
+            host_.server_id, state_.get_shard_id());
   ++host_.damage_count;
   stop_replica();
   state_.get_store().discard_state();
@@ -114,7 +114,7 @@ void Replica::check_health() {
 
 void Replica::process_heartbeat(ServerId sender_id, bool proves_contact, const pb::ShardHeartbeat::Shard& heartbeat) {
   if (heartbeat.has_record()) state_.observe_record(heartbeat.record());
-  if (sender_id == host_.server.server_id) return;
+  if (sender_id == host_.server_id) return;
   state_.observe_commit_position(heartbeat.commit_position(), heartbeat.revision());
   if (sender_id != state_.get_leader_id() || !proves_contact) return;
   track_leader_change();
@@ -171,7 +171,7 @@ Task<void> Replica::follow_log() {
   if (status.is_ok() || is_log_unreadable) follow_failure_time_.reset();
   if (status.is_ok()) co_return;
   if (is_log_unreadable) {
-    log_warning("server {} cannot update its replica of shard {}: {}", host_.server.server_id, state_.get_shard_id(),
+    log_warning("server {} cannot update its replica of shard {}: {}", host_.server_id, state_.get_shard_id(),
                 status.get_error().message);
   }
   if (!follow_failure_time_) follow_failure_time_ = host_.clock.get_time();
@@ -185,14 +185,14 @@ Task<Status> Replica::reseed_state() {
   const Semaphore::Permit permit = co_await host_.seed_permits.acquire_permit();
   Statuses statuses = co_await probe_servers(get_replicas(state_.get_record()), host_.peers.get_tick_interval());
   if (!state_.is_replica()) co_return Status{};
-  statuses[host_.server.server_id] = get_probe_status(state_.get_record().revision());
+  statuses[host_.server_id] = get_probe_status(state_.get_record().revision());
   const LogPosition min_position =
       std::max(get_trim_position(state_.get_record()), state_.get_store().get_applied_position() + 1);
   CO_ASSIGN_OR_RETURN(const SeedPlan plan,
-                      plan_seeding(statuses, min_position, state_.get_leader_id(), host_.server.runtime.random));
+                      plan_seeding(statuses, min_position, state_.get_leader_id(), host_.runtime.random));
   CO_RETURN_IF_ERROR(co_await import_snapshot(host_, state_, plan.source, plan.substitutes));
-  log_info("server {} has seeded its replica of shard {} from {}server {}", host_.server.server_id,
-           state_.get_shard_id(), plan.source.set_aside_index ? "a set-aside store of " : "", plan.source.server_id);
+  log_info("server {} has seeded its replica of shard {} from {}server {}", host_.server_id, state_.get_shard_id(),
+           plan.source.set_aside_index ? "a set-aside store of " : "", plan.source.server_id);
   host_.flush_trigger.request_work();
   co_return Status{};
 }
@@ -208,13 +208,13 @@ void Replica::track_leader_change() {
 
 Deadline Replica::get_election_time() {
   track_leader_change();
-  if (is_takeover_requested_ || tracked_leader_id_ == host_.server.server_id) return next_election_time_;
+  if (is_takeover_requested_ || tracked_leader_id_ == host_.server_id) return next_election_time_;
   int rank = 0;
   for (const std::uint32_t server_id : state_.get_record().replica_ids()) {
-    if (ServerId{server_id} == host_.server.server_id) break;
+    if (ServerId{server_id} == host_.server_id) break;
     if (ServerId{server_id} != tracked_leader_id_) ++rank;
   }
-  if (host_.server.view.is_server_slow(host_.server.server_id)) rank += state_.get_record().replica_ids_size();
+  if (host_.view.is_server_slow(host_.server_id)) rank += state_.get_record().replica_ids_size();
   const TimePoint loss_time =
       disconnection_time_.value_or(host_.clock.get_deadline(host_.get_failure_timeout() - get_leader_silence()));
   // When a site starts, its servers come up at different times and all shards call etcd at once.
@@ -230,13 +230,12 @@ Task<Replica::Statuses> Replica::probe_servers(std::vector<ServerId> server_ids,
   request.set_shard_id(to_integer(state_.get_shard_id()));
   request.set_revision(state_.get_record().revision());
   std::set<ServerId> peer_ids(server_ids.begin(), server_ids.end());
-  peer_ids.erase(host_.server.server_id);
+  peer_ids.erase(host_.server_id);
   Statuses statuses;
   TaskGroup calls;
   for (const ServerId server_id : peer_ids) {
     calls.spawn_task([&, server_id]() -> Task<void> {
-      const auto response =
-          co_await host_.server.rpc_client.call_method<pb::ProbeReplica>(server_id, request, deadline);
+      const auto response = co_await host_.rpc_client.call_method<pb::ProbeReplica>(server_id, request, deadline);
       if (response.is_ok()) {
         const pb::ReplicaStatus& status = statuses[server_id] = response->status();
         if (status.has_record()) state_.observe_record(status.record());
@@ -257,9 +256,9 @@ Task<bool> Replica::confirm_leader_loss() {
   const bool accepts_minority = get_leader_silence() >= kMinorityElectionDelay * timeout;
   if (accepts_minority) {
     // Any reply shows that this server is not isolated, even if all other replicas are down.
-    const auto& servers = host_.server.view.get_map().servers();
+    const auto& servers = host_.view.get_map().servers();
     for (int count = 0; count < kWitnessCount; ++count) {
-      const auto index = static_cast<int>(host_.server.runtime.random.generate_below(servers.size()));
+      const auto index = static_cast<int>(host_.runtime.random.generate_below(servers.size()));
       server_ids.push_back(ServerId{servers[index].server_id()});
     }
   }
@@ -275,14 +274,14 @@ Task<bool> Replica::confirm_leader_loss() {
   }
   const auto leader_status = statuses.find(leader_id);
   if (leader_status != statuses.end()) co_return !leader_status->second.is_leading();
-  if (leader_id != host_.server.server_id) {
+  if (leader_id != host_.server_id) {
     const bool has_contact = !disconnection_time_ && get_leader_silence() < timeout;
     if (has_contact || std::ranges::any_of(statuses, [](auto& entry) { return entry.second.has_leader_contact(); })) {
       co_return false;
     }
   }
   if (!accepts_minority && 2 * (statuses.size() + 1) < replica_count) co_return false;
-  if (leader_id != host_.server.server_id) host_.peers.record_failure(leader_id);
+  if (leader_id != host_.server_id) host_.peers.record_failure(leader_id);
   co_return true;
 }
 
@@ -293,7 +292,7 @@ Task<Result<pb::ShardLogRecord>> Replica::raise_epoch() {
   const Deadline deadline = host_.clock.get_deadline(kEpochTimeout * host_.get_failure_timeout());
   pb::ShardLogRecord record = state_.get_record();
   record.set_epoch(record.epoch() + 1);
-  record.set_leader_id(to_integer(host_.server.server_id));
+  record.set_leader_id(to_integer(host_.server_id));
   // At the start of a site the latency of etcd is unknown, and no client is waiting for a fast retry.
   const Duration min_attempt_timeout = has_known_leader_ ? Duration{} : kEpochTimeout * host_.get_failure_timeout();
   Result<pb::ShardLogRecord> stored =
@@ -314,7 +313,7 @@ Task<void> Replica::run_election() {
     next_election_time_ = host_.clock.get_deadline(backoff);
     co_return;
   }
-  log_debug("server {} takes over shard {}", host_.server.server_id, state_.get_shard_id());
+  log_debug("server {} takes over shard {}", host_.server_id, state_.get_shard_id());
   const bool was_silent_for_long = get_leader_silence() >= kMinorityElectionDelay * timeout;
   Result<pb::ShardLogRecord> record = co_await raise_epoch();
   if (record.is_ok()) co_return co_await lead_shard(*std::move(record));
@@ -332,7 +331,7 @@ Task<void> Replica::lead_shard(pb::ShardLogRecord record) {
   state_.clear_coordinator_error();
   leader_role_ = std::make_unique<LeaderRole>(
       host_, state_, std::move(record), kFirstStallTimeout * timeout * (1 << std::min(failed_takeover_count_, 3)));
-  while (!leader_role_->get_end_cause() && state_.get_leader_id() == host_.server.server_id) {
+  while (!leader_role_->get_end_cause() && state_.get_leader_id() == host_.server_id) {
     co_await state_.get_change_trigger().wait_for_request(host_.clock, kNoDeadline);
   }
   const Error cause = leader_role_->get_end_cause().value_or(Error{ErrorCode::kConflict, "another server took over"});
@@ -341,9 +340,9 @@ Task<void> Replica::lead_shard(pb::ShardLogRecord record) {
   leader_role_.reset();
   tracked_leader_id_ = {};
   if (cause.code != ErrorCode::kConflict) {
-    log_warning("server {} gives up shard {}: {}", host_.server.server_id, state_.get_shard_id(), cause.message);
+    log_warning("server {} gives up shard {}: {}", host_.server_id, state_.get_shard_id(), cause.message);
     next_election_time_ = host_.clock.get_deadline(kFailedTakeoverBackoff * timeout);
-  } else if (state_.get_leader_id() == host_.server.server_id) {
+  } else if (state_.get_leader_id() == host_.server_id) {
     (void)co_await state_.refresh_record();
   }
 }

@@ -15,9 +15,9 @@ constexpr int kNewHomeReportDelay = 2;
 }  // namespace
 
 bool ReplicaSetPlanner::update_home_servers() {
-  const pb::ClusterMap& map = host_.server.view.get_map();
+  const pb::ClusterMap& map = host_.view.get_map();
   if (std::exchange(map_version_, map.version()) == map.version()) return false;
-  std::vector<ServerId> home_servers = get_home_servers(host_.server.view, shard_id_);
+  std::vector<ServerId> home_servers = get_home_servers(host_.view, shard_id_);
   if (home_servers == home_servers_) return false;
   home_servers_ = std::move(home_servers);
   home_change_time_ = host_.clock.get_time();
@@ -60,8 +60,7 @@ Duration ReplicaSetPlanner::get_failure_duration(ServerId server_id) const {
 
 bool ReplicaSetPlanner::is_stable(ServerId server_id) const {
   const Report& report = get_report(server_id);
-  return report.is_healthy && !host_.server.view.is_server_down(server_id) &&
-         host_.server.view.is_server_preferred(server_id) &&
+  return report.is_healthy && !host_.view.is_server_down(server_id) && host_.view.is_server_preferred(server_id) &&
          host_.clock.get_time() - report.change_time >= kStablePeriod * host_.get_failure_timeout();
 }
 
@@ -89,7 +88,7 @@ std::vector<ServerId> ReplicaSetPlanner::find_lost_replicas(const std::vector<Se
                                                             bool is_log_large) const {
   std::vector<ServerId> lost = replicas;
   std::erase_if(lost, [&](ServerId server_id) { return get_failure_duration(server_id) == Duration{}; });
-  Duration grace(host_.server.view.get_settings().repair_grace_ns());
+  Duration grace(host_.view.get_settings().repair_grace_ns());
   if (lost.size() > 1) grace = std::min(grace, kMultipleFailureGrace * host_.get_failure_timeout());
   std::erase_if(lost, [&](ServerId server_id) {
     return !is_log_large && !get_report(server_id).is_new_replica && get_failure_duration(server_id) < grace;
@@ -97,13 +96,13 @@ std::vector<ServerId> ReplicaSetPlanner::find_lost_replicas(const std::vector<Se
   // The delay lets a new home server report, so that it becomes the replacement.
   if (host_.clock.get_time() - home_change_time_ < kNewHomeReportDelay * host_.get_failure_timeout()) return lost;
   std::ranges::copy_if(replicas, std::back_inserter(lost), [&](ServerId server_id) {
-    return host_.server.view.is_server_evacuating(server_id) && std::ranges::count(lost, server_id) == 0;
+    return host_.view.is_server_evacuating(server_id) && std::ranges::count(lost, server_id) == 0;
   });
   return lost;
 }
 
 Spread ReplicaSetPlanner::make_spread(const std::vector<ServerId>& servers) const {
-  const FailureDomains& domains = host_.server.view.get_domains();
+  const FailureDomains& domains = host_.view.get_domains();
   return {domains, domains.get_copy_limits(), servers};
 }
 
@@ -113,7 +112,7 @@ std::optional<ServerId> ReplicaSetPlanner::choose_new_replica(const pb::ShardLog
     const bool is_usable = is_required ? get_report(server_id).is_healthy : is_stable(server_id);
     if (is_usable && !has_replica(record, server_id)) return server_id;
   }
-  const ClusterView& view = host_.server.view;
+  const ClusterView& view = host_.view;
   // Home servers that are up will end the crowding.
   const auto is_down = [&](ServerId server_id) { return view.is_server_down(server_id); };
   if (!is_required && (std::ranges::none_of(home_servers_, is_down) || !make_spread(kept_replicas).is_crowded())) {
@@ -126,7 +125,7 @@ std::optional<ServerId> ReplicaSetPlanner::choose_new_replica(const pb::ShardLog
       request.excluded_servers.insert(server_id);
     }
   }
-  Random& random = host_.server.runtime.random;
+  Random& random = host_.runtime.random;
   std::optional<ServerId> new_replica;
   if (!is_required) {
     new_replica = find_less_crowded_server(view, request.member_servers, request.excluded_servers, random);
@@ -139,8 +138,8 @@ std::optional<ServerId> ReplicaSetPlanner::choose_new_replica(const pb::ShardLog
 
 void ReplicaSetPlanner::sort_by_preference(std::vector<ServerId>& servers) const {
   std::ranges::sort(servers, {}, [&](ServerId server_id) {
-    return std::tuple(std::ranges::find(home_servers_, server_id), host_.server.view.is_server_evacuating(server_id),
-                      server_id != host_.server.server_id, server_id);
+    return std::tuple(std::ranges::find(home_servers_, server_id), host_.view.is_server_evacuating(server_id),
+                      server_id != host_.server_id, server_id);
   });
 }
 
@@ -151,7 +150,7 @@ std::vector<ServerId> ReplicaSetPlanner::plan_replicas(const pb::ShardLogRecord&
     std::vector<ServerId> ready = replicas;
     std::erase_if(ready, [&](ServerId server_id) { return !is_ready(server_id, record); });
     sort_by_preference(ready);
-    std::erase_if(ready, [&](ServerId server_id) { return host_.server.view.is_server_evacuating(server_id); });
+    std::erase_if(ready, [&](ServerId server_id) { return host_.view.is_server_evacuating(server_id); });
     ready = make_spread({}).add_best_candidates(std::move(ready), copy_count);
     sort_by_preference(ready);
     // A home server that is still being seeded stays, unless it has failed. So does one that may end a crowding.
@@ -163,7 +162,7 @@ std::vector<ServerId> ReplicaSetPlanner::plan_replicas(const pb::ShardLogRecord&
       return is_crowded && report.is_new_replica && get_failure_duration(server_id) == Duration{};
     });
     if (ready.size() == copy_count && !awaits_replica) {
-      return std::ranges::count(ready, host_.server.server_id) > 0 ? ready : replicas;
+      return std::ranges::count(ready, host_.server_id) > 0 ? ready : replicas;
     }
   }
   const std::vector<ServerId> lost = find_lost_replicas(replicas, is_log_large);
@@ -182,14 +181,14 @@ std::vector<ServerId> ReplicaSetPlanner::plan_replicas(const pb::ShardLogRecord&
 }
 
 std::optional<ServerId> ReplicaSetPlanner::find_preferred_leader(const pb::ShardLogRecord& record) const {
-  const ClusterView& view = host_.server.view;
-  if (!view.is_server_preferred(host_.server.server_id)) {
+  const ClusterView& view = host_.view;
+  if (!view.is_server_preferred(host_.server_id)) {
     for (const ServerId server_id : get_replicas(record)) {
       if (view.is_server_preferred(server_id) && is_ready(server_id, record)) return server_id;
     }
   }
   for (const ServerId server_id : home_servers_) {
-    if (server_id == host_.server.server_id) break;
+    if (server_id == host_.server_id) break;
     if (has_replica(record, server_id) && is_stable(server_id) && is_ready(server_id, record)) return server_id;
   }
   return std::nullopt;

@@ -24,12 +24,20 @@ constexpr std::size_t kChunkListPageSize = 256;
 
 class ReplicaHost final : public ShardHost {
  public:
-  ReplicaHost(ServerContext context, ChunkStore& chunk_store, KeyValueStore& store, StateMachine& state_machine,
+  ReplicaHost(Dependencies dependencies, ChunkStore& chunk_store, KeyValueStore& store, StateMachine& state_machine,
               LoopChannel chunk_store_channel)
-      : host_{context, {context.runtime.clock, chunk_store, std::move(chunk_store_channel)}, store, state_machine},
+      : rpc_server_(dependencies.rpc_server),
+        host_{dependencies.runtime,
+              dependencies.server_id,
+              dependencies.view,
+              dependencies.rpc_client,
+              dependencies.coordinator,
+              {dependencies.runtime.clock, chunk_store, std::move(chunk_store_channel)},
+              store,
+              state_machine},
         largest_flash_bytes_(LocalChunks::sum_flash_bytes(chunk_store)) {
-    context.rpc_server.register_method<pb::ShardHeartbeat>(Access::kServer,
-                                                           std::bind_front(&ReplicaHost::handle_heartbeat, this));
+    dependencies.rpc_server.register_method<pb::ShardHeartbeat>(Access::kServer,
+                                                                std::bind_front(&ReplicaHost::handle_heartbeat, this));
     register_method<pb::WatchShardHost>(Access::kServer, &ReplicaHost::handle_watch);
     register_method<pb::ProbeReplica>(Access::kServer, &ReplicaHost::handle_probe);
     register_method<pb::ReadShardSnapshot>(Access::kServer, &ReplicaHost::handle_snapshot_read);
@@ -45,7 +53,7 @@ class ReplicaHost final : public ShardHost {
   void start_replicas() override {
     CHECK(replicas_.empty());
     update_log_limits(largest_flash_bytes_);
-    for (std::uint32_t index = 0; index < host_.server.view.get_settings().shard_count(); ++index) {
+    for (std::uint32_t index = 0; index < host_.view.get_settings().shard_count(); ++index) {
       replicas_.emplace_back(host_, ShardId{index}).start_replica();
     }
     tasks_.spawn_task(run_ticks());
@@ -69,7 +77,7 @@ class ReplicaHost final : public ShardHost {
     ASSIGN_OR_RETURN(Replica* const replica, find_replica(to_integer(shard_id)));
     if (std::shared_ptr<ShardLeader> leader = get_active_leader(*replica)) return leader;
     if (const auto& error = replica->get_state().get_halt_error()) return Error{ErrorCode::kNotLeader, error->message};
-    return make_error(ErrorCode::kNotLeader, "server {} does not lead shard {}", host_.server.server_id, shard_id);
+    return make_error(ErrorCode::kNotLeader, "server {} does not lead shard {}", host_.server_id, shard_id);
   }
 
   std::vector<std::shared_ptr<ShardLeader>> list_leaders() override {
@@ -84,7 +92,7 @@ class ReplicaHost final : public ShardHost {
     return {host_.damage_count, host_.store.list_set_aside_stores().size()};
   }
 
-  std::vector<ServerId> list_slow_peers() const override { return host_.peers.list_slow_peers(host_.server.server_id); }
+  std::vector<ServerId> list_slow_peers() const override { return host_.peers.list_slow_peers(host_.server_id); }
 
  private:
   template <typename Method>
@@ -92,10 +100,10 @@ class ReplicaHost final : public ShardHost {
 
   template <typename Method>
   void register_method(Access access, Handler<Method> handler) {
-    host_.server.rpc_server.register_method<Method>(
-        access, [this, handler](CallContext& /*call*/, typename Method::Request request) {
-          return (this->*handler)(std::move(request));
-        });
+    rpc_server_.register_method<Method>(access,
+                                        [this, handler](CallContext& /*call*/, typename Method::Request request) {
+                                          return (this->*handler)(std::move(request));
+                                        });
   }
 
   static std::shared_ptr<ShardLeader> get_active_leader(Replica& replica) {
@@ -105,8 +113,7 @@ class ReplicaHost final : public ShardHost {
 
   Result<Replica*> find_replica(std::uint32_t shard_index) {
     if (replicas_.empty() || is_stopped_) {
-      return make_error(ErrorCode::kNotLeader, "the shard replicas of server {} are not running",
-                        host_.server.server_id);
+      return make_error(ErrorCode::kNotLeader, "the shard replicas of server {} are not running", host_.server_id);
     }
     if (shard_index >= replicas_.size()) {
       return make_error(ErrorCode::kInvalidArgument, "shard_id {} is not below the shard count {}", shard_index,
@@ -168,14 +175,14 @@ class ReplicaHost final : public ShardHost {
     const Deadline deadline = host_.clock.get_deadline(kRecordQueryTimeout * host_.get_failure_timeout());
     pb::GetShardRecord::Response response;
     CO_ASSIGN_OR_RETURN(*response.mutable_record(),
-                        co_await read_record(host_.server, ShardId{request.shard_id()}, deadline));
+                        co_await read_record(host_.view, host_.coordinator, ShardId{request.shard_id()}, deadline));
     co_return response;
   }
 
   void update_log_limits(std::uint64_t flash_bytes) {
     // A server whose own flash has failed still leads shards, with their log chunks elsewhere.
     largest_flash_bytes_ = std::max(largest_flash_bytes_, flash_bytes);
-    host_.log_limits = compute_log_limits(host_.server.view.get_map(), largest_flash_bytes_);
+    host_.log_limits = compute_log_limits(host_.view.get_map(), largest_flash_bytes_);
   }
 
   Task<void> run_ticks() {
@@ -200,7 +207,7 @@ class ReplicaHost final : public ShardHost {
 
   Task<void> recover_failed_store() {
     log_error("the metadata store of server {} has failed, and is reopened or rebuilt from other replicas: {}",
-              host_.server.server_id, host_.store.get_status().get_error().message);
+              host_.server_id, host_.store.get_status().get_error().message);
     host_.is_store_recovering = true;
     stop_store_users();
     const std::size_t set_aside_store_count = get_store_health().set_aside_store_count;
@@ -217,7 +224,7 @@ class ReplicaHost final : public ShardHost {
     host_.flush_start_time = host_.clock.get_time();
     Status status = co_await host_.store.flush_changes();
     // A flush without space counts as stalled, so that the replicas are replaced, unless other servers lack space too.
-    while (status.has_error(ErrorCode::kFull) && !has_too_many_full_state_directories(host_.server.view)) {
+    while (status.has_error(ErrorCode::kFull) && !has_too_many_full_state_directories(host_.view)) {
       co_await host_.clock.sleep_for(host_.get_failure_timeout());
       status = co_await host_.store.flush_changes();
     }
@@ -253,7 +260,7 @@ class ReplicaHost final : public ShardHost {
         log_warning("{}", status.get_error().message);
         continue;
       }
-      log_info("server {} has replaced its damaged metadata store", host_.server.server_id);
+      log_info("server {} has replaced its damaged metadata store", host_.server_id);
     }
   }
 
@@ -301,6 +308,7 @@ class ReplicaHost final : public ShardHost {
     }
   }
 
+  RpcServer& rpc_server_;
   HostContext host_;
   std::uint64_t largest_flash_bytes_;
   bool is_stopped_ = false;
@@ -313,9 +321,9 @@ class ReplicaHost final : public ShardHost {
 
 }  // namespace
 
-std::unique_ptr<ShardHost> ShardHost::create(ServerContext context, ChunkStore& chunk_store, KeyValueStore& store,
+std::unique_ptr<ShardHost> ShardHost::create(Dependencies dependencies, ChunkStore& chunk_store, KeyValueStore& store,
                                              StateMachine& state_machine, LoopChannel chunk_store_channel) {
-  return std::make_unique<ReplicaHost>(context, chunk_store, store, state_machine, std::move(chunk_store_channel));
+  return std::make_unique<ReplicaHost>(dependencies, chunk_store, store, state_machine, std::move(chunk_store_channel));
 }
 
 }  // namespace paldera

@@ -6,9 +6,13 @@
 #include <vector>
 
 #include "chunkstore/chunk_store.h"
+#include "io/coordinator.h"
 #include "io/loop_channel.h"
+#include "io/runtime.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
 #include "shardlog/state_machine.h"
-#include "topology/server_context.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -49,9 +53,19 @@ struct StoreHealth {
 // The shard replicas of one server: it follows, takes over, trims, re-seeds and replaces lost replicas and log chunks.
 class ShardHost {
  public:
+  // All of them outlive the service, and belong to its loop.
+  struct Dependencies {
+    Runtime runtime;
+    ServerId server_id;
+    ClusterView& view;
+    RpcServer& rpc_server;
+    RpcClient& rpc_client;
+    Coordinator& coordinator;
+  };
+
   // The first server to find a shard's key missing in the coordinator creates the shard. If `chunk_store` belongs to
   // another loop, `chunk_store_channel` leads there, and that loop must be waiting for this call.
-  static std::unique_ptr<ShardHost> create(ServerContext context, ChunkStore& chunk_store, KeyValueStore& store,
+  static std::unique_ptr<ShardHost> create(Dependencies dependencies, ChunkStore& chunk_store, KeyValueStore& store,
                                            StateMachine& state_machine, LoopChannel chunk_store_channel = {});
   virtual ~ShardHost() = default;
 

@@ -12,12 +12,12 @@ namespace {
 
 constexpr std::uint32_t kRecordFormatVersion = 1;
 
-Task<Result<std::int64_t>> attempt_swap(ServerContext context, std::string key, std::int64_t expected_revision,
+Task<Result<std::int64_t>> attempt_swap(Coordinator& coordinator, std::string key, std::int64_t expected_revision,
                                         std::string value, bool is_retry, Deadline deadline) {
-  const auto swapped = co_await context.coordinator.compare_and_swap(key, expected_revision, value, deadline);
+  const auto swapped = co_await coordinator.compare_and_swap(key, expected_revision, value, deadline);
   if (!swapped.has_error(ErrorCode::kConflict) || !is_retry) co_return swapped;
   // The conflict may be with an earlier attempt that took effect after its timeout.
-  CO_ASSIGN_OR_RETURN(const CoordinatorEntry entry, co_await context.coordinator.get_entry(key, deadline));
+  CO_ASSIGN_OR_RETURN(const CoordinatorEntry entry, co_await coordinator.get_entry(key, deadline));
   if (entry.value == value) co_return entry.revision;
   co_return swapped;
 }
@@ -87,10 +87,10 @@ bool is_chunk_garbage(const pb::ShardLogRecord& record, ChunkId chunk_id) {
          });
 }
 
-Task<Result<pb::ShardLogRecord>> read_record(ServerContext context, ShardId shard_id, Deadline deadline) {
-  CO_ASSIGN_OR_RETURN(const CoordinatorEntry entry,
-                      co_await context.coordinator.get_entry(get_shard_key(shard_id), deadline));
-  if (entry.revision == 0) co_return make_initial_record(context.view, shard_id);
+Task<Result<pb::ShardLogRecord>> read_record(ClusterView& view, Coordinator& coordinator, ShardId shard_id,
+                                             Deadline deadline) {
+  CO_ASSIGN_OR_RETURN(const CoordinatorEntry entry, co_await coordinator.get_entry(get_shard_key(shard_id), deadline));
+  if (entry.revision == 0) co_return make_initial_record(view, shard_id);
   CO_ASSIGN_OR_RETURN(pb::ShardLogRecord record, parse_record(entry.value));
   record.set_revision(entry.revision);
   co_return record;
@@ -101,13 +101,13 @@ Task<Result<pb::ShardLogRecord>> swap_record(HostContext& host, ShardId shard_id
   Clock& clock = host.clock;
   const std::int64_t expected_revision = record.revision();
   record.clear_revision();
-  record.set_write_id(host.server.runtime.random.generate_uint64());
+  record.set_write_id(host.runtime.random.generate_uint64());
   const std::string value = record.SerializeAsString();
   for (bool is_retry = false;; is_retry = true) {
     const TimePoint start_time = clock.get_time();
     const Duration timeout = std::max(host.get_etcd_timeout(), min_attempt_timeout);
     const Deadline retry_time = start_time + host.get_etcd_timeout() / 2;
-    const auto revision = co_await attempt_swap(host.server, get_shard_key(shard_id), expected_revision, value,
+    const auto revision = co_await attempt_swap(host.coordinator, get_shard_key(shard_id), expected_revision, value,
                                                 is_retry, start_time + timeout);
     const bool is_answered = revision.is_ok() || revision.has_error(ErrorCode::kConflict);
     host.etcd_timeout.record_attempt(is_answered, timeout, host.peers.measure_silence(start_time));

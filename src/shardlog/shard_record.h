@@ -4,9 +4,11 @@
 #include <string_view>
 #include <vector>
 
+#include "io/coordinator.h"
 #include "proto/shardlog.pb.h"
 #include "shardlog/host_context.h"
 #include "shardlog/log_entry.h"
+#include "topology/cluster_view.h"
 
 // A shard's key in the coordinator.
 namespace paldera::shardlog {
@@ -28,7 +30,8 @@ std::uint64_t get_published_epoch(const pb::ShardLogRecord& record);
 // True if neither `record` nor any later record of the shard references the log chunk.
 bool is_chunk_garbage(const pb::ShardLogRecord& record, ChunkId chunk_id);
 
-Task<Result<pb::ShardLogRecord>> read_record(ServerContext context, ShardId shard_id, Deadline deadline);
+Task<Result<pb::ShardLogRecord>> read_record(ClusterView& view, Coordinator& coordinator, ShardId shard_id,
+                                             Deadline deadline);
 
 // Stores `record` if the key's revision is record.revision(), and returns it with its new revision. It repeats the
 // request until the outcome is known. kConflict: the key has another value now. kTimeout: the outcome is still unknown,

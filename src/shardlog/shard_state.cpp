@@ -34,9 +34,9 @@ bool is_older(const pb::ShardLogRecord& record, const pb::ShardLogRecord& other)
 ShardState::ShardState(HostContext& host, ShardId shard_id)
     : host_(host),
       store_(host.store, host.bucket_cache, host.state_machine, shard_id),
-      record_(make_initial_record(host.server.view, shard_id)) {}
+      record_(make_initial_record(host.view, shard_id)) {}
 
-bool ShardState::is_replica() const { return has_replica(record_, host_.server.server_id); }
+bool ShardState::is_replica() const { return has_replica(record_, host_.server_id); }
 
 LogPosition ShardState::get_commit_position() const {
   return std::max({commit_position_, get_open_position(record_), store_.get_applied_position()});
@@ -76,7 +76,8 @@ Task<Status> ShardState::refresh_record() {
   const Deadline deadline = host_.clock.get_deadline(host_.get_failure_timeout() + host_.get_etcd_timeout());
   refresh_time_ = host_.clock.get_time();
   const pb::ShardLogRecord seen = record_;
-  CO_ASSIGN_OR_RETURN(const pb::ShardLogRecord current, co_await read_record(host_.server, get_shard_id(), deadline));
+  CO_ASSIGN_OR_RETURN(const pb::ShardLogRecord current,
+                      co_await read_record(host_.view, host_.coordinator, get_shard_id(), deadline));
   if (!is_older(current, seen)) {
     coordinator_error_.reset();
     observe_record(current);
@@ -86,7 +87,7 @@ Task<Status> ShardState::refresh_record() {
       ErrorCode::kUnavailable,
       "shard {} is halted because etcd has lost updates: its key {} has revision {} and epoch {}, but server {} has "
       "seen revision {} and epoch {}. Restore the newest etcd data",
-      get_shard_id(), get_shard_key(get_shard_id()), current.revision(), current.epoch(), host_.server.server_id,
+      get_shard_id(), get_shard_key(get_shard_id()), current.revision(), current.epoch(), host_.server_id,
       seen.revision(), seen.epoch());
   if (!coordinator_error_) log_error("{}", error.message);
   coordinator_error_ = error;

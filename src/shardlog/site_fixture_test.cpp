@@ -36,7 +36,7 @@ std::map<std::string, std::string> read_state(const KeyValueReader& store, Shard
 }  // namespace
 
 struct SiteFixture::Server {
-  ~Server() { fixture.get_context().rpc_server.stop_serving(); }
+  ~Server() { fixture.get_rpc_server().stop_serving(); }
 
   ServerFixture fixture;
   std::unique_ptr<ChunkStore> chunk_store;
@@ -92,11 +92,14 @@ void SiteFixture::start_server(int server, bool starts_replicas) {
   if (!is_running(server)) {
     servers_[server].reset(new Server{{world, etcd, map_, ServerId(server)}});
     Server& created = *servers_[server];
-    const ServerContext context = created.fixture.get_context();
-    created.chunk_store = require_value(
-        world.run_task(ChunkStore::open(context, get_host(server).get_devices(), {.flash_paths = {"flash"}})));
-    created.host = ShardHost::create(context, *created.chunk_store, get_host(server).get_store(), *this);
-    context.rpc_server.register_serialized(
+    ServerFixture& fixture = created.fixture;
+    created.chunk_store = require_value(world.run_task(
+        ChunkStore::open(fixture.get_runtime(), fixture.get_server_id(), fixture.get_view(), fixture.get_key_ring(),
+                         fixture.get_rpc_server(), get_host(server).get_devices(), {.flash_paths = {"flash"}})));
+    created.host = ShardHost::create({fixture.get_runtime(), fixture.get_server_id(), fixture.get_view(),
+                                      fixture.get_rpc_server(), fixture.get_rpc_client(), fixture.get_coordinator()},
+                                     *created.chunk_store, get_host(server).get_store(), *this);
+    fixture.get_rpc_server().register_serialized(
         kTestMethodId, "Test", Access::kAnyKey, [&](CallContext& call, const Buffer& bytes) {
           return serve_request(*created.host, std::string(bytes.as_string_view()), call.deadline);
         });

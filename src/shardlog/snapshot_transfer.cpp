@@ -28,7 +28,7 @@ class SnapshotClient {
   SnapshotClient(HostContext& host, ShardState& state, SnapshotSource source)
       : host_(host), state_(state), server_id_(source.server_id) {
     request_.set_shard_id(to_integer(state.get_shard_id()));
-    request_.set_requester_id(to_integer(host.server.server_id));
+    request_.set_requester_id(to_integer(host.server_id));
     if (source.set_aside_index) request_.set_set_aside_index(*source.set_aside_index);
   }
 
@@ -36,8 +36,8 @@ class SnapshotClient {
     request_.set_first_key(std::move(first_key));
     request_.set_page_bytes(page_bytes);
     const CallOptions options{host_.clock.get_deadline(kPageTimeout * host_.get_failure_timeout()), Lane::kBulk};
-    CO_ASSIGN_OR_RETURN(auto reply, co_await host_.server.rpc_client.call_with_payload<pb::ReadShardSnapshot>(
-                                        server_id_, request_, options));
+    CO_ASSIGN_OR_RETURN(
+        auto reply, co_await host_.rpc_client.call_with_payload<pb::ReadShardSnapshot>(server_id_, request_, options));
     const Page& page = reply.message;
     if (page.keys_size() != page.values_size() || compute_page_checksum(page) != page.checksum() ||
         (page.keys().empty() && !page.is_last_page() && !page.is_damaged())) {
@@ -118,8 +118,8 @@ Result<SnapshotServer::Snapshot> SnapshotServer::create_snapshot(ShardState& sta
   });
   if (snapshot.position.applied_position() == 0 || snapshots_.size() >= kMaxSnapshotCount ||
       (snapshot.set_aside_store == nullptr && !host_.has_working_store())) {
-    return make_error(ErrorCode::kUnavailable, "server {} cannot provide a snapshot of shard {} now",
-                      host_.server.server_id, snapshot.shard_id);
+    return make_error(ErrorCode::kUnavailable, "server {} cannot provide a snapshot of shard {} now", host_.server_id,
+                      snapshot.shard_id);
   }
   return snapshot;
 }
@@ -129,7 +129,7 @@ Result<Page> SnapshotServer::read_page(ShardState& state, const pb::ReadShardSna
   page.set_snapshot_id(request.snapshot_id());
   if (request.snapshot_id() == 0) {
     ASSIGN_OR_RETURN(Snapshot created, create_snapshot(state, request));
-    page.set_snapshot_id(host_.server.runtime.random.generate_uint64() | 1);
+    page.set_snapshot_id(host_.runtime.random.generate_uint64() | 1);
     *page.mutable_record() = state.get_record();
     snapshots_[page.snapshot_id()] = std::move(created);
   }

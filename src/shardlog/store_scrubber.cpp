@@ -46,7 +46,7 @@ Task<void> migrate_and_scrub_keys(HostContext& host, std::deque<Replica>& replic
   const bool needs_migration =
       std::ranges::any_of(replicas, [](Replica& replica) { return replica.get_state().get_store().needs_migration(); });
   for (Replica& replica : replicas) co_await migrate_replica(host, replica.get_state().get_store());
-  if (needs_migration) log_info("server {} has migrated its metadata store to format 2", host.server.server_id);
+  if (needs_migration) log_info("server {} has migrated its metadata store to format 2", host.server_id);
   co_await host.clock.sleep_for(kFirstPassDelay * host.get_failure_timeout());
   while (true) {
     for (Replica& replica : replicas) co_await scrub_replica(host, replica.get_state().get_store());

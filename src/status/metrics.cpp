@@ -212,8 +212,8 @@ std::string format_metrics(const pb::SiteStatus* status, const pb::SiteSettings&
   return metrics.format_text();
 }
 
-std::string format_process_metrics(const ServerContext& context, const ProcessUsage& usage) {
-  MetricSet metrics(encode_label(context.view.get_settings().site_name()));
+std::string format_process_metrics(ClusterView& view, RpcServer& rpc_server, const ProcessUsage& usage) {
+  MetricSet metrics(encode_label(view.get_settings().site_name()));
   metrics.add_counter("process_cpu_seconds_total", "CPU time of all threads.", to_seconds(usage.process_cpu_time));
   metrics.add_counter("event_loop_cpu_seconds_total", "CPU time of the thread that runs the services.",
                       to_seconds(usage.thread_cpu_time));
@@ -222,9 +222,9 @@ std::string format_process_metrics(const ServerContext& context, const ProcessUs
   metrics.add_gauge("heap_free_bytes", "Freed memory that the allocator has not returned to the kernel.",
                     usage.heap.free_bytes);
   metrics.add_gauge("process_sockets", "Open connections and listeners.", usage.socket_count);
-  metrics.add_gauge("cluster_map_bytes", "Size of the serialized cluster map.", context.view.get_map().ByteSizeLong());
-  metrics.add_gauge("cluster_map_version", "Version of the cluster map.", context.view.get_map().version());
-  for (const auto& [name, count] : context.rpc_server.get_call_counts()) {
+  metrics.add_gauge("cluster_map_bytes", "Size of the serialized cluster map.", view.get_map().ByteSizeLong());
+  metrics.add_gauge("cluster_map_version", "Version of the cluster map.", view.get_map().version());
+  for (const auto& [name, count] : rpc_server.get_call_counts()) {
     metrics.add_counter("calls_total", "Calls received over the native protocol.", count,
                         {{"method", name.substr(name.rfind('.') + 1)}});
   }

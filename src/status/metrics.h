@@ -4,7 +4,9 @@
 
 #include "chunkstore/chunk_store.h"
 #include "proto/admin.pb.h"
+#include "rpc/rpc_server.h"
 #include "status/process_usage.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -13,6 +15,6 @@ namespace paldera {
 std::string format_metrics(const pb::SiteStatus* status, const pb::SiteSettings& settings,
                            const ChunkStore& chunk_store);
 // What this server's process uses. It needs no other server.
-std::string format_process_metrics(const ServerContext& context, const ProcessUsage& usage);
+std::string format_process_metrics(ClusterView& view, RpcServer& rpc_server, const ProcessUsage& usage);
 
 }  // namespace paldera

@@ -61,8 +61,16 @@ void redact_status(pb::SiteStatus& status, const Principal& viewer) {
 
 class StatusServerImpl final : public StatusServer {
  public:
-  StatusServerImpl(ServerContext context, const ChunkStore& chunk_store)
-      : context_(context), clock_(context.runtime.clock), chunk_store_(chunk_store), clients_(context) {}
+  StatusServerImpl(Runtime runtime, ServerId server_id, ClusterView& view, KeyRing& key_ring, RpcServer& rpc_server,
+                   RpcClient& rpc_client, const ChunkStore& chunk_store)
+      : server_id_(server_id),
+        view_(view),
+        key_ring_(key_ring),
+        rpc_server_(rpc_server),
+        rpc_client_(rpc_client),
+        clock_(runtime.clock),
+        chunk_store_(chunk_store),
+        clients_(runtime, server_id, view, key_ring) {}
 
   Status start_listener(EventLoop& loop, const std::string& address) {
     ASSIGN_OR_RETURN(
@@ -93,7 +101,7 @@ class StatusServerImpl final : public StatusServer {
     if (!target.is_ok()) co_return Document{400, kTextType, target.get_error().message + "\n"};
     if (target->path == "/token") co_return Document{200, kHtmlType, format_token_page("Token")};
     if (target->path == "/metrics/process") {
-      co_return Document{200, kMetricsType, format_process_metrics(context_, measure_process_usage())};
+      co_return Document{200, kMetricsType, format_process_metrics(view_, rpc_server_, measure_process_usage())};
     }
     const bool is_page = target->path == "/";
     if (!is_page && target->path != "/metrics")
@@ -101,7 +109,7 @@ class StatusServerImpl final : public StatusServer {
 
     auto viewer = std::make_shared<const Principal>();
     if (const std::string token = get_token(request, *target); !token.empty()) {
-      const auto principal = co_await verify_status_token(context_.key_ring, token, clock_.get_wall_time());
+      const auto principal = co_await verify_status_token(key_ring_, token, clock_.get_wall_time());
       if (!principal.is_ok()) {
         const Error& error = principal.get_error();
         const unsigned status = is_transient(error.code) ? 503 : 401;
@@ -113,7 +121,7 @@ class StatusServerImpl final : public StatusServer {
     if (is_page) co_return co_await create_page(*viewer);
     const Result<pb::SiteStatus> status = co_await read_status(metrics_cache_, *viewer);
     co_return Document{200, kMetricsType,
-                       format_metrics(status.is_ok() ? &*status : nullptr, context_.view.get_settings(), chunk_store_)};
+                       format_metrics(status.is_ok() ? &*status : nullptr, view_.get_settings(), chunk_store_)};
   }
 
   Task<Document> create_page(const Principal& viewer) {
@@ -121,7 +129,7 @@ class StatusServerImpl final : public StatusServer {
     if (!status.is_ok()) co_return Document{503, kHtmlType, format_unavailable_page(status.get_error())};
     std::optional<Result<LagReport>> lags;
     if (!viewer.get_access_key().empty()) lags = co_await read_lags(status->role(), viewer);
-    co_return Document{200, kHtmlType, format_status_page(*status, context_.view.get_settings(), lags)};
+    co_return Document{200, kHtmlType, format_status_page(*status, view_.get_settings(), lags)};
   }
 
   Task<Result<pb::SiteStatus>> read_status(StatusCache& cache, const Principal& viewer) {
@@ -138,9 +146,9 @@ class StatusServerImpl final : public StatusServer {
   Task<Result<pb::SiteStatus>> request_status(bool includes_devices) {
     pb::GetStatus::Request request;
     request.set_includes_devices(includes_devices);
-    CO_ASSIGN_OR_RETURN(pb::GetStatus::Response response,
-                        co_await context_.rpc_client.call_method<pb::GetStatus>(context_.server_id, request,
-                                                                                clock_.get_deadline(kStatusTimeout)));
+    CO_ASSIGN_OR_RETURN(
+        pb::GetStatus::Response response,
+        co_await rpc_client_.call_method<pb::GetStatus>(server_id_, request, clock_.get_deadline(kStatusTimeout)));
     co_return std::move(*response.mutable_status());
   }
 
@@ -154,7 +162,11 @@ class StatusServerImpl final : public StatusServer {
     co_return co_await read_dataset_lags(**client, viewer, kLagQueryTimeout);
   }
 
-  ServerContext context_;
+  ServerId server_id_;
+  ClusterView& view_;
+  KeyRing& key_ring_;
+  RpcServer& rpc_server_;
+  RpcClient& rpc_client_;
   Clock& clock_;
   const ChunkStore& chunk_store_;
   SiteClients clients_;
@@ -165,9 +177,12 @@ class StatusServerImpl final : public StatusServer {
 
 }  // namespace
 
-Result<std::unique_ptr<StatusServer>> StatusServer::start(EventLoop& loop, ServerContext context,
-                                                          const ChunkStore& chunk_store, const std::string& address) {
-  auto server = std::make_unique<StatusServerImpl>(context, chunk_store);
+Result<std::unique_ptr<StatusServer>> StatusServer::start(EventLoop& loop, ServerId server_id, ClusterView& view,
+                                                          KeyRing& key_ring, RpcServer& rpc_server,
+                                                          RpcClient& rpc_client, const ChunkStore& chunk_store,
+                                                          const std::string& address) {
+  auto server = std::make_unique<StatusServerImpl>(loop.get_runtime(), server_id, view, key_ring, rpc_server,
+                                                   rpc_client, chunk_store);
   RETURN_IF_ERROR(server->start_listener(loop, address));
   return server;
 }

@@ -163,15 +163,15 @@ def test_a_new_server_is_filled_and_a_full_site_refuses_an_evacuation(create_clu
     assert_files_intact(cluster, files)
 
 
-def test_maintenance_moves_every_duty_away_and_starts_no_rebuild(create_cluster):
+def test_maintenance_moves_every_role_away_and_starts_no_rebuild(create_cluster):
     cluster = create_cluster(*ONE_SITE, "--servers", 8, "--repair-grace", "1s")
     files = put_datasets(cluster, 8)
     server = cluster.get_server(cluster.get_status()["manager"])
     other = next(other for other in cluster.get_servers() if other != server)
     with run_checked_load(cluster) as load:
         cluster.run_command("admin", "maintenance", "start", server.name)
-        duties = cluster.run_json_command("admin", "server", "show", server.name)
-        assert (duties["led_shard_count"], duties["manager"], duties["etcd_leader"]) == (0, False, False)
+        roles = cluster.run_json_command("admin", "server", "show", server.name)
+        assert (roles["led_shard_count"], roles["manager"], roles["etcd_leader"]) == (0, False, False)
         assert_refused(cluster, "maintenance", "start", other.name, cause=f"{server.name} is already in maintenance")
         stop_server(server)
         cluster.wait_for_status(lambda status: status["repair"]["remaining_bytes"] > 0, "its chunks are missing")

@@ -228,7 +228,7 @@ TEST_F(HardwareChange, MaintenanceSuspendsTheRebuildUntilItExpires) {
   write_drained_files(15);
   ASSERT_TRUE(is_ok(set_mode(0, pb::SERVER_MODE_MAINTENANCE, 10min)));
   get_world().run_for(5s);
-  EXPECT_EQ(describe_active_duties(require_value(call_for_server<pb::GetServerAssignments>(0)).assignments()), "");
+  EXPECT_EQ(describe_active_roles(require_value(call_for_server<pb::GetServerAssignments>(0)).assignments()), "");
   get_server(0).cut_power();
   get_world().run_for(9min);
   EXPECT_EQ(count_rebuilt_chunks(), 0);

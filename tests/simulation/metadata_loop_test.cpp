@@ -26,7 +26,7 @@ class MetadataLoopTest : public ClientFixture {
 
   bool is_down_in_any_view(ServerId server_id) {
     for (std::size_t index = 0; index < site_.get_server_count(); ++index) {
-      if (site_.get_server(index).get_node()->get_context().view.is_server_down(server_id)) return true;
+      if (site_.get_server(index).get_node()->get_view().is_server_down(server_id)) return true;
     }
     return false;
   }
@@ -93,7 +93,7 @@ using MetadataLoopRoleTest = ReplicationFixture;
 TEST_F(MetadataLoopRoleTest, PromotionIsAcknowledgedOnlyOnceMetadataLoopHasMap) {
   SimulatedServer& server = cluster_.get_north().get_server(0);
   ASSERT_TRUE(has_metadata_loop(server));
-  RpcClient& rpc_client = cluster_.get_north().get_server(1).get_node()->get_context().rpc_client;
+  RpcClient& rpc_client = cluster_.get_north().get_server(1).get_node()->get_rpc_client();
   const auto promote_site = [&] {
     return run_task(
         rpc_client.call_method<pb::DeclarePrimaryLost>(server.get_id(), {}, world_.get_clock().get_deadline(1s)));
@@ -101,7 +101,7 @@ TEST_F(MetadataLoopRoleTest, PromotionIsAcknowledgedOnlyOnceMetadataLoopHasMap) 
   HostClock& clock = server.get_store_loop().get_clock();
   clock.pause_own_loop();
   EXPECT_TRUE(has_error(promote_site(), ErrorCode::kTimeout));
-  EXPECT_EQ(server.get_node()->get_context().view.get_map().role(), pb::SITE_ROLE_PROMOTED);
+  EXPECT_EQ(server.get_node()->get_view().get_map().role(), pb::SITE_ROLE_PROMOTED);
   clock.set_paused(false);
   EXPECT_TRUE(is_ok(promote_site()));
 }

@@ -48,8 +48,7 @@ class DeviceRepair : public RepairFixture {
 
   void forge_cell(std::uint32_t chunk_index, std::uint64_t offset) {
     const std::size_t server_index = find_chunk_server(chunk_index);
-    get_world().run_task(forge_chunk_byte(get_server(server_index).get_node()->get_context(),
-                                          get_chunk_store(server_index),
+    get_world().run_task(forge_chunk_byte(*get_server(server_index).get_node(),
                                           list_data_chunks(server_index).front().chunk_id, offset));
     get_world().run_for(5s);
     ASSERT_EQ(count_rebuilt_chunks(), 0);
@@ -196,9 +195,9 @@ TEST_F(DeviceRepair, RebuiltChunkMatchesTheRecordAlthoughSourcesContradictIt) {
   pb::ReadChunk::Request request;
   *request.mutable_chunk_id() = to_proto(list_data_chunks(find_chunk_server(0)).front().chunk_id);
   request.set_length(768 * kKiB);
-  const ServerContext context = get_server(find_chunk_server(0)).get_node()->get_context();
+  Node& node = *get_server(find_chunk_server(0)).get_node();
   const auto reply = require_value(get_world().run_task(
-      context.rpc_client.call_with_payload<pb::ReadChunk>(context.server_id, request, {kNoDeadline})));
+      node.get_rpc_client().call_with_payload<pb::ReadChunk>(node.get_server_id(), request, {kNoDeadline})));
   for (std::size_t row = 0; row < 3; ++row) {
     EXPECT_TRUE(reply.payload.as_string_view().substr(row * 256 * kKiB, 256 * kKiB) ==
                 bytes.substr(row * 768 * kKiB, 256 * kKiB));

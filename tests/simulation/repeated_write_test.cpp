@@ -25,8 +25,7 @@ class RepeatedWrite : public ClientFixture {
   void corrupt_cell(int row_index, int chunk_index) {
     const pb::Segment& segment = layout_.segments(0).segment();
     Node& node = *get_chunk_server(layout_, chunk_index).get_node();
-    run_task(forge_chunk_byte(node.get_context(), node.get_chunk_store(),
-                              {SegmentId{segment.segment_id()}, static_cast<std::uint32_t>(chunk_index), 0},
+    run_task(forge_chunk_byte(node, {SegmentId{segment.segment_id()}, static_cast<std::uint32_t>(chunk_index), 0},
                               layout_.extents(row_index).chunk_offset() + 1000));
   }
 
@@ -57,10 +56,10 @@ TEST_F(RepeatedWrite, CorruptionInTransitIsNotReportedAsOtherBytes) {
   request.set_payload_checksum(compute_checksum(data_));
   const Buffer corrupted = Buffer::copy_from(data_);
   corrupted.data()[7] ^= 1;
-  const ServerContext context = get_chunk_server(layout_, 0).get_node()->get_context();
-  const CallOptions options{.deadline = context.runtime.clock.get_deadline(10s), .payload = {corrupted}};
+  Node& node = *get_chunk_server(layout_, 0).get_node();
+  const CallOptions options{.deadline = node.get_runtime().clock.get_deadline(10s), .payload = {corrupted}};
   EXPECT_TRUE(has_error(
-      run_task(context.rpc_client.call_with_payload<pb::ConfirmFileRange>(context.server_id, request, options)),
+      run_task(node.get_rpc_client().call_with_payload<pb::ConfirmFileRange>(node.get_server_id(), request, options)),
       ErrorCode::kUnavailable));
 }
 

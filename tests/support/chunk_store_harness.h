@@ -32,11 +32,13 @@ class ChunkStoreHarness {
 
   Status start_server() {
     server.emplace(world, etcd, map, kServerId);
-    ASSIGN_OR_RETURN(store, world.run_task(ChunkStore::open(server->get_context(), devices, options)));
+    ASSIGN_OR_RETURN(
+        store, world.run_task(ChunkStore::open(server->get_runtime(), server->get_server_id(), server->get_view(),
+                                               server->get_key_ring(), server->get_rpc_server(), devices, options)));
     return {};
   }
   void stop_server() {
-    if (server) server->get_context().rpc_server.stop_serving();
+    if (server) server->get_rpc_server().stop_serving();
     store.reset();
     server.reset();
   }
@@ -49,7 +51,7 @@ class ChunkStoreHarness {
   template <typename Method>
   Task<Result<Reply<typename Method::Response>>> start_call(const typename Method::Request& request,
                                                             BufferList payload = {}) {
-    return server->get_context().rpc_client.call_with_payload<Method>(
+    return server->get_rpc_client().call_with_payload<Method>(
         kServerId, request, {world.get_clock().get_deadline(10min), Lane::kBulk, std::move(payload)});
   }
   template <typename Method>

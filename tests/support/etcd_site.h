@@ -28,8 +28,8 @@ struct EtcdHost {
         member(require_value(EtcdMember::open(loop, site, server))),
         client(require_value(EtcdClient::create(loop, make_etcd_client_options(site, 100ms)))),
         coordinator(*client, loop.get_runtime()),
-        supervisor({loop.get_runtime(), server.id, 0, view, key_ring, *rpc_server, *rpc_client, coordinator}, *client,
-                   *member, site, server) {
+        supervisor(loop.get_runtime().clock, view, *rpc_server, *rpc_client, coordinator, *client, *member, site,
+                   server) {
     for (const ServerConfig& other : site.servers) rpc_client->set_addresses(other.id, {other.address});
     EXPECT_TRUE(is_ok(rpc_server->start_listener(server.address, {})));
     // The chunk store would format the device now.

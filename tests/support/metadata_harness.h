@@ -36,16 +36,20 @@ struct MetadataServer {
   MetadataServer(SimulatedWorld& world, SimulatedEtcd& etcd, const pb::ClusterMap& map, ServerId server_id,
                  AdmissionGate& gate)
       : fixture(world, etcd, map, server_id) {
-    const ServerContext context = fixture.get_context();
     SimulatedHost& host = fixture.get_host();
     ChunkStoreOptions options;
     host.get_devices().create_medium(options.flash_paths.emplace_back("flash"), 64 * kMiB);
-    chunk_store = require_value(world.run_task(ChunkStore::open(context, host.get_devices(), options)));
-    router = ShardRouter::create(context.runtime, context.rpc_client, context.view);
-    service = MetadataService::create(context, *chunk_store, host.get_store(), *router, gate);
+    chunk_store = require_value(world.run_task(
+        ChunkStore::open(fixture.get_runtime(), fixture.get_server_id(), fixture.get_view(), fixture.get_key_ring(),
+                         fixture.get_rpc_server(), host.get_devices(), options)));
+    router = ShardRouter::create(fixture.get_runtime(), fixture.get_rpc_client(), fixture.get_view());
+    service = MetadataService::create(
+        {fixture.get_runtime(), fixture.get_server_id(), fixture.get_view(), fixture.get_key_ring(),
+         fixture.get_rpc_server(), fixture.get_rpc_client(), fixture.get_coordinator()},
+        *chunk_store, host.get_store(), *router, gate);
   }
   ~MetadataServer() {
-    fixture.get_context().rpc_server.stop_serving();
+    fixture.get_rpc_server().stop_serving();
     service->get_shard_host().stop_replicas();
   }
 
@@ -70,7 +74,7 @@ struct MetadataSite {
 
   void publish_map() {
     map.set_version(map.version() + 1);
-    for (auto& [id, server] : servers) server.fixture.get_context().view.update_map(map);
+    for (auto& [id, server] : servers) server.fixture.get_view().update_map(map);
   }
   void set_role(pb::SiteRole role) {
     map.set_role(role);
@@ -108,7 +112,7 @@ class MetadataCaller {
       grant.set_path_prefix(path_prefix);
     }
     if (!grants.empty()) {
-      for (auto& [id, server] : site.servers) server.fixture.get_context().key_ring.update_key(key);
+      for (auto& [id, server] : site.servers) server.fixture.get_key_ring().update_key(key);
     }
     const Runtime runtime = site.world.get_host("client").get_runtime();
     rpc_client_ = create_site_rpc_client(runtime, derive_credentials(kTestClusterSecret, access_key), site.map);

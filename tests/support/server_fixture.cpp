@@ -49,8 +49,4 @@ ServerFixture::ServerFixture(SimulatedWorld& world, SimulatedEtcd& etcd, const p
   CHECK(rpc_server_->start_listener(view_.find_server(server_id)->address(), {}).is_ok());
 }
 
-ServerContext ServerFixture::get_context() {
-  return {host_.get_runtime(), server_id_, incarnation_, view_, key_ring_, *rpc_server_, *rpc_client_, coordinator_};
-}
-
 }  // namespace paldera

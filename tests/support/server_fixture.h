@@ -2,8 +2,11 @@
 
 #include <memory>
 
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "security/key_ring.h"
 #include "support/simulated_world.h"
-#include "topology/server_context.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
@@ -16,13 +19,20 @@ pb::ClusterMap make_test_cluster_map(std::uint32_t server_count, std::uint32_t d
 // A client that knows the address of every server of `map`.
 std::unique_ptr<RpcClient> create_site_rpc_client(Runtime runtime, Credentials credentials, const pb::ClusterMap& map);
 
-// The ServerContext of one simulated server, listening, for tests of services below the Node.
+// What the services of one simulated server depend on, listening, for tests of services below the Node.
 class ServerFixture {
  public:
   ServerFixture(SimulatedWorld& world, SimulatedEtcd& etcd, const pb::ClusterMap& map, ServerId server_id);
 
   SimulatedHost& get_host() { return host_; }
-  ServerContext get_context();
+  Runtime get_runtime() const { return host_.get_runtime(); }
+  ServerId get_server_id() const { return server_id_; }
+  std::uint64_t get_incarnation() const { return incarnation_; }
+  ClusterView& get_view() { return view_; }
+  KeyRing& get_key_ring() { return key_ring_; }
+  RpcServer& get_rpc_server() { return *rpc_server_; }
+  RpcClient& get_rpc_client() { return *rpc_client_; }
+  Coordinator& get_coordinator() { return coordinator_; }
 
  private:
   SimulatedHost& host_;

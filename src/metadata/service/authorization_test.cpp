@@ -50,7 +50,7 @@ TEST_F(AuthorizationTest, CapabilityOfANarrowKeyExcludesOtherFilesRows) {
   ASSERT_EQ(first_page.end_offset(), 300U);
   const pb::Layout second_page = require_value(reader_.get_layout(kDataset, 3, 300)).layout();
   EXPECT_EQ(second_page.end_offset(), 600U);
-  const KeyRing& key_ring = site_.servers.begin()->second.fixture.get_context().key_ring;
+  const KeyRing& key_ring = site_.servers.begin()->second.fixture.get_key_ring();
   const auto principal = require_value(key_ring.find_principal("READER"));
   const auto can_read = [&](const pb::Layout& layout, std::uint64_t offset, std::uint64_t length) {
     return key_ring.check_capability(layout.segments(0).capability(), *principal, segment_id_, offset, length, false)

@@ -35,7 +35,7 @@ pb::ListCrowdedSegments::Response read_page(const ShardSession& session, std::ui
   scan_prefix(session.get_state(), make_key(Table::kSegment), get_key_successor(make_key(Table::kSegment, start_after)),
               [&](std::string_view key, std::string_view value) {
                 auto record = parse_record<pb::SegmentRecord>(value);
-                if (is_crowded(session.get_context().view.get_domains(), record.segment())) {
+                if (is_crowded(session.get_view().get_domains(), record.segment())) {
                   *page.add_segments() = std::move(*record.mutable_segment());
                 }
                 if (++segment_count == kPageSegmentCount) page.set_next_start_after(take_key_integer(key));
@@ -45,7 +45,7 @@ pb::ListCrowdedSegments::Response read_page(const ShardSession& session, std::ui
 }
 
 Task<pb::CrowdingSummary> read_summary(ShardSession& session) {
-  const FailureDomains& domains = session.get_context().view.get_domains();
+  const FailureDomains& domains = session.get_view().get_domains();
   pb::CrowdingSummary summary;
   summary.set_domain_digest(domains.get_digest());
   for (std::uint64_t cursor = 0; domains.has_shared_domains();) {
@@ -61,7 +61,7 @@ Task<pb::CrowdingSummary> read_summary(ShardSession& session) {
 }  // namespace
 
 Task<void> count_crowded_segments(ShardSession& session) {
-  ClusterView& view = session.get_context().view;
+  ClusterView& view = session.get_view();
   Clock& clock = session.get_clock();
   while (session.check_active().is_ok()) {
     const TimePoint start_time = clock.get_time();
@@ -82,7 +82,7 @@ Task<void> count_crowded_segments(ShardSession& session) {
 }
 
 void record_segment_crowding(ShardSession& session, const pb::Segment& segment) {
-  const FailureDomains& domains = session.get_context().view.get_domains();
+  const FailureDomains& domains = session.get_view().get_domains();
   if (!is_crowded(domains, segment)) return;
   ++session.crowded_placement_count;
   // The next count corrects the number of a segment that was crowded before.

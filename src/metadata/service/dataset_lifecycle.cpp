@@ -91,7 +91,7 @@ Task<Result<pb::Entry>> DatasetLifecycle::make_entry(ShardSession& session, cons
 
 Task<Result<pb::MutationResult>> DatasetLifecycle::mutate_parent(ShardSession& session, std::string path,
                                                                  pb::Mutation mutation, Deadline deadline) {
-  mutation.set_client_id(session.get_context().runtime.random.generate_uint64() | 1);
+  mutation.set_client_id(session.get_random().generate_uint64() | 1);
   mutation.set_dataset_path(std::string(get_parent_path(path)));
   pb::Mutate::Request request;
   request.set_shard_id(get_shard_number(session, mutation.dataset_path()));

@@ -19,7 +19,7 @@ const pb::SegmentLocation& LayoutBuilder::load_location(std::uint64_t segment_id
   capability.set_segment_id(segment_id);
   if (reads_dataset_) {
     capability.set_end_offset(record.chunk_size_bytes());
-    session_.get_context().key_ring.sign_capability(capability, principal_);
+    session_.get_key_ring().sign_capability(capability, principal_);
   }
   return location;
 }
@@ -54,7 +54,7 @@ pb::Layout LayoutBuilder::build_layout(const pb::FileContent& content, std::uint
   });
   if (reads_dataset_) return layout;
   for (const auto& [segment_id, capability] : capabilities) {
-    session_.get_context().key_ring.sign_capability(*capability, principal_);
+    session_.get_key_ring().sign_capability(*capability, principal_);
   }
   return layout;
 }

@@ -105,10 +105,10 @@ class MutateCall {
       checked_dataset_path_ = mutation.dataset_path();
     }
     RETURN_IF_ERROR(normalize_mutation(session_.get_settings(), mutation));
-    if (mutation.has_mark_history() && session_.get_context().view.get_format_version() < 2) {
+    if (mutation.has_mark_history() && session_.get_view().get_format_version() < 2) {
       return Error{ErrorCode::kUnsupportedVersion, "a history mark needs format 2 on every server of the site"};
     }
-    if (carries_format_2_content(mutation) && session_.get_context().view.get_format_version() < 2) {
+    if (carries_format_2_content(mutation) && session_.get_view().get_format_version() < 2) {
       return Error{ErrorCode::kUnsupportedVersion, "reserved rows and replicated parts need format 2 on every server"};
     }
     return authorize_mutation(principal_, mutation);
@@ -162,7 +162,7 @@ class MutateCall {
     pb::MutationResult& result = *response_.mutable_results(index);
     result = std::move(*outcome.mutable_result());
     // An outcome of format 1 disregards renames, restores and what lies below a directory.
-    if (result.has_entry() && session_.get_context().view.get_format_version() < 2) {
+    if (result.has_entry() && session_.get_view().get_format_version() < 2) {
       result.mutable_entry()->clear_is_remote_safe();
     }
     Status status;

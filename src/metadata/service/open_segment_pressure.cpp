@@ -22,7 +22,7 @@ std::vector<std::uint64_t> list_segments_to_seal_early(const ShardSession& sessi
   std::uint64_t total_bytes = 0;
   std::uint64_t open_bytes = 0;
   std::uint64_t open_chunk_count = 0;
-  for (const pb::ServerLoad* load : list_live_server_loads(session.get_context().view)) {
+  for (const pb::ServerLoad* load : list_live_server_loads(session.get_view())) {
     total_bytes += load->flash_total_bytes();
     open_bytes += load->open_bytes();
     open_chunk_count += load->open_chunk_count();

@@ -44,7 +44,7 @@ pb::Capability make_write_capability(const ShardSession& session, const CallCont
   capability.set_is_writable(true);
   capability.set_begin_offset(begin_offset);
   capability.set_end_offset(end_offset);
-  session.get_context().key_ring.sign_capability(capability, *call.principal);
+  session.get_key_ring().sign_capability(capability, *call.principal);
   return capability;
 }
 
@@ -58,17 +58,17 @@ Error make_sealed_error(std::uint64_t segment_id) {
 }
 
 // Includes the shard log's suspects, which saves the timeout of finding the same failure again.
-std::set<ServerId> list_suspected_servers(const ShardSession& session, const ChunkMessenger& messenger) {
-  std::set<ServerId> server_ids = messenger.list_suspected_servers();
+std::set<ServerId> list_suspected_servers(const ShardSession& session, const ChunkServerClient& chunk_servers) {
+  std::set<ServerId> server_ids = chunk_servers.list_suspected_servers();
   server_ids.merge(session.get_leader().list_suspected_peers());
   return server_ids;
 }
 
 // The servers that a new segment should avoid, the most likely to be silent first. If there are too few others, those
 // that failed longest ago are used, because they may have recovered.
-std::vector<ServerId> rank_suspects(const ShardSession& session, const ChunkMessenger& messenger,
+std::vector<ServerId> rank_suspects(const ShardSession& session, const ChunkServerClient& chunk_servers,
                                     const pb::OpenSegment::Request& request) {
-  const ClusterView& view = session.get_context().view;
+  const ClusterView& view = session.get_view();
   std::vector<ServerId> suspects;
   std::set<ServerId> ranked_ids;
   const auto add_suspect = [&](ServerId server_id) {
@@ -82,7 +82,7 @@ std::vector<ServerId> rank_suspects(const ShardSession& session, const ChunkMess
   const auto add_failed_server = [&](ServerId server_id) {
     if (!view.is_server_slow(server_id)) add_suspect(server_id);
   };
-  const std::vector<ServerId> failed_ids = messenger.list_failed_servers();
+  const std::vector<ServerId> failed_ids = chunk_servers.list_failed_servers();
   // Both lists begin with the most recent failure.
   const auto add_failures = [&](int index) {
     if (index < std::ssize(failed_ids)) add_failed_server(failed_ids[index]);
@@ -129,7 +129,7 @@ void record_grant(OpenSegmentState& state, bool is_partial, TimePoint now) {
 
 // With too few servers, the last attempt names only one of those that are down.
 std::string describe_open_failure(const ShardSession& session, const Error& error) {
-  const ClusterView& view = session.get_context().view;
+  const ClusterView& view = session.get_view();
   std::vector<ServerId> up_servers = view.get_domains().get_interleaved_servers();
   std::erase_if(up_servers, [&](ServerId server_id) { return view.is_server_down(server_id); });
   const std::size_t slot_count = view.get_domains().count_chunk_slots(up_servers);
@@ -213,7 +213,7 @@ Task<Status> SegmentAllocator::check_write_access(ShardSession& session, const C
 std::optional<std::uint64_t> SegmentAllocator::find_idle_segment(ShardSession& session,
                                                                  const pb::OpenSegment::Request& request,
                                                                  std::uint64_t key_id) const {
-  const std::set<ServerId> suspected_servers = list_suspected_servers(session, messenger_);
+  const std::set<ServerId> suspected_servers = list_suspected_servers(session, chunk_servers_);
   const auto is_avoided = [&](const pb::ChunkLocation& chunk) {
     return suspected_servers.contains(ServerId{chunk.server_id()}) ||
            std::ranges::count(request.excluded_server_ids(), chunk.server_id()) > 0;
@@ -235,17 +235,16 @@ std::optional<std::uint64_t> SegmentAllocator::find_idle_segment(ShardSession& s
 
 Result<std::vector<ServerId>> SegmentAllocator::choose_segment_servers(const ShardSession& session,
                                                                        const pb::OpenSegment::Request& request) const {
-  const ServerContext& context = session.get_context();
   PlacementRequest placement;
   placement.server_count = session.get_settings().data_chunk_count() + session.get_settings().parity_chunk_count();
   placement.accepts_full_servers = request.is_relocation();
-  std::vector<ServerId> suspects = rank_suspects(session, messenger_, request);
+  std::vector<ServerId> suspects = rank_suspects(session, chunk_servers_, request);
   placement.avoided_servers = {suspects.begin(), suspects.end()};
-  const std::size_t server_count = context.view.get_map().servers_size();
+  const std::size_t server_count = session.get_view().get_map().servers_size();
   suspects.resize(std::min(suspects.size(), server_count - std::min(server_count, placement.server_count)));
   for (;; suspects.pop_back()) {
     placement.excluded_servers = {suspects.begin(), suspects.end()};
-    Result<std::vector<ServerId>> server_ids = choose_servers(context.view, placement, context.runtime.random);
+    Result<std::vector<ServerId>> server_ids = choose_servers(session.get_view(), placement, session.get_random());
     if (server_ids.is_ok() || suspects.empty()) return server_ids;
   }
 }
@@ -275,13 +274,14 @@ Task<Result<pb::Segment>> SegmentAllocator::assign_segment(ShardSession& session
     CO_ASSIGN_OR_RETURN(const std::vector<ServerId> server_ids, choose_segment_servers(session, request));
     for (const ServerId server_id : server_ids) assignment.add_server_ids(to_integer(server_id));
   }
-  const std::set<ServerId> old_suspects = list_suspected_servers(session, messenger_);
+  const std::set<ServerId> old_suspects = list_suspected_servers(session, chunk_servers_);
   CO_ASSIGN_OR_RETURN(const pb::OperationOutcome outcome,
                       co_await session.submit_operation(operation, CommandPriority::kIngest, call.deadline, key_id));
   // The commit may have waited for the timeout of one of the segment's servers.
-  Status creation = check_no_new_suspect(outcome.segment(), old_suspects, list_suspected_servers(session, messenger_));
+  Status creation =
+      check_no_new_suspect(outcome.segment(), old_suspects, list_suspected_servers(session, chunk_servers_));
   if (creation.is_ok() && !idle_id) {
-    creation = co_await messenger_.create_chunks(outcome.segment(), request.is_relocation());
+    creation = co_await chunk_servers_.create_chunks(outcome.segment(), request.is_relocation());
   }
   if (creation.is_ok() && !idle_id) record_segment_crowding(session, outcome.segment());
   if (creation.is_ok()) co_return outcome.segment();
@@ -342,8 +342,8 @@ Task<Result<pb::ExtendSegment::Response>> SegmentAllocator::extend_segment(Shard
                                                                            pb::ExtendSegment::Request request) {
   const pb::Capability& capability = request.capability();
   const std::uint64_t segment_id = capability.segment_id();
-  CO_RETURN_IF_ERROR(session.get_context().key_ring.check_capability(capability, *call.principal, segment_id,
-                                                                     capability.begin_offset(), 0, true));
+  CO_RETURN_IF_ERROR(session.get_key_ring().check_capability(capability, *call.principal, segment_id,
+                                                             capability.begin_offset(), 0, true));
   // No read check: a capability for a segment that another leader has sealed only leads to a refused commit.
   const std::optional<pb::SegmentRecord> record = session.read_segment(segment_id);
   if (!record || record->segment().is_sealed()) co_return make_sealed_error(segment_id);
@@ -400,7 +400,7 @@ void SegmentAllocator::track_open_segments(ShardSession& session, const CommandE
   for (const OpenSegmentChange& change : effects.open_segment_changes) {
     const auto [position, is_new] = session.open_segments.try_emplace(change.segment_id, change.dataset_path, now);
     OpenSegmentState& state = position->second;
-    if (is_new) state.servers_unusable_at_creation = list_unusable_servers(session.get_context().view);
+    if (is_new) state.servers_unusable_at_creation = list_unusable_servers(session.get_view());
     state.activity_time = now;
     state.has_writer = change.has_writer;
     if (!change.has_writer) return_unused_grant(session, state, change.length);
@@ -412,7 +412,7 @@ void SegmentAllocator::track_open_segments(ShardSession& session, const CommandE
 }
 
 Task<Status> SegmentAllocator::seal_expired_segments(ShardSession& session, Deadline deadline) {
-  const std::set<ServerId> unusable_servers = list_unusable_servers(session.get_context().view);
+  const std::set<ServerId> unusable_servers = list_unusable_servers(session.get_view());
   const TimePoint now = session.get_clock().get_time();
   std::vector<pb::Operation> operations;
   for (const auto& [segment_id, state] : session.open_segments) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "metadata/admission_gate.h"
-#include "metadata/service/chunk_messenger.h"
+#include "metadata/service/chunk_server_client.h"
 #include "metadata/service/dataset_lifecycle.h"
 
 namespace paldera::metadata {
@@ -9,8 +9,8 @@ namespace paldera::metadata {
 // Gives segments and write capabilities to writers, and seals the segments that they no longer use.
 class SegmentAllocator {
  public:
-  SegmentAllocator(DatasetLifecycle& lifecycle, ChunkMessenger& messenger, AdmissionGate& admission_gate)
-      : lifecycle_(lifecycle), messenger_(messenger), admission_gate_(admission_gate) {}
+  SegmentAllocator(DatasetLifecycle& lifecycle, ChunkServerClient& chunk_servers, AdmissionGate& admission_gate)
+      : lifecycle_(lifecycle), chunk_servers_(chunk_servers), admission_gate_(admission_gate) {}
 
   Task<Result<pb::OpenSegment::Response>> open_segment(ShardSession& session, const CallContext& call,
                                                        pb::OpenSegment::Request request);
@@ -55,7 +55,7 @@ class SegmentAllocator {
                                            const pb::OpenSegment::Request& request);
 
   DatasetLifecycle& lifecycle_;
-  ChunkMessenger& messenger_;
+  ChunkServerClient& chunk_servers_;
   AdmissionGate& admission_gate_;
 };
 

@@ -157,7 +157,7 @@ class ShardMaintenance {
     const std::uint64_t retention_ns = session_.get_settings().retention_ns();
     if (is_read_only_site(session_.get_role()) || retention_ns >= now_ns) co_return Status{};
     // A server that has just started may have a map from before the promotion.
-    const pb::ClusterMap& map = session_.get_context().view.get_map();
+    const pb::ClusterMap& map = session_.get_view().get_map();
     if (map.version() < session_.read_shard().map_version() || are_purges_suspended(map)) co_return Status{};
     const std::uint64_t end_ns = now_ns - retention_ns;
     CO_RETURN_IF_ERROR(co_await visit_table(Table::kRetention, &ShardMaintenance::purge_files, retention_cursor_,
@@ -181,9 +181,9 @@ class ShardMaintenance {
       keys.push_back(key);
       files.push_back(describe_deleted_file(*file));
     }
-    CO_ASSIGN_OR_RETURN(const auto copy_paths,
-                        co_await find_unreplicated_copies(session_.get_context().view, lifecycle_.get_router(), files,
-                                                          "", get_deadline()));
+    CO_ASSIGN_OR_RETURN(
+        const auto copy_paths,
+        co_await find_unreplicated_copies(session_.get_view(), lifecycle_.get_router(), files, "", get_deadline()));
     // The search reads the part of the backlog that is older than the deletions, and gets at most half of the time.
     co_await clock.sleep_for(clock.get_time() - start_time);
     std::vector<pb::Operation> operations;

@@ -17,14 +17,17 @@ static_assert(kMaxMutationBytes < kMaxOperationBytesPerCommand);
 
 }  // namespace
 
-ShardSession::ShardSession(ServerContext context, std::shared_ptr<ShardLeader> leader,
-                           const ReadObserver& read_observer)
-    : context_(context),
+ShardSession::ShardSession(Runtime runtime, ServerId server_id, ClusterView& view, KeyRing& key_ring,
+                           std::shared_ptr<ShardLeader> leader, const ReadObserver& read_observer)
+    : runtime_(runtime),
+      server_id_(server_id),
+      view_(view),
+      key_ring_(key_ring),
       leader_(std::move(leader)),
       read_observer_(read_observer),
       initial_shard_(read_shard()),
       start_time_(get_clock().get_time()),
-      leadership_id_(context.runtime.random.generate_uint64() | 1) {
+      leadership_id_(runtime.random.generate_uint64() | 1) {
   scan_prefix(get_state(), make_key(Table::kOpenSegment), {}, [&](std::string_view key, std::string_view) {
     const std::uint64_t segment_id = take_key_integer(key);
     if (const std::optional<pb::SegmentRecord> record = read_segment(segment_id)) {
@@ -35,7 +38,7 @@ ShardSession::ShardSession(ServerContext context, std::shared_ptr<ShardLeader> l
 }
 
 pb::SiteRole ShardSession::get_role() const {
-  const pb::ClusterMap& map = context_.view.get_map();
+  const pb::ClusterMap& map = view_.get_map();
   return map.version() >= initial_shard_.map_version() ? map.role() : initial_shard_.role();
 }
 
@@ -57,7 +60,7 @@ std::optional<pb::SegmentRecord> ShardSession::read_segment(std::uint64_t segmen
 
 Status ShardSession::check_active() const {
   if (!has_ended_ && leader_->is_active()) return {};
-  return make_error(ErrorCode::kNotLeader, "server {} no longer leads shard {}", context_.server_id, get_shard_id());
+  return make_error(ErrorCode::kNotLeader, "server {} no longer leads shard {}", server_id_, get_shard_id());
 }
 
 Status ShardSession::check_dataset_path(std::string_view dataset_path) const {
@@ -76,11 +79,11 @@ void ShardSession::report_read(const Principal& principal, std::string_view data
 
 pb::MetadataCommand ShardSession::make_command(std::uint64_t key_id) const {
   pb::MetadataCommand command;
-  command.set_format_version(context_.view.get_format_version());
+  command.set_format_version(view_.get_format_version());
   command.set_time_unix_ns(to_unix_nanoseconds(get_clock().get_wall_time()));
   command.set_clock_ns(get_shard_clock_ns());
-  command.set_map_version(context_.view.get_map().version());
-  command.set_role(context_.view.get_map().role());
+  command.set_map_version(view_.get_map().version());
+  command.set_role(view_.get_map().role());
   command.set_key_id(key_id);
   command.set_leadership_id(leadership_id_);
   command.set_history_retention_ns(get_settings().history_retention_ns());
@@ -129,8 +132,8 @@ Task<bool> ShardSession::wait_while_active(Condition& condition, Deadline deadli
 }
 
 Task<Status> ShardSession::wait_for_map_version(std::uint64_t min_map_version, Deadline deadline) {
-  while (context_.view.get_map().version() < min_map_version) {
-    if (!co_await get_clock().wait_for_notification(context_.view.get_map_change_condition(), deadline)) {
+  while (view_.get_map().version() < min_map_version) {
+    if (!co_await get_clock().wait_for_notification(view_.get_map_change_condition(), deadline)) {
       co_return make_error(ErrorCode::kTimeout, "the leader of shard {} has no cluster map of version {}",
                            get_shard_id(), min_map_version);
     }

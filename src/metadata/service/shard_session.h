@@ -7,9 +7,13 @@
 #include <string>
 #include <vector>
 
+#include "io/clock.h"
+#include "io/runtime.h"
 #include "metadata/service/follower_pacer.h"
 #include "metadata/state/shard_update.h"
+#include "security/key_ring.h"
 #include "shardlog/shard_host.h"
+#include "topology/cluster_view.h"
 
 namespace paldera::metadata {
 
@@ -31,12 +35,15 @@ struct OpenSegmentState {
 // The soft state of one leadership of one shard. Handlers share it, so it outlives the leadership.
 class ShardSession {
  public:
-  ShardSession(ServerContext context, std::shared_ptr<ShardLeader> leader, const ReadObserver& read_observer);
+  ShardSession(Runtime runtime, ServerId server_id, ClusterView& view, KeyRing& key_ring,
+               std::shared_ptr<ShardLeader> leader, const ReadObserver& read_observer);
 
-  const ServerContext& get_context() const { return context_; }
-  Clock& get_clock() const { return context_.runtime.clock; }
-  const pb::SiteSettings& get_settings() const { return context_.view.get_settings(); }
-  Duration get_failure_timeout() const { return context_.view.get_failure_timeout(); }
+  ClusterView& get_view() const { return view_; }
+  const KeyRing& get_key_ring() const { return key_ring_; }
+  Random& get_random() const { return runtime_.random; }
+  Clock& get_clock() const { return runtime_.clock; }
+  const pb::SiteSettings& get_settings() const { return view_.get_settings(); }
+  Duration get_failure_timeout() const { return view_.get_failure_timeout(); }
   ShardLeader& get_leader() const { return *leader_; }
   const std::shared_ptr<ShardLeader>& get_leader_pointer() const { return leader_; }
   ShardId get_shard_id() const { return leader_->get_shard_id(); }
@@ -91,7 +98,10 @@ class ShardSession {
   pb::MetadataCommand make_command(std::uint64_t key_id) const;
   Task<bool> wait_while_active(Condition& condition, Deadline deadline);
 
-  ServerContext context_;
+  Runtime runtime_;
+  ServerId server_id_;
+  ClusterView& view_;
+  KeyRing& key_ring_;
   std::shared_ptr<ShardLeader> leader_;
   const ReadObserver& read_observer_;
   pb::ShardRecord initial_shard_;

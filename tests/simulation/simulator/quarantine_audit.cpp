@@ -13,9 +13,9 @@ constexpr std::uint64_t kUnissuedSerial = 1'000'000;
 template <typename Method>
 Result<typename Method::Response> call_server(SimulatedWorld& world, SimulatedServer& server,
                                               const typename Method::Request& request) {
-  const ServerContext context = server.get_node()->get_context();
-  return world.run_task(
-      context.rpc_client.call_method<Method>(context.server_id, request, context.runtime.clock.get_deadline(1min)));
+  Node& node = *server.get_node();
+  return world.run_task(node.get_rpc_client().call_method<Method>(node.get_server_id(), request,
+                                                                  node.get_runtime().clock.get_deadline(1min)));
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "metadata/service/chunk_messenger.h"
+#include "metadata/service/chunk_server_client.h"
 
 #include <algorithm>
 
@@ -31,7 +31,7 @@ std::set<ServerId> list_unusable_servers(const ClusterView& view) {
   return server_ids;
 }
 
-struct ChunkMessenger::Creation {
+struct ChunkServerClient::Creation {
   bool is_finished() const { return pending_servers.empty() || !status.is_ok(); }
 
   TimePoint start_time;
@@ -44,9 +44,9 @@ struct ChunkMessenger::Creation {
   Condition changed;
 };
 
-Deadline ChunkMessenger::get_creation_deadline(const Creation& creation) const {
-  const TimePoint now = context_.runtime.clock.get_time();
-  const Duration failure_timeout = context_.view.get_failure_timeout();
+Deadline ChunkServerClient::get_creation_deadline(const Creation& creation) const {
+  const TimePoint now = clock_.get_time();
+  const Duration failure_timeout = view_.get_failure_timeout();
   const Deadline deadline = creation.start_time + failure_timeout;
   if (!creation.quorum_time) return deadline;
   if (const Deadline earliest = *creation.quorum_time + straggler_timeout_.get_min_timeout(); now < earliest) {
@@ -54,7 +54,7 @@ Deadline ChunkMessenger::get_creation_deadline(const Creation& creation) const {
   }
   const std::vector<ServerId> failed = list_failed_servers();
   const ReplacementOutlook outlook =
-      assess_replacement(context_.view, creation.pending_servers, {failed.begin(), failed.end()});
+      assess_replacement(view_, creation.pending_servers, {failed.begin(), failed.end()});
   if (outlook == ReplacementOutlook::kNoFaster) return creation.start_time + kSlowServerTimeoutFactor * failure_timeout;
   if (outlook == ReplacementOutlook::kUncertain) return deadline;
   const Duration timeout =
@@ -62,42 +62,40 @@ Deadline ChunkMessenger::get_creation_deadline(const Creation& creation) const {
   return std::min(deadline, *creation.quorum_time + timeout);
 }
 
-Task<Status> ChunkMessenger::create_chunks(pb::Segment segment, bool uses_reserve) {
-  Clock& clock = context_.runtime.clock;
-  const auto creation = std::make_shared<Creation>(clock.get_time(), segment.chunks_size());
+Task<Status> ChunkServerClient::create_chunks(pb::Segment segment, bool uses_reserve) {
+  const auto creation = std::make_shared<Creation>(clock_.get_time(), segment.chunks_size());
   for (int index = 0; index < segment.chunks_size(); ++index) {
     const ServerId server_id{segment.chunks(index).server_id()};
     creation->pending_servers.insert(server_id);
     creations_.spawn_task(create_chunk(server_id, get_chunk_id(segment, index), uses_reserve, creation));
   }
-  const Duration failure_timeout = context_.view.get_failure_timeout();
-  while (!creation->is_finished() && clock.get_time() < get_creation_deadline(*creation)) {
-    co_await clock.wait_for_notification(creation->changed, get_creation_deadline(*creation));
+  const Duration failure_timeout = view_.get_failure_timeout();
+  while (!creation->is_finished() && clock_.get_time() < get_creation_deadline(*creation)) {
+    co_await clock_.wait_for_notification(creation->changed, get_creation_deadline(*creation));
   }
   // If this process was descheduled, the responses are waiting in its sockets.
   if (!creation->is_finished()) {
-    co_await clock.wait_for_notification(creation->changed, clock.get_deadline(failure_timeout / 50));
+    co_await clock_.wait_for_notification(creation->changed, clock_.get_deadline(failure_timeout / 50));
   }
   if (creation->is_finished()) co_return creation->status;
   creation->has_timed_out = true;
   for (const ServerId server_id : creation->pending_servers) {
-    suspicion_ends_[server_id] = clock.get_deadline(kSuspicionFactor * failure_timeout);
+    suspicion_ends_[server_id] = clock_.get_deadline(kSuspicionFactor * failure_timeout);
   }
   co_return make_error(ErrorCode::kTimeout, "creating a chunk on server {}: no response after {:.3f} s",
-                       *creation->pending_servers.begin(), to_seconds(clock.get_time() - creation->start_time));
+                       *creation->pending_servers.begin(), to_seconds(clock_.get_time() - creation->start_time));
 }
 
 // Outlives create_chunks(), so that a silent server is suspected even if another one failed first.
-Task<void> ChunkMessenger::create_chunk(ServerId server_id, ChunkId chunk_id, bool uses_reserve,
-                                        std::shared_ptr<Creation> creation) {
-  Clock& clock = context_.runtime.clock;
-  const Duration failure_timeout = context_.view.get_failure_timeout();
+Task<void> ChunkServerClient::create_chunk(ServerId server_id, ChunkId chunk_id, bool uses_reserve,
+                                           std::shared_ptr<Creation> creation) {
+  const Duration failure_timeout = view_.get_failure_timeout();
   pb::CreateChunk::Request request;
   *request.mutable_chunk_id() = to_proto(chunk_id);
   request.set_is_repair(uses_reserve);
-  const auto response = co_await context_.rpc_client.call_method<pb::CreateChunk>(
-      server_id, request, clock.get_deadline(kSlowServerTimeoutFactor * failure_timeout));
-  const TimePoint now = clock.get_time();
+  const auto response = co_await rpc_client_.call_method<pb::CreateChunk>(
+      server_id, request, clock_.get_deadline(kSlowServerTimeoutFactor * failure_timeout));
+  const TimePoint now = clock_.get_time();
   creation->pending_servers.erase(server_id);
   if (response.is_ok()) {
     if (!creation->has_timed_out) suspicion_ends_.erase(server_id);
@@ -122,18 +120,17 @@ Task<void> ChunkMessenger::create_chunk(ServerId server_id, ChunkId chunk_id, bo
 }
 
 template <typename Method>
-void ChunkMessenger::push_request(ServerId server_id, const typename Method::Request& request,
-                                  const std::shared_ptr<ShardLeader>& leader) {
-  if (pushes_.get_task_count() >= kMaxPushesInProgress || context_.view.is_server_down(server_id)) return;
-  const Deadline deadline =
-      context_.runtime.clock.get_deadline(kPushTimeoutFactor * context_.view.get_failure_timeout());
+void ChunkServerClient::push_request(ServerId server_id, const typename Method::Request& request,
+                                     const std::shared_ptr<ShardLeader>& leader) {
+  if (pushes_.get_task_count() >= kMaxPushesInProgress || view_.is_server_down(server_id)) return;
+  const Deadline deadline = clock_.get_deadline(kPushTimeoutFactor * view_.get_failure_timeout());
   pushes_.spawn_task([this, server_id, request, deadline, leader]() -> Task<void> {
     if (!leader->is_active()) co_return;  // The command may have been applied to a failed store.
-    std::ignore = co_await context_.rpc_client.call_method<Method>(server_id, request, deadline);
+    std::ignore = co_await rpc_client_.call_method<Method>(server_id, request, deadline);
   });
 }
 
-void ChunkMessenger::push_effects(const CommandEffects& effects, const std::shared_ptr<ShardLeader>& leader) {
+void ChunkServerClient::push_effects(const CommandEffects& effects, const std::shared_ptr<ShardLeader>& leader) {
   for (const pb::Segment& segment : effects.sealed_segments) {
     if (segment.length() == 0) continue;  // It is removed soon.
     for (int index = 0; index < segment.chunks_size(); ++index) {
@@ -150,18 +147,18 @@ void ChunkMessenger::push_effects(const CommandEffects& effects, const std::shar
   }
 }
 
-std::vector<ServerId> ChunkMessenger::list_failed_servers() const {
+std::vector<ServerId> ChunkServerClient::list_failed_servers() const {
   std::vector<ServerId> server_ids;
   for (const auto& [server_id, end_time] : suspicion_ends_) {
-    if (context_.runtime.clock.get_time() < end_time) server_ids.push_back(server_id);
+    if (clock_.get_time() < end_time) server_ids.push_back(server_id);
   }
   std::ranges::sort(server_ids, std::greater{},
                     [&](ServerId server_id) { return std::pair(suspicion_ends_.at(server_id), server_id); });
   return server_ids;
 }
 
-std::set<ServerId> ChunkMessenger::list_suspected_servers() const {
-  std::set<ServerId> server_ids = list_unusable_servers(context_.view);
+std::set<ServerId> ChunkServerClient::list_suspected_servers() const {
+  std::set<ServerId> server_ids = list_unusable_servers(view_);
   for (const ServerId server_id : list_failed_servers()) server_ids.insert(server_id);
   return server_ids;
 }

@@ -9,9 +9,9 @@ namespace paldera {
 
 // Batches the rows of one dataset into appends to its current segment. It obtains write capability and the next
 // segment ahead of need, in proportion to the recent write rate.
-class DatasetWriter {
+class DatasetAppender {
  public:
-  DatasetWriter(RowStore& store, std::string dataset_path);
+  DatasetAppender(RowStore& store, std::string dataset_path);
 
   void enqueue_row(const std::shared_ptr<PendingRow>& row);
   void retry_row(const std::shared_ptr<PendingRow>& row, const Error& error);

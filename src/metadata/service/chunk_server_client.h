@@ -4,8 +4,11 @@
 #include <set>
 #include <vector>
 
+#include "io/clock.h"
 #include "metadata/state/shard_update.h"
+#include "rpc/rpc_client.h"
 #include "shardlog/shard_host.h"
+#include "topology/cluster_view.h"
 #include "topology/straggler_timeout.h"
 
 namespace paldera::metadata {
@@ -14,9 +17,10 @@ namespace paldera::metadata {
 std::set<ServerId> list_unusable_servers(const ClusterView& view);
 
 // Calls the chunk servers for all shards that this server leads, and remembers which of them failed recently.
-class ChunkMessenger {
+class ChunkServerClient {
  public:
-  explicit ChunkMessenger(ServerContext context) : context_(context), straggler_timeout_(context.view) {}
+  explicit ChunkServerClient(Clock& clock, ClusterView& view, RpcClient& rpc_client)
+      : clock_(clock), view_(view), rpc_client_(rpc_client), straggler_timeout_(view) {}
 
   // Creates all chunks in parallel. It returns at the first failure, or when a server lags behind the others.
   Task<Status> create_chunks(pb::Segment segment, bool uses_reserve);
@@ -36,7 +40,9 @@ class ChunkMessenger {
   Task<void> create_chunk(ServerId server_id, ChunkId chunk_id, bool uses_reserve, std::shared_ptr<Creation> creation);
   Deadline get_creation_deadline(const Creation& creation) const;
 
-  ServerContext context_;
+  Clock& clock_;
+  ClusterView& view_;
+  RpcClient& rpc_client_;
   StragglerTimeout straggler_timeout_;
   std::map<ServerId, TimePoint> suspicion_ends_;
   TaskGroup creations_;

@@ -2,15 +2,21 @@
 
 #include <map>
 
+#include "io/clock.h"
+#include "io/coordinator.h"
 #include "proto/replication.pb.h"
+#include "rpc/rpc_server.h"
 #include "shardlog/shard_host.h"
+#include "topology/cluster_view.h"
 
 namespace paldera {
 
-// Serves ReportReplication, GetReplicationStatus and SetReplicationPriority while this server leads kBoardShardId.
-class ReplicationBoard {
+// Serves ReportReplication, GetReplicationStatus and SetReplicationPriority while this server leads
+// kReplicationStatusShardId.
+class ReplicationStatusService {
  public:
-  ReplicationBoard(ServerContext context, ShardHost& shard_host);
+  ReplicationStatusService(Clock& clock, ClusterView& view, RpcServer& rpc_server, Coordinator& coordinator,
+                           ShardHost& shard_host);
 
  private:
   struct Report {
@@ -18,15 +24,17 @@ class ReplicationBoard {
     TimePoint time;
   };
 
-  // Fails unless this server has the board. Drops old reports, and loads the priority paths if they are old.
-  Task<Status> refresh_board(Deadline deadline);
+  // Fails unless this server leads that shard. Drops old reports, and loads the priority paths if they are old.
+  Task<Status> refresh_replication_status(Deadline deadline);
   Task<Result<pb::ReportReplication::Response>> accept_report(CallContext& call,
                                                               pb::ReportReplication::Request request);
   Task<Result<pb::GetReplicationStatus::Response>> get_status(CallContext& call);
   Task<Result<pb::SetReplicationPriority::Response>> set_priority(CallContext& call,
                                                                   pb::SetReplicationPriority::Request request);
 
-  ServerContext context_;
+  Clock& clock_;
+  ClusterView& view_;
+  Coordinator& coordinator_;
   ShardHost& shard_host_;
   std::map<ServerId, Report> reports_;
   pb::PriorityPaths priority_;

@@ -1,4 +1,4 @@
-#include "client/dataset_writer.h"
+#include "client/dataset_appender.h"
 
 #include <cmath>
 
@@ -30,13 +30,13 @@ bool is_throttled(const Result<Response>& response, TimePoint now, Deadline dead
 
 }  // namespace
 
-DatasetWriter::DatasetWriter(RowStore& store, std::string dataset_path)
+DatasetAppender::DatasetAppender(RowStore& store, std::string dataset_path)
     : store_(store),
       site_(store.site_),
       dataset_path_(std::move(dataset_path)),
       beamline_progress_time_(store.progress_times_[std::string(get_beamline_name(dataset_path_))]) {}
 
-void DatasetWriter::enqueue_row(const std::shared_ptr<PendingRow>& row) {
+void DatasetAppender::enqueue_row(const std::shared_ptr<PendingRow>& row) {
   last_activity_time_ = site_.get_clock().get_time();
   if (!row->submission_time) row->submission_time = last_activity_time_;
   if (std::exchange(row->is_queued, true)) return;
@@ -46,7 +46,7 @@ void DatasetWriter::enqueue_row(const std::shared_ptr<PendingRow>& row) {
   wake_up();
 }
 
-void DatasetWriter::retry_row(const std::shared_ptr<PendingRow>& row, const Error& error) {
+void DatasetAppender::retry_row(const std::shared_ptr<PendingRow>& row, const Error& error) {
   const TimePoint now = site_.get_clock().get_time();
   last_activity_time_ = now;
   stall_log_.begin_wait(row->submission_time.value_or(now));
@@ -56,7 +56,7 @@ void DatasetWriter::retry_row(const std::shared_ptr<PendingRow>& row, const Erro
   enqueue_row(row);
 }
 
-bool DatasetWriter::record_failure(PendingRow& row, const Error& error, TimePoint attempt_time) {
+bool DatasetAppender::record_failure(PendingRow& row, const Error& error, TimePoint attempt_time) {
   if (row.failure_count++ == 0) row.first_failure_time = attempt_time;
   const TimePoint now = site_.get_clock().get_time();
   Duration timeout = site_.get_options().operation_timeout;
@@ -71,7 +71,7 @@ bool DatasetWriter::record_failure(PendingRow& row, const Error& error, TimePoin
   return false;
 }
 
-void DatasetWriter::handle_append_end(bool is_acknowledged) {
+void DatasetAppender::handle_append_end(bool is_acknowledged) {
   if (is_acknowledged) {
     beamline_progress_time_ = site_.get_clock().get_time();
     store_.log_stall(dataset_path_, "were", stall_log_.end_wait(beamline_progress_time_, true));
@@ -79,7 +79,7 @@ void DatasetWriter::handle_append_end(bool is_acknowledged) {
   wake_up();
 }
 
-void DatasetWriter::retire_segments() {
+void DatasetAppender::retire_segments() {
   if (queue_.empty()) {
     requests_.cancel_tasks();
     is_opening_ = false;
@@ -91,7 +91,7 @@ void DatasetWriter::retire_segments() {
   wake_up();
 }
 
-Task<void> DatasetWriter::run_until_idle() {
+Task<void> DatasetAppender::run_until_idle() {
   Clock& clock = site_.get_clock();
   while (true) {
     send_appends();
@@ -116,7 +116,7 @@ Task<void> DatasetWriter::run_until_idle() {
 }
 
 // Drops rows that were abandoned, have failed, or were stored by a late acknowledgement.
-std::shared_ptr<PendingRow> DatasetWriter::find_first_row() {
+std::shared_ptr<PendingRow> DatasetAppender::find_first_row() {
   for (; !queue_.empty(); pop_row()) {
     std::shared_ptr<PendingRow> row = queue_.front().row.lock();
     if (row && !row->is_stored() && row->status.is_ok()) return row;
@@ -124,13 +124,13 @@ std::shared_ptr<PendingRow> DatasetWriter::find_first_row() {
   return nullptr;
 }
 
-void DatasetWriter::pop_row() {
+void DatasetAppender::pop_row() {
   if (const std::shared_ptr<PendingRow> row = queue_.front().row.lock()) row->is_queued = false;
   queued_bytes_ -= queue_.front().cell_size;
   queue_.pop_front();
 }
 
-void DatasetWriter::select_segment(const PendingRow* next_row) {
+void DatasetAppender::select_segment(const PendingRow* next_row) {
   const auto has_room = [&](const SegmentWriter& segment) {
     return next_row == nullptr || segment.get_unsent_bytes(*next_row) <= segment.get_free_bytes();
   };
@@ -141,7 +141,7 @@ void DatasetWriter::select_segment(const PendingRow* next_row) {
   }
 }
 
-void DatasetWriter::send_appends() {
+void DatasetAppender::send_appends() {
   const bool has_io_loops = site_.get_runtime().io_loops.get_loop_count() > 0;
   const std::uint64_t max_in_flight_bytes = has_io_loops ? kMaxParallelInFlightBytes : kMaxInFlightBytes;
   while (true) {
@@ -175,7 +175,7 @@ void DatasetWriter::send_appends() {
   }
 }
 
-bool DatasetWriter::send_row_part(const std::shared_ptr<PendingRow>& row) {
+bool DatasetAppender::send_row_part(const std::shared_ptr<PendingRow>& row) {
   if (current_segment_->get_granted_bytes() == 0 || current_segment_->get_in_flight_bytes() > 0 ||
       !current_segment_->append_row_part(row)) {
     return false;
@@ -185,14 +185,14 @@ bool DatasetWriter::send_row_part(const std::shared_ptr<PendingRow>& row) {
 }
 
 // An occasional writer gets none, because unused capability counts against its beamline's share.
-std::uint64_t DatasetWriter::get_lookahead_bytes() const {
+std::uint64_t DatasetAppender::get_lookahead_bytes() const {
   const auto recent_bytes = static_cast<std::uint64_t>(recent_bytes_);
   const bool is_streaming =
       recent_bytes > 2 * last_cell_size_ && site_.get_clock().get_time() < last_append_time_ + kLookaheadDuration;
   return is_streaming ? std::min(recent_bytes, site_.get_settings().chunk_size_bytes()) : 0;
 }
 
-void DatasetWriter::request_capacity() {
+void DatasetAppender::request_capacity() {
   const std::uint64_t lookahead_bytes = get_lookahead_bytes();
   const std::uint64_t low_watermark = queued_bytes_ + lookahead_bytes / 2;
   const std::uint64_t high_watermark = queued_bytes_ + lookahead_bytes;
@@ -218,7 +218,7 @@ void DatasetWriter::request_capacity() {
   }
 }
 
-Task<void> DatasetWriter::open_next_segment(std::uint64_t minimum_length, std::uint64_t requested_length) {
+Task<void> DatasetAppender::open_next_segment(std::uint64_t minimum_length, std::uint64_t requested_length) {
   Clock& clock = site_.get_clock();
   if (clock.get_time() < earliest_open_time_) co_await clock.sleep_until(earliest_open_time_);
   const pb::OpenSegment::Request request = store_.make_open_request(dataset_path_, minimum_length, requested_length);
@@ -248,8 +248,8 @@ Task<void> DatasetWriter::open_next_segment(std::uint64_t minimum_length, std::u
 }
 
 // Any failure but throttling abandons the segment. If the cause persists, opening the next one reports it.
-Task<void> DatasetWriter::extend_segment(std::shared_ptr<SegmentWriter> segment, std::uint64_t minimum_length,
-                                         std::uint64_t requested_length) {
+Task<void> DatasetAppender::extend_segment(std::shared_ptr<SegmentWriter> segment, std::uint64_t minimum_length,
+                                           std::uint64_t requested_length) {
   pb::ExtendSegment::Request request;
   request.set_shard_id(site_.get_shard_id(dataset_path_));
   *request.mutable_capability() = segment->get_capability();
@@ -277,7 +277,7 @@ Task<void> DatasetWriter::extend_segment(std::shared_ptr<SegmentWriter> segment,
   wake_up();
 }
 
-Task<void> DatasetWriter::handle_request_failure(Error error, TimePoint request_time) {
+Task<void> DatasetAppender::handle_request_failure(Error error, TimePoint request_time) {
   const bool is_retryable = is_transient(error.code) || error.code == ErrorCode::kFull ||
                             error.code == ErrorCode::kSealed || error.code == ErrorCode::kConflict;
   // While the current segment has space, a failed prefetch fails no row.
