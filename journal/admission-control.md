@@ -168,6 +168,14 @@ with three changes of manager. Two attempts failed:
 | Reserves start at 300 s | The greedy beamlines spent theirs past the setpoint, and the site then admitted 26.3 MB/s instead of 28 for two minutes. They start at 60 s |
 | A new manager counted its start as a sudden fill | Each change of manager let greedy beamlines add 1.4% to the flash level, which shrank everyone's reserve |
 
+## Guaranteed rates
+
+A guarantee is added to the weighted share instead of being its floor, so the existing max-min division runs unchanged on
+the demand that the guarantees leave. An unused guarantee costs nothing, so it needs no start and end time.
+
+It is checked against the configured disks, not the measured drain rate: drain is measured only while it is saturated, and
+a guarantee is set before the beamtime. 41 MB/s for each disk is the campus's 28 GB/s at 10+4 on 960 disks.
+
 ## Refusals
 
 | Finding | Decision |

@@ -109,6 +109,8 @@ JsonObject describe_beamline(const pb::BeamlineStatus& beamline) {
       .add_number("size_bytes", beamline.size_bytes())
       .add_number("file_count", beamline.file_count())
       .add_number("quota_bytes", make_optional_if(beamline.quota_bytes() > 0, beamline.quota_bytes()))
+      .add_number("guaranteed_bytes_per_second",
+                  make_optional_if(beamline.guaranteed_bytes_per_second() > 0, beamline.guaranteed_bytes_per_second()))
       .add_number("admitted_bytes_per_second", beamline.admitted_bytes_per_second())
       .add_number("share_bytes_per_second",
                   make_optional_if(beamline.has_share_bytes_per_second(), beamline.share_bytes_per_second()))
@@ -287,8 +289,11 @@ void append_usage(std::string& text, const pb::SiteStatus& status) {
   append_report_line(text, "Admission", admission);
   if (!status.admission_message().empty()) append_report_line(text, "", status.admission_message());
   for (const pb::BeamlineStatus& beamline : status.beamlines()) {
-    const std::string share =
+    std::string share =
         beamline.has_share_bytes_per_second() ? " of a share of " + format_rate(beamline.share_bytes_per_second()) : "";
+    if (beamline.guaranteed_bytes_per_second() > 0) {
+      share += ", guaranteed " + format_rate(static_cast<double>(beamline.guaranteed_bytes_per_second()));
+    }
     append_report_line(
         text, "Beamline",
         fmt::format("{}: {} in {} files, {}{}{}{}", beamline.name(), format_size(beamline.size_bytes()),

@@ -88,6 +88,7 @@ void SiteState::fill_shard_status(pb::SiteStatus& status) const {
   for (auto& [name, beamline] : beamlines) {
     beamline.set_name(name);
     beamline.set_weight(get_beamline_weight(settings, name));
+    beamline.set_guaranteed_bytes_per_second(get_guaranteed_rate(settings, name));
     beamline.set_is_over_quota(beamline.quota_bytes() != 0 && beamline.size_bytes() >= beamline.quota_bytes());
     *status.add_beamlines() = std::move(beamline);
   }

@@ -139,6 +139,7 @@ void read_beamline_table(const TomlReader& table, pb::BeamlineSettings& beamline
   beamline.set_dataset_depth(table.read_integer("dataset_depth", 1, kMaxDatasetDepth).value_or(0));
   beamline.set_weight(table.read_double("weight", 1e-3, 1e3).value_or(0));
   beamline.set_quota_bytes(table.read_size("quota").value_or(0));
+  beamline.set_guaranteed_bytes_per_second(table.read_rate("guaranteed_rate").value_or(0));
 }
 
 ServerConfig read_server_table(const TomlReader& table, const path& base_directory, bool uses_https) {

@@ -35,6 +35,7 @@ name = "tomo \"é\""
 dataset_depth = 2
 weight = 2.5
 quota = "3TB"
+guaranteed_rate = "20MB/s"
 [peer]
 name = "north"
 [[peer.servers]]
@@ -87,6 +88,7 @@ TEST_F(SiteConfigTest, ReadsValuesAndDefaults) {
   EXPECT_EQ(map.servers(3).address(), "host4:7400");
   EXPECT_EQ(map.peer().ca_certificate(), "CA");
   EXPECT_EQ(map.settings().beamlines(0).quota_bytes(), 3'000'000'000'000);
+  EXPECT_EQ(map.settings().beamlines(0).guaranteed_bytes_per_second(), 20'000'000);
 }
 
 TEST_F(SiteConfigTest, WrittenTextReadsBackEqual) {
@@ -126,6 +128,8 @@ TEST_F(SiteConfigTest, ErrorsNameTheirCause) {
       {"\"s2\"", "\"a/b\"", "invalid server name"},
       {"127.0.0.1:7401", "0.0.0.0:7401", "needs s3_certificate_file"},
       {"[\"/dev/nvme0n1\"]", "[]", "at least one device"},
+      {"20MB/s", "2GB/s", "but drain can keep at most"},
+      {"41MB/s", "1MB/s", "guaranteed_rate values add up to 20"},
       {"tomo", "a/b", "invalid beamline name"},
       {"[site]", "format = 2\n[site]", "has format 2"},
       {"[site]", "[site", "site.toml:2"}};

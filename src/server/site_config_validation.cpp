@@ -2,7 +2,9 @@
 #include <set>
 
 #include "base/path.h"
+#include "base/text_format.h"
 #include "io/host_and_port.h"
+#include "manager/admission/tier_levels.h"
 #include "server/site_config.h"
 #include "topology/failure_domains.h"
 
@@ -12,6 +14,10 @@ namespace {
 constexpr std::uint64_t kMinChunkBytes = 256 * kKiB;
 constexpr std::uint64_t kMaxChunkBytes = 256 * kMiB;
 constexpr std::uint64_t kMinMetadataMemoryBytes = 16 * kMiB;
+// Raw bytes that one hard disk drains beside reads and repair, unless [disk_model] sets a lower rate.
+constexpr std::uint64_t kDiskDrainBytesPerSecond = 41'000'000;
+// The rest of the drain rate is left to the beamlines without a guarantee.
+constexpr double kMaxGuaranteedDrainFraction = 0.8;
 
 template <typename... Arguments>
 Error make_config_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -67,6 +73,33 @@ Status check_settings(const SiteConfig& config) {
     return make_config_error("metadata_memory is {} bytes: expected at least 16MiB", config.metadata_memory_bytes);
   }
   return {};
+}
+
+// The guarantees must hold while the server with the most disks is down.
+Status check_guaranteed_rates(const SiteConfig& config) {
+  double guaranteed_rate = 0;
+  for (const pb::BeamlineSettings& beamline : config.settings.beamlines()) {
+    guaranteed_rate += static_cast<double>(beamline.guaranteed_bytes_per_second());
+  }
+  std::size_t total_disk_count = 0;
+  std::size_t max_disk_count = 0;
+  for (const ServerConfig& server : config.servers) {
+    total_disk_count += server.capacity_devices.size();
+    max_disk_count = std::max(max_disk_count, server.capacity_devices.size());
+  }
+  std::uint64_t disk_rate = kDiskDrainBytesPerSecond;
+  for (const auto rate : {config.disk_model.drain_bytes_per_second, config.disk_model.transfer_bytes_per_second}) {
+    if (rate != 0) disk_rate = std::min(disk_rate, rate);
+  }
+  const std::size_t disk_count = total_disk_count - max_disk_count;
+  const double max_rate =
+      kMaxGuaranteedDrainFraction * static_cast<double>(disk_count * disk_rate) * get_code_efficiency(config.settings);
+  if (guaranteed_rate <= max_rate) return {};
+  return make_config_error(
+      "the beamlines' guaranteed_rate values add up to {}, but drain can keep at most {}: {:.0f}% of the user data "
+      "that {} disks drain at {} each while one server is down",
+      format_rate(guaranteed_rate), format_rate(max_rate), 100 * kMaxGuaranteedDrainFraction, disk_count,
+      format_rate(static_cast<double>(disk_rate)));
 }
 
 Status check_beamlines(const pb::SiteSettings& settings) {
@@ -154,6 +187,7 @@ Status check_racks(const SiteConfig& config) {
 Status validate_site_config(const SiteConfig& config) {
   RETURN_IF_ERROR(check_settings(config));
   RETURN_IF_ERROR(check_beamlines(config.settings));
+  RETURN_IF_ERROR(check_guaranteed_rates(config));
   RETURN_IF_ERROR(check_peer(config));
   OwnerTable owners;
   for (const ServerConfig& server : config.servers) {

@@ -59,6 +59,9 @@ void write_beamline_table(const pb::BeamlineSettings& beamline, TomlWriter& writ
   if (beamline.dataset_depth() != 0) writer.write_literal("dataset_depth", beamline.dataset_depth());
   if (beamline.weight() != 0) writer.write_literal("weight", beamline.weight());
   if (beamline.quota_bytes() != 0) writer.write_size("quota", beamline.quota_bytes());
+  if (beamline.guaranteed_bytes_per_second() != 0) {
+    writer.write_string("guaranteed_rate", fmt::format("{}B/s", beamline.guaranteed_bytes_per_second()));
+  }
 }
 
 void write_server_table(const ServerConfig& server, TomlWriter& writer) {

@@ -86,7 +86,7 @@ class AdmissionLoopTest : public testing::Test {
   }
 
   template <typename Value>
-  Value sum_records(Value BeamlineRecord::* field) const {
+  Value sum_records(Value BeamlineRecord::*field) const {
     Value sum{};
     for (const auto& [name, record] : records_) sum += record.*field;
     return sum;
@@ -176,6 +176,34 @@ TEST_F(AdmissionLoopTest, SharesFollowWeightsNotWriterOrShardCounts) {
   EXPECT_NEAR(records_["double"].written_bytes / records_["narrow"].written_bytes, 2, 0.14);
   EXPECT_LE(records_["quiet"].max_latency, 11ms);
   for (const auto& [name, record] : records_) EXPECT_LT(record.max_stall, 1s) << name;
+}
+
+TEST_F(AdmissionLoopTest, GuaranteedRateHoldsBesideGreedyBeamlinesAndIsLentWhileUnused) {
+  ModelOptions options = make_options(16);
+  pb::BeamlineSettings& beamline = *options.map.mutable_settings()->add_beamlines();
+  beamline.set_name("beamtime");
+  beamline.set_guaranteed_bytes_per_second(16'000'000);
+  site_.emplace(options);
+  for (std::uint32_t index = 0; index < 6; ++index) start_writers(fmt::format("greedy{}", index), 2, index, 1);
+  site_->world.run_for(60s);
+  expect_steady_rate(28e6, 0.15, 20s, 2);
+
+  writers_.spawn_task([this]() -> Task<void> {
+    for (;;) {
+      writers_.spawn_task(write_file("beamtime", 9));
+      co_await get_clock().sleep_for(from_seconds(kFileBytes / 16e6));
+    }
+  });
+  site_->world.run_for(30s);
+  EXPECT_LE(records_["beamtime"].max_latency, 11ms);
+  reset_records();
+  expect_steady_rate(28e6, 0.15, 20s, 5);
+  EXPECT_NEAR(records_["beamtime"].written_bytes / 100, 16e6, 0.1e6);
+  EXPECT_LE(records_["beamtime"].max_latency, 11ms);
+  EXPECT_NEAR(records_["greedy0"].written_bytes / 100, 2e6, 0.2e6);
+  const pb::BeamlineStatus status = site_->get_status().beamlines(0);
+  EXPECT_EQ(status.guaranteed_bytes_per_second(), 16'000'000);
+  EXPECT_GT(status.share_bytes_per_second(), 16e6);
 }
 
 TEST_F(AdmissionLoopTest, QuietBeamlineWritesLargeFileAtFullSpeed) {

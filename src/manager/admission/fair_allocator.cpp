@@ -1,7 +1,5 @@
 #include "manager/admission/fair_allocator.h"
 
-#include <vector>
-
 #include "topology/datasets.h"
 
 namespace paldera {
@@ -24,6 +22,8 @@ constexpr double kMaxReserveSeconds = 300;
 constexpr double kMaxExtraDebtBytes = 8e6;
 // A gate without demand keeps a small part of the share, and gets all of it if no gate has demand.
 constexpr double kIdleGateVolumeBytes = 16.0 * kKiB;
+// Guarantees get at most this part of the permitted rate, so that no other beamline stalls.
+constexpr double kMaxGuaranteedFraction = 0.95;
 // The time until a gate receives its next share.
 constexpr double kShareLifetimeSeconds = 0.25;
 
@@ -42,6 +42,23 @@ double compute_fair_rate(double total_rate, std::span<const WeightedDemand> dema
     remaining_weight -= demand.weight;
   }
   return fair_rate;
+}
+
+RateDivision divide_rate(double total_rate, std::vector<WeightedDemand> demands) {
+  if (total_rate == kUnlimitedRate) return {};
+  double claimed_rate = 0;
+  for (WeightedDemand& demand : demands) {
+    const double covered_rate = std::min(demand.bytes_per_second, demand.guaranteed_rate);
+    claimed_rate += covered_rate;
+    demand.bytes_per_second -= covered_rate;
+  }
+  const double served_rate = std::min(claimed_rate, kMaxGuaranteedFraction * total_rate);
+  return {compute_fair_rate(total_rate - served_rate, demands), claimed_rate > 0 ? served_rate / claimed_rate : 1};
+}
+
+std::uint64_t get_guaranteed_rate(const pb::SiteSettings& settings, std::string_view beamline_name) {
+  const pb::BeamlineSettings* beamline = find_beamline_settings(settings, beamline_name);
+  return beamline != nullptr ? beamline->guaranteed_bytes_per_second() : 0;
 }
 
 double get_beamline_weight(const pb::SiteSettings& settings, std::string_view beamline_name) {
@@ -97,15 +114,15 @@ void FairAllocator::update_shares(const IngestLimit& limit, const pb::SiteSettin
   for (const auto& [name, beamline] : beamlines_) {
     const bool is_backlogged = beamline.is_paced && beamline.last_delayed > now - kRecentDelayWindow;
     demands.push_back({is_backlogged ? kUnlimitedRate : beamline.admitted_rate.get_bytes_per_second(now),
-                       get_beamline_weight(settings, name)});
+                       get_beamline_weight(settings, name), static_cast<double>(get_guaranteed_rate(settings, name))});
   }
   const bool is_limited = limit.permitted_rate != kUnlimitedRate;
-  fair_rate_ = is_limited ? compute_fair_rate(limit.permitted_rate, demands) : kUnlimitedRate;
-  const double sustained_rate = is_limited ? compute_fair_rate(limit.sustained_rate, demands) : kUnlimitedRate;
+  division_ = divide_rate(limit.permitted_rate, demands);
+  const RateDivision sustained_division = is_limited ? divide_rate(limit.sustained_rate, demands) : RateDivision{};
   for (auto demand = demands.begin(); auto& [name, beamline] : beamlines_) {
-    const double weight = (demand++)->weight;
-    update_reserve(beamline, sustained_rate * weight, limit.burst_bytes, now);
-    update_pacing(beamline, fair_rate_ * weight, now);
+    update_reserve(beamline, sustained_division.compute_share(*demand), limit.burst_bytes, now);
+    update_pacing(beamline, division_.compute_share(*demand), now);
+    ++demand;
   }
   last_update_ = now;
 }
@@ -183,7 +200,10 @@ bool FairAllocator::is_delaying(TimePoint now) const {
 }
 
 void FairAllocator::fill_status(pb::BeamlineStatus& status, TimePoint now) const {
-  if (fair_rate_ != kUnlimitedRate) status.set_share_bytes_per_second(fair_rate_ * status.weight());
+  if (division_.fair_rate != kUnlimitedRate) {
+    status.set_share_bytes_per_second(division_.compute_share(
+        {.weight = status.weight(), .guaranteed_rate = static_cast<double>(status.guaranteed_bytes_per_second())}));
+  }
   const auto found = beamlines_.find(status.name());
   if (found == beamlines_.end()) return;
   status.set_admitted_bytes_per_second(found->second.admitted_rate.get_bytes_per_second(now));

@@ -3,6 +3,7 @@
 #include <map>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "manager/admission/tier_governor.h"
@@ -13,11 +14,25 @@ namespace paldera {
 struct WeightedDemand {
   double bytes_per_second = 0;  // kUnlimitedRate: as much as it is given.
   double weight = 1;
+  double guaranteed_rate = 0;
 };
 
 // The weighted max-min fair rate per unit of weight. If `total_rate` satisfies all demands, the largest gets the rest.
 double compute_fair_rate(double total_rate, std::span<const WeightedDemand> demands);
 
+// Guarantees are served first, and the weights divide the rest.
+struct RateDivision {
+  double fair_rate = kUnlimitedRate;  // Per unit of weight.
+  double guarantee_fraction = 1;      // Below 1 while the total rate cannot keep the guarantees that are in use.
+
+  double compute_share(const WeightedDemand& demand) const {
+    return guarantee_fraction * demand.guaranteed_rate + fair_rate * demand.weight;
+  }
+};
+
+RateDivision divide_rate(double total_rate, std::vector<WeightedDemand> demands);
+
+std::uint64_t get_guaranteed_rate(const pb::SiteSettings& settings, std::string_view beamline_name);
 double get_beamline_weight(const pb::SiteSettings& settings, std::string_view beamline_name);
 
 // Divides a permitted rate between beamlines, and each beamline's share between the gates that it uses.
@@ -39,7 +54,7 @@ class FairAllocator {
 
   void add_server_shares(ServerId server_id, pb::AdmissionShares& shares) const;
   // Per unit of weight.
-  double get_fair_rate() const { return fair_rate_; }
+  double get_fair_rate() const { return division_.fair_rate; }
   // Whether any gate has recently made a writer wait.
   bool is_delaying(TimePoint now) const;
   void fill_status(pb::BeamlineStatus& status, TimePoint now) const;
@@ -78,7 +93,7 @@ class FairAllocator {
   TimePoint start_time_;
   TimePoint last_update_;
   bool has_adopted_pacing_ = false;
-  double fair_rate_ = kUnlimitedRate;
+  RateDivision division_;
   std::map<std::string, Beamline> beamlines_;
 };
 

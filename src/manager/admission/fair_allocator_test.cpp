@@ -54,6 +54,15 @@ TEST(TierGovernor, GivesThreePercentToWritersAfterSuddenFillButNotAfterManagerCh
   EXPECT_NEAR(permitted_bytes, 30e6, 1e6);
 }
 
+TEST(RateDivision, ServesGuaranteesInUseFirstAndLeavesSomeRateToOthers) {
+  const WeightedDemand greedy{kUnlimitedRate};
+  const WeightedDemand guaranteed{kUnlimitedRate, 1, 60};
+  EXPECT_DOUBLE_EQ(divide_rate(100, {greedy, guaranteed}).compute_share(guaranteed), 80);
+  EXPECT_DOUBLE_EQ(divide_rate(100, {greedy, {10, 1, 60}}).compute_share(greedy), 90);
+  EXPECT_DOUBLE_EQ(divide_rate(40, {greedy, guaranteed}).compute_share(guaranteed), 39);
+  EXPECT_DOUBLE_EQ(divide_rate(40, {greedy, guaranteed}).compute_share(greedy), 1);
+}
+
 TEST(SiteUsage, LevelIsHighWhenTooFewServersHaveRoom) {
   const pb::SiteSettings settings = make_test_cluster_map(8).settings();
   std::vector<TierSpace> spaces(8, {0, 100});
