@@ -112,11 +112,43 @@ Task<void> ChunkServerClient::create_chunk(ServerId server_id, ChunkId chunk_id,
   if (!is_suspected && !response.has_error(ErrorCode::kSealed) && !response.has_error(ErrorCode::kConflict)) {
     suspicion_ends_[server_id] =
         now + (response.has_error(ErrorCode::kFull) ? kFullServerSuspicion : kSuspicionFactor * failure_timeout);
+    if (!response.has_error(ErrorCode::kTimeout)) refusal_ends_[server_id] = suspicion_ends_[server_id];
   }
   if (creation->status.is_ok()) {
     creation->status = add_context(response.get_error(), fmt::format("creating a chunk on server {}", server_id));
   }
   creation->changed.notify_all();
+}
+
+Task<std::set<ServerId>> ChunkServerClient::find_running_servers(std::vector<ServerId> server_ids,
+                                                                 std::set<ServerId> preferred_ids) {
+  const auto has_refused = [&](ServerId server_id) {
+    const auto found = refusal_ends_.find(server_id);
+    return found != refusal_ends_.end() && clock_.get_time() < found->second;
+  };
+  std::erase_if(server_ids,
+                [&](ServerId server_id) { return has_refused(server_id) && !preferred_ids.contains(server_id); });
+  const Deadline deadline = clock_.get_deadline(kSlowServerTimeoutFactor * view_.get_failure_timeout());
+  std::set<ServerId> running_ids;
+  std::size_t pending_count = server_ids.size();
+  Condition changed;
+  TaskGroup probes;
+  for (const ServerId server_id : server_ids) {
+    probes.spawn_task([&, server_id]() -> Task<void> {
+      const pb::CheckChunks::Request request;
+      const auto response = co_await rpc_client_.call_method<pb::CheckChunks>(server_id, request, deadline);
+      if (response.is_ok()) running_ids.insert(server_id);
+      --pending_count;
+      changed.notify_all();
+    });
+  }
+  while (pending_count > 0 && running_ids.size() < preferred_ids.size()) co_await changed.wait();
+  // If several servers are running, the order of their responses must not decide.
+  const Deadline tie_deadline = clock_.get_deadline(view_.get_failure_timeout() / 200);
+  while (pending_count > 0 && !std::ranges::includes(running_ids, preferred_ids) &&
+         co_await clock_.wait_for_notification(changed, tie_deadline)) {
+  }
+  co_return running_ids;
 }
 
 template <typename Method>

@@ -24,6 +24,10 @@ class ChunkServerClient {
 
   // Creates all chunks in parallel. It returns at the first failure, or when a server lags behind the others.
   Task<Status> create_chunks(pb::Segment segment, bool uses_reserve);
+  // Probes `server_ids` in parallel until as many have answered as `preferred_ids` has, or all probes have ended.
+  // Returns those that answered. A server that has recently refused to create a chunk is probed only if it is
+  // preferred.
+  Task<std::set<ServerId>> find_running_servers(std::vector<ServerId> server_ids, std::set<ServerId> preferred_ids);
   // Sends SealChunk and DeleteChunk once, in the background. The servers' reconcilers make up for lost calls.
   void push_effects(const CommandEffects& effects, const std::shared_ptr<ShardLeader>& leader);
   // The servers that failed to create a chunk recently, and those of list_unusable_servers().
@@ -45,6 +49,7 @@ class ChunkServerClient {
   RpcClient& rpc_client_;
   StragglerTimeout straggler_timeout_;
   std::map<ServerId, TimePoint> suspicion_ends_;
+  std::map<ServerId, TimePoint> refusal_ends_;  // The suspicions that an error response of the server has caused.
   TaskGroup creations_;
   TaskGroup pushes_;
 };

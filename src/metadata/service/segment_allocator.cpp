@@ -2,14 +2,15 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "base/scope_exit.h"
 #include "erasure/row_layout.h"
 #include "metadata/service/authorization.h"
 #include "metadata/service/crowded_segments.h"
+#include "metadata/service/segment_placement.h"
 #include "metadata/state/limits.h"
 #include "metadata/state/site_role_checks.h"
 #include "topology/datasets.h"
-#include "topology/placement.h"
 
 namespace paldera::metadata {
 namespace {
@@ -55,49 +56,6 @@ std::string get_charged_path(const CallContext& call, bool is_relocation, const 
 
 Error make_sealed_error(std::uint64_t segment_id) {
   return make_error(ErrorCode::kSealed, "segment {} is sealed", SegmentId{segment_id});
-}
-
-// Includes the shard log's suspects, which saves the timeout of finding the same failure again.
-std::set<ServerId> list_suspected_servers(const ShardSession& session, const ChunkServerClient& chunk_servers) {
-  std::set<ServerId> server_ids = chunk_servers.list_suspected_servers();
-  server_ids.merge(session.get_leader().list_suspected_peers());
-  return server_ids;
-}
-
-// The servers that a new segment should avoid, the most likely to be silent first. If there are too few others, those
-// that failed longest ago are used, because they may have recovered.
-std::vector<ServerId> rank_suspects(const ShardSession& session, const ChunkServerClient& chunk_servers,
-                                    const pb::OpenSegment::Request& request) {
-  const ClusterView& view = session.get_view();
-  std::vector<ServerId> suspects;
-  std::set<ServerId> ranked_ids;
-  const auto add_suspect = [&](ServerId server_id) {
-    if (view.find_server(server_id) != nullptr && ranked_ids.insert(server_id).second) suspects.push_back(server_id);
-  };
-  const std::set<ServerId> unusable_ids = list_unusable_servers(view);
-  for (const ServerId server_id : unusable_ids) {
-    if (view.is_server_down(server_id)) add_suspect(server_id);
-  }
-  // Slow servers have a fixed order, so that a writer that needs one of them stays with the same one.
-  const auto add_failed_server = [&](ServerId server_id) {
-    if (!view.is_server_slow(server_id)) add_suspect(server_id);
-  };
-  const std::vector<ServerId> failed_ids = chunk_servers.list_failed_servers();
-  // Both lists begin with the most recent failure.
-  const auto add_failures = [&](int index) {
-    if (index < std::ssize(failed_ids)) add_failed_server(failed_ids[index]);
-    if (index < request.excluded_server_ids_size()) add_failed_server(ServerId{request.excluded_server_ids(index)});
-  };
-  add_failures(0);
-  std::ranges::for_each(session.get_leader().list_suspected_peers(), add_failed_server);
-  for (const pb::ServerInfo& server : view.get_map().servers()) {
-    if (server.is_slow()) add_suspect(ServerId{server.server_id()});
-  }
-  for (int index = 1; index < std::ssize(failed_ids) || index < request.excluded_server_ids_size(); ++index) {
-    add_failures(index);
-  }
-  std::ranges::for_each(unusable_ids, add_suspect);
-  return suspects;
 }
 
 // Fails if a server of the segment is in `new_suspects` and not in `old_suspects`.
@@ -233,22 +191,6 @@ std::optional<std::uint64_t> SegmentAllocator::find_idle_segment(ShardSession& s
   return std::nullopt;
 }
 
-Result<std::vector<ServerId>> SegmentAllocator::choose_segment_servers(const ShardSession& session,
-                                                                       const pb::OpenSegment::Request& request) const {
-  PlacementRequest placement;
-  placement.server_count = session.get_settings().data_chunk_count() + session.get_settings().parity_chunk_count();
-  placement.accepts_full_servers = request.is_relocation();
-  std::vector<ServerId> suspects = rank_suspects(session, chunk_servers_, request);
-  placement.avoided_servers = {suspects.begin(), suspects.end()};
-  const std::size_t server_count = session.get_view().get_map().servers_size();
-  suspects.resize(std::min(suspects.size(), server_count - std::min(server_count, placement.server_count)));
-  for (;; suspects.pop_back()) {
-    placement.excluded_servers = {suspects.begin(), suspects.end()};
-    Result<std::vector<ServerId>> server_ids = choose_servers(session.get_view(), placement, session.get_random());
-    if (server_ids.is_ok() || suspects.empty()) return server_ids;
-  }
-}
-
 Task<Result<pb::Segment>> SegmentAllocator::assign_segment(ShardSession& session, const CallContext& call,
                                                            const pb::OpenSegment::Request& request) {
   const std::uint64_t key_id = get_key_id(*call.principal);
@@ -271,7 +213,8 @@ Task<Result<pb::Segment>> SegmentAllocator::assign_segment(ShardSession& session
   } else if (session.open_segments.size() >= kMaxOpenSegmentsPerShard) {
     co_return make_error(ErrorCode::kUnavailable, "the shard has {} open segments", session.open_segments.size());
   } else {
-    CO_ASSIGN_OR_RETURN(const std::vector<ServerId> server_ids, choose_segment_servers(session, request));
+    CO_ASSIGN_OR_RETURN(const std::vector<ServerId> server_ids,
+                        co_await choose_segment_servers(session, chunk_servers_, request));
     for (const ServerId server_id : server_ids) assignment.add_server_ids(to_integer(server_id));
   }
   const std::set<ServerId> old_suspects = list_suspected_servers(session, chunk_servers_);
@@ -313,6 +256,7 @@ Task<Result<pb::OpenSegment::Response>> SegmentAllocator::open_segment(ShardSess
   for (Duration delay = kInitialRetryDelay; !segment.is_ok();
        delay = std::min(2 * delay, session.get_failure_timeout())) {
     CO_RETURN_IF_ERROR(session.check_active());
+    log_debug("opening a segment for {} failed: {}", request.dataset_path(), segment.get_error().message);
     // Only the gate refuses: the loads in the view and a full device are out of date within milliseconds.
     if (session.get_clock().get_deadline(delay) >= retry_deadline) {
       co_return Error{ErrorCode::kUnavailable,

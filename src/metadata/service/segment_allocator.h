@@ -48,8 +48,6 @@ class SegmentAllocator {
 
   std::optional<std::uint64_t> find_idle_segment(ShardSession& session, const pb::OpenSegment::Request& request,
                                                  std::uint64_t key_id) const;
-  Result<std::vector<ServerId>> choose_segment_servers(const ShardSession& session,
-                                                       const pb::OpenSegment::Request& request) const;
   // One attempt to take over an idle segment or to create a new one.
   Task<Result<pb::Segment>> assign_segment(ShardSession& session, const CallContext& call,
                                            const pb::OpenSegment::Request& request);
