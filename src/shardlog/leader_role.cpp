@@ -109,6 +109,25 @@ Task<Result<LogChunks>> LeaderRole::create_segment_chunks(Deadline deadline) {
   return create_log_chunks(host_, std::move(creation), deadline);
 }
 
+// A leader gives up a copy to a server that has begun to lag, since it repeats its own takeover at once.
+Task<Status> LeaderRole::copy_tail(LogChunks chunks, Buffer tail) {
+  std::optional<Status> status;
+  Condition finished;
+  TaskGroup copy;
+  copy.spawn_task([&]() -> Task<void> {
+    status = co_await copy_to_chunks(host_, chunks, 0, std::move(tail), stall_timeout_ / 2);
+    finished.notify_all();
+  });
+  while (!status) {
+    co_await host_.clock.wait_for_notification(finished, host_.clock.get_deadline(host_.peers.get_tick_interval() / 2));
+    for (const pb::LogChunk& chunk : chunks) {
+      if (status || !writer_ || !host_.peers.is_lagging(ServerId{chunk.server_id()})) continue;
+      co_return make_error(ErrorCode::kTimeout, "copying the log to server {}: it does not answer", chunk.server_id());
+    }
+  }
+  co_return *status;
+}
+
 // Steps 4 and 5. `tail` begins at the applied position.
 Task<Status> LeaderRole::publish_segment(LogChunks chunks, Buffer tail, std::uint64_t closed_flash_bytes) {
   const LogPosition position = state_.get_store().get_applied_position();
@@ -120,7 +139,7 @@ Task<Status> LeaderRole::publish_segment(LogChunks chunks, Buffer tail, std::uin
   pb::LogSegment& segment = *record.add_chain();
   segment.set_begin_position(position);
   *segment.mutable_chunks() = chunks;
-  CO_RETURN_IF_ERROR(co_await copy_to_chunks(host_, std::move(chunks), 0, std::move(tail), stall_timeout_ / 2));
+  CO_RETURN_IF_ERROR(co_await copy_tail(std::move(chunks), std::move(tail)));
   co_return co_await update_record(std::move(record));
 }
 
@@ -155,6 +174,8 @@ bool LeaderRole::needs_new_segment() const {
   if (writer_->get_segment_failure() || writer_->get_segment_flash_bytes() >= host_.log_limits.segment_bytes) {
     return true;
   }
+  // This is no failure of the log segment, so commits resume if the server answers while etcd does not.
+  if (host_.clock.get_time() >= next_lag_move_time_ && writer_->awaits_lagging_server()) return true;
   // A leader that is not preferred hands the shard over instead, and its successor opens a log segment anyway.
   const ClusterView& view = host_.view;
   if (host_.clock.get_time() < next_log_move_time_ || !view.is_server_preferred(host_.server_id)) return false;
@@ -191,6 +212,7 @@ Task<Status> LeaderRole::replace_open_segment() {
   CO_RETURN_IF_ERROR(co_await publish_segment(std::move(chunks), tail, writer_->get_segment_flash_bytes()));
   writer_->open_segment(*record_.chain().rbegin());
   writer_->set_closed_flash_bytes(get_closed_flash_bytes());
+  next_lag_move_time_ = host_.clock.get_deadline(host_.peers.get_tick_interval() / 2);
   stall_time_.reset();
   co_return Status{};
 }

@@ -221,6 +221,20 @@ void LogWriter::check_progress() {
   }
 }
 
+bool LogWriter::awaits_lagging_server() const {
+  bool is_waiting = false;
+  bool has_punctual_peer = false;  // Otherwise this server may be the one that is cut off.
+  for (const ChunkProgress& progress : chunks_) {
+    const ServerId server_id{progress.chunk.server_id()};
+    if (host_.peers.is_lagging(server_id)) {
+      is_waiting |= progress.durable_position < get_end_position() || passed_check_ < started_check_;
+    } else {
+      has_punctual_peer |= server_id != host_.server_id;
+    }
+  }
+  return is_waiting && has_punctual_peer;
+}
+
 Buffer LogWriter::close_segment() {
   segment_tasks_.cancel_tasks();
   chunks_.clear();

@@ -30,6 +30,8 @@ class LogWriter final : public ShardLeader {
     return end_error_ ? std::set<ServerId>{} : host_.peers.get_avoided_servers();
   }
 
+  // Whether a commit or a read waits for a chunk whose server lags behind the rest of the site.
+  bool awaits_lagging_server() const;
   // Stops all I/O on the open log segment, and returns the entries that are not known to be committed.
   Buffer close_segment();
   // Continues on a published log segment that holds everything returned by close_segment().

@@ -1,6 +1,7 @@
 #include "shardlog/peer_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace paldera::shardlog {
 
@@ -9,13 +10,32 @@ namespace {
 constexpr int kObservationLifetime = 20;
 // This many late peers may be a majority, because a server with few shards has only m peers.
 constexpr std::size_t kMaxOutlierCount = 3;
+// In failure timeouts: for how long a late reply keeps new chunks away from a peer.
+constexpr int kLagLifetime = 4;
 }  // namespace
 
 bool PeerMonitor::is_tick_late() const { return clock_.get_time() - last_tick_time_ > 3 * get_tick_interval(); }
 
 void PeerMonitor::record_tick() {
-  if (is_tick_late()) resume_time_ = clock_.get_time();
-  last_tick_time_ = clock_.get_time();
+  const TimePoint now = clock_.get_time();
+  if (is_tick_late()) resume_time_ = now;
+  const Duration lifetime = kObservationLifetime * view_.get_failure_timeout();
+  const auto late_peer_count = std::ranges::count_if(
+      late_reply_times_, [&](const auto& entry) { return has_late_reply(entry.first, lifetime); });
+  if (now - last_tick_time_ > get_tick_interval() * 3 / 2) overload_end_time_ = now + lifetime;
+  if (std::cmp_greater(late_peer_count, kMaxOutlierCount)) {
+    overload_end_time_ = std::max(overload_end_time_, now + 2 * get_tick_interval());
+  }
+  last_tick_time_ = now;
+}
+
+bool PeerMonitor::is_site_punctual() const {
+  const TimePoint now = clock_.get_time();
+  return now >= overload_end_time_ && now - last_tick_time_ <= get_tick_interval() * 3 / 2;
+}
+
+Duration PeerMonitor::get_leader_timeout(ServerId leader_id) const {
+  return is_site_punctual() || view_.is_server_slow(leader_id) ? 3 * get_tick_interval() : view_.get_failure_timeout();
 }
 
 Duration PeerMonitor::measure_silence(TimePoint time) const {
@@ -28,6 +48,11 @@ bool PeerMonitor::is_outdated(const Peer& peer) const {
 
 bool PeerMonitor::is_request_late(const Peer& peer) const {
   return peer.unanswered_since && !peer.has_failed && measure_silence(*peer.unanswered_since) >= get_tick_interval();
+}
+
+bool PeerMonitor::has_late_reply(ServerId server_id, Duration max_age) const {
+  const auto found = late_reply_times_.find(server_id);
+  return found != late_reply_times_.end() && clock_.get_time() - *found->second.front() < max_age;
 }
 
 void PeerMonitor::record_request(ServerId server_id) {
@@ -64,9 +89,16 @@ bool PeerMonitor::is_suspected(ServerId server_id) const {
          measure_silence(*found->second.unanswered_since) >= view_.get_failure_timeout() - get_tick_interval();
 }
 
+bool PeerMonitor::is_lagging(ServerId server_id) const {
+  const auto found = peers_.find(server_id);
+  return found != peers_.end() && is_request_late(found->second) && !is_outdated(found->second) && is_site_punctual();
+}
+
 bool PeerMonitor::is_avoided(ServerId server_id) const {
   const auto found = peers_.find(server_id);
-  return found != peers_.end() && (found->second.avoided_until > clock_.get_time() || is_suspected(server_id));
+  if (found == peers_.end()) return false;
+  return found->second.avoided_until > clock_.get_time() || is_suspected(server_id) || is_lagging(server_id) ||
+         (is_site_punctual() && has_late_reply(server_id, kLagLifetime * view_.get_failure_timeout()));
 }
 
 std::set<ServerId> PeerMonitor::get_avoided_servers() const {

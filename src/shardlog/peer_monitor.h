@@ -22,6 +22,12 @@ class PeerMonitor {
   // The time since `time` in which this process could have heard from a peer.
   Duration measure_silence(TimePoint time) const;
 
+  // Whether this process and all but a few peers have been on time for a while. A server that lags is then at fault
+  // itself, and is replaced before the failure timeout.
+  bool is_site_punctual() const;
+  // The silence after which a follower suspects its leader.
+  Duration get_leader_timeout(ServerId leader_id) const;
+
   void record_request(ServerId server_id);
   void record_reply(ServerId server_id);
   // The server refused or reset a connection, or its leadership timed out.
@@ -30,6 +36,8 @@ class PeerMonitor {
   void avoid_server(ServerId server_id);
 
   bool is_suspected(ServerId server_id) const;
+  // The site is punctual, and the server has left a request unanswered for a tick.
+  bool is_lagging(ServerId server_id) const;
   bool is_avoided(ServerId server_id) const;
   std::set<ServerId> get_avoided_servers() const;
   // The peers that have repeatedly taken a tick or more to reply. Empty if most have been late, because the cause is
@@ -51,11 +59,13 @@ class PeerMonitor {
   bool is_tick_late() const;
   bool is_request_late(const Peer& peer) const;
   bool is_outdated(const Peer& peer) const;
+  bool has_late_reply(ServerId server_id, Duration max_age) const;
 
   Clock& clock_;
   const ClusterView& view_;
   TimePoint last_tick_time_;
   TimePoint resume_time_{};
+  TimePoint overload_end_time_{};  // Until then, a delay of this process or of many peers is too recent.
   std::map<ServerId, Peer> peers_;
   std::map<ServerId, std::array<std::optional<TimePoint>, 3>> late_reply_times_;  // The newest first.
 };

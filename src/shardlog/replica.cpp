@@ -206,6 +206,12 @@ void Replica::track_leader_change() {
   is_takeover_requested_ = false;
 }
 
+Duration Replica::get_leader_timeout() const {
+  // A leader that has sent no heartbeat yet may be waiting for etcd.
+  const bool has_sent_heartbeat = has_known_leader_ && heartbeat_time_ == contact_time_;
+  return has_sent_heartbeat ? host_.peers.get_leader_timeout(state_.get_leader_id()) : host_.get_failure_timeout();
+}
+
 Deadline Replica::get_election_time() {
   track_leader_change();
   if (is_takeover_requested_ || tracked_leader_id_ == host_.server_id) return next_election_time_;
@@ -216,7 +222,7 @@ Deadline Replica::get_election_time() {
   }
   if (host_.view.is_server_slow(host_.server_id)) rank += state_.get_record().replica_ids_size();
   const TimePoint loss_time =
-      disconnection_time_.value_or(host_.clock.get_deadline(host_.get_failure_timeout() - get_leader_silence()));
+      disconnection_time_.value_or(host_.clock.get_deadline(get_leader_timeout() - get_leader_silence()));
   // When a site starts, its servers come up at different times and all shards call etcd at once.
   const Duration delay = has_known_leader_ ? rank * host_.peers.get_tick_interval() / 5
                                            : (kColdStartDelay + rank) * host_.get_failure_timeout();
@@ -275,7 +281,7 @@ Task<bool> Replica::confirm_leader_loss() {
   const auto leader_status = statuses.find(leader_id);
   if (leader_status != statuses.end()) co_return !leader_status->second.is_leading();
   if (leader_id != host_.server_id) {
-    const bool has_contact = !disconnection_time_ && get_leader_silence() < timeout;
+    const bool has_contact = !disconnection_time_ && get_leader_silence() < get_leader_timeout();
     if (has_contact || std::ranges::any_of(statuses, [](auto& entry) { return entry.second.has_leader_contact(); })) {
       co_return false;
     }

@@ -47,6 +47,7 @@ class Replica {
 
   bool can_take_over();
   void track_leader_change();
+  Duration get_leader_timeout() const;
   Duration get_leader_silence() const { return host_.peers.measure_silence(contact_time_); }
   Deadline get_election_time();
   Task<Statuses> probe_servers(std::vector<ServerId> server_ids, Duration timeout);

@@ -222,7 +222,7 @@ TEST_P(RackLossTest, LosesNothingAndStallsNoBeamlineWithTwoMoreDisks) {
   get_world().run_for(6s);
   is_stopped_ = true;
   get_world().run_task(workloads.join_tasks());
-  EXPECT_LT(max_stall_, 2s) << to_seconds(max_stall_);
+  EXPECT_LT(max_stall_, 1s) << to_seconds(max_stall_);
   RecordProperty("max_stall_ms", static_cast<int>(max_stall_ / 1ms));
 
   ASSERT_TRUE(wait_until_spread());

@@ -9,6 +9,9 @@ namespace {
 constexpr std::size_t kBeamlineCount = 14;
 constexpr std::size_t kFileSize = 30 * kKiB;
 constexpr Duration kFileInterval = 100ms;  // Of each beamline.
+// Drain and the WAN are capped at this rate, of which the beamlines write 80%.
+constexpr std::uint64_t kTopBytesPerSecond = kBeamlineCount * kFileSize * (1s / kFileInterval) * 5 / 4;
+constexpr std::size_t kReadInterval = 5;  // In files.
 
 // A base class, because the links must outlive the cluster.
 struct Uplink {
@@ -17,13 +20,17 @@ struct Uplink {
 };
 
 // A site at 10+4, to which each beamline writes at a fixed rate, whether or not its earlier files are acknowledged.
+// Drain and a reader run meanwhile, and replication if there is a second site.
 class SickServerTest : protected Uplink, public ClientFixture {
  protected:
-  explicit SickServerTest(std::uint32_t server_count = 16, std::uint32_t shard_count = 32)
-      : ClientFixture({.server_count = server_count,
+  explicit SickServerTest(std::uint32_t server_count = 16, std::uint32_t shard_count = 32, bool has_north = false)
+      : ClientFixture({.has_north = has_north,
+                       .server_count = server_count,
                        .data_chunk_count = 10,
                        .parity_chunk_count = 4,
                        .disk_count = 1,
+                       .disk_model = {.drain_bytes_per_second = kTopBytesPerSecond * 14 / 10 / server_count},
+                       .wan_bytes_per_second = kTopBytesPerSecond / 2,
                        .adjust_settings = [=](pb::SiteSettings& settings) {
                          settings.set_shard_count(shard_count);
                          settings.set_chunk_size_bytes(64 * kKiB);
@@ -95,6 +102,7 @@ class SickServerTest : protected Uplink, public ClientFixture {
   SimulatedSite& site_ = cluster_.get_primary();
   History history_;
   Buffer data_ = generate_data(kFileSize);
+  std::unique_ptr<Client> reader_ = cluster_.connect_client(site_, "reader");
   TaskGroup tasks_;
 
  private:
@@ -112,6 +120,14 @@ class SickServerTest : protected Uplink, public ClientFixture {
     const Result<pb::Entry> entry = co_await client_->put_file(write.path, data_);
     if (!entry.is_ok()) write.error = entry.get_error();
     write.end_time = world_.get_clock().get_wall_time();
+    if (entry.is_ok() && entry->sequence() % kReadInterval == 0) co_await read_file(write.path);
+  }
+  // A read may fail while its servers are cut off.
+  Task<void> read_file(std::string path) {
+    const auto file = co_await reader_->open_file(path, RedirectPolicy::kRefuse);
+    if (!file.is_ok()) co_return;
+    const Result<BufferList> buffers = co_await (*file)->read_range(0, kFileSize);
+    EXPECT_TRUE(!buffers.is_ok() || concatenate_buffers(*buffers).as_string_view() == data_.as_string_view()) << path;
   }
 };
 
@@ -131,7 +147,7 @@ TEST_F(SickServerTest, ServersPausedInTurnStallForUnderASecond) {
 class DutyCycleTest : public SickServerTest, public testing::WithParamInterface<int> {};
 
 // Every segment needs one of the three, so no client can do better than wait for one period.
-TEST_P(DutyCycleTest, ThreeServersThatRunATenthOfTheTimeStallForUnderASecondOnceMarked) {
+TEST_P(DutyCycleTest, ThreeServersThatRunATenthOfTheTimeStallForUnderASecond) {
   start_writers();
   const Duration period = GetParam() * 1ms;
   const auto run_duty_cycle = [&](std::uint32_t server_id) -> Task<void> {
@@ -145,8 +161,7 @@ TEST_P(DutyCycleTest, ThreeServersThatRunATenthOfTheTimeStallForUnderASecondOnce
   };
   TaskGroup faults;
   for (const std::uint32_t server_id : {16, 15, 14}) faults.spawn_task(run_duty_cycle(server_id));
-  // Until they are marked slow, a commit can wait for a leader and its log chunks in turn.
-  EXPECT_LT(measure_writes("first cycles", 3s).max_stall, 2s);
+  EXPECT_LT(measure_writes("first cycles", 3s).max_stall, 1s);
   EXPECT_LT(measure_writes("later cycles", 12s).max_stall, 1s);
 }
 
@@ -222,6 +237,9 @@ enum class Sickness : std::uint8_t { kSlowFlash, kDelay, kPacketLoss };
 class SlowServerTest : public SickServerTest, public testing::WithParamInterface<Sickness> {
  protected:
   static constexpr std::uint32_t kServerId = 9;
+
+  // Only the simulator can slow down a flash device, so that case includes replication.
+  SlowServerTest() : SickServerTest(16, 32, /*has_north=*/GetParam() == Sickness::kSlowFlash) {}
 
   void set_sick(bool is_sick) {
     SimulatedServer& server = get_server(kServerId);
