@@ -1,9 +1,9 @@
-"""Measures the longest stall of a beamtime while servers are killed, paused, cut off or sick.
+"""Measures the longest stall and the longest close of any beamline at 80% of a cluster's top sustained rate.
 
-Prints one JSON object for each run, and exits with 1 after a stall of 1 s (2 s for a split), a failed write or a
-violation. It needs root and Debian's `nftables`, which `make` does not install: the packet filter is set up for every
-run, and causes the faults `cut`, `packet-loss` and `split`. It runs in a network namespace of its own. Other options go
-to `paldera cluster up`.
+Each run has a new cluster of two sites, whose disk model and WAN emulator cap the sustained rate at --top-rate. A
+beamtime offers 80% of it, with followers and readers at both sites, while one case happens. The program prints one JSON
+object for each run, and exits with 1 if a run misses its target. It needs root and Debian's `nftables`, and runs in a
+network namespace of its own. Other options go to `paldera cluster up`.
 """
 
 from __future__ import annotations
@@ -11,39 +11,95 @@ from __future__ import annotations
 import argparse
 import contextlib
 import csv
-import itertools
 import json
 import os
-import signal
 import statistics
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Callable
 
-from local_cluster import LocalCluster, Server, is_process_running, kill_servers, list_child_pids, open_new_cluster
+from local_cluster import PALDERA, LocalCluster, open_new_cluster, run_paldera
 from local_mount import open_mount
+from server_faults import (
+    CLIENT_GROUP_ID,
+    enter_network_namespace,
+    run_fault,
+    start_marked_cluster,
+    take_client_byte_count,
+)
 
-MAX_STALL_MS = 1000
-MAX_SPLIT_STALL_MS = 2000
-RECOVERY_DURATION_S = 10  # For the return of the server, and of the shards that it led.
-FAULT_TIME_S = 4
-FIRST_GROUP_ID = 40000
-CLUSTER_PORTS = "10240-20479"
-NAMESPACE_VARIABLE = "PALDERA_HOST_NETWORK_NAMESPACE"
-DEFAULT_FAULTS = ("kill", "pause", "cut")
-ROLE_FAULTS = (*DEFAULT_FAULTS, "packet-loss")
-SITE_FAULTS = ("none", "rolling-pause", "duty-cycle", "split")
-REPORT_FIELDS = ("max_stall_ms", "max_close_wait_ms", "p99_ms", "error_count")
-HOT_DATASET_LOAD = ("ingest", "--s3", "--datasets", 1, "--file-size", "2KiB", "--writers", 256, "--threads", 4)
+LOAD_FRACTION = 0.8
+WARM_UP_S = 6  # Until the first segments drain.
+RECOVERY_S = 3
+REPORT_FIELDS = ("max_stall_ms", "max_close_wait_ms", "p99_ms")
+# A small flash tier has small chunks, so drain runs throughout.
+CLUSTER_OPTIONS = {"--flash-size": "64MiB", "--failure-timeout": "500ms"}
+HOT_DATASET_LOAD = ("--s3", "--datasets", 1, "--file-size", "2KiB", "--writers", 256, "--threads", 4)
+BURST_LOAD = ("--writers", 56, "--threads", 4)
+
+
+@dataclass(frozen=True)
+class Case:
+    fault: str = "none"
+    role: str = "manager"  # Of the server that a fault of one server hits.
+    duration_s: float = 6
+    cluster_options: dict[str, str] = field(default_factory=dict)
+    first_beamline: int = 1  # The beamtime leaves out the beamlines before it.
+    dataset_count: int = 0  # If set, half of the load goes to this many further datasets in turn.
+    burst_dataset_count: int = 0  # If set, writers of this many beamlines run at full speed during the case.
+    has_hot_dataset: bool = False  # The first beamline writes small files through S3, at 80% of their top rate.
+    # The upper limits of the result's fields.
+    limits: dict[str, float] = field(default_factory=lambda: {"max_stall_ms": 1000})
+
+
+HOT_DATASET_LIMITS = {"max_stall_ms": 1000.0, "rate_loss_percent": 5}
+CASES = {
+    "healthy": Case(),
+    **{
+        f"{fault}-{role}": Case(fault, role)
+        for fault in ("kill", "pause", "cut")
+        for role in ("shard-leader", "manager", "etcd-leader")
+    },
+    **{f"{count}-datasets": Case(duration_s=16, dataset_count=count) for count in (14, 200, 2000)},
+    "full-flash": Case(duration_s=20, cluster_options={"--flash-size": "32MiB"}, burst_dataset_count=14),
+    "full-backlog": Case(duration_s=20, cluster_options={"--backlog-limit": "200MB"}, burst_dataset_count=14),
+    "rolling-pause": Case("rolling-pause", duration_s=12),
+    "duty-cycle": Case("duty-cycle", duration_s=10),
+    "silent-chunk-server": Case(
+        "pause",
+        "chunk-server",
+        cluster_options={"--shards": "1"},
+        limits={"max_close_wait_ms": 100, "extra_bytes_percent": 5},
+    ),
+    "packet-loss": Case("packet-loss", "shard-leader", duration_s=20),
+    "split": Case("split", cluster_options={"--servers": "32"}, limits={"max_stall_ms": 2000}),
+    "fair-share": Case(
+        "kill", duration_s=30, first_beamline=5, burst_dataset_count=4, limits={"throttled_p99_ratio": 2}
+    ),
+    **{
+        f"hot-dataset-{fault}": Case(
+            fault, "shard-leader", first_beamline=2, has_hot_dataset=True, limits=HOT_DATASET_LIMITS
+        )
+        for fault in ("kill", "pause")
+    },
+}
+# A local cluster cannot delay a device, so this case runs in the simulator's virtual time.
+SLOW_FLASH_CASE = "slow-flash"
 
 
 def find_shard_leader(cluster: LocalCluster) -> str:
-    """Return the leader of the shard to which the busiest beamline writes."""
-    newest_path = cluster.run_json_lines_command("ls", "-r", "/bl01")[-1]["path"]
-    shard_id = cluster.run_json_lines_command("admin", "locate", newest_path)[0]["shard"]
+    """Return the leader of the shard to which the first beamline writes."""
+    dataset_path = "/bl01"
+    for _ in range(2):
+        dataset_path = cluster.run_json_lines_command("ls", dataset_path)[-1]["path"]
+    with cluster.start_command("ls", "--json", dataset_path) as listing:
+        assert listing.stdout is not None
+        file_path = json.loads(listing.stdout.readline())["path"]
+        listing.kill()
+    shard_id = cluster.run_json_lines_command("admin", "locate", file_path)[0]["shard"]
     return str(cluster.run_json_lines_command("admin", "shards")[shard_id]["leader"])
 
 
@@ -56,198 +112,146 @@ def find_etcd_leader(cluster: LocalCluster) -> str:
     return next(str(member["server"]) for member in members if member["role"] == "leader")
 
 
+def find_chunk_server(cluster: LocalCluster) -> str:
+    """Return a server without an etcd member, and without a replica if the site has one shard."""
+    return cluster.get_servers()[-1].name
+
+
 ROLES: dict[str, Callable[[LocalCluster], str]] = {
     "shard-leader": find_shard_leader,
     "manager": find_manager,
     "etcd-leader": find_etcd_leader,
+    "chunk-server": find_chunk_server,
 }
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("directory", type=Path, help="a new directory for the cluster, deleted at the end")
-    parser.add_argument(
-        "--fault", action="append", choices=ROLE_FAULTS + SITE_FAULTS, help="default: kill, pause and cut"
-    )
-    parser.add_argument("--role", action="append", choices=ROLES, help="default: all")
+    parser.add_argument("directory", type=Path, help="a new directory for the cluster, deleted after each run")
+    parser.add_argument("--case", action="append", choices=[*CASES, SLOW_FLASH_CASE], help="default: all")
     parser.add_argument("--repeats", type=int, default=1)
-    parser.add_argument("--rate", default="45MB/s")
-    parser.add_argument("--fault-duration", type=float, default=6, help="in seconds")
-    parser.add_argument(
-        "--hot-dataset", action="store_true", help="write 2 KiB files to one dataset through S3 instead"
-    )
-    parser.add_argument("--mount", action="store_true", help="write and read through a FUSE mount")
-    parser.add_argument("--log-directory", type=Path, help="receives the servers' logs")
+    parser.add_argument("--top-rate", type=float, default=28, help="of drain and of the WAN, in MB/s (default: 28)")
+    parser.add_argument("--mount", action="store_true", help="run the beamtime through a FUSE mount")
+    parser.add_argument("--log-directory", type=Path, help="receives the servers' logs and the time series")
     options, cluster_options = parser.parse_known_args()
     options.cluster_options = cluster_options
     return options
 
 
-def enter_network_namespace() -> None:
-    """Run this program again in a new network namespace, so that its packet filter affects no other process."""
-    namespace = os.readlink("/proc/self/ns/net")
-    if os.environ.get(NAMESPACE_VARIABLE, namespace) == namespace:
-        os.environ[NAMESPACE_VARIABLE] = namespace
-        os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv])
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+def start_bench(cluster: LocalCluster, *arguments: object) -> subprocess.Popen[bytes]:
+    return cluster.start_command("bench", *arguments, "--json", group=CLIENT_GROUP_ID)
 
 
-def apply_filter_rules(rules: str) -> None:
-    subprocess.run(["nft", "--file", "-"], input=rules.encode(), check=True)
-
-
-def get_group_id(server: Server) -> int:
-    return FIRST_GROUP_ID + int(server.name.rpartition("-")[2])
-
-
-def mark_connections(servers: list[Server]) -> None:
-    """Mark each connection with the group id of the server that opens it. The filter cannot match a process."""
-    marks = "\n".join(f"ct state new meta skgid {group} ct mark set {group}" for group in map(get_group_id, servers))
-    apply_filter_rules(
-        f"table inet paldera {{\nchain output {{\ntype filter hook output priority 0\n{marks}\n}}\n"
-        "chain input {\ntype filter hook input priority 0\n}\n}\n"
-    )
-
-
-def get_port_range(server: Server) -> str:
-    first_port = int(server.address.rpartition(":")[2])
-    return f"{first_port}-{first_port + 7}"
-
-
-def cut_off_servers(servers: list[Server], verdict: str = "drop") -> None:
-    """Apply `verdict` to the packets between the servers, with their etcd members, and every other process."""
-    own_ports = "{" + ",".join(map(get_port_range, servers)) + "}"
-    groups = "{" + ",".join(str(get_group_id(server)) for server in servers) + "}"
-    rule = "add rule inet paldera input iifname lo"
-    matches = (
-        f"ct mark {groups} tcp PORT {own_ports} accept",
-        f"tcp PORT {own_ports} {verdict}",
-        f"ct mark {groups} tcp PORT {CLUSTER_PORTS} {verdict}",
-    )
-    rules = [f"{rule} {match.replace('PORT', port)}\n" for match in matches for port in ("sport", "dport")]
-    apply_filter_rules("".join(rules))
-
-
-def signal_server_and_etcd(server: Server, signal_number: int) -> None:
-    for pid in (server.pid, *list_child_pids(server.pid)):
-        os.kill(pid, signal_number)
-
-
-def start_stopped_servers(cluster: LocalCluster) -> None:
-    """Start each server that is not running with its own group id, and wait until the site is ready."""
-    for server in cluster.get_servers():
-        if not is_process_running(server.pid):
-            server.start_process(group=get_group_id(server))
-    cluster.wait_for_status(lambda status: status["servers_up"] == status["servers_total"], "all servers are up")
-    cluster.start_cluster()
-    cluster.wait_for_status(lambda status: status["degraded_segment_count"] == 0, "the site is fully protected")
-
-
-def pause_server(server: Server, duration_s: float) -> None:
-    signal_server_and_etcd(server, signal.SIGSTOP)
-    try:
-        time.sleep(duration_s)
-    finally:
-        signal_server_and_etcd(server, signal.SIGCONT)
-
-
-def run_duty_cycle(server: Server, delay_s: float, duration_s: float) -> None:
-    """Let the server run for 50 ms in every 500 ms."""
-    time.sleep(delay_s)
-    for _ in range(int(2 * duration_s)):
-        pause_server(server, 0.45)
-        time.sleep(0.05)
-
-
-def run_fault(fault: str, server: Server, servers: list[Server], duration_s: float) -> None:
-    """Return after about `duration_s`. The caller starts killed servers and removes the packet filter's rules."""
-    if fault == "pause":
-        pause_server(server, duration_s)
-    elif fault == "rolling-pause":
-        for paused in itertools.islice(itertools.cycle(servers), round(duration_s / 1.2)):
-            pause_server(paused, 1.2)
-    elif fault == "duty-cycle":
-        with ThreadPoolExecutor(3) as executor:
-            list(executor.map(run_duty_cycle, servers[-3:], (0, 0.13, 0.26), itertools.repeat(duration_s)))
-    else:
-        if fault == "kill":
-            kill_servers([server])
-        elif fault == "cut":
-            cut_off_servers([server])
-        elif fault == "packet-loss":
-            cut_off_servers([server], "numgen random mod 100 < 5 drop")
-        elif fault == "split":
-            cut_off_servers(servers[1::2])
-        time.sleep(duration_s)
-
-
-def compute_rate_ratio(time_series_path: Path, fault_time: float, duration_s: float) -> float:
-    """Return the median rate of the seconds of the fault, relative to that of the seconds before it."""
+def compute_rate_loss_percent(time_series_path: Path, fault_time: float, duration_s: float) -> float:
+    """Return by how much the mean rate during the fault was below the median rate of the seconds before it."""
     with time_series_path.open() as file:
         rates = [(float(row["unix_time"]) - fault_time, int(row["acknowledged_bytes"])) for row in csv.DictReader(file)]
     rate_before = statistics.median(rate for offset_s, rate in rates if offset_s <= -1)
-    return round(statistics.median(rate for offset_s, rate in rates if 0 <= offset_s < duration_s - 1) / rate_before, 2)
+    rate = statistics.mean(rate for offset_s, rate in rates if -1 < offset_s < duration_s - 1)
+    return round(100 * (1 - rate / rate_before), 1)
 
 
-def measure_stall(cluster: LocalCluster, fault: str, role: str, options: argparse.Namespace) -> dict[str, Any]:
-    time_series_path = cluster.directory / "time_series.csv"
-    load = HOT_DATASET_LOAD if options.hot_dataset else ("beamtime", "--rate", options.rate, *options.front_end_options)
-    duration = f"{FAULT_TIME_S + options.fault_duration + RECOVERY_DURATION_S}s"
-    bench = cluster.start_command("bench", *load, "--duration", duration, "--time-series", time_series_path, "--json")
-    time.sleep(FAULT_TIME_S)
-    holders = {name: find_holder(cluster) for name, find_holder in ROLES.items()}
-    server = cluster.get_server(holders[role])
-    fault_time = time.time()
-    run_fault(fault, server, cluster.get_servers(), options.fault_duration)
+def choose_paced_ingest(cluster: LocalCluster, case: Case, rate: float) -> tuple[object, ...]:
+    """Return the options of the `bench ingest` that runs beside the beamtime from its start, if there is one."""
+    if case.dataset_count:
+        return ("--datasets", case.dataset_count, "--file-size", "256KiB", "--threads", 2, "--rate", f"{rate:.0f}B/s")
+    if not case.has_hot_dataset:
+        return ()
+    history_options = ("--defer-read", cluster.directory / "calibration.jsonl")
+    report = cluster.run_json_command("bench", "ingest", *HOT_DATASET_LOAD, "--duration", "3s", *history_options)
+    return (*HOT_DATASET_LOAD, "--rate", f"{LOAD_FRACTION * report['gb_per_s'] * 1e9:.0f}B/s")
+
+
+def run_case(cluster: LocalCluster, case: Case, top_rate: float, front_end_options: tuple[object, ...]) -> Any:
+    beamtime_path, ingest_path = (cluster.directory / name for name in ("beamtime.jsonl", "ingest.jsonl"))
+    ingest_outputs = ("--defer-read", ingest_path, "--time-series", cluster.directory / "ingest.csv")
+    rate = LOAD_FRACTION * top_rate / (2 if case.dataset_count else 1)
+    duration = ("--duration", f"{WARM_UP_S + case.duration_s + RECOVERY_S}s")
+    ingest_options = choose_paced_ingest(cluster, case, rate)
+    ingest = start_bench(cluster, "ingest", *ingest_options, *duration, *ingest_outputs) if ingest_options else None
+    beamtime = start_bench(
+        cluster,
+        *("beamtime", "--rate", f"{rate:.0f}B/s", "--size-scale", 0.1, "--threads", 4, *duration, *front_end_options),
+        *("--beamlines", ",".join(map(str, range(case.first_beamline, 15)))),
+        *("--history", beamtime_path, "--time-series", cluster.directory / "beamtime.csv"),
+    )
+    time.sleep(WARM_UP_S)
+    fault_duration_s = case.duration_s
+    if case.burst_dataset_count:
+        burst_options = ("--datasets", case.burst_dataset_count, "--duration", f"{case.duration_s}s")
+        ingest = start_bench(cluster, "ingest", *BURST_LOAD, *burst_options, *ingest_outputs)
+        fault_duration_s /= 2
+        time.sleep(fault_duration_s)
+    server = cluster.get_server(ROLES[case.role](cluster))
     status = cluster.get_status()
-    apply_filter_rules("flush chain inet paldera input")
-    start_stopped_servers(cluster)
-    report = json.loads(bench.communicate()[0])
-    roles = [name for name, holder in holders.items() if holder == server.name]
+    take_client_byte_count()
+    fault_time = time.time()
+    run_fault(case.fault, server, cluster.get_servers(), fault_duration_s)
+    sent_rate = take_client_byte_count() / (time.time() - fault_time)
+    load_average = os.getloadavg()[0]
+
+    report = beamtime_report = json.loads(beamtime.communicate()[0])
+    result = {"failure_count": report["error_count"] + report["violation_count"]}
+    if ingest:
+        ingest_report = json.loads(ingest.communicate()[0])
+        read_report = cluster.run_json_command("bench", "read", ingest_path, expected_status=None)
+        result["failure_count"] += ingest_report["error_count"] + read_report["mismatch_count"]
+        # A beamline's stall covers the writes of both programs.
+        merging = run_paldera("bench", "check-history", beamtime_path, ingest_path, "--json", expected_status=None)
+        report = json.loads(merging.stdout)
+        if case.has_hot_dataset:
+            loss_percent = compute_rate_loss_percent(cluster.directory / "ingest.csv", fault_time, fault_duration_s)
+            result |= {"files_per_s": ingest_report["files_per_s"], "rate_loss_percent": loss_percent}
+    if case.burst_dataset_count:
+        result |= {name: beamtime_report[name] for name in ("throttled_p99_ms", "unthrottled_p99_ms")}
+        result["throttled_p99_ratio"] = round(result["throttled_p99_ms"] / result["unthrottled_p99_ms"], 2)
     return {
-        "fault": fault,
-        **({"roles": roles, "server": server.name} if fault in ROLE_FAULTS else {}),
         **{name: report[name] for name in REPORT_FIELDS},
-        "violation_count": report["mismatch_count" if options.hot_dataset else "violation_count"],
-        **{name: report[name] for name in ["files_per_s" if options.hot_dataset else "schedule_fraction"]},
-        "rate_ratio": compute_rate_ratio(time_series_path, fault_time, options.fault_duration),
-        "down_server_count": status["servers_total"] - status["servers_up"],
-        "slow_servers": [entry["name"] for entry in status["servers"] if entry["slow"]],
+        **result,
+        "sent_mb_per_s": round(sent_rate / 1e6, 2),
+        **{f"{name}_mb_per_s": round(status[f"{name}_bytes_per_second"] / 1e6) for name in ("drain", "replication")},
+        "admission_cause": status["admission_cause"],
         "fault_unix_time": round(fault_time, 3),
-        "load_average": round(os.getloadavg()[0], 1),
+        "load_average": round(load_average, 1),
     }
 
 
-def measure_stalls(cluster: LocalCluster, options: argparse.Namespace) -> bool:
-    """Return whether every run met the criteria."""
-    os.environ["PALDERA_CLUSTER_PORTS"] = CLUSTER_PORTS
-    site_options = () if "--sites" in options.cluster_options else ("--sites", 1)
-    cluster.start_cluster(*site_options, *options.cluster_options)
-    cluster.stop_cluster()
-    mark_connections(cluster.get_servers())
-    start_stopped_servers(cluster)
-    has_passed = True
-    runs = [
-        (fault, role)
-        for fault in options.fault or DEFAULT_FAULTS
-        for role in ((options.role or ROLES) if fault in ROLE_FAULTS else ["manager"])
-    ]
-    with open_mount(cluster) if options.mount else contextlib.nullcontext() as mount:
-        options.front_end_options = ("--mount", mount.root) if mount else ()
-        for fault, role in runs * options.repeats:
-            result = measure_stall(cluster, fault, role, options)
-            print(json.dumps(result), flush=True)
-            failure_count = result["error_count"] + result["violation_count"]
-            limit_ms = MAX_SPLIT_STALL_MS if fault == "split" else MAX_STALL_MS
-            has_passed &= result["max_stall_ms"] < limit_ms and failure_count == 0
-    return has_passed
+def measure_case(name: str, options: argparse.Namespace) -> dict[str, Any]:
+    case = CASES[name]
+    rates = dict.fromkeys(("--drain-rate", "--wan-rate"), f"{options.top_rate}MB/s")
+    given_names = {option.partition("=")[0] for option in options.cluster_options}
+    settings = CLUSTER_OPTIONS | rates | case.cluster_options
+    defaults = [f"{key}={value}" for key, value in settings.items() if key not in given_names]
+    log_directory = options.log_directory and options.log_directory / name
+    with open_new_cluster(options.directory, log_directory) as cluster:
+        start_marked_cluster(cluster, *defaults, *options.cluster_options)
+        with open_mount(cluster) if options.mount else contextlib.nullcontext() as mount:
+            load = (options.top_rate * 1e6, ("--mount", mount.root) if mount else ())
+            healthy = run_case(cluster, Case(), *load) if "extra_bytes_percent" in case.limits else None
+            result = run_case(cluster, case, *load)
+    if healthy:
+        result["extra_bytes_percent"] = round(100 * (result["sent_mb_per_s"] / healthy["sent_mb_per_s"] - 1), 1)
+        result["healthy_max_close_wait_ms"] = healthy["max_close_wait_ms"]
+    has_passed = result["failure_count"] == 0 and all(result[key] <= limit for key, limit in case.limits.items())
+    return {"case": name, "has_passed": has_passed, **result}
+
+
+def simulate_slow_flash() -> dict[str, Any]:
+    command = [str(PALDERA.with_name("simulation_test")), "--gtest_filter=Sicknesses/SlowServerTest.*/0"]
+    result = subprocess.run(command, stdout=subprocess.PIPE, text=True)
+    phases = [line for line in result.stdout.splitlines() if "longest stall" in line]
+    return {"case": SLOW_FLASH_CASE, "has_passed": result.returncode == 0, "simulated_phases": phases}
 
 
 def main() -> int:
     options = parse_arguments()
     enter_network_namespace()
-    with open_new_cluster(options.directory, options.log_directory) as cluster:
-        return 0 if measure_stalls(cluster, options) else 1
+    has_passed = True
+    for name in (options.case or [*CASES, SLOW_FLASH_CASE]) * options.repeats:
+        result = simulate_slow_flash() if name == SLOW_FLASH_CASE else measure_case(name, options)
+        print(json.dumps(result), flush=True)
+        has_passed &= result["has_passed"]
+    return 0 if has_passed else 1
 
 
 if __name__ == "__main__":
