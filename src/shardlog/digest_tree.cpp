@@ -32,31 +32,43 @@ std::optional<Digest> decode_record(std::string_view key, std::string_view value
   return value == encode_record(key, digest) ? std::optional(digest) : std::nullopt;
 }
 
-Digest sum_digests(const std::vector<BucketEntry>& entries) {
+Digest sum_digests(const Bucket& bucket) {
   Digest sum;
-  for (const BucketEntry& entry : entries) sum += entry.digest;
+  for (const std::uint64_t hash : bucket.hashes) sum += {1, hash};
+  for (const BucketLink& link : bucket.links) sum += link.digest;
   return sum;
 }
 
-std::string_view get_key(const BucketEntry& entry) { return entry.key; }
-
-// The index of the first entry whose key is not less than `key`.
-std::size_t find_entry_index(const Bucket& bucket, std::string_view key) {
-  return std::ranges::lower_bound(bucket.entries, key, {}, get_key) - bucket.entries.begin();
+std::size_t find_child_index(const Bucket& bucket, std::string_view key) {
+  const std::size_t index = bucket.keys.find_index(key);
+  return bucket.keys.has_key_at(index, key) ? index : index - 1;
 }
 
-std::size_t find_child_index(const Bucket& bucket, std::string_view key) {
-  return std::ranges::upper_bound(bucket.entries, key, {}, get_key) - bucket.entries.begin() - 1;
+template <typename Element>
+auto get_iterator(std::vector<Element>& elements, std::size_t index) {
+  return elements.begin() + static_cast<std::ptrdiff_t>(index);
+}
+
+template <typename Element>
+std::vector<Element> take_tail(std::vector<Element>& elements, std::size_t index) {
+  if (elements.empty()) return {};
+  std::vector<Element> tail(std::move_iterator(get_iterator(elements, index)), std::move_iterator(elements.end()));
+  elements.resize(index);
+  return tail;
 }
 
 void update_leaf(Bucket& leaf, const std::string& key, const std::optional<std::string>& value) {
-  auto entry = leaf.entries.begin() + static_cast<std::ptrdiff_t>(find_entry_index(leaf, key));
-  const bool exists = entry != leaf.entries.end() && entry->key == key;
+  const std::size_t index = leaf.keys.find_index(key);
+  const bool exists = leaf.keys.has_key_at(index, key);
   if (value) {
-    if (!exists) entry = leaf.entries.insert(entry, {.key = key});
-    entry->digest = compute_key_digest(key, *value);
+    if (!exists) {
+      leaf.keys.insert_key(index, key);
+      leaf.hashes.emplace(get_iterator(leaf.hashes, index));
+    }
+    leaf.hashes[index] = compute_key_digest(key, *value).hash_sum;
   } else if (exists) {
-    leaf.entries.erase(entry);
+    leaf.keys.erase_key(index);
+    leaf.hashes.erase(get_iterator(leaf.hashes, index));
   }
 }
 
@@ -108,101 +120,151 @@ std::string DigestTree::make_record_key(std::uint32_t level, std::string_view ke
   return records_.make_stored_key(std::string(1, static_cast<char>(level)).append(key));
 }
 
-std::vector<BucketEntry> DigestTree::read_child_entries(const BucketEntry& parent_entry, std::uint32_t level) const {
-  if (parent_entry.digest.key_count == 0) return {{.key = parent_entry.key}};
-  std::vector<BucketEntry> entries;
-  std::uint64_t key_count = 0;
-  records_.scan_range(static_cast<char>(level - 1) + parent_entry.key, std::string(1, static_cast<char>(level)),
-                      [&](std::string_view record_key, std::string_view value) {
-                        const std::string_view key = record_key.substr(1);
-                        const std::optional<Digest> digest = decode_record(key, value);
-                        // A restored record of a removed bucket must not take over part of its neighbor's range.
-                        if (!digest || (entries.empty() ? key != parent_entry.key : digest->key_count == 0))
-                          return false;
-                        entries.push_back({std::string(key), *digest});
-                        return (key_count += digest->key_count) < parent_entry.digest.key_count;
-                      });
-  return entries;
+Bucket DigestTree::read_children(std::string_view first_key, std::uint64_t key_count, std::uint32_t level) const {
+  Bucket bucket;
+  const auto add_child = [&](std::string_view key, Digest digest) {
+    bucket.keys.append_key(key);
+    bucket.links.push_back({digest});
+  };
+  if (key_count == 0) {
+    add_child(first_key, {});
+    return bucket;
+  }
+  std::uint64_t found_count = 0;
+  const auto add_record = [&](std::string_view record_key, std::string_view value) {
+    const std::string_view key = record_key.substr(1);
+    const std::optional<Digest> digest = decode_record(key, value);
+    // A restored record of a removed bucket must not take over part of its neighbor's range.
+    if (!digest || (bucket.links.empty() ? key != first_key : digest->key_count == 0)) return false;
+    add_child(key, *digest);
+    return (found_count += digest->key_count) < key_count;
+  };
+  records_.scan_range(std::string(1, static_cast<char>(level - 1)).append(first_key),
+                      std::string(1, static_cast<char>(level)), add_record);
+  return bucket;
+}
+
+Bucket DigestTree::read_leaf(std::string_view first_key, std::uint64_t key_count, const ValueObserver& observer) const {
+  Bucket leaf;
+  if (key_count == 0) return leaf;
+  leaf.hashes.reserve(key_count);
+  state_.scan_from(first_key, [&](std::string_view key, std::string_view value) {
+    leaf.keys.append_key(key);
+    leaf.hashes.push_back(compute_key_digest(key, value).hash_sum);
+    if (observer) observer(key, value);
+    return leaf.hashes.size() < key_count;
+  });
+  return leaf;
 }
 
 // The scans end at the expected count, so they need no end key and do not step over the tombstones that follow.
-std::shared_ptr<Bucket> DigestTree::get_bucket(BucketEntry& parent_entry, std::uint32_t level,
-                                               std::vector<std::string>* values) const {
-  if (std::shared_ptr<Bucket> cached = parent_entry.child.lock()) {
-    cache_.mark_used(cached);
-    return cached;
+std::shared_ptr<Bucket> DigestTree::get_bucket(BucketLink& link, std::string_view first_key, std::uint32_t level,
+                                               const ValueObserver& observer) const {
+  std::shared_ptr<Bucket> bucket = link.bucket.lock();
+  if (bucket && bucket->has_keys()) {
+    bucket->is_referenced = true;
+    return bucket;
   }
-  auto bucket = std::make_shared<Bucket>();
-  if (level > 0) {
-    bucket->entries = read_child_entries(parent_entry, level);
-  } else if (parent_entry.digest.key_count > 0) {
-    bucket->entries.reserve(parent_entry.digest.key_count);
-    state_.scan_from(parent_entry.key, [&](std::string_view key, std::string_view value) {
-      bucket->entries.push_back({std::string(key), compute_key_digest(key, value)});
-      if (values != nullptr) values->emplace_back(value);
-      return bucket->entries.size() < parent_entry.digest.key_count;
-    });
-  }
-  if (sum_digests(bucket->entries) != parent_entry.digest) {
-    report_damage(parent_entry.key, fmt::format("the bucket of level {}", level));
+  const std::uint64_t key_count = link.digest.key_count;
+  Bucket stored = level > 0 ? read_children(first_key, key_count, level) : read_leaf(first_key, key_count, observer);
+  if (sum_digests(stored) != link.digest) {
+    report_damage(first_key, fmt::format("the bucket of level {}", level));
     return nullptr;
   }
-  parent_entry.child = bucket;
+  if (bucket) {
+    bucket->keys = std::move(stored.keys);
+  } else {
+    link.bucket = bucket = std::make_shared<Bucket>(std::move(stored));
+  }
   cache_.update_size(bucket);
   return bucket;
 }
 
-DigestTree::Leaf DigestTree::find_leaf(std::string_view key, bool is_for_scan) const {
+DigestTree::LeafPosition DigestTree::find_leaf(std::string_view key, bool is_for_scan) const {
   cache_.evict_buckets();
-  Leaf leaf{.bucket = get_bucket(root_, root_level_)};
-  for (std::uint32_t level = root_level_; leaf.bucket && level > 0; --level) {
-    std::vector<BucketEntry>& entries = leaf.bucket->entries;
-    const std::size_t index = find_child_index(*leaf.bucket, key);
-    if (is_for_scan && index + 1 < entries.size()) leaf.end_key = entries[index + 1].key;
-    leaf.bucket = get_bucket(entries[index], level - 1, is_for_scan ? &leaf.values : nullptr);
+  LeafPosition position{.parent = get_bucket(root_, {}, root_level_)};
+  for (std::uint32_t level = root_level_; position.parent; --level) {
+    const KeyList& keys = position.parent->keys;
+    position.index = find_child_index(*position.parent, key);
+    if (is_for_scan && position.index + 1 < keys.get_count()) position.end_key = keys[position.index + 1];
+    if (level == 1) break;
+    position.parent = get_bucket(position.get_link(), position.get_first_key(), level - 1);
   }
-  return leaf;
+  return position;
+}
+
+// Returns a value only if its hash, which also covers the key, is one of `hashes`.
+std::optional<std::string> DigestTree::read_proven_value(std::string_view key,
+                                                         std::span<const std::uint64_t> hashes) const {
+  const auto is_current = [&](std::uint64_t hash) { return std::ranges::find(hashes, hash) != hashes.end(); };
+  if (const RecentValue* recent = cache_.find_value(key); recent && is_current(recent->hash)) return recent->value;
+  std::optional<std::string> value = state_.get_value(key);
+  if (!value) return std::nullopt;
+  const std::uint64_t hash = compute_key_digest(key, *value).hash_sum;
+  if (!is_current(hash)) return std::nullopt;
+  cache_.store_value(key, *value, hash);
+  return value;
 }
 
 std::optional<std::string> DigestTree::get_value(std::string_view key) const {
   if (!is_verified(key)) return state_.get_value(key);
-  const std::shared_ptr<Bucket> leaf = find_leaf(key, false).bucket;
+  const LeafPosition position = find_leaf(key, false);
+  if (!position.parent) return std::nullopt;
+  std::optional<std::string> value;
+  if (const std::shared_ptr<Bucket> leaf = position.get_link().bucket.lock(); leaf && !leaf->has_keys()) {
+    leaf->is_referenced = true;
+    value = read_proven_value(key, leaf->hashes);
+    if (value) return value;
+  }
+  const std::shared_ptr<Bucket> leaf = get_bucket(position.get_link(), position.get_first_key(), 0,
+                                                  [&](std::string_view stored_key, std::string_view stored_value) {
+                                                    if (stored_key == key) value = stored_value;
+                                                  });
   if (!leaf) return std::nullopt;
-  const std::size_t index = find_entry_index(*leaf, key);
-  if (index == leaf->entries.size() || leaf->entries[index].key != key) return std::nullopt;
-  std::optional<std::string> value = state_.get_value(key);
-  if (value && compute_key_digest(key, *value) == leaf->entries[index].digest) return value;
-  report_damage(key, "the value");
-  return std::nullopt;
+  const std::size_t index = leaf->keys.find_index(key);
+  if (!leaf->keys.has_key_at(index, key)) return std::nullopt;
+  if (value) {
+    // The leaf was read only for this key. Its hashes suffice for further such reads, in a third of the memory.
+    cache_.drop_keys(leaf);
+    return value;
+  }
+  value = read_proven_value(key, {&leaf->hashes[index], 1});
+  if (!value) report_damage(key, "the value");
+  return value;
 }
 
 // Returns whether the scan continues.
-bool DigestTree::scan_leaf(const Leaf& leaf, std::string_view begin, KeyBound end,
+bool DigestTree::scan_leaf(const LeafPosition& position, std::string_view begin, KeyBound end,
                            const KeyValueVisitor& visitor) const {
-  const std::vector<BucketEntry>& entries = leaf.bucket->entries;
-  std::size_t index = find_entry_index(*leaf.bucket, begin);
-  const std::size_t end_index = end ? find_entry_index(*leaf.bucket, *end) : entries.size();
+  std::vector<std::string> values;
+  const std::shared_ptr<Bucket> leaf =
+      get_bucket(position.get_link(), position.get_first_key(), 0,
+                 [&](std::string_view /*key*/, std::string_view value) { values.emplace_back(value); });
+  if (!leaf) return false;
+  const KeyList& keys = leaf->keys;
+  std::size_t index = keys.find_index(begin);
+  const std::size_t end_index = end ? keys.find_index(*end) : keys.get_count();
   bool continues = true;
-  if (!leaf.values.empty()) {
-    for (; continues && index < end_index; ++index) continues = visitor(entries[index].key, leaf.values[index]);
+  if (!values.empty()) {
+    for (; continues && index < end_index; ++index) continues = visitor(keys[index], values[index]);
   } else if (index < end_index) {
-    state_.scan_from(entries[index].key, [&](std::string_view key, std::string_view value) {
-      if (compute_key_digest(key, value) != entries[index].digest) return false;
+    state_.scan_from(keys[index], [&](std::string_view key, std::string_view value) {
+      if (compute_key_digest(key, value).hash_sum != leaf->hashes[index]) return false;
       continues = visitor(key, value);
       return ++index < end_index && continues;
     });
   }
   if (!continues || index >= end_index) return continues;
-  report_damage(entries[index].key, "the scan");
+  report_damage(keys[index], "the scan");
   return false;
 }
 
 void DigestTree::scan_keys(std::string_view begin, KeyBound end, const KeyValueVisitor& visitor) const {
   const auto is_before_end = [&](std::string_view key) { return !end || key < *end; };
   for (std::optional<std::string> key(begin); key && is_before_end(*key) && is_verified(*key);) {
-    Leaf leaf = find_leaf(*key, true);
-    if (!leaf.bucket || !scan_leaf(leaf, *key, end, visitor)) return;
-    key = std::move(leaf.end_key);
+    LeafPosition position = find_leaf(*key, true);
+    if (!position.parent || !scan_leaf(position, *key, end, visitor)) return;
+    key = std::move(position.end_key);
   }
   if (!first_unverified_key_) return;
   const std::string_view first_key = std::max<std::string_view>(begin, *first_unverified_key_);
@@ -216,41 +278,44 @@ void DigestTree::scan_range(std::string_view begin, std::string_view end, const 
 
 // Splits or removes the child at `index` if its size requires it, and writes the records.
 void DigestTree::store_child(Bucket& parent, std::size_t index, std::uint32_t child_level, KeyValueChanges& records) {
-  const auto position = static_cast<std::ptrdiff_t>(index);
-  if (index > 0 && parent.entries[index].digest.key_count == 0) {
+  if (index > 0 && parent.links[index].digest.key_count == 0) {
     // Its descendants are one first child on each level.
     for (std::uint32_t level = 0; level <= child_level; ++level) {
-      records.insert_or_assign(make_record_key(level, parent.entries[index].key), std::nullopt);
+      records.insert_or_assign(make_record_key(level, parent.keys[index]), std::nullopt);
     }
-    parent.entries.erase(parent.entries.begin() + position);
+    parent.keys.erase_key(index);
+    parent.links.erase(get_iterator(parent.links, index));
     return;
   }
-  const auto write_record = [&](const BucketEntry& entry) {
-    records.insert_or_assign(make_record_key(child_level, entry.key), encode_record(entry.key, entry.digest));
+  const auto write_record = [&](std::size_t child_index) {
+    const std::string_view key = parent.keys[child_index];
+    records.insert_or_assign(make_record_key(child_level, key), encode_record(key, parent.links[child_index].digest));
   };
-  const std::shared_ptr<Bucket> child = parent.entries[index].child.lock();
-  if (child && child->entries.size() > kMaxBucketEntryCount) {
-    while (child->entries.size() > kMaxBucketEntryCount) {
-      const auto sibling = std::make_shared<Bucket>();
-      const auto first_moved = child->entries.end() - kMaxBucketEntryCount / 2;
-      sibling->entries.assign(std::move_iterator(first_moved), std::move_iterator(child->entries.end()));
-      child->entries.erase(first_moved, child->entries.end());
+  const std::shared_ptr<Bucket> child = parent.links[index].bucket.lock();
+  if (child && child->keys.get_count() > kMaxBucketEntryCount) {
+    while (child->keys.get_count() > kMaxBucketEntryCount) {
+      const std::size_t kept_count = child->keys.get_count() - kMaxBucketEntryCount / 2;
+      const auto sibling = std::make_shared<Bucket>(
+          child->keys.take_tail(kept_count), take_tail(child->hashes, kept_count), take_tail(child->links, kept_count));
       cache_.update_size(sibling);
-      write_record(*parent.entries.insert(parent.entries.begin() + position + 1,
-                                          {sibling->entries.front().key, sum_digests(sibling->entries), sibling}));
+      parent.keys.insert_key(index + 1, sibling->keys[0]);
+      parent.links.insert(get_iterator(parent.links, index + 1), {sum_digests(*sibling), sibling});
+      write_record(index + 1);
     }
-    child->entries.shrink_to_fit();
+    child->keys.release_unused_memory();
+    child->hashes.shrink_to_fit();
+    child->links.shrink_to_fit();
     cache_.update_size(child);
-    parent.entries[index].digest = sum_digests(child->entries);
+    parent.links[index].digest = sum_digests(*child);
   }
-  write_record(parent.entries[index]);
+  write_record(index);
 }
 
-void DigestTree::update_bucket(BucketEntry& parent_entry, std::uint32_t level, ChangeIterator begin, ChangeIterator end,
-                               KeyValueChanges& records) {
-  const std::shared_ptr<Bucket> bucket = get_bucket(parent_entry, level);
+void DigestTree::update_bucket(BucketLink& link, std::string_view first_key, std::uint32_t level, ChangeIterator begin,
+                               ChangeIterator end, KeyValueChanges& records) {
+  const std::shared_ptr<Bucket> bucket = get_bucket(link, first_key, level);
   if (!bucket) return;
-  std::vector<BucketEntry>& entries = bucket->entries;
+  const KeyList& keys = bucket->keys;
   while (begin != end) {
     if (level == 0) {
       update_leaf(*bucket, begin->first, begin->second);
@@ -258,12 +323,12 @@ void DigestTree::update_bucket(BucketEntry& parent_entry, std::uint32_t level, C
       continue;
     }
     const std::size_t index = find_child_index(*bucket, begin->first);
-    auto child_end = index + 1 < entries.size() ? begin : end;
-    while (child_end != end && child_end->first < entries[index + 1].key) ++child_end;
-    update_bucket(entries[index], level - 1, std::exchange(begin, child_end), child_end, records);
+    auto child_end = index + 1 < keys.get_count() ? begin : end;
+    while (child_end != end && child_end->first < keys[index + 1]) ++child_end;
+    update_bucket(bucket->links[index], keys[index], level - 1, std::exchange(begin, child_end), child_end, records);
     store_child(*bucket, index, level - 1, records);
   }
-  parent_entry.digest = sum_digests(entries);
+  link.digest = sum_digests(*bucket);
   cache_.update_size(bucket);
 }
 
@@ -272,10 +337,12 @@ KeyValueChanges DigestTree::update_tree(ChangeIterator begin, ChangeIterator end
   KeyValueChanges records;
   if (begin == end) return records;
   cache_.evict_buckets();
-  update_bucket(root_, root_level_, begin, end, records);
-  for (auto root = root_.child.lock(); root && root->entries.size() > kMaxBucketEntryCount; ++root_level_) {
-    root = std::make_shared<Bucket>(std::vector{root_});
-    root_.child = root;
+  update_bucket(root_, {}, root_level_, begin, end, records);
+  for (auto root = root_.bucket.lock(); root && root->links.size() > kMaxBucketEntryCount; ++root_level_) {
+    root = std::make_shared<Bucket>();
+    root->keys.append_key({});
+    root->links.push_back(root_);
+    root_.bucket = root;
     store_child(*root, 0, root_level_, records);
     cache_.update_size(root);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 
 #include "shardlog/bucket_cache.h"
 #include "shardlog/store_layout.h"
@@ -40,26 +41,35 @@ class DigestTree final : public KeyValueReader {
 
  private:
   using ChangeIterator = KeyValueChanges::const_iterator;
+  using ValueObserver = std::function<void(std::string_view key, std::string_view value)>;
   using KeyBound = std::optional<std::string_view>;  // None: after all keys.
 
-  struct Leaf {
-    std::shared_ptr<Bucket> bucket;  // Null if it is damaged.
-    std::optional<std::string> end_key;
-    std::vector<std::string> values;  // Of the entries, if they were requested and the bucket was not cached.
+  // The leaf that covers a key.
+  struct LeafPosition {
+    std::shared_ptr<Bucket> parent;  // Null if a bucket on the way is damaged.
+    std::size_t index = 0;
+    std::optional<std::string> end_key;  // Only for a scan.
+
+    BucketLink& get_link() const { return parent->links[index]; }
+    std::string_view get_first_key() const { return parent->keys[index]; }
   };
 
   bool is_verified(std::string_view key) const { return !first_unverified_key_ || key < *first_unverified_key_; }
   void report_damage(std::string_view key, std::string_view description) const;
-  std::shared_ptr<Bucket> get_bucket(BucketEntry& parent_entry, std::uint32_t level,
-                                     std::vector<std::string>* values = nullptr) const;
-  std::vector<BucketEntry> read_child_entries(const BucketEntry& parent_entry, std::uint32_t level) const;
-  Leaf find_leaf(std::string_view key, bool is_for_scan) const;
-  bool scan_leaf(const Leaf& leaf, std::string_view begin, KeyBound end, const KeyValueVisitor& visitor) const;
+  // With its keys, or null if it is damaged. A leaf that has to be read passes its unverified values to `observer`.
+  std::shared_ptr<Bucket> get_bucket(BucketLink& link, std::string_view first_key, std::uint32_t level,
+                                     const ValueObserver& observer = {}) const;
+  Bucket read_children(std::string_view first_key, std::uint64_t key_count, std::uint32_t level) const;
+  Bucket read_leaf(std::string_view first_key, std::uint64_t key_count, const ValueObserver& observer) const;
+  LeafPosition find_leaf(std::string_view key, bool is_for_scan) const;
+  std::optional<std::string> read_proven_value(std::string_view key, std::span<const std::uint64_t> hashes) const;
+  bool scan_leaf(const LeafPosition& position, std::string_view begin, KeyBound end,
+                 const KeyValueVisitor& visitor) const;
   void scan_keys(std::string_view begin, KeyBound end, const KeyValueVisitor& visitor) const;
 
   KeyValueChanges update_tree(ChangeIterator begin, ChangeIterator end);
-  void update_bucket(BucketEntry& parent_entry, std::uint32_t level, ChangeIterator begin, ChangeIterator end,
-                     KeyValueChanges& records);
+  void update_bucket(BucketLink& link, std::string_view first_key, std::uint32_t level, ChangeIterator begin,
+                     ChangeIterator end, KeyValueChanges& records);
   void store_child(Bucket& parent, std::size_t index, std::uint32_t child_level, KeyValueChanges& records);
   std::string make_record_key(std::uint32_t level, std::string_view key) const;
 
@@ -68,7 +78,7 @@ class DigestTree final : public KeyValueReader {
   ShardKeyReader records_;
   BucketCache& cache_;
   DamageHandler damage_handler_;
-  mutable BucketEntry root_;
+  mutable BucketLink root_;
   std::uint32_t root_level_ = 1;
   std::optional<std::string> first_unverified_key_;
 };

@@ -129,6 +129,59 @@ TEST_F(DigestTreeTest, ReportsEveryWrongReadOfDroppedAlteredOrRestoredKeys) {
   EXPECT_GT(detection_count, 300);
 }
 
+TEST_F(DigestTreeTest, RecentValueIsNotReturnedAfterAChangeOrForAnotherTree) {
+  DigestTree other_tree(store_, ShardId{4}, cache_, [this](const Error& /*cause*/) { ++damage_count_; });
+  store_.apply_changes(other_tree.prepare_changes({{"key", "other"}}));
+  for (const std::optional<std::string>& value : std::vector<std::optional<std::string>>{"a", "b", {}, "a"}) {
+    store_.apply_changes(tree_.prepare_changes({{"key", value}}));
+    EXPECT_EQ(tree_.get_value("key"), value);
+    if (value == "b") EXPECT_EQ(other_tree.get_value("key"), "other");
+  }
+  EXPECT_EQ(damage_count_, 0);
+}
+
+// The cache has space for the hashes of all keys, but not for the keys.
+class HashOnlyLeafTest : public DigestTreeTest {
+ protected:
+  static constexpr int kKeyCount = 320;
+
+  HashOnlyLeafTest() {
+    KeyValueChanges changes;
+    for (int index = 0; index < kKeyCount; ++index) changes[make_key(index)] = "old";
+    store_.apply_changes(tree_.prepare_changes(changes));
+    old_contents_ = store_.get_contents();
+    for (auto& [key, value] : changes) value = "new";
+    store_.apply_changes(tree_.prepare_changes(changes));
+    for (int pass = 0; pass < 3; ++pass) EXPECT_EQ(count_current_values(), kKeyCount);
+  }
+
+  static std::string make_key(int index) { return fmt::format("{:0100}", index); }
+  int count_current_values() {
+    int count = 0;
+    for (int index = 0; index < kKeyCount; ++index) count += tree_.get_value(make_key(index)) == "new" ? 1 : 0;
+    return count;
+  }
+
+  Contents old_contents_;
+};
+
+TEST_F(HashOnlyLeafTest, ProvesValuesWithoutAScan) {
+  store_.hide_range_from_scans("", "z");
+  EXPECT_EQ(count_current_values(), kKeyCount);
+  EXPECT_EQ(damage_count_, 0);
+}
+
+TEST_F(HashOnlyLeafTest, ReportsRestoredAndDroppedValues) {
+  for (const Contents& contents : {old_contents_, Contents()}) {
+    store_.replace_contents(contents);
+    for (int index = 0; index < kKeyCount; ++index) {
+      damage_count_ = 0;
+      const std::optional<std::string> value = tree_.get_value(make_key(index));
+      ASSERT_EQ(value, damage_count_ == 0 ? std::optional<std::string>("new") : std::nullopt) << "index " << index;
+    }
+  }
+}
+
 TEST_F(DigestTreeTest, MigratesKeysOfFormat1WhileTheyChange) {
   pb::ReplicaPosition position;
   position.set_first_unverified_key("");
