@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "client/stall_log.h"
 #include "rpc/conversions.h"
-#include "shardlog/shard_host.h"
+#include "shardlog/command_limits.h"
 
 namespace paldera {
 namespace {

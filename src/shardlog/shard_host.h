@@ -11,12 +11,11 @@
 #include "io/runtime.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
+#include "shardlog/command_limits.h"
 #include "shardlog/state_machine.h"
 #include "topology/cluster_view.h"
 
 namespace paldera {
-
-inline constexpr std::size_t kMaxCommandBytes = 256 * kKiB;
 
 // Log pressure delays only kIngest commands.
 enum class CommandPriority { kIngest, kMaintenance };
