@@ -41,7 +41,7 @@ using KeyValueChanges = std::map<std::string, std::optional<std::string>, std::l
 class KeyValueStore : public KeyValueReader {
  public:
   // Atomic.
-  virtual void apply_changes(const KeyValueChanges& changes) = 0;
+  virtual void apply_changes(KeyValueChanges changes) = 0;
   virtual void erase_range(std::string_view begin, std::string_view end) = 0;
   virtual Task<Status> flush_changes() = 0;
   // An unchanging view of the current contents. It finds nothing after recover_store().

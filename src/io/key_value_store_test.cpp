@@ -5,6 +5,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/scheduler.h"
 #include "io/rocksdb_store.h"
 #include "support/matchers.h"
 #include "support/simulated_world.h"
@@ -70,6 +71,51 @@ class RocksDbStoreTest : public testing::Test {
 };
 
 TEST_F(RocksDbStoreTest, KeepsTheContract) { loop_->run_task(check_store_contract(*store_)); }
+
+// Enough keys to be written by a worker thread.
+KeyValueChanges make_large_batch(const std::string& value) {
+  KeyValueChanges changes;
+  for (int index = 0; index < 5000; ++index) changes[fmt::format("k{:04}", index)] = value;
+  return changes;
+}
+
+Task<void> check_large_batches(KeyValueStore& store) {
+  for (int round = 0; round < 40; ++round) {
+    const std::string value = std::to_string(round);
+    store.apply_changes({{"k0001", "stale"}, {"k0001+", "kept"}});
+    KeyValueChanges changes = make_large_batch(value);
+    changes["k0001"].reset();
+    store.apply_changes(std::move(changes));
+    for (int count = 0; count < round % 3; ++count) co_await yield_execution();
+    EXPECT_EQ(store.get_value("k4999"), value);
+    EXPECT_EQ(store.get_value("k0001"), std::nullopt);
+    EXPECT_THAT(list_pairs(store, "", "z"), ElementsAre("k0000=" + value, "k0001+=kept", "k0002=" + value));
+    if (round % 4 == 0) {
+      EXPECT_EQ(store.create_snapshot()->get_value("k4999"), value);
+    } else if (round % 4 == 1) {
+      store.erase_range("k4000", "z");
+      EXPECT_EQ(store.get_value("k4999"), std::nullopt);
+    } else {
+      store.apply_changes({{"k4999", "later"}});
+      EXPECT_EQ(store.get_value("k4999"), "later");
+    }
+  }
+}
+
+TEST_F(RocksDbStoreTest, LargeBatchIsVisibleAtOnceAndPrecedesLaterChanges) {
+  loop_->run_task(check_large_batches(*store_));
+}
+
+TEST_F(RocksDbStoreTest, FlushAndClosingIncludeALargeBatch) {
+  store_->apply_changes(make_large_batch("flushed"));
+  ASSERT_TRUE(is_ok(loop_->run_task(store_->flush_changes())));
+  const std::filesystem::path copy_path = directory_.get_path() / "copy";
+  std::filesystem::copy(store_path_, copy_path);
+  EXPECT_EQ(require_value(open_rocksdb_store(*loop_, copy_path, 16 * kMiB))->get_value("k4999"), "flushed");
+  store_->apply_changes(make_large_batch("closed"));
+  store_.reset();
+  EXPECT_EQ(require_value(open_store())->get_value("k4999"), "closed");
+}
 
 TEST_F(RocksDbStoreTest, RefusesASecondUser) { EXPECT_TRUE(has_error(open_store(), ErrorCode::kConflict)); }
 

@@ -18,12 +18,15 @@
 #include "base/file_descriptor.h"
 #include "base/log.h"
 #include "base/semaphore.h"
+#include "io/key_value_overlay.h"
 #include "io/rocksdb_space.h"
 
 namespace paldera {
 namespace {
 
 constexpr std::uint64_t kUserCacheDivisor = 8;
+// A smaller batch takes about as long as the handover to a worker thread.
+constexpr std::size_t kMinBackgroundKeyCount = 256;
 
 // Only damage permits replacing a store. A full file system, a wrong owner or an exhausted limit can affect all
 // replicas of a shard at once. RocksDB reports most of these only in its message, and some as corruption.
@@ -41,6 +44,39 @@ bool may_tables_have_range_tombstones(rocksdb::DB& handle) {
          std::ranges::any_of(tables, [](const auto& table) { return table.second->num_range_deletions > 0; });
 }
 
+rocksdb::Status write_batch(rocksdb::DB& handle, rocksdb::WriteBatch& batch) {
+  rocksdb::WriteOptions options;
+  options.disableWAL = true;
+  // A batch is sorted, so the search for each key's position starts at the previous one. A range deletion must be
+  // alone in its batch, because it would share the hint although it goes into another list.
+  options.memtable_insert_hint_per_batch = true;
+  return handle.Write(options, &batch);
+}
+
+// Changes that are written by the first thread to call write_changes(). Any other waits in that call.
+class PendingWrite {
+ public:
+  PendingWrite(rocksdb::DB& handle, KeyValueChanges changes) : handle_(handle), changes_(std::move(changes)) {}
+
+  const KeyValueChanges& get_changes() const { return changes_; }
+  rocksdb::Status write_changes() {
+    std::call_once(is_written_, [this] {
+      rocksdb::WriteBatch batch;
+      for (auto change = changes_.begin(); change != changes_.end() && outcome_.ok(); ++change) {
+        outcome_ = change->second ? batch.Put(change->first, *change->second) : batch.Delete(change->first);
+      }
+      if (outcome_.ok()) outcome_ = write_batch(handle_, batch);
+    });
+    return outcome_;
+  }
+
+ private:
+  rocksdb::DB& handle_;
+  const KeyValueChanges changes_;
+  std::once_flag is_written_;
+  rocksdb::Status outcome_;
+};
+
 // An open database and its first error. Snapshots and worker threads share it.
 struct Database {
   std::unique_ptr<rocksdb::DB> handle;
@@ -51,8 +87,14 @@ struct Database {
   std::uint64_t erased_range_count = 0;
   std::shared_mutex handle_mutex;  // Worker threads hold it while they use the handle.
   std::set<const rocksdb::Snapshot*> snapshots;
+  std::shared_ptr<PendingWrite> pending_write;  // Until it is complete, the handle may show any part of it.
+
+  void complete_write() {
+    if (pending_write) record_status(std::exchange(pending_write, nullptr)->write_changes());
+  }
 
   void close_handle() {
+    complete_write();
     const std::unique_lock lock(handle_mutex);
     for (const rocksdb::Snapshot* snapshot : std::exchange(snapshots, {})) handle->ReleaseSnapshot(snapshot);
     handle.reset();
@@ -107,15 +149,22 @@ struct Database {
     }
     record_status(iterator->status());
   }
+};
 
-  void write_batch(rocksdb::WriteBatch& batch) {
-    rocksdb::WriteOptions options;
-    options.disableWAL = true;
-    // A batch is sorted, so the search for each key's position starts at the previous one. A range deletion must be
-    // alone in its batch, because it would share the hint although it goes into another list.
-    options.memtable_insert_hint_per_batch = true;
-    if (is_usable()) record_status(handle->Write(options, &batch));
+// Reads the handle alone.
+class DatabaseReader final : public KeyValueReader {
+ public:
+  explicit DatabaseReader(Database& database) : database_(database) {}
+
+  std::optional<std::string> get_value(std::string_view key) const override {
+    return database_.get_value(key, nullptr);
   }
+  void scan_range(std::string_view begin, std::string_view end, const KeyValueVisitor& visitor) const override {
+    database_.scan_range(begin, end, visitor, nullptr);
+  }
+
+ private:
+  Database& database_;
 };
 
 class Snapshot final : public KeyValueReader {
@@ -214,6 +263,7 @@ rocksdb::Options make_options(std::uint64_t memory_bytes) {
   table_options.cache_index_and_filter_blocks = true;
   table_options.pin_l0_filter_and_index_blocks_in_cache = true;
   table_options.partition_filters = true;
+  table_options.data_block_index_type = rocksdb::BlockBasedTableOptions::kDataBlockBinaryAndHash;
   table_options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
 
   rocksdb::Options options;
@@ -221,11 +271,13 @@ rocksdb::Options make_options(std::uint64_t memory_bytes) {
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
   options.write_buffer_size = memory_bytes / 8;
   options.max_write_buffer_number = 4;
-  // Only this write path uses a batch's insert hint. It changes no order, because one thread writes and takes
-  // snapshots.
+  // Only this write path uses a batch's insert hint. It changes no order, because no write overlaps another or the
+  // creation of a snapshot.
   options.unordered_write = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.memtable_whole_key_filtering = true;
+  // The store's user proves an absence without a point read, so a filter on the last level would only be a cost.
+  options.optimize_filters_for_hits = true;
   options.compression = rocksdb::kNoCompression;
   options.bottommost_compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
@@ -255,6 +307,14 @@ std::optional<std::pair<ino_t, std::int64_t>> get_directory_identity(const std::
   return std::pair(file_status.st_ino, file_status.st_ctim.tv_sec * 1'000'000'000 + file_status.st_ctim.tv_nsec);
 }
 
+// The task may outlive the store, which completes the write at its end.
+Task<void> write_in_background(EventLoop& loop, std::weak_ptr<Database> owner, std::weak_ptr<PendingWrite> pending) {
+  const std::shared_ptr<PendingWrite> write = pending.lock();
+  if (!write) co_return;
+  co_await loop.run_blocking([write] { return write->write_changes(); });
+  if (const auto database = owner.lock(); database && database->pending_write == write) database->complete_write();
+}
+
 class RocksDbStore final : public KeyValueStore {
  public:
   RocksDbStore(EventLoop& loop, std::filesystem::path directory, std::uint64_t memory_bytes)
@@ -266,6 +326,8 @@ class RocksDbStore final : public KeyValueStore {
       set_aside_stores_.push_back(std::make_shared<ReadOnlyStore>(options_, get_next_set_aside_directory()));
     }
   }
+
+  ~RocksDbStore() override { database_->complete_write(); }
 
   rocksdb::Status open_database() {
     std::error_code ignored;  // Open() reports the same failure.
@@ -282,28 +344,36 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   std::optional<std::string> get_value(std::string_view key) const override {
-    return database_->get_value(key, nullptr);
+    const DatabaseReader reader(*database_);
+    return KeyValueOverlay(reader, get_pending_changes()).get_value(key);
   }
   void scan_range(std::string_view begin, std::string_view end, const KeyValueVisitor& visitor) const override {
-    database_->scan_range(begin, end, visitor, nullptr);
+    const DatabaseReader reader(*database_);
+    KeyValueOverlay(reader, get_pending_changes()).scan_range(begin, end, visitor);
   }
 
-  void apply_changes(const KeyValueChanges& changes) override {
-    rocksdb::WriteBatch batch;
-    for (const auto& [key, value] : changes)
-      database_->record_status(value ? batch.Put(key, *value) : batch.Delete(key));
-    database_->write_batch(batch);
+  // Insertion into the memtable is the largest cost of a command, so a large batch is left to a worker thread. At most
+  // one write is pending, and everything but a read completes it first.
+  void apply_changes(KeyValueChanges changes) override {
+    database_->complete_write();
+    if (!database_->is_usable()) return;
+    const bool is_small = changes.size() < kMinBackgroundKeyCount;
+    database_->pending_write = std::make_shared<PendingWrite>(*database_->handle, std::move(changes));
+    if (is_small) return database_->complete_write();
+    loop_.get_detached_tasks().spawn_task(write_in_background(loop_, database_, database_->pending_write));
   }
 
   void erase_range(std::string_view begin, std::string_view end) override {
+    database_->complete_write();
     rocksdb::WriteBatch batch;
     database_->record_status(batch.DeleteRange(begin, end));
     database_->may_have_range_tombstones = true;
     ++database_->erased_range_count;
-    database_->write_batch(batch);
+    if (database_->is_usable()) database_->record_status(write_batch(*database_->handle, batch));
   }
 
   Task<Status> flush_changes() override {
+    database_->complete_write();
     if (!database_->is_usable()) co_return get_status();
     CO_RETURN_IF_ERROR(check_flush_space(*database_->handle, directory_));
     const std::shared_ptr<Database> database = database_;
@@ -326,7 +396,10 @@ class RocksDbStore final : public KeyValueStore {
     co_return database == database_ ? co_await check_medium() : database->status;
   }
 
-  std::unique_ptr<KeyValueReader> create_snapshot() override { return std::make_unique<Snapshot>(database_); }
+  std::unique_ptr<KeyValueReader> create_snapshot() override {
+    database_->complete_write();
+    return std::make_unique<Snapshot>(database_);
+  }
   Status get_status() const override { return database_->status; }
 
   Task<Status> check_medium() override {
@@ -399,6 +472,11 @@ class RocksDbStore final : public KeyValueStore {
   std::uint64_t get_user_cache_bytes() const override { return memory_bytes_ / kUserCacheDivisor; }
 
  private:
+  const KeyValueChanges& get_pending_changes() const {
+    static const KeyValueChanges kNoChanges;
+    return database_->pending_write && database_->is_usable() ? database_->pending_write->get_changes() : kNoChanges;
+  }
+
   std::filesystem::path get_next_set_aside_directory() const {
     return fmt::format("{}.damaged-{}", directory_.string(), set_aside_stores_.size() + 1);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "io/key_value_overlay.h"
 #include "shardlog/state_machine.h"
 
 namespace paldera::shardlog {
@@ -10,25 +11,10 @@ class BufferedTransaction final : public ShardTransaction {
   explicit BufferedTransaction(const KeyValueReader& state) : state_(state) {}
 
   std::optional<std::string> get_value(std::string_view key) const override {
-    const auto found = changes_.find(key);
-    return found == changes_.end() ? state_.get_value(key) : found->second;
+    return KeyValueOverlay(state_, changes_).get_value(key);
   }
-
   void scan_range(std::string_view begin, std::string_view end, const KeyValueVisitor& visitor) const override {
-    auto change = changes_.lower_bound(begin);
-    bool continues = true;
-    const auto visit_changes_before = [&](std::string_view limit) {
-      for (; continues && change != changes_.end() && change->first < limit; ++change) {
-        if (change->second) continues = visitor(change->first, *change->second);
-      }
-    };
-    state_.scan_range(begin, end, [&](std::string_view key, std::string_view value) {
-      visit_changes_before(key);
-      const bool is_overwritten = change != changes_.end() && change->first == key;
-      if (continues && !is_overwritten) continues = visitor(key, value);
-      return continues;
-    });
-    visit_changes_before(end);
+    KeyValueOverlay(state_, changes_).scan_range(begin, end, visitor);
   }
 
   void put_value(std::string_view key, std::string value) override {

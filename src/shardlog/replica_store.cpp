@@ -7,7 +7,7 @@ namespace paldera::shardlog {
 namespace {
 
 constexpr std::size_t kBatchKeyCount = 1024;
-constexpr std::size_t kMaxBufferedKeyCount = 512;
+constexpr std::size_t kMaxBufferedKeyCount = 2048;
 // Every replica records its digest after each entry that crosses a multiple of this many bytes of the log.
 constexpr LogPosition kCheckpointIntervalBytes = 256 * kKiB;
 constexpr std::size_t kMaxCheckpointCount = 16;
@@ -114,7 +114,7 @@ pb::ReplicaPosition ReplicaStore::get_written_position() const {
 // A store that has failed, also during the preparation of `changes`, ignores them.
 void ReplicaStore::write_position(const pb::ReplicaPosition& position, KeyValueChanges changes) {
   changes.emplace(make_store_key(KeyType::kPosition, shard_id_), serialize_with_checksum(position));
-  store_.apply_changes(changes);
+  store_.apply_changes(std::move(changes));
   has_stored_position_ = true;
 }
 

@@ -32,7 +32,7 @@ void SimulatedStore::scan_range(std::string_view begin, std::string_view end, co
   }
 }
 
-void SimulatedStore::apply_changes(const KeyValueChanges& changes) {
+void SimulatedStore::apply_changes(KeyValueChanges changes) {
   if (status_.is_ok()) undo_log_[next_change_serial_++] = exchange_values(changes);
 }
 
@@ -41,7 +41,7 @@ void SimulatedStore::erase_range(std::string_view begin, std::string_view end) {
   for (auto entry = contents_.lower_bound(begin); entry != contents_.end() && entry->first < end; ++entry) {
     changes.emplace(entry->first, std::nullopt);
   }
-  apply_changes(changes);
+  apply_changes(std::move(changes));
 }
 
 Task<Status> SimulatedStore::flush_changes() {

@@ -19,7 +19,7 @@ class SimulatedStore final : public KeyValueStore {
 
   std::optional<std::string> get_value(std::string_view key) const override;
   void scan_range(std::string_view begin, std::string_view end, const KeyValueVisitor& visitor) const override;
-  void apply_changes(const KeyValueChanges& changes) override;
+  void apply_changes(KeyValueChanges changes) override;
   void erase_range(std::string_view begin, std::string_view end) override;
   Task<Status> flush_changes() override;
   std::unique_ptr<KeyValueReader> create_snapshot() override;
