@@ -48,9 +48,9 @@ class MetadataServiceImpl final : public MetadataService {
 
  private:
   void register_methods() {
-    register_method<pb::Mutate>(Access::kAnyKey, [this](ShardSession& session, const CallContext& call, auto request) {
-      return serve_mutate(session, lifecycle_, allocator_.get_admission_gate(), call, std::move(request));
-    });
+    dependencies_.rpc_server.register_serialized(get_method_id<pb::Mutate>(), pb::Mutate().GetTypeName(),
+                                                 Access::kAnyKey,
+                                                 std::bind_front(&MetadataServiceImpl::serve_serialized_mutate, this));
     register_method<pb::RenewDrafts>(Access::kAnyKey, serve_renew_drafts);
     register_read_method<pb::LookUp>(serve_look_up);
     register_method<pb::ListDrafts>(Access::kAnyKey, serve_list_drafts);
@@ -87,15 +87,36 @@ class MetadataServiceImpl final : public MetadataService {
 
   template <typename Method, typename Handler>
   void register_method(Access access, Handler handler) {
-    using Response = Result<typename Method::Response>;
     dependencies_.rpc_server.register_method<Method>(
-        access, [this, handler](CallContext& call, typename Method::Request request) -> Task<Response> {
-          CO_ASSIGN_OR_RETURN(const std::shared_ptr<ShardSession> session, find_session(ShardId{request.shard_id()}));
-          Response response = co_await handler(*session, call, std::move(request));
-          // After a failure of the local store, reads find nothing, so not even an error may be passed on.
-          CO_RETURN_IF_ERROR(session->check_active());
-          co_return response;
+        access, [this, handler](CallContext& call, typename Method::Request request) {
+          const ShardId shard_id{request.shard_id()};
+          return call_in_session(shard_id,
+                                 [&handler, &call, owned = std::move(request)](ShardSession& session) mutable {
+                                   return handler(session, call, std::move(owned));
+                                 });
         });
+  }
+
+  template <typename Handler>
+  std::invoke_result_t<Handler&, ShardSession&> call_in_session(ShardId shard_id, Handler handler) {
+    CO_ASSIGN_OR_RETURN(const std::shared_ptr<ShardSession> session, find_session(shard_id));
+    auto response = co_await handler(*session);
+    // After a failure of the local store, reads find nothing, so not even an error may be passed on.
+    CO_RETURN_IF_ERROR(session->check_active());
+    co_return response;
+  }
+
+  // A batch has thousands of small messages, whose allocation would be a large part of the leader's time.
+  Task<Result<std::string>> serve_serialized_mutate(CallContext& call, Buffer bytes) {
+    google::protobuf::Arena arena;
+    auto& request = *google::protobuf::Arena::CreateMessage<pb::Mutate::Request>(&arena);
+    if (!request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      co_return make_error(ErrorCode::kInvalidArgument, "malformed {} of {} bytes", request.GetTypeName(),
+                           bytes.size());
+    }
+    co_return co_await call_in_session(ShardId{request.shard_id()}, [&](ShardSession& session) {
+      return serve_mutate(session, lifecycle_, allocator_.get_admission_gate(), call, request);
+    });
   }
 
   Result<std::shared_ptr<ShardSession>> find_session(ShardId shard_id) {

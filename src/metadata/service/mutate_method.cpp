@@ -51,43 +51,49 @@ std::string_view get_audit_action(const pb::Mutation& mutation) {
 
 class MutateCall {
  public:
-  MutateCall(ShardSession& session, DatasetLifecycle& lifecycle, const CallContext& call, pb::Mutate::Request request,
+  MutateCall(ShardSession& session, DatasetLifecycle& lifecycle, const CallContext& call, pb::Mutate::Request& request,
              std::vector<pb::WriteRefusal> refusals)
       : session_(session),
         lifecycle_(lifecycle),
         principal_(*call.principal),
         audit_log_(*call.audit_log),
         deadline_(call.deadline),
-        request_(std::move(request)),
+        request_(request),
         refusals_(std::move(refusals)) {
     const TimePoint now = session.get_clock().get_time();
     name_deadline_ = now + std::min(kNameWaitFactor * session.get_failure_timeout(), (deadline_ - now) / 2);
   }
 
-  Task<Result<pb::Mutate::Response>> run_call() {
-    Result<pb::Mutate::Response> response = co_await apply_mutations();
+  Task<Result<std::string>> run_call() {
+    Result<std::string> response = co_await apply_mutations();
     if (!audit_records_.empty()) co_await audit_log_.append_lines(std::move(audit_records_));
     co_return response;
   }
 
  private:
-  Task<Result<pb::Mutate::Response>> apply_mutations() {
+  template <typename Message>
+  Message& create_message() {
+    return *google::protobuf::Arena::CreateMessage<Message>(request_.GetArena());
+  }
+
+  Task<Result<std::string>> apply_mutations() {
     std::vector<int> pending_indexes = co_await admit_mutations();
     while (!pending_indexes.empty()) {
-      CO_ASSIGN_OR_RETURN(auto outcomes, co_await submit_mutations(pending_indexes));
+      auto& outcomes = create_message<pb::CommandOutcome>();
+      CO_RETURN_IF_ERROR(co_await submit_mutations(pending_indexes, outcomes));
       std::vector<int> blocked_indexes;
-      for (std::size_t position = 0; position < outcomes.size(); ++position) {
+      for (int position = 0; const int index : pending_indexes) {
         CO_ASSIGN_OR_RETURN(const bool is_final,
-                            co_await handle_outcome(pending_indexes[position], outcomes[position]));
+                            co_await handle_outcome(index, *outcomes.mutable_outcomes(position++)));
         if (is_final) {
-          audit_mutation(pending_indexes[position]);
+          audit_mutation(index);
         } else {
-          blocked_indexes.push_back(pending_indexes[position]);
+          blocked_indexes.push_back(index);
         }
       }
       pending_indexes = std::move(blocked_indexes);
     }
-    co_return std::move(response_);
+    co_return response_.SerializeAsString();
   }
 
   void audit_mutation(int index) {
@@ -135,15 +141,16 @@ class MutateCall {
     co_return indexes;
   }
 
-  Task<Result<std::vector<pb::OperationOutcome>>> submit_mutations(const std::vector<int>& indexes) {
-    std::vector<pb::Operation> operations(indexes.size());
+  Task<Status> submit_mutations(const std::vector<int>& indexes, pb::CommandOutcome& outcomes) {
+    std::vector<pb::Operation*> operations;
     const bool waits_for_name = session_.get_clock().get_time() < name_deadline_;
     CommandPriority priority = CommandPriority::kMaintenance;
-    for (std::size_t position = 0; position < indexes.size(); ++position) {
-      const pb::Mutation& mutation = request_.mutations(indexes[position]);
-      pb::Operation::ApplyMutation& operation = *operations[position].mutable_apply_mutation();
-      if (const auto retry = retries_.find(indexes[position]); retry != retries_.end()) operation = retry->second;
-      *operation.mutable_mutation() = mutation;
+    for (const int index : indexes) {
+      pb::Mutation& mutation = *request_.mutable_mutations(index);
+      pb::Operation::ApplyMutation& operation =
+          *operations.emplace_back(&create_message<pb::Operation>())->mutable_apply_mutation();
+      if (const auto retry = retries_.find(index); retry != retries_.end()) operation = retry->second;
+      operation.unsafe_arena_set_allocated_mutation(&mutation);  // Shared with the request, on the same arena.
       operation.set_is_admin(principal_.has_permission(pb::PERMISSION_ADMIN, mutation.dataset_path()));
       operation.set_is_server(principal_.is_server());
       operation.set_waits_for_name(waits_for_name);
@@ -152,7 +159,7 @@ class MutateCall {
       }
       if (is_ingest(mutation)) priority = CommandPriority::kIngest;
     }
-    return session_.submit_operations(std::move(operations), priority, deadline_, get_key_id(principal_));
+    co_return co_await session_.commit_operations(operations, priority, deadline_, get_key_id(principal_), outcomes);
   }
 
   // Returns whether the mutation has its final result. An error ends the call, which the client then repeats.
@@ -199,9 +206,9 @@ class MutateCall {
   AuditLog& audit_log_;
   Deadline deadline_;
   Deadline name_deadline_;
-  pb::Mutate::Request request_;
+  pb::Mutate::Request& request_;
   std::vector<pb::WriteRefusal> refusals_;
-  pb::Mutate::Response response_;
+  pb::Mutate::Response& response_ = create_message<pb::Mutate::Response>();
   std::string audit_records_;
   std::optional<std::string> checked_dataset_path_;
   std::map<int, pb::Operation::ApplyMutation> retries_;  // What a mutation's next attempt carries, by its index.
@@ -209,9 +216,10 @@ class MutateCall {
 
 }  // namespace
 
-Task<Result<pb::Mutate::Response>> serve_mutate(ShardSession& session, DatasetLifecycle& lifecycle,
-                                                AdmissionGate& admission_gate, const CallContext& call,
-                                                pb::Mutate::Request request) {
+Task<Result<std::string>> serve_mutate(ShardSession& session, DatasetLifecycle& lifecycle,
+                                       AdmissionGate& admission_gate, const CallContext& call,
+                                       pb::Mutate::Request& request) {
+  CHECK(request.GetArena() != nullptr);
   if (request.mutations_size() > kMaxMutationsPerRequest) {
     co_return make_error(ErrorCode::kLimitExceeded, "the request has {} mutations; the limit is {}",
                          request.mutations_size(), kMaxMutationsPerRequest);
@@ -222,7 +230,7 @@ Task<Result<pb::Mutate::Response>> serve_mutate(ShardSession& session, DatasetLi
     refusals =
         co_await admission_gate.list_refusals(kRefusalNoticeFactor * session.get_failure_timeout(), call.deadline);
   }
-  MutateCall mutate_call(session, lifecycle, call, std::move(request), std::move(refusals));
+  MutateCall mutate_call(session, lifecycle, call, request, std::move(refusals));
   co_return co_await mutate_call.run_call();
 }
 

@@ -58,6 +58,9 @@ Status check_extent(const pb::SiteSettings& settings, ShardId shard_id, const pb
 }
 
 Status normalize_extents(const pb::SiteSettings& settings, ShardId shard_id, pb::WriteFile& write) {
+  if (write.extents_size() == 1 && write.extents(0).file_offset() < write.size()) {
+    return check_extent(settings, shard_id, write.extents(0), write.size());
+  }
   std::map<std::uint64_t, pb::Extent> extents;
   for (pb::Extent& extent : *write.mutable_extents()) {
     if (extent.file_offset() < write.size()) extents[extent.file_offset()].Swap(&extent);

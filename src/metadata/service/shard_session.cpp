@@ -94,26 +94,36 @@ Task<Result<std::vector<pb::OperationOutcome>>> ShardSession::submit_operations(
                                                                                 CommandPriority priority,
                                                                                 Deadline deadline,
                                                                                 std::uint64_t key_id) {
+  std::vector<pb::Operation*> pointers;
+  pointers.reserve(operations.size());
+  for (pb::Operation& operation : operations) pointers.push_back(&operation);
+  pb::CommandOutcome outcomes;
+  CO_RETURN_IF_ERROR(co_await commit_operations(pointers, priority, deadline, key_id, outcomes));
+  co_return std::vector<pb::OperationOutcome>(std::move_iterator(outcomes.mutable_outcomes()->begin()),
+                                              std::move_iterator(outcomes.mutable_outcomes()->end()));
+}
+
+Task<Status> ShardSession::commit_operations(std::span<pb::Operation* const> operations, CommandPriority priority,
+                                             Deadline deadline, std::uint64_t key_id, pb::CommandOutcome& outcomes) {
   std::vector<Task<Result<std::string>>> submissions;
   for (std::size_t index = 0; index < operations.size();) {
     pb::MetadataCommand command = make_command(key_id);
     for (std::size_t size_bytes = 0; index < operations.size(); ++index) {
-      size_bytes += operations[index].ByteSizeLong();
+      size_bytes += operations[index]->ByteSizeLong();
       const bool is_full =
           size_bytes > kMaxOperationBytesPerCommand || command.operations_size() == kMaxOperationsPerCommand;
       if (is_full && !command.operations().empty()) break;
-      *command.add_operations() = std::move(operations[index]);
+      command.mutable_operations()->UnsafeArenaAddAllocated(operations[index]);
     }
     submissions.push_back(leader_->submit_command(command.SerializeAsString(), priority, deadline));
+    // The command only borrows its operations.
+    command.mutable_operations()->UnsafeArenaExtractSubrange(0, command.operations_size(), nullptr);
   }
-  std::vector<pb::OperationOutcome> outcomes;
-  outcomes.reserve(operations.size());
   for (const Result<std::string>& reply : co_await wait_for_all(std::move(submissions))) {
     CO_RETURN_IF_ERROR(reply);
-    auto command_outcome = parse_record<pb::CommandOutcome>(*reply);
-    std::ranges::move(*command_outcome.mutable_outcomes(), std::back_inserter(outcomes));
+    CHECK(outcomes.MergeFromString(*reply));
   }
-  co_return outcomes;
+  co_return Status{};
 }
 
 Task<Result<pb::OperationOutcome>> ShardSession::submit_operation(pb::Operation operation, CommandPriority priority,

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -68,7 +69,10 @@ class ShardSession {
   Task<Result<std::vector<pb::OperationOutcome>>> submit_operations(std::vector<pb::Operation> operations,
                                                                     CommandPriority priority, Deadline deadline,
                                                                     std::uint64_t key_id = 0);
-  // As above, and returns a failure of the operation as the error.
+  // As above, without copying the operations. It appends the outcomes to `outcomes`, which may be on an arena.
+  Task<Status> commit_operations(std::span<pb::Operation* const> operations, CommandPriority priority,
+                                 Deadline deadline, std::uint64_t key_id, pb::CommandOutcome& outcomes);
+  // As submit_operations(), and returns a failure of the operation as the error.
   Task<Result<pb::OperationOutcome>> submit_operation(pb::Operation operation, CommandPriority priority,
                                                       Deadline deadline, std::uint64_t key_id = 0);
 
