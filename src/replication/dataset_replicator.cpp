@@ -14,7 +14,10 @@ constexpr std::size_t kMaxPendingEvents = 2048;
 // For a dataset whose files are copied by many servers.
 constexpr std::size_t kMaxBusyPendingEvents = 8192;
 constexpr std::uint32_t kEventsPerFetch = 512;
-constexpr int kEventsPerPublication = 512;
+// One fetch and one publication are in flight, so these sizes and the round trips bound the rate of a busy dataset.
+constexpr std::uint32_t kEventsPerBusyFetch = 2048;
+constexpr int kEventsPerPublication = 2048;
+constexpr std::size_t kPublicationBytes = kMiB;
 constexpr Duration kIdleTimeout = 5s;
 constexpr Duration kRequestTimeout = 30s;
 
@@ -85,6 +88,7 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
   do {
     co_await scheduler.wait_for_demand();
     while (pending_events_.size() + kEventsPerFetch > get_max_pending_count()) co_await changed_.wait();
+    request.set_limit(std::min<std::size_t>(request.limit(), get_max_pending_count() - pending_events_.size()));
     request.set_from_sequence(get_fetched_sequence() + 1);
     request.set_wait_ns(policy.may_idle() ? kIdleTimeout.count() : 0);
     CO_ASSIGN_OR_RETURN(pb::ReadEvents::Response response,
@@ -119,7 +123,7 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
         changed_.notify_all();
       }
     }
-    request.set_limit(kEventsPerFetch);
+    request.set_limit(copier_.is_busy() ? kEventsPerBusyFetch : kEventsPerFetch);
   } while (!dependency_ && !(last_failure_ && has_started_copy) && !policy.should_yield(get_fetched_sequence()));
   has_fetched_all_ = true;
   co_return Status{};
@@ -152,14 +156,16 @@ Task<Status> DatasetReplicator::publish_events() {
     while (pending_events_.empty() || !pending_events_.front().is_ready) co_await changed_.wait();
     pb::Mutate::Request request;
     request.set_shard_id(to_integer(shard_id_));
-    for (PendingEvent& pending : pending_events_) {
-      if (!pending.is_ready || request.mutations_size() == kEventsPerPublication) break;
+    for (std::size_t size_bytes = 0; PendingEvent & pending : pending_events_) {
+      if (!pending.is_ready || request.mutations_size() == kEventsPerPublication || size_bytes > kPublicationBytes)
+        break;
       pb::Mutation& mutation = *request.add_mutations();
       mutation.set_client_id(client_id);
       mutation.set_request_serial(++request_serial);
       mutation.set_dataset_path(dataset_path_);
       *mutation.mutable_apply_event() = std::move(pending.copy.publication);
       *mutation.mutable_apply_event()->mutable_event() = pending.event;
+      size_bytes += mutation.ByteSizeLong();
     }
     CO_ASSIGN_OR_RETURN(const pb::Mutate::Response response,
                         co_await resources_.local_client.get_router().call_leader<pb::Mutate>(
