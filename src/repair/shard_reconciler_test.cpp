@@ -8,6 +8,35 @@
 namespace paldera {
 namespace {
 
+class ShardReconcilerTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(is_ok(harness_.start_server())); }
+
+  // Returns whether the first reconciliation ends. The reconciler keeps running.
+  bool reconcile_shard(std::shared_ptr<ShardRouter> router, ShardId shard_id) {
+    router_ = std::move(router);
+    const ReconcilerContext context{harness_.server->get_runtime(),
+                                    harness_.server->get_server_id(),
+                                    harness_.server->get_incarnation(),
+                                    harness_.server->get_view(),
+                                    *harness_.store,
+                                    *router_,
+                                    [](SegmentId) { return false; },
+                                    quarantine_};
+    reconciler_.emplace(context_.emplace(context), shard_id, comparison_permits_);
+    tasks_.spawn_task(reconciler_->run_loop());
+    return harness_.world.run_until([&] { return reconciler_->is_reconciled(); }, 5s);
+  }
+
+  ChunkStoreHarness harness_;
+  Quarantine quarantine_;
+  Semaphore comparison_permits_{1};
+  std::shared_ptr<ShardRouter> router_;
+  std::optional<ReconcilerContext> context_;
+  std::optional<ShardReconciler> reconciler_;
+  TaskGroup tasks_;
+};
+
 // An empty shard whose stored report serial is ahead of the wall clock. After the first refused report, it applies a
 // delayed report of the server's previous process.
 class ShardWithDelayedReport final : public ShardRouter {
@@ -31,26 +60,10 @@ class ShardWithDelayedReport final : public ShardRouter {
   bool has_delayed_report_ = true;
 };
 
-TEST(ShardReconciler, DoesNotReuseReportSerialOfPreviousProcess) {
-  ChunkStoreHarness harness;
-  ASSERT_TRUE(harness.start_server().is_ok());
-  ShardWithDelayedReport shard;
-  Quarantine quarantine;
-  const ReconcilerContext context{harness.server->get_runtime(),
-                                  harness.server->get_server_id(),
-                                  harness.server->get_incarnation(),
-                                  harness.server->get_view(),
-                                  *harness.store,
-                                  shard,
-                                  [](SegmentId) { return false; },
-                                  quarantine};
-  Semaphore comparison_permits{1};
-  ShardReconciler reconciler(context, ShardId{0}, comparison_permits);
-  TaskGroup tasks;
-  tasks.spawn_task(reconciler.run_loop());
-
-  ASSERT_TRUE(harness.world.run_until([&] { return reconciler.is_reconciled(); }, 5s));
-  EXPECT_EQ(shard.applied_count, 1);
+TEST_F(ShardReconcilerTest, DoesNotReuseReportSerialOfPreviousProcess) {
+  const auto shard = std::make_shared<ShardWithDelayedReport>();
+  ASSERT_TRUE(reconcile_shard(shard, ShardId{0}));
+  EXPECT_EQ(shard->applied_count, 1);
 }
 
 // A shard without segments, which answers every lookup with `response`.
@@ -64,37 +77,21 @@ class UpgradedShard final : public ShardRouter {
   pb::GetSegments::Response response;
 };
 
-TEST(ShardReconciler, WaitsForTheRemovalRecordsOfFormat1InsteadOfQuarantining) {
-  ChunkStoreHarness harness;
-  ASSERT_TRUE(harness.start_server().is_ok());
+TEST_F(ShardReconcilerTest, WaitsForTheRemovalRecordsOfFormat1InsteadOfQuarantining) {
   const ChunkId removed_id = make_data_chunk_id(1);
-  for (const std::uint64_t serial : {1, 2, 5}) ASSERT_TRUE(is_ok(harness.create_chunk(make_data_chunk_id(serial))));
-  UpgradedShard shard;
-  shard.response.set_next_serial(5);
-  Quarantine quarantine;
-  const ReconcilerContext context{harness.server->get_runtime(),
-                                  harness.server->get_server_id(),
-                                  harness.server->get_incarnation(),
-                                  harness.server->get_view(),
-                                  *harness.store,
-                                  shard,
-                                  [](SegmentId) { return false; },
-                                  quarantine};
-  Semaphore comparison_permits{1};
-  ShardReconciler reconciler(context, ShardId{1}, comparison_permits);
-  TaskGroup tasks;
-  tasks.spawn_task(reconciler.run_loop());
+  for (const std::uint64_t serial : {1, 2, 5}) ASSERT_TRUE(is_ok(harness_.create_chunk(make_data_chunk_id(serial))));
+  const auto shard = std::make_shared<UpgradedShard>();
+  shard->response.set_next_serial(5);
+  ASSERT_TRUE(reconcile_shard(shard, ShardId{1}));
+  EXPECT_THAT(quarantine_.get_chunk_lengths(), testing::ElementsAre(testing::Key(make_data_chunk_id(5))));
+  EXPECT_TRUE(harness_.store->find_chunk(removed_id));
 
-  ASSERT_TRUE(harness.world.run_until([&] { return reconciler.is_reconciled(); }, 5s));
-  EXPECT_THAT(quarantine.get_chunk_lengths(), testing::ElementsAre(testing::Key(make_data_chunk_id(5))));
-  EXPECT_TRUE(harness.store->find_chunk(removed_id));
-
-  shard.response.add_removed_segment_ids(to_integer(removed_id.segment_id));
-  shard.response.set_has_all_removals(true);
+  shard->response.add_removed_segment_ids(to_integer(removed_id.segment_id));
+  shard->response.set_has_all_removals(true);
   // The next full comparison is at least 30 s away.
-  harness.world.run_for(10s);
-  EXPECT_FALSE(harness.store->find_chunk(removed_id));
-  EXPECT_THAT(quarantine.get_chunk_lengths(),
+  harness_.world.run_for(10s);
+  EXPECT_FALSE(harness_.store->find_chunk(removed_id));
+  EXPECT_THAT(quarantine_.get_chunk_lengths(),
               testing::ElementsAre(testing::Key(make_data_chunk_id(2)), testing::Key(make_data_chunk_id(5))));
 }
 

@@ -72,6 +72,20 @@ TEST_F(BacklogTest, DatasetThatIsReadOrNamedGoesFirst) {
   EXPECT_GT(gains[2], 3 * (gains[0] + gains[1]));
 }
 
+// Only North's leader of the shard can still reach the primary site.
+void disconnect_workers_from_primary(SimulatedWorld& world, SimulatedCluster& cluster, ShardId shard_id) {
+  SimulatedSite& north = cluster.get_north();
+  SimulatedSite& primary = cluster.get_primary();
+  const ServerId leader_id{north.get_shard_record(shard_id).leader_id()};
+  for (std::size_t index = 0; index < north.get_server_count(); ++index) {
+    if (north.get_server(index).get_id() == leader_id) continue;
+    for (std::size_t peer_index = 0; peer_index < primary.get_server_count(); ++peer_index) {
+      world.get_network().set_blocked(north.get_server(index).get_host().get_name(),
+                                      primary.get_server(peer_index).get_host().get_name(), true);
+    }
+  }
+}
+
 class DelegationTest : public ReplicationFixture {
  protected:
   static constexpr int kFileCount = 3000;
@@ -116,16 +130,7 @@ TEST_F(DelegationTest, SeveralServersCopyOneBusyDataset) {
 }
 
 TEST_F(DelegationTest, LeaderCopiesTheFilesOfServersThatCannotReachThePrimary) {
-  SimulatedSite& north = cluster_.get_north();
-  SimulatedSite& primary = cluster_.get_primary();
-  const ServerId leader_id{north.get_shard_record(get_dataset_shard(north_->get_settings(), "/a/p/d")).leader_id()};
-  for (std::size_t index = 0; index < north.get_server_count(); ++index) {
-    if (north.get_server(index).get_id() == leader_id) continue;
-    for (std::size_t peer_index = 0; peer_index < primary.get_server_count(); ++peer_index) {
-      world_.get_network().set_blocked(north.get_server(index).get_host().get_name(),
-                                       primary.get_server(peer_index).get_host().get_name(), true);
-    }
-  }
+  disconnect_workers_from_primary(world_, cluster_, get_dataset_shard(north_->get_settings(), "/a/p/d"));
   cluster_.set_wan_cut(false);
   wait_until_remote_safe("/a/p/d");
   verify_and_count_segments();
@@ -171,15 +176,7 @@ TEST_F(LargeFileTest, IsCopiedFasterThanOneServerCould) {
 
 TEST_F(LargeFileTest, LeaderCopiesThePartsOfServersThatFail) {
   wait_for_north_segments(30);
-  SimulatedSite& north = cluster_.get_north();
-  const ServerId leader_id{north.get_shard_record(get_dataset_shard(north_->get_settings(), "/a/p/d")).leader_id()};
-  for (std::size_t index = 0; index < north.get_server_count(); ++index) {
-    if (north.get_server(index).get_id() == leader_id) continue;
-    for (std::size_t peer_index = 0; peer_index < north.get_server_count(); ++peer_index) {
-      world_.get_network().set_blocked(north.get_server(index).get_host().get_name(),
-                                       cluster_.get_primary().get_server(peer_index).get_host().get_name(), true);
-    }
-  }
+  disconnect_workers_from_primary(world_, cluster_, get_dataset_shard(north_->get_settings(), "/a/p/d"));
   wait_until_remote_safe(kPath);
   EXPECT_TRUE(is_ok(check_file(*north_, kPath)));
 }
