@@ -66,7 +66,7 @@ class RocksDbStoreTest : public testing::Test {
 
   TemporaryDirectory directory_;
   std::filesystem::path store_path_ = directory_.get_path() / "store";
-  std::unique_ptr<EventLoop> loop_ = EventLoop::create();
+  std::unique_ptr<EventLoop> loop_ = EventLoop::create(1);
   std::unique_ptr<KeyValueStore> store_ = require_value(open_store());
 };
 
@@ -106,9 +106,14 @@ TEST_F(RocksDbStoreTest, LargeBatchIsVisibleAtOnceAndPrecedesLaterChanges) {
   loop_->run_task(check_large_batches(*store_));
 }
 
+// The flush reaches the worker thread before the batch does.
+Task<Status> apply_and_flush(KeyValueStore& store, KeyValueChanges changes) {
+  store.apply_changes(std::move(changes));
+  co_return co_await store.flush_changes();
+}
+
 TEST_F(RocksDbStoreTest, FlushAndClosingIncludeALargeBatch) {
-  store_->apply_changes(make_large_batch("flushed"));
-  ASSERT_TRUE(is_ok(loop_->run_task(store_->flush_changes())));
+  ASSERT_TRUE(is_ok(loop_->run_task(apply_and_flush(*store_, make_large_batch("flushed")))));
   const std::filesystem::path copy_path = directory_.get_path() / "copy";
   std::filesystem::copy(store_path_, copy_path);
   EXPECT_EQ(require_value(open_rocksdb_store(*loop_, copy_path, 16 * kMiB))->get_value("k4999"), "flushed");

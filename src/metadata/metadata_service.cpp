@@ -87,14 +87,13 @@ class MetadataServiceImpl final : public MetadataService {
 
   template <typename Method, typename Handler>
   void register_method(Access access, Handler handler) {
-    dependencies_.rpc_server.register_method<Method>(
-        access, [this, handler](CallContext& call, typename Method::Request request) {
-          const ShardId shard_id{request.shard_id()};
-          return call_in_session(shard_id,
-                                 [&handler, &call, owned = std::move(request)](ShardSession& session) mutable {
-                                   return handler(session, call, std::move(owned));
-                                 });
-        });
+    dependencies_.rpc_server.register_method<Method>(access, [this, handler](CallContext& call,
+                                                                             typename Method::Request request) {
+      const ShardId shard_id{request.shard_id()};
+      return call_in_session(shard_id, [&handler, &call, owned = std::move(request)](ShardSession& session) mutable {
+        return handler(session, call, std::move(owned));
+      });
+    });
   }
 
   template <typename Handler>
