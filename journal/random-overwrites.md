@@ -36,7 +36,14 @@ file and parity.
 | Tiles | 300 MiB | 510 MB | None waited | 5.9 s |
 | Tiles, and a write after a seek counts as 256 KiB in the mount's queue | 300 MiB | 500 MB | 0.6 s | 0.2 s |
 | The same | 1,000 MiB | 1,190 MB | 1.1 s | 0.1 s |
+| 128 tiles of 20 KiB instead of 32 | 300 MiB | 405 MB | 0.3 s | |
+| The same, and the rows that the first overwrites loaded are stored at the first tile write | 300 MiB | 377 MB | 0.3 s | |
 
-That is an eighth of the space at 300 MiB, not the tenth that was the aim, and the share grows with the file, because the
-first overwrite of a row still stores all of it. Only overlay extents would remove that. The rate is no better than
-before, about 100 overwrites a second at this load: each waits for a layout page and a read.
+The last two rows are from `tools/measure_mount.py overwrites`, which takes the bytes from the servers' status. The four
+loaded rows had cost about 16 MB each, because every save split a large fragment and stored it again. A code of more than
+64 chunks keeps 32 tiles, so that a row's extents fit in one mutation. The price is 128 extents for each touched row: the
+fully tiled file is read at 0.3 GB/s.
+
+377 MB are less than a tenth of the space at 300 MiB. 315 MB of them are the first overwrite of each row, which stores all
+of it, so the share grows with the file. Only overlay extents would remove that. The rate is 100 to 200 overwrites a second
+at this load: each waits for a layout page and a read.

@@ -57,6 +57,8 @@ class BufferedFileWriter final : public FileWriter {
   // Makes the row dirty. Its first `kept_size` bytes are loaded if it was not.
   Task<Result<DirtyRow*>> load_row(std::uint64_t row_index, std::size_t kept_size);
   Task<Status> write_row(std::uint64_t row_index, std::size_t offset, Buffer data);
+  // The dirty rows of which little has been overwritten.
+  std::vector<std::uint64_t> list_sparse_rows() const;
   bool should_write_tiles(std::uint64_t row_index, std::size_t size) const;
   // Reads the tiles that the write changes, or the whole row if it has none yet, and stores them in the background.
   Task<Status> write_tiles(std::uint64_t row_index, std::size_t offset, Buffer data);

@@ -8,25 +8,34 @@ constexpr std::ptrdiff_t kMaxSparseRowCount = 4;
 
 }  // namespace
 
+std::vector<std::uint64_t> BufferedFileWriter::list_sparse_rows() const {
+  std::vector<std::uint64_t> row_indexes;
+  for (const auto& [row_index, row] : dirty_rows_) {
+    if (row.is_overwritten && row.written_bytes <= context_.row_bytes / 4) row_indexes.push_back(row_index);
+  }
+  return row_indexes;
+}
+
 bool BufferedFileWriter::should_write_tiles(std::uint64_t row_index, std::size_t size) const {
   if (size_ <= context_.max_dirty_bytes || size > context_.row_bytes / 4 || dirty_rows_.contains(row_index) ||
       get_row_length(row_index) != context_.row_bytes ||
       committer_.find_row(row_index * context_.row_bytes) != nullptr || tile_history_.is_row_busy(row_index)) {
     return false;
   }
-  if (summaries_.at(row_index).is_tiled) return true;
-  const auto is_sparse = [&](const DirtyRowMap::value_type& row) {
-    return row.second.is_overwritten && row.second.written_bytes <= context_.row_bytes / 4;
-  };
+  if (!tile_history_.is_empty()) return true;
   // A small budget evicts sparse rows before there are that many.
   const auto capacity = static_cast<std::ptrdiff_t>(context_.max_dirty_bytes / context_.row_bytes);
-  return std::ranges::count_if(dirty_rows_, is_sparse) >= std::min(kMaxSparseRowCount, capacity - 1);
+  return std::ssize(list_sparse_rows()) >= std::min(kMaxSparseRowCount, capacity - 1);
 }
 
 Task<Status> BufferedFileWriter::write_tiles(std::uint64_t row_index, std::size_t offset, Buffer data) {
+  // The first scattered overwrites loaded these rows, whose further changes would be saved in large fragments.
+  if (tile_history_.is_empty()) {
+    for (const std::uint64_t sparse_index : list_sparse_rows()) co_await flush_row(sparse_index);
+  }
   tile_history_.record_write(row_index);
   const std::size_t row_bytes = context_.row_bytes;
-  const std::size_t tile_bytes = get_tile_bytes(row_bytes);
+  const std::size_t tile_bytes = get_tile_bytes(row_bytes, context_.site.get_code().get_total_count());
   const bool is_tiled = summaries_.at(row_index).is_tiled;
   const std::size_t begin = is_tiled ? round_down(offset, tile_bytes) : 0;
   const std::size_t end = is_tiled ? std::min(round_up(offset + data.size(), tile_bytes), row_bytes) : row_bytes;

@@ -154,7 +154,8 @@ void RowCommitter::start_commits() {
 RowList RowCommitter::list_stored_rows() const {
   RowList rows;
   for (const auto& [row_offset, fragments] : fragments_) {
-    if (request_ || rows.size() + fragments.size() > kMaxCommitRowCount) break;
+    // The fragments of one row are not divided, and are fewer in a wide code (row_tiles.h).
+    if (request_ || (!rows.empty() && rows.size() + fragments.size() > kMaxCommitRowCount)) break;
     if (std::ranges::all_of(fragments, &PendingRow::is_stored)) std::ranges::copy(fragments, std::back_inserter(rows));
   }
   for (const auto& [file_offset, row] : rows_) {

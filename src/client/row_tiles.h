@@ -10,9 +10,11 @@
 // once more as tiles, each an extent, and a later overwrite replaces only its tiles. See journal/random-overwrites.md.
 namespace paldera {
 
-inline constexpr std::size_t kTilesPerRow = 32;
-
-constexpr std::size_t get_tile_bytes(std::size_t row_bytes) { return divide_rounding_up(row_bytes, kTilesPerRow); }
+// The tiles of a row enter the draft in one mutation, and each has a checksum for each of its `cell_count` cells.
+constexpr std::size_t get_tile_bytes(std::size_t row_bytes, std::size_t cell_count) {
+  constexpr std::size_t kMinTileBytes = 16 * kKiB;
+  return std::max(kMinTileBytes, divide_rounding_up(row_bytes, cell_count <= 64 ? 128 : 32));
+}
 
 // Remembers the rows of the latest tile writes of one file.
 class TileWriteHistory {
@@ -21,6 +23,7 @@ class TileWriteHistory {
     row_indexes_.set_capacity(kWriteCount);
     row_indexes_.push_back(row_index);
   }
+  bool is_empty() const { return row_indexes_.empty(); }
   // Further writes to such a row are cheaper in memory.
   bool is_row_busy(std::uint64_t row_index) const {
     return std::ranges::count(row_indexes_, row_index) >= kBusyWriteCount;

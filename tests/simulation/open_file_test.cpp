@@ -110,8 +110,8 @@ TEST_F(ScatteredOverwrites, StoreEachRowOnceMoreAndThenOnlyTiles) {
   EXPECT_LT(overwrite_blocks(kWriteCount), 90ms);
   EXPECT_EQ(require_value(run_task(writer_->close_file())).checksum(), compute_checksum(as_byte_span(expected_)));
   EXPECT_TRUE(has_contents("/b/p/d/f", Buffer::copy_from(expected_)));
-  // A tenth of a row for each write, with as much parity as data.
-  EXPECT_LT(to_servers.transferred_bytes, 2 * kWriteCount * kRowBytes / 10);
+  // A twelfth of a row for each write, with as much parity as data.
+  EXPECT_LT(to_servers.transferred_bytes, 2 * kWriteCount * kRowBytes / 12);
 }
 
 TEST_F(ScatteredOverwrites, ACloseIncludesTheTilesInFlight) {
