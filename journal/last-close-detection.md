@@ -74,3 +74,6 @@ The price is that read-only descriptors now send FLUSH too, which a receiver thr
 | 8,000 of `/dev/null` | 49, 49 ms | 45, 46 ms |
 
 Sockets and files of other file systems can be replaced unnoticed, and are still searched at every close. So are the descriptors of any other process that may hold the file.
+
+A call in the kernel's last `fput` that waits for the mount would need no search. The candidates are a remote `flock`, the RELEASE of `fuseblk`, and the write-back of an inode
+with the write-back cache. None can return an error from `close`, so a failed publication would be acknowledged. Without the reference count from BPF, every exact method is linear.

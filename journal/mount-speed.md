@@ -48,9 +48,56 @@ The rate stays at 1.0 to 1.75 GB/s. The reading thread is the limit: it used 0.9
 
 | Not built | Why |
 |---|---|
-| Bypass the page cache for large files | Every small read would be a request, and a second pass would fetch the file again |
 | Fill the cache from several threads with `FUSE_NOTIFY_STORE` | It would move the allocation off the reader. But it waits for pages that a pending READ has locked, so a mount that is killed then could never exit |
 
 ## Files of 2 MiB
 
 `tools/benchmark.py one-mount mount` measures them. Two pairs of runs of 2 GB on fresh mounts, at a load average near 55, gave 1.39 and 1.97 GB/s before and 1.52 and 1.57 after through one mount, and 0.81 and 1.30 before and 0.76 and 0.71 after through four. Runs this short include the opening of connections and segments. After a warm-up, at a load average above 100, four mounts gave 0.40 and 0.27 GB/s before and 0.44 and 0.36 after, with 3.0 to 3.2 s of their own CPU time for each GB in both versions. So these changes neither gain nor cost anything measurable here.
+
+## The ceiling of FUSE
+
+A null file system on libfuse 3.14 and Linux 7.3, with calls of 1 MiB and 48 rotating buffers; one run of 1 GB each, at a load average of 22.
+
+| Null file system | Write, GB/s | Read, GB/s | A write of 1 byte, µs |
+|---|---|---|---|
+| Through the page cache, five threads | 0.72 | 1.36 | 120 |
+| Direct, five threads | 1.30 | 1.33 | 119 |
+| Direct, five threads, huge pages (two runs) | 1.73, 1.45 | 1.86, 2.26 | 121, 91 |
+| Direct, one thread that polls | 1.29 | 2.34 | 31 |
+| Direct, one thread that polls, huge pages | 1.96 | 3.21 | 29 |
+| The same with one buffer, which stays in the cache | 2.17 | 4.27 | 28 |
+
+One run with a single buffer wrote 2.95 GB/s. So 3 and 4 GB/s are above what this machine gave a file system that does nothing but must
+keep the bytes. A call's requests are in series, and the kernel pins and copies each 4 KiB by itself. The probe of replies by `splice`
+did not work and has no figure. The host-wide `max_pages_limit` and `enable_uring` were left alone; libfuse 3.14 supports neither.
+
+## Closing the gap to it
+
+One file of 0.8 to 1.1 GB, two runs each, at load averages of 35 to 60. Runs in which the servers touched new memory wrote 0.1 GB/s with any options, and are left out.
+
+| Mount | Write, GB/s | CPU, s/GB | Read, GB/s | CPU, s/GB |
+|---|---|---|---|---|
+| Before | 1.25, 1.29 | 1.58, 1.39 | 1.22, 0.33 | 1.28, 1.35 |
+| A receiver polls, reads are direct, no I/O loops | 1.02, 1.48 | 1.64, 1.23 | 1.27, 1.53 | 1.25, 1.06 |
+| The same with buffers in huge pages | 1.52, 1.49 | 1.09, 1.19 | 2.29, 1.90 | 0.85, 0.96 |
+| The same with three I/O loops for each worker | 2.05, 1.49 | 1.30, 1.53 | 2.27, 1.34 | 1.15, 1.56 |
+
+- **The CPU regression** came from the library's rule, which starts eight I/O loops at 1 GB/s. They used 1.0 to 1.2 s/GB, largely to wake each other,
+  for work that costs the worker about 0.55. A worker now starts three, and only when one file keeps it 90% busy.
+- **Huge pages** were taken up again, because the null file system shows their gain more clearly than the mount did. `readv` puts a request's header apart, so that the data fills half of a huge page.
+- **Direct reads** avoid the allocation of cache pages, and a receiver answers them from a fetched block without a worker. A second pass must fetch the file again, and each small read is
+  a request of 30 to 120 µs. So only files of 256 MiB or more are read directly, and only until their reads add up to their size, where a read counts as at least 128 KiB.
+  Later opens use the page cache, so the extra cost is at most one pass.
+
+## What remains of a small file
+
+Medians of 200 files in ms, in the quietest run, without polling: the lookup 0.76, the create 0.27, the write 0.12, three attribute changes 0.35, and the close 2.3.
+The lookup, the append to 14 servers and the commit are three round trips in series, the last two with a sync, and 80% of the time. Polling shortens only the requests
+between them; its gain on the whole file was within the noise.
+
+| Not built | Why |
+|---|---|
+| Skip the lookup in a directory that this mount has made | `O_EXCL` would succeed for a file that another host has closed |
+| Start the append at `utimensat` | It overlaps at most 0.3 ms |
+| Send the append and the commit together | The commit makes the file visible, so it needs acknowledged cells |
+| Put a small file's bytes into its commit | It saves one round trip of three, and needs a second kind of storage in repair, replication and reads |

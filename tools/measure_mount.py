@@ -22,9 +22,12 @@ from typing import Callable, Iterator
 import h5py  # type: ignore[import]
 
 from benchmark import Figures, measure_seconds, open_site, print_figures
+from local_cluster import LocalCluster
 from local_mount import Mount, open_mount
 
 BLOCK_COUNT = 7
+# The servers have reported their byte counts after this time.
+STATUS_DELAY_S = 1.5
 
 
 def generate_blocks(block_bytes: int, file_bytes: int) -> list[bytes]:
@@ -44,7 +47,7 @@ def measure_transfer(mount: Mount, name: str, blocks: list[bytes], transfer: Cal
     return {f"{name}_gb_per_s": rate, f"{name}_cpu_s_per_gb": (get_cpu_seconds(mount) - cpu_seconds) / gigabytes}
 
 
-def measure_stream(mount: Mount, scale: float) -> Figures:
+def measure_stream(_cluster: LocalCluster, mount: Mount, scale: float) -> Figures:
     """One file in calls of 1 MiB, from open to close. The first open for reading drops its cached pages."""
     path = mount.create_dataset() / "stream"
     blocks = generate_blocks(1 << 20, int(2e9 * scale))
@@ -63,7 +66,7 @@ def measure_stream(mount: Mount, scale: float) -> Figures:
     return measure_transfer(mount, "write", blocks, write_file) | measure_transfer(mount, "read", blocks, read_file)
 
 
-def measure_hdf5(mount: Mount, scale: float) -> Figures:
+def measure_hdf5(_cluster: LocalCluster, mount: Mount, scale: float) -> Figures:
     """Direct chunk writes of detector frames into one growing dataset."""
     path = mount.create_dataset() / "scan.h5"
     shape = (2162, 2068)
@@ -83,7 +86,7 @@ def measure_hdf5(mount: Mount, scale: float) -> Figures:
     return figures
 
 
-def measure_tar(mount: Mount, scale: float) -> Figures:
+def measure_tar(_cluster: LocalCluster, mount: Mount, scale: float) -> Figures:
     """Extracts 5,000 files of up to 8 KiB in 50 directories, and reads them one at a time."""
     dataset = mount.create_dataset()
     contents = {f"d{index // 100}/f{index}": os.urandom(random.randint(1, 8192)) for index in range(int(5000 * scale))}
@@ -100,6 +103,33 @@ def measure_tar(mount: Mount, scale: float) -> Figures:
             raise RuntimeError(f"a file in {dataset} differs")
 
     return {"extract_s": extract_s, "read_s": measure_seconds(read_files)}
+
+
+def measure_overwrites(cluster: LocalCluster, mount: Mount, scale: float) -> Figures:
+    """7 MB of random overwrites in an open file of 300 MiB. The stored bytes exclude the file and all parity."""
+    path = mount.create_dataset() / "overwritten"
+    content = bytearray(os.urandom(int(300 * scale) << 20))
+
+    def get_stored_bytes() -> int:
+        time.sleep(STATUS_DELAY_S)
+        status = cluster.get_status()
+        return int(status["undrained_bytes"] + status["drained_bytes"])
+
+    initial_bytes, latencies = get_stored_bytes(), []
+    with path.open("wb", buffering=0) as file:
+        file.write(content)
+        os.fsync(file.fileno())
+        written_bytes = get_stored_bytes()
+        for _ in range(int(1750 * scale)):
+            offset, block = random.randrange(len(content) - 4096), os.urandom(4096)
+            content[offset : offset + len(block)] = block
+            latencies.append(measure_seconds(lambda: os.pwrite(file.fileno(), block, offset)))
+    stored_mb = (get_stored_bytes() - written_bytes) / (written_bytes - initial_bytes) * len(content) / 1e6
+    start_time = time.monotonic()
+    if path.read_bytes() != content:
+        raise RuntimeError(f"{path} differs")
+    read_s = time.monotonic() - start_time
+    return {"stored_mb": stored_mb, "write_s": sum(latencies), "longest_write_s": max(latencies), "read_s": read_s}
 
 
 @contextlib.contextmanager
@@ -122,7 +152,7 @@ def measure_close_ms(dataset: Path) -> float:
     return statistics.median(latencies) * 1000
 
 
-def measure_close(mount: Mount, scale: float) -> Figures:
+def measure_close(_cluster: LocalCluster, mount: Mount, scale: float) -> Figures:
     """The median close, by a process that has 8,000 other descriptors on the mount or elsewhere."""
     count = int(8000 * scale)
     resource.setrlimit(resource.RLIMIT_NOFILE, (count + 1000, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
@@ -134,7 +164,13 @@ def measure_close(mount: Mount, scale: float) -> Figures:
     return figures
 
 
-WORKLOADS = {"stream": measure_stream, "hdf5": measure_hdf5, "tar": measure_tar, "close": measure_close}
+WORKLOADS = {
+    "stream": measure_stream,
+    "hdf5": measure_hdf5,
+    "tar": measure_tar,
+    "close": measure_close,
+    "overwrites": measure_overwrites,
+}
 
 
 def main() -> None:
@@ -149,7 +185,7 @@ def main() -> None:
     tempfile.tempdir = arguments.memory_directory
     for name in arguments.workloads or WORKLOADS:
         with open_site(int(12e9 * arguments.scale)) as cluster, open_mount(cluster) as mount:
-            print_figures(name, [WORKLOADS[name](mount, arguments.scale) for _ in range(arguments.runs)])
+            print_figures(name, [WORKLOADS[name](cluster, mount, arguments.scale) for _ in range(arguments.runs)])
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/row_size.h"
+#include "io/monotonic_time.h"
 
 namespace paldera::mount {
 namespace {
@@ -50,7 +51,7 @@ BlockCache::BlockMap::iterator BlockCache::erase_block(BlockMap::iterator block)
 
 bool BlockCache::reserve_memory(std::uint64_t size) {
   size = std::max(size, kMinChargedBytes);
-  const TimePoint expiry_time = client_.get_runtime().clock.get_time() - kBlockLifetime;
+  const TimePoint expiry_time = get_monotonic_time() - kBlockLifetime;
   for (auto block = blocks_.begin(); block != blocks_.end() && used_bytes_ + size > capacity_bytes_;) {
     block = block->second->data && block->second->use_time < expiry_time ? erase_block(block) : std::next(block);
   }
@@ -62,29 +63,50 @@ bool BlockCache::reserve_memory(std::uint64_t size) {
 void BlockCache::prefetch_block(const StoredFile& file, std::uint64_t block_index) {
   const std::uint64_t offset = block_index * block_bytes_;
   BlockKey key{get_file_key(file), block_index};
+  std::unique_lock lock(mutex_);
   if (offset >= file.entry.size() || blocks_.contains(key)) return;
   const std::uint64_t size = std::min(block_bytes_, file.entry.size() - offset);
   if (!reserve_memory(size)) return;
   const auto block = blocks_[std::move(key)] = std::make_shared<Block>(size);
+  lock.unlock();
   fetches_.spawn_task([this, reader = get_reader(file), offset, block]() -> Task<void> {
-    block->data = co_await reader->read_range(offset, block->size);
-    block->use_time = client_.get_runtime().clock.get_time();
+    Result<BufferList> data = co_await reader->read_range(offset, block->size);
+    const std::lock_guard block_lock(mutex_);
+    block->data = std::move(data);
+    block->use_time = get_monotonic_time();
     block->fetched.notify_all();
   });
 }
 
+std::optional<BufferList> BlockCache::deliver_range(const BlockKey& key, Block& block, std::uint64_t offset,
+                                                    std::uint64_t size) {
+  std::optional<BufferList> range;
+  if (block.data->is_ok()) range = slice_buffers(**block.data, offset % block_bytes_, size);
+  block.use_time = get_monotonic_time();
+  block.delivered_bytes += size;
+  const auto found = blocks_.find(key);
+  const bool is_consumed = !range || block.delivered_bytes >= block.size;
+  if (is_consumed && found != blocks_.end() && found->second.get() == &block) erase_block(found);
+  return range;
+}
+
+std::optional<BufferList> BlockCache::find_range(const StoredFile& file, std::uint64_t offset, std::uint64_t size) {
+  const BlockKey key{get_file_key(file), offset / block_bytes_};
+  const std::lock_guard lock(mutex_);
+  const auto found = blocks_.find(key);
+  if (found == blocks_.end() || !found->second->data) return std::nullopt;
+  return deliver_range(key, *found->second, offset, size);
+}
+
 Task<Result<BufferList>> BlockCache::read_range(const StoredFile& file, std::uint64_t offset, std::uint64_t size) {
   const BlockKey key{get_file_key(file), offset / block_bytes_};
-  if (auto found = blocks_.find(key); found != blocks_.end()) {
-    const std::shared_ptr<Block> block = found->second;
+  std::shared_ptr<Block> block;
+  if (const std::lock_guard lock(mutex_); blocks_.contains(key)) block = blocks_.at(key);
+  if (block) {
+    // Only this thread sets `data`.
     while (!block->data) co_await block->fetched.wait();
-    block->use_time = client_.get_runtime().clock.get_time();
-    block->delivered_bytes += size;
-    found = blocks_.find(key);
-    const bool is_consumed = !block->data->is_ok() || block->delivered_bytes >= block->size;
-    if (is_consumed && found != blocks_.end() && found->second == block) erase_block(found);
-    // The failure of a block may be old, or lie outside the range.
-    if (block->data->is_ok()) co_return slice_buffers(**block->data, offset % block_bytes_, size);
+    const std::lock_guard lock(mutex_);
+    if (std::optional<BufferList> range = deliver_range(key, *block, offset, size)) co_return *std::move(range);
   }
   const std::shared_ptr<FileReader> reader = get_reader(file);
   co_return co_await reader->read_range(offset, size);

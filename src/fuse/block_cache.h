@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <mutex>
 #include <tuple>
 
 #include "base/task_group.h"
@@ -15,8 +16,8 @@ struct StoredFile {
   pb::Entry entry;
 };
 
-// Holds blocks of closed files from their read-ahead until the kernel has taken them into its page cache. For one
-// thread.
+// Holds blocks of closed files from their read-ahead until the kernel has read them. For one thread, except
+// find_range().
 class BlockCache {
  public:
   BlockCache(Client& client, std::uint64_t capacity_bytes);
@@ -30,6 +31,8 @@ class BlockCache {
   void prefetch_block(const StoredFile& file, std::uint64_t block_index);
   // The range lies within the file and one block. If the block is not cached, only the range is fetched.
   Task<Result<BufferList>> read_range(const StoredFile& file, std::uint64_t offset, std::uint64_t size);
+  // The same if the block has been fetched. Thread-safe.
+  std::optional<BufferList> find_range(const StoredFile& file, std::uint64_t offset, std::uint64_t size);
 
  private:
   using FileKey = std::tuple<std::string, std::uint64_t, std::int64_t>;  // Dataset, sequence number, creation time.
@@ -47,12 +50,16 @@ class BlockCache {
     return {file.dataset_path, file.entry.sequence(), file.entry.creation_unix_ns()};
   }
   std::shared_ptr<FileReader> get_reader(const StoredFile& file);
+  // These require mutex_.
   bool reserve_memory(std::uint64_t size);
   BlockMap::iterator erase_block(BlockMap::iterator block);
+  // Unset if the fetch has failed. The failure may be old, or lie outside the range.
+  std::optional<BufferList> deliver_range(const BlockKey& key, Block& block, std::uint64_t offset, std::uint64_t size);
 
   Client& client_;
   const std::uint64_t block_bytes_;
   const std::uint64_t capacity_bytes_;
+  std::mutex mutex_;  // For the two below, and their blocks.
   std::uint64_t used_bytes_ = 0;
   BlockMap blocks_;
   std::list<std::pair<FileKey, std::shared_ptr<FileReader>>> readers_;  // Most recently used first.

@@ -11,12 +11,15 @@ namespace {
 constexpr int kNameWaitFactor = 3;
 constexpr Duration kNamePollInterval = 10ms;
 constexpr Duration kFreeNameLifetime = 100ms;
+// A smaller read is cheaper through the page cache, so it counts as this many bytes.
+constexpr std::uint64_t kMinDirectReadBytes = 128 * kKiB;
 
 // One open() of a file.
 struct FileHandle {
   std::uint64_t inode_number = 0;
   std::shared_ptr<WritableFile> file;  // Set if it was opened for writing.
   ReadStream stream;
+  bool reads_directly = false;
 };
 
 FileHandle& get_handle(const fuse_file_info& info) { return *reinterpret_cast<FileHandle*>(info.fh); }
@@ -111,7 +114,7 @@ void FileSystem::create_file(Request request, NodeId parent_id, std::string name
     if (!node) co_return request.refuse_operation(is_exclusive ? EEXIST : EBUSY, path, "another process is writing it");
     worker.add_open_file(node->file);
     node->file->add_handle(request.get_caller().pid, info.flags);
-    create_handle(info, *node, node->file, has_coherent_direct_writes_);
+    create_handle(info, *node, node->file, has_coherent_direct_io_);
     const fuse_entry_param entry = make_entry_reply(*node);
     fuse_reply_create(request.get_handle(), &entry, &info);
   });
@@ -140,7 +143,7 @@ void FileSystem::open_file(Request request, NodeId id, fuse_file_info info) {
 Task<void> FileSystem::open_writable_file(Request request, NodeState node, fuse_file_info info) {
   // The writer repeats the error of a truncation in every later call.
   if ((info.flags & O_TRUNC) != 0) static_cast<void>(co_await node.file->truncate_file(0));
-  create_handle(info, node, node.file, has_coherent_direct_writes_);
+  create_handle(info, node, node.file, has_coherent_direct_io_);
   fuse_reply_open(request.get_handle(), &info);
 }
 
@@ -155,12 +158,17 @@ Task<void> FileSystem::open_closed_file(Worker& worker, Request request, NodeSta
   FileHandle& handle = create_handle(info, node);
   handle.stream.file = make_stored_file(worker, node);
   worker.get_cache().add_reader(*handle.stream.file, *std::move(reader));
+  // Filling the page cache takes a reader longer than its reads, and gains only if the file is read again.
+  handle.reads_directly = has_coherent_direct_io_ && node.attributes.size >= min_direct_file_bytes_ &&
+                          nodes_.add_direct_read_bytes(node.id, 0) < node.attributes.size;
+  info.direct_io = handle.reads_directly;
   info.keep_cache = !nodes_.take_written_flag(node.id);
   fuse_reply_open(request.get_handle(), &info);
 }
 
 void FileSystem::read_data(Request request, NodeId id, const fuse_file_info& info, std::uint64_t offset,
                            std::size_t size) {
+  if (get_handle(info).reads_directly) nodes_.add_direct_read_bytes(id, std::max(size, kMinDirectReadBytes));
   ReadStream& stream = get_handle(info).stream;
   if (std::unique_lock lock(stream.mutex); stream.file) {
     lock.unlock();

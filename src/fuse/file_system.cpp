@@ -32,6 +32,7 @@ fuse_entry_param make_entry_reply(const NodeState& node) {
 
 FileSystem::FileSystem(EventLoop& owner, std::vector<std::unique_ptr<Worker>> workers, const FileSystemOptions& options)
     : owner_(owner),
+      min_direct_file_bytes_(options.min_direct_file_bytes),
       next_inode_number_(choose_first_inode_number()),
       nodes_(make_root_attributes(options.root_owner), options.node_limit, options.inheritance),
       workers_(std::move(workers)),

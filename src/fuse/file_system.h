@@ -18,6 +18,7 @@ struct FileSystemOptions {
   InheritanceOptions inheritance;
   std::size_t node_limit = 0;
   std::uint64_t max_read_ahead_bytes = 0;
+  std::uint64_t min_direct_file_bytes = 0;  // The first pass over a file of this size bypasses the page cache.
 };
 
 // The FUSE operations. They are called on any thread and never block it: each replies at once or from a worker.
@@ -33,7 +34,7 @@ class FileSystem {
   NodeTable& get_nodes() { return nodes_; }
   // The st_dev of the mount. It must be set before the first operation.
   void set_device(dev_t device) { device_ = device; }
-  void set_coherent_direct_writes(bool is_coherent) { has_coherent_direct_writes_ = is_coherent; }
+  void set_coherent_direct_io(bool is_coherent) { has_coherent_direct_io_ = is_coherent; }
 
   void look_up_name(Request request, NodeId parent_id, std::string name);
   void make_directory(Request request, NodeId parent_id, std::string name, mode_t mode);
@@ -110,9 +111,10 @@ class FileSystem {
   Task<void> open_closed_file(Worker& worker, Request request, NodeState node, fuse_file_info info);
 
   EventLoop& owner_;
+  const std::uint64_t min_direct_file_bytes_;
   std::atomic<std::uint64_t> next_inode_number_;  // Of a file that is created here.
   dev_t device_ = 0;
-  std::atomic<bool> has_coherent_direct_writes_ = false;
+  std::atomic<bool> has_coherent_direct_io_ = false;
   NodeTable nodes_;
   DescriptorCache descriptors_;
   std::vector<std::unique_ptr<Worker>> workers_;

@@ -12,6 +12,8 @@
 #include "base/log.h"
 #include "fuse/kernel_reply.h"
 #include "fuse/operation_table.h"
+#include "fuse/request_receiver.h"
+#include "io/core_count.h"
 
 namespace paldera::mount {
 namespace {
@@ -20,6 +22,8 @@ namespace {
 constexpr int kWakeSignal = SIGUSR1;
 constexpr std::uint64_t kKernelReadAheadBytes = 2 * kMiB;
 constexpr Duration kEvictionInterval = 50ms;
+// With fewer cores, a receiver that polls would take one from the program or a worker.
+constexpr std::size_t kMinPollingCoreCount = 4;
 
 // FUSE_NOTIFY_PRUNE of Linux 6.18, which libfuse 3.14 does not know. The node ids follow.
 struct PruneNotification {
@@ -97,6 +101,7 @@ Result<std::unique_ptr<KernelSession>> KernelSession::start(std::unique_ptr<File
   if (!root) return make_error(ErrorCode::kIoError, "cannot stat {}: {}", mount_point.string(), std::strerror(errno));
   self->file_system_->set_device(root->device);
 
+  self->poller_permit_ = count_usable_cores() >= kMinPollingCoreCount;
   install_wake_handler();
   for (std::size_t index = 0; index < receiver_count; ++index) {
     Receiver& receiver = self->receivers_.emplace_back();
@@ -132,12 +137,10 @@ KernelSession::~KernelSession() {
 }
 
 void KernelSession::receive_requests() {
+  RequestReceiver receiver(fuse_session_fd(session_), poller_permit_);
   while (!is_stopping_) {
-    // The copy keeps the request in memory when a write takes the buffer over.
-    const Buffer buffer = get_receive_buffer();  // NOLINT(performance-unnecessary-copy-initialization)
-    const ssize_t size = read(fuse_session_fd(session_), buffer.data(), buffer.size());
-    if (size >= 0) {
-      const fuse_buf request{.size = static_cast<std::size_t>(size), .mem = buffer.data()};
+    if (const std::span<std::uint8_t> bytes = receiver.receive_request(); !bytes.empty()) {
+      const fuse_buf request{.size = bytes.size(), .mem = bytes.data()};
       is_negotiating = static_cast<const fuse_in_header*>(request.mem)->opcode == FUSE_INIT;
       fuse_session_process_buf(session_, &request);
     } else if (errno != EINTR && errno != EAGAIN && errno != ENOENT) {

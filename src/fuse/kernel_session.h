@@ -35,6 +35,7 @@ class KernelSession {
   std::unique_ptr<FileSystem> file_system_;
   fuse_session* session_ = nullptr;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> poller_permit_ = false;
   std::list<Receiver> receivers_;
   std::jthread evictor_;
 };

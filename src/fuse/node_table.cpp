@@ -204,6 +204,11 @@ bool NodeTable::take_written_flag(NodeId id) {
   return std::exchange(nodes_.at(id).is_written, false);
 }
 
+std::uint64_t NodeTable::add_direct_read_bytes(NodeId id, std::uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  return nodes_.at(id).direct_read_bytes += size;
+}
+
 void NodeTable::complete_file(NodeId id, const std::optional<NodeAttributes>& published, TimePoint time) {
   const std::lock_guard lock(mutex_);
   Node& node = nodes_.at(id);

@@ -44,7 +44,7 @@ struct NodeName {
 class NodeTable {
  public:
   // Each node takes about this much memory.
-  static constexpr std::size_t kNodeBytes = 420;
+  static constexpr std::size_t kNodeBytes = 428;
 
   NodeTable(const NodeAttributes& root_attributes, std::size_t node_limit, const InheritanceOptions& inheritance = {});
 
@@ -73,6 +73,8 @@ class NodeTable {
   void expire_attributes(NodeId id, TimePoint time);
   // True once after a file was written here. The kernel may have cached pages that direct writes have outdated.
   bool take_written_flag(NodeId id);
+  // Returns the sum of `size` over all calls for the node.
+  std::uint64_t add_direct_read_bytes(NodeId id, std::uint64_t size);
   // Ends the writing of a file. Without `published`, it also loses its name.
   void complete_file(NodeId id, const std::optional<NodeAttributes>& published, TimePoint time);
 
@@ -96,6 +98,7 @@ class NodeTable {
     std::shared_ptr<WritableFile> file;
     std::uint64_t lookup_count = 0;
     std::uint64_t removal_count = 0;
+    std::uint64_t direct_read_bytes = 0;
     std::uint32_t child_count = 0;
     std::uint32_t open_child_count = 0;
   };

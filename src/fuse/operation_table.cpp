@@ -3,15 +3,11 @@
 #include <sys/xattr.h>
 
 #include "fuse/file_system.h"
+#include "fuse/request_receiver.h"
 
 namespace paldera::mount {
 namespace {
 
-// The largest that libfuse 3.14 negotiates.
-constexpr std::size_t kMaxWriteBytes = kMiB;
-constexpr std::size_t kReceiveBufferBytes = kMaxWriteBytes + kBlockSize;
-// A smaller write is copied, so that it does not keep the whole buffer allocated.
-constexpr std::size_t kMinSharedWriteBytes = kMaxWriteBytes / 8 * 7;
 // Bounds the kernel's read-ahead and write-back requests in flight.
 constexpr unsigned kMaxBackgroundCount = 64;
 // Linux 6.6. Before it, a direct write leaves stale pages in the cache of the file's other descriptors, and a
@@ -20,14 +16,8 @@ constexpr unsigned kCoherentProtocolVersion = 39;
 
 FileSystem& get_file_system(fuse_req_t request) { return *static_cast<FileSystem*>(fuse_req_userdata(request)); }
 
-Buffer take_write_data(const char* data, std::size_t size) {
-  if (size < kMinSharedWriteBytes) return Buffer::copy_from(std::string_view(data, size));
-  const Buffer buffer = std::exchange(get_receive_buffer(), {});
-  return buffer.get_slice(data - buffer.as_string_view().data(), size);
-}
-
 void negotiate_features(void* user_data, fuse_conn_info* connection) {
-  static_cast<FileSystem*>(user_data)->set_coherent_direct_writes(connection->proto_minor >= kCoherentProtocolVersion);
+  static_cast<FileSystem*>(user_data)->set_coherent_direct_io(connection->proto_minor >= kCoherentProtocolVersion);
   // Without lock operations the kernel keeps flock and POSIX locks itself. Cached pages never become outdated.
   const unsigned features = FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_READDIRPLUS |
                             FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_CACHE_SYMLINKS;
@@ -82,9 +72,9 @@ void add_file_operations(fuse_lowlevel_ops& table) {
   table.read = [](fuse_req_t request, fuse_ino_t id, std::size_t size, off_t offset, fuse_file_info* info) {
     get_file_system(request).read_data({request, "read"}, id, *info, offset, size);
   };
-  table.write = [](fuse_req_t request, fuse_ino_t /*id*/, const char* data, std::size_t size, off_t offset,
+  table.write = [](fuse_req_t request, fuse_ino_t /*id*/, const char* /*data*/, std::size_t size, off_t offset,
                    fuse_file_info* info) {
-    get_file_system(request).write_data({request, "write"}, *info, offset, take_write_data(data, size));
+    get_file_system(request).write_data({request, "write"}, *info, offset, RequestReceiver::take_write_data(size));
   };
   table.fallocate = [](fuse_req_t request, fuse_ino_t id, int mode, off_t offset, off_t size,
                        fuse_file_info* /*info*/) {
@@ -148,12 +138,6 @@ fuse_lowlevel_ops make_operation_table() {
   add_directory_operations(table);
   add_attribute_operations(table);
   return table;
-}
-
-Buffer& get_receive_buffer() {
-  thread_local Buffer buffer;
-  if (buffer.empty()) buffer = Buffer::allocate(kReceiveBufferBytes);
-  return buffer;
 }
 
 }  // namespace paldera::mount

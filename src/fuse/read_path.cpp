@@ -34,12 +34,17 @@ ReadAheadWindow::BlockRange ReadAheadWindow::record_read(std::uint64_t offset, s
   return {begin_index, requested_end_index_};
 }
 
-// A request has one part for each block that it touches. The worker that completes the last part replies.
+// A request has one part for each block that it touches. The thread that completes the last part replies.
 struct ReadPath::PendingRead {
   Request request;
   std::shared_ptr<const StoredFile> file;
   std::vector<Result<BufferList>> parts;
   std::atomic<std::size_t> remaining_count;
+
+  void complete_part(std::size_t part_index, Result<BufferList> part) {
+    parts[part_index] = std::move(part);
+    if (--remaining_count == 0) send_reply();
+  }
 
   void send_reply() const {
     std::vector<iovec> pieces;
@@ -97,9 +102,12 @@ void ReadPath::read_data(Request request, ReadStream& stream, std::uint64_t offs
     const std::uint64_t begin = std::max(offset, (first_index + part_index) * block_bytes_);
     const std::uint64_t end = std::min(end_offset, (first_index + part_index + 1) * block_bytes_);
     Worker& worker = get_block_worker(*file, first_index + part_index);
+    if (std::optional<BufferList> range = worker.find_cached_range(*file, begin, end - begin)) {
+      read->complete_part(part_index, *std::move(range));
+      continue;
+    }
     worker.post_task([&worker, read, part_index, begin, end]() -> Task<void> {
-      read->parts[part_index] = co_await worker.get_cache().read_range(*read->file, begin, end - begin);
-      if (--read->remaining_count == 0) read->send_reply();
+      read->complete_part(part_index, co_await worker.get_cache().read_range(*read->file, begin, end - begin));
     });
   }
 }

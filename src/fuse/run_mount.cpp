@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "base/allocator.h"
+#include "base/buffer_pool.h"
 #include "base/log.h"
 #include "base/number_parsing.h"
 #include "fuse/kernel_session.h"
@@ -44,6 +45,8 @@ Status parse_mount_option(std::string_view option, MountOptions& options) {
   const std::string_view value = option.substr(std::min(name.size() + 1, option.size()));
   if (name == "memory_budget") {
     ASSIGN_OR_RETURN(options.memory_bytes, parse_size(value));
+  } else if (name == "direct_read_size") {
+    ASSIGN_OR_RETURN(options.min_direct_file_bytes, parse_size(value));
   } else if (name == "threads") {
     ASSIGN_OR_RETURN(options.thread_count, parse_option_number(name, value, 1));
   } else if (name == "uid") {
@@ -97,7 +100,8 @@ Result<std::unique_ptr<mount::FileSystem>> create_file_system(EventLoop& loop, c
           .root_owner = {options.user_id.value_or(geteuid()), options.group_id.value_or(getegid())},
           .inheritance = make_inheritance_options(options),
           .node_limit = share_bytes * thread_count / mount::NodeTable::kNodeBytes,
-          .max_read_ahead_bytes = std::min(kMaxReadAheadBytes, budget.cache_bytes * thread_count / 2)});
+          .max_read_ahead_bytes = std::min(kMaxReadAheadBytes, budget.cache_bytes * thread_count / 2),
+          .min_direct_file_bytes = options.min_direct_file_bytes});
 }
 
 std::vector<std::string> list_kernel_options(const MountOptions& options) {
@@ -149,6 +153,8 @@ Status run_mount(const ClientOptions& client_options, const MountOptions& option
 
   disable_huge_heap_pages();
   const std::uint64_t memory_bytes = options.memory_bytes.value_or(client_options.memory_budget_bytes);
+  // The kernel pins each page that it copies. Partly used huge pages would exceed a small budget.
+  if (memory_bytes >= kDefaultWorkerBytes) enable_buffer_pool();
   const std::size_t thread_count = options.thread_count.value_or(choose_thread_count(memory_bytes));
   const std::unique_ptr<EventLoop> loop = EventLoop::create(1);
   ASSIGN_OR_RETURN(auto file_system, create_file_system(*loop, client_options, options, memory_bytes, thread_count));

@@ -8,6 +8,7 @@ namespace {
 
 // What cannot be saved in this time was never acknowledged, and saved drafts are recovered when their leases end.
 constexpr Duration kShutdownTimeout = 20s;
+constexpr double kSaturatedBusyFraction = 0.9;
 
 }  // namespace
 
@@ -19,6 +20,7 @@ Worker::~Worker() {
 Task<Status> Worker::connect_client(Loop& caller, ClientOptions options) {
   options.memory_budget_bytes = budget_.client_bytes;
   return call_on_loop(caller, get_loop(), [this, owned = std::move(options)]() -> Task<Status> {
+    get_loop().start_io_loops(0);
     CO_ASSIGN_OR_RETURN(client_, co_await Client::connect(get_loop().get_runtime(), owned));
     cache_.emplace(*client_, budget_.cache_bytes);
     co_return Status{};
@@ -38,7 +40,7 @@ void Worker::destroy_client() {
   // Everything that refers to the client must be destroyed on this thread, before it.
   tasks_.cancel_tasks();
   for (const std::shared_ptr<WritableFile>& file : std::exchange(open_files_, {})) file->destroy_writer();
-  cache_.reset();
+  if (const std::lock_guard lock(cache_mutex_); cache_) cache_.reset();
   client_.reset();
 }
 
@@ -62,6 +64,17 @@ bool Worker::reserve_write_queue(std::uint64_t size) {
   if (queued_write_bytes_.fetch_add(size) + size <= budget_.write_queue_bytes) return true;
   release_write_queue(size);
   return false;
+}
+
+std::optional<BufferList> Worker::find_cached_range(const StoredFile& file, std::uint64_t offset, std::uint64_t size) {
+  const std::lock_guard lock(cache_mutex_);
+  return cache_ ? cache_->find_range(file, offset, size) : std::nullopt;
+}
+
+void Worker::offload_saturating_stream() {
+  if (open_files_.size() == 1 && get_clock().get_busy_fraction() >= kSaturatedBusyFraction) {
+    get_loop().start_io_loops(stream_loop_count_);
+  }
 }
 
 void Worker::add_open_file(std::shared_ptr<WritableFile> file) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "fuse/block_cache.h"
+#include "io/core_count.h"
 #include "io/loop_thread.h"
 
 namespace paldera::mount {
@@ -36,7 +37,11 @@ class Worker {
   // Thread-safe.
   std::size_t get_open_file_count() const { return open_file_count_; }
   std::uint64_t get_block_bytes() const { return cache_->get_block_bytes(); }
+  std::optional<BufferList> find_cached_range(const StoredFile& file, std::uint64_t offset, std::uint64_t size);
 
+  // Starts I/O loops if one open file takes all of this thread's time. They cost CPU time for each byte, and the other
+  // workers share every other load (journal/mount-speed.md).
+  void offload_saturating_stream();
   void add_open_file(std::shared_ptr<WritableFile> file);
   void remove_open_file(const std::shared_ptr<WritableFile>& file);
 
@@ -52,8 +57,10 @@ class Worker {
   void destroy_client();
 
   const WorkerBudget budget_;
+  const std::size_t stream_loop_count_ = count_usable_cores() >= 8 ? 3 : 0;
   LoopThread thread_{"mount-worker"};
   std::unique_ptr<Client> client_;
+  std::mutex cache_mutex_;  // Held by other threads that use the cache, and for its destruction.
   std::optional<BlockCache> cache_;
   std::set<std::shared_ptr<WritableFile>> open_files_;
   std::atomic<std::size_t> open_file_count_ = 0;

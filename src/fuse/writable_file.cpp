@@ -14,6 +14,8 @@ constexpr Duration kExitCodeTimeout = 1s;
 constexpr std::uint64_t kQueuedWriteOverheadBytes = kKiB;
 // A write after a seek may read stored bytes back. Few are queued, because a throttled write waits for all of them.
 constexpr std::uint64_t kSeekOverheadBytes = 256 * kKiB;
+constexpr std::uint64_t kMinStreamBytes = 128 * kMiB;
+constexpr std::size_t kMinStreamWriteBytes = 64 * kKiB;
 constexpr std::size_t kMaxWriterCount = 4096;
 // The site's limit of 32 KiB, less the bytes of owner, mode and times.
 constexpr std::size_t kMaxExtendedAttributeBytes = 32 * kKiB - 64;
@@ -114,6 +116,7 @@ void WritableFile::refuse_write(const Request& request, pid_t thread_id, const S
 // The writer repeats its first error in every later call, so the failure of a queued write reaches FLUSH.
 Task<Status> WritableFile::apply_write(std::uint64_t offset, Buffer data) {
   const Semaphore::Permit operation_lock = co_await lock_file();
+  if (offset >= kMinStreamBytes && data.size() >= kMinStreamWriteBytes) worker_.offload_saturating_stream();
   is_written_ = true;
   is_saved_ = false;
   const Status status = is_open() ? co_await writer_->write_data(offset, std::move(data)) : make_closed_error();

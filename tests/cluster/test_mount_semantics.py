@@ -221,6 +221,26 @@ def test_random_writer_of_a_file_larger_than_the_memory_budget(shared_cluster):
         assert small.read_peak_memory_bytes() - initial_bytes < 96 * MIB
 
 
+def count_cached_bytes(path):
+    return int(subprocess.run(["fincore", "-bno", "RES", path], capture_output=True, check=True).stdout)
+
+
+def test_only_the_first_pass_over_a_large_file_bypasses_the_page_cache(shared_cluster):
+    content, store_path = generate_bytes(40 * MIB + 123), f"{make_dataset_path()}/file"
+    shared_cluster.put_bytes(store_path, content)
+    with open_mount(shared_cluster, "-o", "direct_read_size=32MiB") as direct:
+        path = direct.get_path(store_path)
+        with open(path, "rb", buffering=0) as file:
+            for offset, size in [(5, 1), (3 * MIB - 7, 2 * MIB), (len(content) - 9, 4096), (len(content) + 1, 1)]:
+                assert os.pread(file.fileno(), size, offset) == content[offset : offset + size]
+            with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+                assert mapping[-4096:] == content[-4096:]
+        assert path.read_bytes() == content
+        assert count_cached_bytes(path) < len(content) / 2
+        assert path.read_bytes() == content
+        assert count_cached_bytes(path) >= len(content)
+
+
 def test_statfs_reports_the_capacity(mount):
     usage = wait_until(lambda: os.statvfs(mount.root).f_blocks and os.statvfs(mount.root), "servers report their load")
     assert 0 < usage.f_bavail <= usage.f_blocks and usage.f_namemax == 255
