@@ -176,6 +176,19 @@ the demand that the guarantees leave. An unused guarantee costs nothing, so it n
 It is checked against the configured disks, not the measured drain rate: drain is measured only while it is saturated, and
 a guarantee is set before the beamtime. 41 MB/s for each disk is the campus's 28 GB/s at 10+4 on 960 disks.
 
+The first version took guarantees from the permitted rate alone. Above the setpoint that falls to half of the drain rate, so other
+beamlines could have cut a valid guarantee by filling flash. Now only the rates beyond the guarantees fall.
+
+## Buckets that are larger than the free space
+
+On real processes with a drain of 50 MB/s and 560 MB of flash, a burst took flash to 94%, appends failed on full devices, and writers
+stalled for 1.3 s. `SuddenFillTest` had missed it, because its drain is 5 MB/s; with the faster one it reached 94% too. The buckets hold
+7 s of the permitted rate, a third of that flash even at the lowest rate. They shrank with the share, but a shrinking bucket
+stayed full, so what a beamline had spent during the fill was forgiven. Keeping the deficit instead gives 87%.
+
+Doing that at every size was wrong: the share fluctuates, and the beamline at 94% of its share in
+`BeamlinesUnderTheirShareAreNotDelayedAcrossManagerChanges` was paced. It applies only while 7 s of the sustained rate exceed half of the free space.
+
 ## Refusals
 
 | Finding | Decision |

@@ -129,6 +129,21 @@ TEST_P(SuddenFillTest, FlashFillsWithinOneSecond) {
   EXPECT_LT(max_stall_, 1s);
 }
 
+// Flash holds only 11 s of drain, so the beamlines' buckets are as large as its free space.
+TEST_P(SuddenFillTest, FlashFillsWithinOneSecondAtFourFifthsOfAFastDrain) {
+  constexpr std::size_t kPacedFileBytes = 256 * kKiB;
+  SimulatedClusterOptions options = make_options();
+  options.disk_count = 4;
+  options.disk_model.drain_bytes_per_second = 1'093'750;  // 50 MB/s for the site.
+  start_cluster(options);
+  start_writers(kBeamlineCount, kPacedFileBytes, from_seconds(kBeamlineCount * kPacedFileBytes / 40e6));
+  run_writers(4s);
+  start_writers(GetParam(), 2'000'000, 0s);
+  run_writers(6s);
+  EXPECT_LT(max_flash_level_, 0.88);
+  EXPECT_LT(max_stall_, 1s);
+}
+
 TEST_P(SuddenFillTest, BacklogFillsWithinOneSecond) {
   SimulatedClusterOptions options = make_options(128 * kMiB);
   options.has_north = true;

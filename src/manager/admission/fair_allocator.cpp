@@ -22,7 +22,7 @@ constexpr double kMaxReserveSeconds = 300;
 constexpr double kMaxExtraDebtBytes = 8e6;
 // A gate without demand keeps a small part of the share, and gets all of it if no gate has demand.
 constexpr double kIdleGateVolumeBytes = 16.0 * kKiB;
-// Guarantees get at most this part of the permitted rate, so that no other beamline stalls.
+// Guarantees leave the rest of the permitted rate to the other beamlines, so that none of them stalls.
 constexpr double kMaxGuaranteedFraction = 0.95;
 // The time until a gate receives its next share.
 constexpr double kShareLifetimeSeconds = 0.25;
@@ -44,7 +44,7 @@ double compute_fair_rate(double total_rate, std::span<const WeightedDemand> dema
   return fair_rate;
 }
 
-RateDivision divide_rate(double total_rate, std::vector<WeightedDemand> demands) {
+RateDivision divide_rate(double total_rate, double freeing_rate, std::vector<WeightedDemand> demands) {
   if (total_rate == kUnlimitedRate) return {};
   double claimed_rate = 0;
   for (WeightedDemand& demand : demands) {
@@ -52,8 +52,9 @@ RateDivision divide_rate(double total_rate, std::vector<WeightedDemand> demands)
     claimed_rate += covered_rate;
     demand.bytes_per_second -= covered_rate;
   }
-  const double served_rate = std::min(claimed_rate, kMaxGuaranteedFraction * total_rate);
-  return {compute_fair_rate(total_rate - served_rate, demands), claimed_rate > 0 ? served_rate / claimed_rate : 1};
+  const double served_rate = std::min(claimed_rate, kMaxGuaranteedFraction * std::max(total_rate, freeing_rate));
+  const double remaining_rate = std::max(total_rate - served_rate, (1 - kMaxGuaranteedFraction) * total_rate);
+  return {compute_fair_rate(remaining_rate, demands), claimed_rate > 0 ? served_rate / claimed_rate : 1};
 }
 
 std::uint64_t get_guaranteed_rate(const pb::SiteSettings& settings, std::string_view beamline_name) {
@@ -117,11 +118,13 @@ void FairAllocator::update_shares(const IngestLimit& limit, const pb::SiteSettin
                        get_beamline_weight(settings, name), static_cast<double>(get_guaranteed_rate(settings, name))});
   }
   const bool is_limited = limit.permitted_rate != kUnlimitedRate;
-  division_ = divide_rate(limit.permitted_rate, demands);
-  const RateDivision sustained_division = is_limited ? divide_rate(limit.sustained_rate, demands) : RateDivision{};
+  division_ = divide_rate(limit.permitted_rate, limit.freeing_rate, demands);
+  const RateDivision sustained_division =
+      is_limited ? divide_rate(limit.sustained_rate, limit.freeing_rate, demands) : RateDivision{};
+  const bool do_buckets_exceed_space = limit.sustained_rate * kBurstSeconds > limit.burst_bytes;
   for (auto demand = demands.begin(); auto& [name, beamline] : beamlines_) {
     update_reserve(beamline, sustained_division.compute_share(*demand), limit.burst_bytes, now);
-    update_pacing(beamline, division_.compute_share(*demand), now);
+    update_pacing(beamline, division_.compute_share(*demand), do_buckets_exceed_space, now);
     ++demand;
   }
   last_update_ = now;
@@ -138,7 +141,7 @@ void FairAllocator::update_reserve(Beamline& beamline, double sustained_share, d
   beamline.reserve_bytes = std::max(0.0, std::min(refilled_bytes, size_bytes) - beamline.unaccounted_bytes);
 }
 
-void FairAllocator::update_pacing(Beamline& beamline, double share, TimePoint now) const {
+void FairAllocator::update_pacing(Beamline& beamline, double share, bool do_buckets_exceed_space, TimePoint now) const {
   const double admitted_bytes = std::exchange(beamline.unaccounted_bytes, 0);
   if (share == kUnlimitedRate) {
     beamline.credit_bytes = kUnlimitedRate;
@@ -146,6 +149,12 @@ void FairAllocator::update_pacing(Beamline& beamline, double share, TimePoint no
     return;
   }
   const double max_credit_bytes = share * get_fill_seconds(kBurstSeconds, now);
+  // What a beamline has spent then stays spent when its share falls. Otherwise each would still have a full bucket at
+  // the end of a sudden fill.
+  const double old_max_bytes = std::exchange(beamline.max_credit_bytes, max_credit_bytes);
+  if (do_buckets_exceed_space && !beamline.is_paced && beamline.credit_bytes != kUnlimitedRate) {
+    beamline.credit_bytes = std::max(0.0, beamline.credit_bytes + max_credit_bytes - old_max_bytes);
+  }
   beamline.credit_bytes =
       std::min(beamline.credit_bytes + share * to_seconds(now - last_update_), max_credit_bytes) - admitted_bytes;
   beamline.credit_bytes = std::max(beamline.credit_bytes, -share * kCorrectionSeconds - kMaxExtraDebtBytes);

@@ -30,7 +30,9 @@ struct RateDivision {
   }
 };
 
-RateDivision divide_rate(double total_rate, std::vector<WeightedDemand> demands);
+// While `total_rate` is below `freeing_rate` in order to lower a tier's level, only the rates beyond the guarantees
+// fall.
+RateDivision divide_rate(double total_rate, double freeing_rate, std::vector<WeightedDemand> demands);
 
 std::uint64_t get_guaranteed_rate(const pb::SiteSettings& settings, std::string_view beamline_name);
 double get_beamline_weight(const pb::SiteSettings& settings, std::string_view beamline_name);
@@ -75,6 +77,7 @@ class FairAllocator {
     TimePoint last_active{};
     TimePoint last_delayed = TimePoint::min();
     double credit_bytes = kUnlimitedRate;
+    double max_credit_bytes = 0;
     double reserve_bytes = kUnlimitedRate;
     double unaccounted_bytes = 0;  // Admitted since the last update.
     bool is_paced = false;
@@ -87,7 +90,7 @@ class FairAllocator {
   // For how long the buckets have been filling, up to `max_seconds`.
   double get_fill_seconds(double max_seconds, TimePoint now) const;
   void update_reserve(Beamline& beamline, double sustained_share, double max_bytes, TimePoint now) const;
-  void update_pacing(Beamline& beamline, double share, TimePoint now) const;
+  void update_pacing(Beamline& beamline, double share, bool do_buckets_exceed_space, TimePoint now) const;
   static void split_share(Beamline& beamline);
 
   TimePoint start_time_;

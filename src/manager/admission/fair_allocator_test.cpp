@@ -57,10 +57,18 @@ TEST(TierGovernor, GivesThreePercentToWritersAfterSuddenFillButNotAfterManagerCh
 TEST(RateDivision, ServesGuaranteesInUseFirstAndLeavesSomeRateToOthers) {
   const WeightedDemand greedy{kUnlimitedRate};
   const WeightedDemand guaranteed{kUnlimitedRate, 1, 60};
-  EXPECT_DOUBLE_EQ(divide_rate(100, {greedy, guaranteed}).compute_share(guaranteed), 80);
-  EXPECT_DOUBLE_EQ(divide_rate(100, {greedy, {10, 1, 60}}).compute_share(greedy), 90);
-  EXPECT_DOUBLE_EQ(divide_rate(40, {greedy, guaranteed}).compute_share(guaranteed), 39);
-  EXPECT_DOUBLE_EQ(divide_rate(40, {greedy, guaranteed}).compute_share(greedy), 1);
+  EXPECT_DOUBLE_EQ(divide_rate(100, 100, {greedy, guaranteed}).compute_share(guaranteed), 80);
+  EXPECT_DOUBLE_EQ(divide_rate(100, 100, {greedy, {10, 1, 60}}).compute_share(greedy), 90);
+  EXPECT_DOUBLE_EQ(divide_rate(40, 40, {greedy, guaranteed}).compute_share(guaranteed), 39);
+  EXPECT_NEAR(divide_rate(40, 40, {greedy, guaranteed}).compute_share(greedy), 1, 1e-9);
+}
+
+TEST(RateDivision, KeepsGuaranteesWhileTheLevelOfATierIsLowered) {
+  const WeightedDemand greedy{kUnlimitedRate};
+  const WeightedDemand guaranteed{70, 1, 70};
+  const RateDivision division = divide_rate(50, 100, {greedy, guaranteed});
+  EXPECT_GE(division.compute_share(guaranteed), 70);
+  EXPECT_NEAR(division.compute_share(greedy), 2.5, 1e-9);
 }
 
 TEST(SiteUsage, LevelIsHighWhenTooFewServersHaveRoom) {

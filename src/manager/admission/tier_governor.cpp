@@ -76,6 +76,7 @@ IngestLimit TierGovernor::get_limit(TimePoint now) const {
   // Half of the space below the refusal level, so that simultaneous bursts shrink each other and stop short of it.
   return {.permitted_rate = permitted_rate_,
           .sustained_rate = std::min(permitted_rate_, get_freeing_rate(now)),
+          .freeing_rate = get_freeing_rate(now),
           .burst_bytes = usage_.size_bytes * std::max(0.0, policy_.refusal_level - committed_level_) / 2};
 }
 

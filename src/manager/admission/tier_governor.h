@@ -38,7 +38,8 @@ struct TierUsage {
 struct IngestLimit {
   double permitted_rate = kUnlimitedRate;
   double sustained_rate = 0;  // The part of permitted_rate that does not raise the level.
-  double burst_bytes = 0;     // The most by which one beamline may run ahead of its sustained share.
+  double freeing_rate = 0;
+  double burst_bytes = 0;  // The most by which one beamline may run ahead of its sustained share.
 };
 
 // Turns the level of one tier, and the rate at which it is freed, into a permitted ingest rate or a refusal.
