@@ -63,7 +63,10 @@ chunk can be rebuilt only in its own rack, and one disk takes twice as long for 
 | `tools/measure_rack_loss.py`: the etcd leader's rack is killed, 20 MB/s, load average 71 on 32 cores, one run | 0.49 s |
 | The same with `--silent`, load average 82, one run | 1.07 s |
 
-The 1.84 s is the rack of the manager. It was not traced; until a new manager exists, no map says which servers are down.
+The 1.84 s is the rack of the manager. A later trace of that run has the rack marked down after 1.83 s: 0.72 s for the election, and
+1.1 s of silence towards the new manager. The writer had evidently waited for that map. It no longer does: with the
+[short timeouts](sick-servers.md) a leader meets the rack's servers in 60 ms each, and the run gave 0.67 s. Over three seeds of each rack the
+stalls were 0.42 to 0.88 s, and are 0.12 to 0.57 s with [early takeovers](starved-servers.md).
 
 ## Wrong guesses
 

@@ -60,6 +60,7 @@ Every segment needs one of them, so a writer cannot do better than wait for one 
 Clearing a suspicion at a late response was a wrong idea: the leader went round the three for ever. The first seconds still miss the target
 of 1 s (1.66 s on real processes). A pause shorter than the failure timeout starts no takeover, and a commit then waits for the leader and
 for its log chunks in turn. A follower that took over from a slow leader without being asked might save one period; it was not built.
+[Starved servers](starved-servers.md) continues this.
 
 ## A split in halves
 

@@ -183,12 +183,12 @@ def run_case(cluster: LocalCluster, case: Case, top_rate: float, front_end_optio
         fault_duration_s /= 2
         time.sleep(fault_duration_s)
     server = cluster.get_server(ROLES[case.role](cluster))
-    status = cluster.get_status()
     take_client_byte_count()
     fault_time = time.time()
     run_fault(case.fault, server, cluster.get_servers(), fault_duration_s)
     sent_rate = take_client_byte_count() / (time.time() - fault_time)
     load_average = os.getloadavg()[0]
+    status = cluster.get_status()
 
     report = beamtime_report = json.loads(beamtime.communicate()[0])
     result = {"failure_count": report["error_count"] + report["violation_count"]}

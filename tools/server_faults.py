@@ -80,10 +80,13 @@ def signal_server_and_etcd(server: Server, signal_number: int) -> None:
 
 
 def start_stopped_servers(cluster: LocalCluster) -> None:
-    """Start each server that is not running with its own group id, and wait until the site is ready."""
+    """Start each server that is not running with its own group id, and wait until the site is ready.
+
+    The servers stay in this process's session, and so share its scheduling priority.
+    """
     for server in cluster.get_servers():
         if not is_process_running(server.pid):
-            server.start_process(group=get_group_id(server))
+            server.start_process(is_detached=False, group=get_group_id(server))
     cluster.wait_for_status(lambda status: status["servers_up"] == status["servers_total"], "all servers are up")
     cluster.start_cluster()
 
