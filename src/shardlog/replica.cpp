@@ -104,7 +104,7 @@ Task<void> Replica::refresh_stale_record(Duration max_age) {
 }
 
 void Replica::check_health() {
-  if (is_running_) state_.get_store().write_buffered_changes();
+  if (is_running_) state_.get_store().write_changes_if_idle();
   if (leader_role_) {
     leader_role_->check_health();
   } else if (state_.is_replica() && get_election_time() <= host_.clock.get_deadline(host_.peers.get_tick_interval())) {

@@ -103,6 +103,10 @@ void ReplicaStore::write_buffered_changes() {
   write_position(get_written_position(), std::move(changes));
 }
 
+void ReplicaStore::write_changes_if_idle() {
+  if (std::exchange(idle_check_position_, applied_position_) == applied_position_) write_buffered_changes();
+}
+
 pb::ReplicaPosition ReplicaStore::get_written_position() const {
   pb::ReplicaPosition position;
   position.set_format_version(kStoreFormatVersion);

@@ -36,6 +36,8 @@ class ReplicaStore {
   // changed `batch_key_count` keys. Its size in bytes would not bound its time: a short command can erase many keys.
   Task<Status> apply_in_turns(Buffer bytes, std::size_t batch_key_count, std::function<Task<void>()> wait_for_turn);
   void write_buffered_changes();
+  // Writes them if no command was applied since the previous call. A busy replica writes when its buffer is full.
+  void write_changes_if_idle();
 
   // Describes the state in the store, which excludes buffered changes.
   pb::ReplicaPosition get_written_position() const;
@@ -74,6 +76,7 @@ class ReplicaStore {
   bool has_stored_position_ = false;
   LogPosition applied_position_ = 0;
   LogPosition written_position_ = 0;
+  LogPosition idle_check_position_ = 0;
   LogPosition flushing_position_ = 0;
   LogPosition flushed_position_ = 0;
 };
