@@ -33,8 +33,11 @@ class CopyDelegator {
 
  private:
   struct Batch {
-    ServerId server_id{};
-    pb::CopyFiles::Request request;
+    explicit Batch(ServerId worker_id) : server_id(worker_id) {}
+
+    ServerId server_id;
+    google::protobuf::Arena arena;
+    pb::CopyFiles::Request& request = *google::protobuf::Arena::CreateMessage<pb::CopyFiles::Request>(&arena);
     std::set<std::uint64_t> segment_ids;  // Of request.segments.
     std::vector<Completion> completions;
     std::vector<WorkerLoads::Load> loads;
