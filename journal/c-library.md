@@ -16,4 +16,20 @@ The client's modules are listed once, for both libraries. The shard router and `
 `src/shardlog` that a client needs, and RocksDB is the only server dependency of `src/io`, so each became a small library
 of its own.
 
-[One file on several cores](one-file-on-several-cores.md) has the rates.
+[One file on several cores](one-file-on-several-cores.md) has the first rates, which were about 20% below those of C++.
+`tools/measure_c_library.py` compares the two.
+
+## The gap to C++
+
+Each read filled and drained the library's pipeline, while C++ streams a whole file. Consecutive reads are now fetched up to 40 MiB ahead.
+Files of 512 MiB, alternating, at load averages of 94 to 120, so that only neighbouring figures compare:
+
+| Reads, GB/s | Before | With read-ahead | C++ |
+|---|---|---|---|
+| 256 MiB in each call | 1.8, 2.7, 2.6, 3.4 | 1.8, 2.2, 3.6, 3.7 | 3.1, 3.0, 2.8, 3.9 |
+| The same, in another run | 2.1, 1.2 | 2.4, 3.0 | |
+| 4 MiB in each call | 0.44, 0.59 | 0.62, 0.82 | |
+
+The guess for writes was that the caller's copy limits them. A version in which idle I/O loops took parts of each copy wrote 2.5, 2.0, 0.9 and 1.2 GB/s,
+against 2.9, 1.8 and 0.6 without, and was removed. One thread copies 7 to 9 GB/s from memory, more than the C++ library writes. In the one pair of runs with
+prefaulted memory, C wrote 2.94 GB/s and C++ 2.89.

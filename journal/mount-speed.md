@@ -93,7 +93,7 @@ One file of 0.8 to 1.1 GB, two runs each, at load averages of 35 to 60. Runs in 
 
 Medians of 200 files in ms, in the quietest run, without polling: the lookup 0.76, the create 0.27, the write 0.12, three attribute changes 0.35, and the close 2.3.
 The lookup, the append to 14 servers and the commit are three round trips in series, the last two with a sync, and 80% of the time. Polling shortens only the requests
-between them; its gain on the whole file was within the noise.
+between them; its gain by itself was within the noise. With all changes, `tar x` of 500 files took 3.5 and 2.7 s, alternating with 4.2 and 4.2 s of version 0.1.0, at a load average near 100.
 
 | Not built | Why |
 |---|---|

@@ -20,7 +20,7 @@ target_include_directories(paldera_c_modules PUBLIC ${PROJECT_SOURCE_DIR}/src)
 target_include_directories(paldera_c_modules SYSTEM PUBLIC ${PROJECT_BINARY_DIR}/generated)
 target_link_libraries(paldera_c_modules PUBLIC ${module_libraries})
 
-add_library(paldera_c SHARED EXCLUDE_FROM_ALL client_thread.cpp event_queue.cpp paldera.cpp)
+add_library(paldera_c SHARED EXCLUDE_FROM_ALL client_thread.cpp event_queue.cpp paldera.cpp sequential_reader.cpp)
 set_target_properties(
   paldera_c PROPERTIES OUTPUT_NAME paldera VERSION 1.0.0 SOVERSION 1 LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib
                        LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/semaphore.h"
 #include "client/client.h"
 #include "io/loop_thread.h"
 
@@ -18,6 +19,7 @@ class ClientThread {
 
   // Only for the client's thread.
   Client& get_client() const { return *client_; }
+  Semaphore& get_read_ahead_memory() { return read_ahead_memory_; }
 
   // Does not wait. Functions and tasks start in the order of these calls.
   template <typename Function>
@@ -50,6 +52,7 @@ class ClientThread {
   }
 
  private:
+  Semaphore read_ahead_memory_{80 * kMiB};
   std::optional<LoopThread> thread_;
   std::unique_ptr<Client> client_;
 };

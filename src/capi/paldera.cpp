@@ -3,12 +3,11 @@
 #include <deque>
 #include <mutex>
 
-#include "base/semaphore.h"
 #include "capi/client_thread.h"
 #include "capi/event_queue.h"
+#include "capi/sequential_reader.h"
 #include "capi/write_queue.h"
 #include "client/client_config.h"
-#include "io/io_loops.h"
 #include "io/monotonic_time.h"
 #include "topology/datasets.h"
 
@@ -21,7 +20,6 @@ constexpr std::size_t kPieceBytes = kMiB;
 constexpr std::size_t kMaxPieceCount = 8;
 constexpr std::size_t kMaxQueuedBytes = 8 * kMiB;
 constexpr std::size_t kMaxQueuedWriteCount = 64;
-constexpr std::uint64_t kMaxPendingCopyBytes = 16 * kMiB;
 
 static_assert(PALDERA_LIMIT_EXCEEDED == static_cast<int>(ErrorCode::kLimitExceeded));
 
@@ -65,26 +63,10 @@ BufferList copy_pieces(std::uint64_t offset, ByteSpan bytes) {
   return pieces;
 }
 
-Task<void> copy_buffer(IoLoops& io_loops, Buffer buffer, std::uint8_t* destination, Semaphore::Permit /*permit*/) {
-  co_await io_loops.run_function(describe_io_work(buffer),
-                                 [=] { return std::ranges::copy(ByteSpan(buffer), destination).out; });
-}
-
-Task<Result<std::size_t>> read_into(IoLoops& io_loops, FileReader& reader, std::uint64_t offset,
-                                    std::span<std::uint8_t> destination) {
-  std::size_t read_size = 0;
-  Semaphore copy_budget(kMaxPendingCopyBytes);
-  TaskGroup copies;
-  const Status status = co_await reader.stream_range(offset, destination.size(), [&](Buffer buffer) -> Task<Status> {
-    Semaphore::Permit permit = co_await copy_budget.acquire_permit(buffer.size());
-    std::uint8_t* const position = destination.data() + std::exchange(read_size, read_size + buffer.size());
-    copies.spawn_task(copy_buffer(io_loops, std::move(buffer), position, std::move(permit)));
-    co_return Status{};
-  });
-  // Also after a failure, because the caller may free `destination`.
-  co_await copies.join_tasks();
-  CO_RETURN_IF_ERROR(status);
-  co_return read_size;
+Task<Result<std::unique_ptr<SequentialReader>>> create_reader(ClientThread& thread,
+                                                              Task<Result<std::unique_ptr<FileReader>>> opening) {
+  CO_ASSIGN_OR_RETURN(std::unique_ptr<FileReader> reader, co_await std::move(opening));
+  co_return std::make_unique<SequentialReader>(thread.get_client(), std::move(reader), thread.get_read_ahead_memory());
 }
 
 paldera_event_type get_event_type(const pb::Event& event) {
@@ -131,7 +113,7 @@ struct paldera_writer : Handle<WriteQueue> {
   std::size_t queued_bytes = 0;
   Status status;
 };
-struct paldera_reader : Handle<FileReader> {};
+struct paldera_reader : Handle<SequentialReader> {};
 struct paldera_follower : Handle<EventQueue> {};
 // NOLINTEND(readability-identifier-naming)
 
@@ -212,18 +194,20 @@ paldera_status paldera_wait_until_remote_safe(paldera_client* client, const char
 }
 
 paldera_status paldera_open_file(paldera_client* client, const char* path, paldera_reader** reader) {
-  return create_handle(client, path, reader,
-                       [&](Client& connected) { return connected.open_file(path, RedirectPolicy::kFollow); });
+  return create_handle(client, path, reader, [&](Client& connected) {
+    return create_reader(*client->thread, connected.open_file(path, RedirectPolicy::kFollow));
+  });
 }
 
 paldera_status paldera_open_file_by_id(paldera_client* client, const char* dataset_path, std::uint64_t file_id,
                                        paldera_reader** reader) {
-  return create_handle(client, dataset_path, reader,
-                       [&](Client& connected) { return connected.open_file_by_id(dataset_path, file_id); });
+  return create_handle(client, dataset_path, reader, [&](Client& connected) {
+    return create_reader(*client->thread, connected.open_file_by_id(dataset_path, file_id));
+  });
 }
 
 std::uint64_t paldera_get_file_size(const paldera_reader* reader) {
-  return reader == nullptr ? 0 : reader->object->get_entry().size();
+  return reader == nullptr ? 0 : reader->object->get_file_size();
 }
 
 paldera_status paldera_read_at(paldera_reader* reader, std::uint64_t offset, void* data, std::size_t size,
@@ -231,8 +215,7 @@ paldera_status paldera_read_at(paldera_reader* reader, std::uint64_t offset, voi
   if (read_size != nullptr) *read_size = 0;
   return run_operation({reader, size > 0 ? data : reader, read_size}, [&]() -> Status {
     ASSIGN_OR_RETURN(*read_size, reader->thread->run_task([&] {
-      return read_into(reader->thread->get_client().get_runtime().io_loops, *reader->object, offset,
-                       {static_cast<std::uint8_t*>(data), size});
+      return reader->object->read_into(offset, {static_cast<std::uint8_t*>(data), size});
     }));
     return {};
   });

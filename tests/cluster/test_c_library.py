@@ -116,6 +116,25 @@ def test_threads_share_a_writer_and_a_reader(library, client):
     library.call_function("close_reader", reader)
 
 
+def test_consecutive_reads_of_any_size_return_the_bytes_of_large_writes(library, client):
+    generator = random.Random(3)
+    content = generator.randbytes(30_000_001) * 7
+    writer = library.create_handle("create_file", client, "/c/p1/consecutive/f")
+    library.require_success("write_at", writer, 0, content, len(content))
+    library.require_success("close_writer", writer)
+    reader = library.create_handle("open_file", client, "/c/p1/consecutive/f")
+    for offset in (0, 150_000_003, 90_000_000):
+        while offset < len(content):
+            size = generator.choice([1, 70_000, 3_000_001, 1 << 22, 50_000_000])
+            is_equal = library.read_range(reader, offset, size) == content[offset : offset + size]
+            assert is_equal, f"offset={offset} size={size}"
+            offset += size
+    # The close cancels the read-ahead that these reads start.
+    for offset in (0, 1 << 22):
+        assert len(library.read_range(reader, offset, 1 << 22)) == 1 << 22
+    library.call_function("close_reader", reader)
+
+
 def test_follower_loses_no_event_by_a_timeout_and_outlives_its_client(library, config, client):
     other_client = library.create_handle("connect", config)
     follower = library.create_handle("follow_dataset", other_client, "/c/p1/follow", 1)
