@@ -249,7 +249,8 @@ class LocalChunkStore final : public ChunkStore {
     if (request.length() > kMaxReadBytes) {
       co_return make_error(ErrorCode::kLimitExceeded, "length={} exceeds {}", request.length(), kMaxReadBytes);
     }
-    ReadOptions options{.needs_checksum = true};
+    // Even an empty payload has the tag of its connection's loop.
+    ReadOptions options{.needs_checksum = true, .loop_tag = call.request_payload.get_loop_tag()};
     if (call.principal->is_server() && pb::IoClass_IsValid(request.io_class())) {
       options.priority = {request.io_class(), request.margin()};
     }

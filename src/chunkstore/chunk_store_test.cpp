@@ -57,6 +57,27 @@ TEST_F(ChunkStoreTest, PipelinesAppends) {
   EXPECT_TRUE(has_contents(chunk_id, expected));
 }
 
+TEST_F(ChunkStoreTest, AcknowledgesOnlyTheDurablePrefixOfPipelinedAppends) {
+  constexpr std::size_t kAppendSize = 500;
+  const DeviceId device_id = require_value(create_chunk(chunk_id));
+  const std::string bytes = generate_bytes(100'000);
+  std::vector<Task<Status>> appends;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kAppendSize) {
+    appends.push_back(start_append(chunk_id, offset, bytes.substr(offset, kAppendSize)));
+  }
+  // The file system fills in the middle of a write that several appends share.
+  devices.get_medium("flash0").is_full = true;
+  devices.get_medium("flash0").spare_block_count = 50;
+  const std::vector<Status> statuses = world.run_task(wait_for_all(std::move(appends)));
+
+  EXPECT_TRUE(std::ranges::is_partitioned(statuses, &Status::is_ok));
+  EXPECT_FALSE(statuses.back().is_ok());
+  const std::size_t length = std::ranges::count_if(statuses, &Status::is_ok) * kAppendSize;
+  EXPECT_EQ(fence_chunk(chunk_id, device_id).length(), length);
+  ASSERT_TRUE(is_ok(restart_after_power_loss()));
+  EXPECT_TRUE(has_contents(chunk_id, bytes.substr(0, length)));
+}
+
 TEST_F(ChunkStoreTest, RefusesInvalidAppends) {
   EXPECT_TRUE(has_error(append_bytes(chunk_id, 0, "abc"), ErrorCode::kNotFound));
   ASSERT_TRUE(is_ok(write_chunk(chunk_id, "abc")));

@@ -65,6 +65,18 @@ class PageGenerator {
   PageEncoder encoder_;
 };
 
+// `payload` fills whole pages. Each buffer of the result is one slice of the disk's queue.
+BufferList encode_pages(PageEncoder encoder, const BufferList& payload, Loop& /*loop*/, LoopTag loop_tag) {
+  constexpr std::uint64_t kSlicePayloadSize = kDiskSliceBytes / DiskCopy::kPageSize * DiskCopy::kPagePayloadSize;
+  const std::uint64_t payload_size = get_total_size(payload);
+  BufferList pages;
+  for (std::uint64_t offset = 0; offset < payload_size; offset += kSlicePayloadSize) {
+    pages.emplace_back(encoder.encode_full_pages(slice_buffers(payload, offset, kSlicePayloadSize)))
+        .set_loop_tag(loop_tag);
+  }
+  return pages;
+}
+
 // A range of a chunk, and the positions of the pages that hold it.
 struct PageRead {
   std::uint64_t offset;
@@ -122,26 +134,36 @@ Task<Status> DiskCopy::finish_copy(std::uint64_t length, IoPriority priority) {
 Result<PreparedWrite> DiskCopy::encode_append(const Buffer& payload, std::span<const Checksum> /*piece_checksums*/) {
   const std::uint64_t end_offset = appended_length_ + payload.size();
   RETURN_IF_ERROR(allocate_length(end_offset));
-  const Buffer pages = encoder_.encode_full_pages({payload});
-  PreparedWrite write{appended_length_,
-                      end_offset,
-                      appended_length_ / kPagePayloadSize * kPageSize,
-                      {},
-                      pages.size() / kPageSize * kPagePayloadSize};
-  if (!pages.empty()) write.buffers.push_back(pages);
+  const std::uint64_t page_index = appended_length_ / kPagePayloadSize;
+  const std::uint64_t full_size = round_down(end_offset, kPagePayloadSize) - page_index * kPagePayloadSize;
+  PreparedWrite write{appended_length_, end_offset, page_index * kPageSize, {}, full_size};
+  const BufferList bytes{partial_page_, payload};
+  write.buffers = slice_buffers(bytes, 0, full_size);
+  // The copy releases the payload.
+  partial_page_ = Buffer::copy_from(concatenate_buffers(slice_buffers(bytes, full_size, kPagePayloadSize)));
   appended_length_ = end_offset;
   return write;
+}
+
+Task<Status> DiskCopy::write_append(PreparedWrite write, IoPriority priority) {
+  const IoWork work = describe_io_work(write.buffers);
+  BufferList pages = co_await volume_->get_io_loops().run_on_chosen_loop(
+      work, std::bind_front(encode_pages, PageEncoder(get_identity_checksum(), write.position / kPageSize),
+                            std::move(write.buffers)));
+  co_return co_await volume_->write_range(metadata_, write.position, std::move(pages), write.chunk_bytes, priority);
 }
 
 Task<Status> DiskCopy::finish_appends(IoPriority priority) {
   const Semaphore::Permit permit = co_await finish_mutex_.acquire_permit();
   CO_RETURN_IF_ERROR(co_await wait_for_appends());
   if (metadata_.is_sealed || metadata_.length == appended_length_) co_return Status{};
-  // A copy of the encoder keeps the last page for another call if this write fails.
-  if (const Buffer page = PageEncoder(encoder_).encode_last_page(); !page.empty()) {
+  if (!partial_page_.empty()) {
+    PageEncoder encoder(get_identity_checksum(), appended_length_ / kPagePayloadSize);
+    encoder.encode_full_pages({partial_page_});
+    const Buffer page = encoder.encode_last_page();
     CO_RETURN_IF_ERROR(co_await volume_->write_range(metadata_, appended_length_ / kPagePayloadSize * kPageSize, {page},
                                                      appended_length_ % kPagePayloadSize, priority));
-    encoder_ = {get_identity_checksum(), 0};
+    partial_page_ = {};
   }
   CO_RETURN_IF_ERROR(co_await volume_->commit_writes());
   metadata_.length = appended_length_;
@@ -154,14 +176,11 @@ Task<Result<ChunkData>> DiskCopy::read_data(std::uint64_t offset, std::uint64_t 
   const std::uint64_t end_position =
       std::min(divide_rounding_up(end_offset, kPagePayloadSize) * kPageSize, metadata_.stored_size);
   const std::uint64_t begin_position = offset / kPagePayloadSize * kPageSize;
-  CO_ASSIGN_OR_RETURN(BufferList blocks, co_await volume_->read_range(
-                                             metadata_, begin_position,
-                                             round_up(end_position - begin_position, kBlockSize), options.priority));
-  const IoWork work = describe_io_work(blocks);
   const PageRead read{
       offset, end_offset, begin_position, end_position, get_identity_checksum(), options.needs_checksum};
-  auto decoded = co_await volume_->get_io_loops().run_function(
-      work, [read, owned = std::move(blocks)]() mutable { return decode_pages(read, std::move(owned)); });
+  const DeviceRange positions{begin_position, round_up(end_position - begin_position, kBlockSize)};
+  CO_ASSIGN_OR_RETURN(auto decoded,
+                      co_await volume_->read_range(metadata_, positions, options, std::bind_front(decode_pages, read)));
   if (const auto* damaged_offset = std::get_if<std::uint64_t>(&decoded)) co_return make_damage_error(*damaged_offset);
   co_return std::get<ChunkData>(std::move(decoded));
 }

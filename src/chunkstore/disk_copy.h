@@ -30,11 +30,12 @@ class DiskCopy final : public StoredCopy {
 
  private:
   Result<PreparedWrite> encode_append(const Buffer& payload, std::span<const Checksum> piece_checksums) override;
+  Task<Status> write_append(PreparedWrite write, IoPriority priority) override;
   std::uint64_t get_stored_size_after(std::uint64_t size) const override {
     return get_stored_size(appended_length_ + size);
   }
 
-  PageEncoder encoder_{get_identity_checksum(), 0};  // For appends.
+  Buffer partial_page_;  // The appended bytes past the last full page.
   Semaphore finish_mutex_{1};
 };
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
 #include "chunkstore/device_format.h"
-#include "io/io_loops.h"
 
 namespace paldera {
 namespace {
@@ -80,6 +80,35 @@ Result<PreparedWrite> FlashCopy::encode_append(const Buffer& payload, std::span<
   return write;
 }
 
+// The appends that arrive during a write share the next one (journal/io-loops.md).
+Task<Status> FlashCopy::write_append(PreparedWrite write, IoPriority priority) {
+  if (const std::shared_ptr<WriteBatch> batch = waiting_batch_;
+      batch && batch->write.end_offset == write.begin_offset &&
+      batch->write.chunk_bytes + write.chunk_bytes <= kMaxBatchSize) {
+    std::ranges::move(write.buffers, std::back_inserter(batch->write.buffers));
+    batch->write.end_offset = write.end_offset;
+    batch->write.chunk_bytes += write.chunk_bytes;
+    co_await batch->completed.wait();
+    co_return batch->status.value_or(Error{ErrorCode::kSealed, "an earlier append was cancelled"});
+  }
+  const std::shared_ptr<WriteBatch> batch = waiting_batch_ = std::make_shared<WriteBatch>(std::move(write));
+  const auto close_batch = [&] {
+    if (waiting_batch_ == batch) waiting_batch_.reset();
+  };
+  const ScopeExit publish_status([&] {
+    close_batch();
+    batch->completed.notify_all();
+  });
+  Semaphore::Permit permit = co_await write_mutex_.acquire_permit();
+  close_batch();
+  Status status = co_await volume_->write_range(metadata_, batch->write.position, std::move(batch->write.buffers),
+                                                batch->write.chunk_bytes, priority);
+  permit.reset();
+  if (status.is_ok()) status = co_await volume_->commit_writes();
+  batch->status = status;
+  co_return status;
+}
+
 std::optional<FlashCopy::FrameHeader> FlashCopy::decode_header(const std::uint8_t* bytes, Checksum identity_checksum,
                                                                std::uint64_t offset) {
   const auto header = load_struct<FrameHeader>(bytes);
@@ -130,9 +159,8 @@ Task<Result<std::uint64_t>> FlashCopy::load_index(IoPriority priority) {
     if (end.position >= window_position + window.size()) {
       window_position = end.position;
       const std::uint64_t size = std::min(read_size, get_allocated_bytes() - end.position);
-      CO_ASSIGN_OR_RETURN(const BufferList blocks,
-                          co_await volume_->read_range(metadata_, end.position, size, priority));
-      window = concatenate_buffers(blocks);
+      CO_ASSIGN_OR_RETURN(
+          window, co_await volume_->read_range(metadata_, {end.position, size}, {priority}, concatenate_buffers));
     }
     const auto header =
         decode_header(window.data() + (end.position - window_position), get_identity_checksum(), end.offset);
@@ -155,10 +183,13 @@ Task<Status> FlashCopy::recover_length() {
   CO_ASSIGN_OR_RETURN(std::uint64_t length, co_await load_index(priority));
   // Only frames past the length that some header declares durable can be torn.
   for (std::size_t index = find_frame(boundaries_, length); index + 1 < boundaries_.size(); ++index) {
-    std::vector<Frame> frames;
-    const Status status = co_await read_frames(index, index + 1, priority, frames);
-    if (status.has_error(ErrorCode::kChecksumMismatch)) break;
-    CO_RETURN_IF_ERROR(status);
+    const auto decode = [boundaries = copy_boundaries(index, index + 1),
+                         identity_checksum = get_identity_checksum()](BufferList blocks) {
+      return decode_frames(std::move(blocks), boundaries, identity_checksum);
+    };
+    CO_ASSIGN_OR_RETURN(const std::vector<Frame> frames,
+                        co_await volume_->read_range(metadata_, get_positions(index, index + 1), {priority}, decode));
+    if (frames.empty()) break;
     if (frames.front().header.is_append_end != 0) length = boundaries_[index + 1].offset;
   }
   boundaries_.resize(find_frame(boundaries_, length) + 1);
@@ -181,20 +212,28 @@ std::size_t FlashCopy::find_batch_end(const std::vector<FrameBoundary>& boundari
   return end_index;
 }
 
-Task<Status> FlashCopy::read_frames(std::size_t first_index, std::size_t end_index, IoPriority priority,
-                                    std::vector<Frame>& frames) {
+DeviceRange FlashCopy::get_positions(std::size_t first_index, std::size_t end_index) const {
   const std::uint64_t position = boundaries_[first_index].position;
-  const std::uint64_t size = boundaries_[end_index].position - position;
-  CO_ASSIGN_OR_RETURN(BufferList blocks, co_await volume_->read_range(metadata_, position, size, priority));
-  const IoWork work = describe_io_work(blocks);
-  auto decode = [owned = std::move(blocks), boundaries = copy_boundaries(first_index, end_index),
-                 identity_checksum = get_identity_checksum()]() mutable {
-    return decode_frames(std::move(owned), boundaries, identity_checksum);
-  };
-  frames = co_await volume_->get_io_loops().run_function(work, std::move(decode));
-  if (first_index + frames.size() < end_index)
-    co_return make_damage_error(boundaries_[first_index + frames.size()].offset);
-  co_return Status{};
+  return {position, boundaries_[end_index].position - position};
+}
+
+std::variant<ChunkData, std::uint64_t> FlashCopy::decode_read(const FrameRead& read, BufferList blocks) {
+  const std::vector<Frame> frames = decode_frames(std::move(blocks), read.boundaries, read.identity_checksum);
+  if (frames.size() + 1 < read.boundaries.size()) return read.boundaries[frames.size()].offset;
+  ChunkData data;
+  for (std::size_t index = 0; const Frame& frame : frames) {
+    const std::uint64_t frame_offset = read.boundaries[index++].offset;
+    const std::size_t first_piece = data.buffers.size();
+    append_overlap(frame.payload, frame_offset, read.offset, read.end_offset, data.buffers);
+    if (!read.needs_checksum) continue;
+    if (frame_offset >= read.offset && read.boundaries[index].offset <= read.end_offset) {
+      data.checksum = combine_checksums(data.checksum, frame.header.payload_checksum, frame.header.payload_size);
+    } else {
+      data.checksum = compute_checksum(std::span(data.buffers).subspan(first_piece), data.checksum);
+    }
+  }
+  if (data.buffers.size() > kMaxUncopiedPieceCount) data.buffers = {concatenate_buffers(data.buffers)};
+  return data;
 }
 
 Task<Status> FlashCopy::prepare_index(std::uint64_t end_offset, IoPriority priority) {
@@ -238,23 +277,16 @@ Task<Result<ChunkData>> FlashCopy::read_data(std::uint64_t offset, std::uint64_t
   const Semaphore::Permit permit = co_await volume_->get_read_memory().acquire_permit(length + kMaxFramePayloadSize);
   ChunkData data;
   for (std::size_t index = find_frame(boundaries_, offset); boundaries_[index].offset < end_offset;) {
-    std::vector<Frame> frames;
-    CO_RETURN_IF_ERROR(co_await read_frames(index, find_batch_end(boundaries_, index, end_offset, kMaxBatchSize),
-                                            options.priority, frames));
-    BufferList pieces;
-    for (const Frame& frame : frames) {
-      const std::uint64_t frame_offset = boundaries_[index++].offset;
-      const std::size_t first_piece = pieces.size();
-      append_overlap(frame.payload, frame_offset, offset, end_offset, pieces);
-      if (!options.needs_checksum) continue;
-      if (frame_offset >= offset && boundaries_[index].offset <= end_offset) {
-        data.checksum = combine_checksums(data.checksum, frame.header.payload_checksum, frame.header.payload_size);
-      } else {
-        data.checksum = compute_checksum(std::span(pieces).subspan(first_piece), data.checksum);
-      }
-    }
-    if (pieces.size() > kMaxUncopiedPieceCount) pieces = {concatenate_buffers(pieces)};
-    data.buffers.insert(data.buffers.end(), pieces.begin(), pieces.end());
+    const std::size_t end_index = find_batch_end(boundaries_, index, end_offset, kMaxBatchSize);
+    FrameRead read{copy_boundaries(index, end_index), offset, end_offset, get_identity_checksum(),
+                   options.needs_checksum};
+    CO_ASSIGN_OR_RETURN(auto decoded, co_await volume_->read_range(metadata_, get_positions(index, end_index), options,
+                                                                   std::bind_front(decode_read, std::move(read))));
+    if (const auto* damaged_offset = std::get_if<std::uint64_t>(&decoded)) co_return make_damage_error(*damaged_offset);
+    auto& batch = std::get<ChunkData>(decoded);
+    data.checksum = combine_checksums(data.checksum, batch.checksum, get_total_size(batch.buffers));
+    std::ranges::move(batch.buffers, std::back_inserter(data.buffers));
+    index = end_index;
   }
   co_return data;
 }

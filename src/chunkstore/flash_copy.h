@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <variant>
 
 #include "chunkstore/buffer_cursor.h"
 #include "chunkstore/stored_copy.h"
@@ -38,9 +39,25 @@ class FlashCopy final : public StoredCopy {
     BufferList payload;
   };
 
+  // Consecutive appends that share one write and one commit.
+  struct WriteBatch {
+    PreparedWrite write;
+    std::optional<Status> status;
+    Condition completed;
+  };
+  // The chunk bytes that a read returns from the frames between `boundaries`.
+  struct FrameRead {
+    std::vector<FrameBoundary> boundaries;
+    std::uint64_t offset;
+    std::uint64_t end_offset;
+    Checksum identity_checksum;
+    bool needs_checksum;
+  };
+
   static std::uint64_t get_header_size(std::uint64_t payload_size);
   static std::uint64_t get_frame_size(std::uint64_t payload_size);
   Result<PreparedWrite> encode_append(const Buffer& payload, std::span<const Checksum> piece_checksums) override;
+  Task<Status> write_append(PreparedWrite write, IoPriority priority) override;
   std::uint64_t get_stored_size_after(std::uint64_t size) const override;
   void encode_frame(const Buffer& payload, FrameHeader header, BufferList& output);
   static std::optional<FrameHeader> decode_header(const std::uint8_t* bytes, Checksum identity_checksum,
@@ -52,14 +69,16 @@ class FlashCopy final : public StoredCopy {
   Task<Status> prepare_index(std::uint64_t end_offset, IoPriority priority);
   // Rebuilds boundaries_ from the chain of headers, and returns the highest durable_length in them.
   Task<Result<std::uint64_t>> load_index(IoPriority priority);
-  Task<Status> read_frames(std::size_t first_index, std::size_t end_index, IoPriority priority,
-                           std::vector<Frame>& frames);
-  // The index of the frame that holds `offset`.
+  // Returns the verified bytes, or the offset of the first damaged frame.
+  static std::variant<ChunkData, std::uint64_t> decode_read(const FrameRead& read, BufferList blocks);
+  // Of the frames in [first_index, end_index).
+  DeviceRange get_positions(std::size_t first_index, std::size_t end_index) const;
   // Returns the frames between `boundaries`, up to the first damaged one.
   static std::vector<Frame> decode_frames(BufferList blocks, std::span<const FrameBoundary> boundaries,
                                           Checksum identity_checksum);
   // Of the frames in [first_index, end_index), with the end of the last.
   std::vector<FrameBoundary> copy_boundaries(std::size_t first_index, std::size_t end_index) const;
+  // The index of the frame that holds `offset`.
   static std::size_t find_frame(const std::vector<FrameBoundary>& boundaries, std::uint64_t offset);
   // The end of a run of frames from `first_index` on that one read of about `batch_size` bytes fetches.
   static std::size_t find_batch_end(const std::vector<FrameBoundary>& boundaries, std::size_t first_index,
@@ -68,6 +87,8 @@ class FlashCopy final : public StoredCopy {
   std::vector<FrameBoundary> boundaries_{1};  // The start of every frame and the end of the last.
   bool is_index_loaded_;
   Semaphore index_mutex_{1};
+  Semaphore write_mutex_{1};
+  std::shared_ptr<WriteBatch> waiting_batch_;  // The last one that waits for write_mutex_.
 };
 
 }  // namespace paldera

@@ -47,6 +47,11 @@ Task<Result<Buffer>> MonitoredDevice::read_blocks(std::uint64_t offset, std::siz
   return run_operation<Buffer>([=, this] { return device_->read_blocks(offset, size); }, OperationKind::kRead);
 }
 
+Task<Status> MonitoredDevice::inspect_blocks(std::uint64_t offset, std::size_t size, BlockInspector inspector) {
+  co_return co_await run_operation<void>([&] { return device_->inspect_blocks(offset, size, std::move(inspector)); },
+                                         OperationKind::kRead);
+}
+
 Task<Status> MonitoredDevice::write_blocks(std::uint64_t offset, BufferList buffers) {
   const std::uint64_t size = get_total_size(buffers);
   forget_written_blocks(offset, size);

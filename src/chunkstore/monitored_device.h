@@ -18,6 +18,7 @@ class MonitoredDevice final : public Device {
 
   std::uint64_t get_size_bytes() const override { return size_bytes_; }
   Task<Result<Buffer>> read_blocks(std::uint64_t offset, std::size_t size) override;
+  Task<Status> inspect_blocks(std::uint64_t offset, std::size_t size, BlockInspector inspector) override;
   Task<Status> write_blocks(std::uint64_t offset, BufferList buffers) override;
   Task<Result<BlockSource>> open_blocks(std::uint64_t offset, std::size_t size) override;
   Task<Status> write_generated_blocks(std::uint64_t offset, std::size_t max_size,

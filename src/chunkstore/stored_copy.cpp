@@ -34,14 +34,14 @@ Task<Status> StoredCopy::complete_append(PreparedWrite write, IoPriority priorit
     if (append_status_.is_ok()) append_status_ = status;
     append_completed_.notify_all();
   });
-  Status write_status =
-      co_await volume_->write_range(metadata_, write.position, std::move(write.buffers), write.chunk_bytes, priority);
-  if (write_status.is_ok() && volume_->is_flash()) write_status = co_await volume_->commit_writes();
+  const std::uint64_t begin_offset = write.begin_offset;
+  const std::uint64_t end_offset = write.end_offset;
+  const Status write_status = co_await write_append(std::move(write), priority);
   if (!write_status.is_ok()) co_return status = write_status;
 
-  while (completed_length_ < write.begin_offset && append_status_.is_ok()) co_await append_completed_.wait();
+  while (completed_length_ < begin_offset && append_status_.is_ok()) co_await append_completed_.wait();
   CO_RETURN_IF_ERROR(append_status_);
-  completed_length_ = write.end_offset;
+  completed_length_ = end_offset;
   if (volume_->is_flash()) metadata_.length = completed_length_;
   co_return status = Status{};
 }

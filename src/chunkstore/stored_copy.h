@@ -15,17 +15,12 @@ struct ChunkData {
 // or unreadable. It owns what it uses, and may be called on any thread.
 using ChunkSource = std::function<BufferList(std::uint64_t offset, std::uint64_t end_offset)>;
 
-struct ReadOptions {
-  IoPriority priority;
-  bool needs_checksum = false;
-};
-
-// Blocks whose space is allocated and that are ready to be written.
+// An append whose space is allocated.
 struct PreparedWrite {
   std::uint64_t begin_offset = 0;
   std::uint64_t end_offset = 0;
   std::uint64_t position = 0;
-  BufferList buffers;
+  BufferList buffers;             // On flash the blocks; on a disk the bytes of the pages that the append completes.
   std::uint64_t chunk_bytes = 0;  // In `buffers`.
 };
 
@@ -67,6 +62,8 @@ class StoredCopy {
 
  protected:
   virtual Result<PreparedWrite> encode_append(const Buffer& payload, std::span<const Checksum> piece_checksums) = 0;
+  // Completes when the append's blocks are written, and on flash durable.
+  virtual Task<Status> write_append(PreparedWrite write, IoPriority priority) = 0;
   // The position after the last stored byte if `size` more bytes were appended.
   virtual std::uint64_t get_stored_size_after(std::uint64_t size) const = 0;
   Checksum get_identity_checksum() const { return identity_checksum_; }

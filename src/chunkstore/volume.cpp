@@ -1,6 +1,7 @@
 #include "chunkstore/volume.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/first_error.h"
 #include "base/log.h"
@@ -13,6 +14,18 @@ namespace {
 
 // This fraction of a flash volume lies above the limits of ingest and repair.
 constexpr std::uint64_t kLogOnlyDivisor = 16;
+
+// The transfers of one read, which may complete on different loops.
+struct GatheredRead {
+  void add_buffer(std::size_t index, Buffer buffer) {
+    buffers[index] = std::move(buffer);
+    if (--missing_count == 0) inspect_blocks(std::move(buffers));
+  }
+
+  BufferList buffers;
+  std::atomic<std::size_t> missing_count;
+  std::function<void(BufferList)> inspect_blocks;
+};
 
 Task<Status> join_transfers(std::vector<Task<Status>> transfers) {
   return transfers.size() == 1 ? std::move(transfers.front()) : collect_first_error(std::move(transfers));
@@ -163,19 +176,20 @@ Task<Status> Volume::schedule_transfer(IoPriority priority, Task<Status> transfe
   return queue_.run_request(priority, std::move(transfer), ready_time);
 }
 
-Task<Status> Volume::read_into(DeviceRange range, Buffer& output) {
-  CO_ASSIGN_OR_RETURN(output, co_await transfer_device_->read_blocks(range.offset, range.size));
-  co_return Status{};
-}
-
-Task<Result<BufferList>> Volume::read_range(const CopyMetadata& copy, std::uint64_t position, std::uint64_t size,
-                                            IoPriority priority) {
+Task<Status> Volume::inspect_range(const CopyMetadata& copy, DeviceRange positions, ReadOptions options,
+                                   std::function<void(BufferList)> inspect_blocks) {
+  const auto [position, size] = positions;
+  const IoPriority priority = options.priority;
+  CHECK(size > 0);
   CO_RETURN_IF_ERROR(check_allocated(copy.get_unit_count() * get_unit_size(), position, size));
   const std::vector<DeviceRange> ranges = map_range(copy, position, size);
-  BufferList buffers(ranges.size());
+  const auto read = std::make_shared<GatheredRead>(BufferList(ranges.size()), ranges.size(), std::move(inspect_blocks));
   std::vector<Task<Status>> transfers;
   for (const DeviceRange range : ranges) {
-    transfers.push_back(schedule_transfer(priority, read_into(range, buffers[transfers.size()])));
+    BlockInspector inspector{io_loops_, size, options.loop_tag,
+                             std::bind_front(&GatheredRead::add_buffer, read, transfers.size())};
+    transfers.push_back(
+        schedule_transfer(priority, transfer_device_->inspect_blocks(range.offset, range.size, std::move(inspector))));
   }
   CO_RETURN_IF_ERROR(co_await join_transfers(std::move(transfers)));
   if (priority.io_class == pb::IO_CLASS_REPAIR) {
@@ -187,7 +201,7 @@ Task<Result<BufferList>> Volume::read_range(const CopyMetadata& copy, std::uint6
   } else if (priority.io_class == pb::IO_CLASS_CLIENT) {
     statistics_.client_read_bytes += size;
   }
-  co_return buffers;
+  co_return Status{};
 }
 
 Task<Result<Volume::RangeSource>> Volume::open_flash_range(const CopyMetadata& copy, std::uint64_t position,

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "base/semaphore.h"
 #include "chunkstore/backing_reserve.h"
@@ -11,6 +12,12 @@
 #include "chunkstore/monitored_device.h"
 
 namespace paldera {
+
+struct ReadOptions {
+  IoPriority priority;
+  bool needs_checksum = false;
+  LoopTag loop_tag = kNoLoopTag;  // The I/O loop that will send the bytes.
+};
 
 // One attachment of a formatted device: its space, its journal and its group commit. A volume that has failed never
 // works again; a device that returns becomes a new volume.
@@ -75,9 +82,17 @@ class Volume {
   void release_copy(const CopyMetadata& copy);
 
   // Positions and sizes are multiples of kBlockSize within the space of `copy`. All transfers of one call are queued
-  // together, so that a disk serves them without a seek in between. A read returns one buffer for each.
-  Task<Result<BufferList>> read_range(const CopyMetadata& copy, std::uint64_t position, std::uint64_t size,
-                                      IoPriority priority);
+  // together, so that a disk serves them without a seek in between.
+  // Returns what `decode` makes of the blocks, which are one buffer for each transfer. It owns what it uses, and runs
+  // on the loop that completes the last transfer.
+  template <typename Function, typename T = std::invoke_result_t<Function&, BufferList>>
+  Task<Result<T>> read_range(const CopyMetadata& copy, DeviceRange positions, ReadOptions options, Function decode) {
+    const auto output = std::make_shared<std::optional<T>>();
+    CO_RETURN_IF_ERROR(co_await inspect_range(
+        copy, positions, options,
+        [output, owned = std::move(decode)](BufferList blocks) { output->emplace(owned(std::move(blocks))); }));
+    co_return std::move(**output);
+  }
   Task<Status> write_range(const CopyMetadata& copy, std::uint64_t position, BufferList buffers,
                            std::uint64_t chunk_bytes, IoPriority priority);
   using RangeSource = std::function<Result<BufferList>(std::uint64_t position, std::size_t size)>;
@@ -107,7 +122,8 @@ class Volume {
   // The device ranges of a range of positions. On a disk each is at most one slice.
   std::vector<DeviceRange> map_range(const CopyMetadata& copy, std::uint64_t position, std::uint64_t size) const;
   bool claim_extents(const CopyMetadata& copy);
-  Task<Status> read_into(DeviceRange range, Buffer& output);
+  Task<Status> inspect_range(const CopyMetadata& copy, DeviceRange positions, ReadOptions options,
+                             std::function<void(BufferList)> inspect_blocks);
   Task<Status> write_log_blocks(DeviceRange range, BufferList buffers);
   Task<Status> schedule_writes(const std::vector<DeviceRange>& ranges,
                                const std::function<Task<Status>(DeviceRange)>& create_write, std::uint64_t chunk_bytes,

@@ -17,6 +17,16 @@ namespace paldera {
 using BlockSource = std::function<Result<Buffer>(std::uint64_t offset, std::size_t size)>;
 using BlockGenerator = std::function<Buffer()>;  // Returns an empty buffer at its end.
 
+class IoLoops;
+
+// Work on the result of a read. `inspect_buffer` owns what it uses, and may be called on any thread.
+struct BlockInspector {
+  IoLoops& io_loops;
+  std::size_t work_bytes;  // That `inspect_buffer` may process, which can include those of other reads.
+  LoopTag loop_tag;        // The I/O loop that uses the bytes next, if that is known.
+  std::function<void(Buffer)> inspect_buffer;
+};
+
 struct DeviceRange {
   std::uint64_t offset = 0;
   std::uint64_t size = 0;
@@ -38,6 +48,9 @@ class Device {
 
   virtual std::uint64_t get_size_bytes() const = 0;
   virtual Task<Result<Buffer>> read_blocks(std::uint64_t offset, std::size_t size) = 0;
+  // Reads, and on success calls `inspector` once, on an I/O loop if its work warrants one. A device whose reads run on
+  // those loops does both with one message.
+  virtual Task<Status> inspect_blocks(std::uint64_t offset, std::size_t size, BlockInspector inspector);
   // Until a later sync_writes() succeeds, a crash may keep or drop each block independently. kFull if the file system
   // under a sparse file has no space; some of the blocks may have been written.
   virtual Task<Status> write_blocks(std::uint64_t offset, BufferList buffers) = 0;

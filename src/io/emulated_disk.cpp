@@ -30,6 +30,10 @@ class EmulatedDisk final : public ForwardingDevice {
   Task<Result<Buffer>> read_blocks(std::uint64_t offset, std::size_t size) override {
     return timer_.delay_transfer({offset, size}, false, get_device().read_blocks(offset, size));
   }
+  Task<Status> inspect_blocks(std::uint64_t offset, std::size_t size, BlockInspector inspector) override {
+    return timer_.delay_transfer({offset, size}, false,
+                                 get_device().inspect_blocks(offset, size, std::move(inspector)));
+  }
   Task<Status> write_blocks(std::uint64_t offset, BufferList buffers) override {
     const DeviceRange range{offset, get_total_size(buffers)};
     return timer_.delay_transfer(range, false, get_device().write_blocks(offset, std::move(buffers)));

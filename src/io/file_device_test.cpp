@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "io/io_loops.h"
 #include "support/bounded_run.h"
 #include "support/matchers.h"
 #include "support/simulated_world.h"
@@ -96,6 +97,25 @@ TEST_P(DeviceContractTest, CopiesGeneratedBlocksAndChangesNothingElse) {
   EXPECT_TRUE(has_contents(kCopyCount * blocks.size(), Buffer::allocate_zeroed(8 * blocks.size())));
   EXPECT_TRUE(has_contents(later_offset, blocks));
   EXPECT_EQ(get_medium_size(), kDeviceSize);
+}
+
+TEST_P(DeviceContractTest, GeneratesAndInspectsBlocksOnIoLoops) {
+  if (!is_simulated()) loop_->start_io_loops(2);
+  IoLoops& io_loops = (is_simulated() ? world_.get_host("host").get_runtime() : loop_->get_runtime()).io_loops;
+  const Buffer blocks = generate_blocks(256);
+  const auto generate_once = [remaining = blocks]() mutable { return std::exchange(remaining, {}); };
+  ASSERT_TRUE(is_ok(run_task(device_->write_generated_blocks(kBlockSize, blocks.size(), generate_once))));
+
+  BufferList inspected;
+  const auto keep_buffer = [&](Buffer buffer) { inspected.push_back(std::move(buffer)); };
+  const BlockInspector inspector{io_loops, blocks.size(), LoopTag{2}, keep_buffer};
+  EXPECT_TRUE(is_ok(run_task(device_->inspect_blocks(kBlockSize, kBlockSize, inspector))));
+  EXPECT_TRUE(is_ok(run_task(device_->inspect_blocks(2 * kBlockSize, blocks.size() - kBlockSize, inspector))));
+  EXPECT_TRUE(has_error(run_task(device_->inspect_blocks(kDeviceSize, kBlockSize, inspector)), ErrorCode::kIoError));
+  ASSERT_EQ(inspected.size(), 2);
+  EXPECT_TRUE(concatenate_buffers(inspected).as_string_view() == blocks.as_string_view());
+  // The small read is part of large work.
+  if (!is_simulated()) EXPECT_EQ(inspected.front().get_loop_tag(), inspector.loop_tag);
 }
 
 TEST_P(DeviceContractTest, KeepsVectoredWriteAcrossReopening) {

@@ -10,7 +10,8 @@
 namespace paldera {
 namespace {
 
-// Only a write of this size is worth a worker thread. It is above the largest append, and below a slice of repair.
+// Without I/O loops, a write of this size is worth a worker thread. It is above the largest append, and below a slice
+// of repair.
 constexpr std::size_t kLargeWriteBytes = 512 * kKiB;
 
 Status run_blocking_transfer(const DeviceFile& file, FileTransfer transfer) {
@@ -23,9 +24,10 @@ Status run_blocking_transfer(const DeviceFile& file, FileTransfer transfer) {
   return {};
 }
 
-Result<Buffer> read_range(const DeviceFile& file, std::uint64_t offset, std::size_t size) {
+Result<Buffer> read_range(const DeviceFile& file, std::uint64_t offset, std::size_t size, LoopTag loop_tag) {
   RETURN_IF_ERROR(file.check_range(offset, size));
   Buffer buffer = Buffer::allocate(size);
+  buffer.set_loop_tag(loop_tag);
   RETURN_IF_ERROR(run_blocking_transfer(file, {offset, {buffer}, false}));
   return buffer;
 }
@@ -41,24 +43,32 @@ class MemoryFileDevice final : public ForwardingDevice {
             prefetch_thread, std::shared_ptr<const FileDescriptor>(file, &file->descriptor), file->size_bytes)) {}
 
   Task<Result<Buffer>> read_blocks(std::uint64_t offset, std::size_t size) override {
-    return loop_.get_runtime().io_loops.run_on_chosen_loop({size},
-                                                           [file = file_, offset, size](Loop&, LoopTag loop_tag) {
-                                                             Result<Buffer> buffer = read_range(*file, offset, size);
-                                                             if (buffer.is_ok()) buffer->set_loop_tag(loop_tag);
-                                                             return buffer;
-                                                           });
+    return loop_.get_runtime().io_loops.run_on_chosen_loop(
+        {size},
+        [file = file_, offset, size](Loop&, LoopTag loop_tag) { return read_range(*file, offset, size, loop_tag); });
+  }
+
+  Task<Status> inspect_blocks(std::uint64_t offset, std::size_t size, BlockInspector inspector) override {
+    return inspector.io_loops.run_on_chosen_loop(
+        {inspector.work_bytes, inspector.loop_tag},
+        [file = file_, offset, size, inspect = std::move(inspector.inspect_buffer)](Loop&, LoopTag loop_tag) -> Status {
+          ASSIGN_OR_RETURN(Buffer buffer, read_range(*file, offset, size, loop_tag));
+          inspect(std::move(buffer));
+          return {};
+        });
   }
 
   Task<Status> write_blocks(std::uint64_t offset, BufferList buffers) override {
     const std::uint64_t size = get_total_size(buffers);
     CO_RETURN_IF_ERROR(file_->check_write(offset, size));
     prefetcher_->record_write(offset, size, std::chrono::steady_clock::now());
-    if (size >= kLargeWriteBytes) co_return co_await get_device().write_blocks(offset, std::move(buffers));
+    IoLoops& io_loops = loop_.get_runtime().io_loops;
+    if (size >= kLargeWriteBytes && !io_loops.offloads_work(size))
+      co_return co_await get_device().write_blocks(offset, std::move(buffers));
     const IoWork work = describe_io_work(buffers);
-    co_return co_await loop_.get_runtime().io_loops.run_function(
-        work, [file = file_, offset, owned = std::move(buffers)]() mutable {
-          return run_blocking_transfer(*file, {offset, std::move(owned), true});
-        });
+    co_return co_await io_loops.run_function(work, [file = file_, offset, owned = std::move(buffers)]() mutable {
+      return run_blocking_transfer(*file, {offset, std::move(owned), true});
+    });
   }
 
   Task<Result<BlockSource>> open_blocks(std::uint64_t offset, std::size_t size) override {
@@ -67,7 +77,7 @@ class MemoryFileDevice final : public ForwardingDevice {
     co_return [weak_file = std::weak_ptr(file_)](std::uint64_t part_offset, std::size_t part_size) -> Result<Buffer> {
       const std::shared_ptr<DeviceFile> file = weak_file.lock();
       if (!file) return Error{ErrorCode::kIoError, "the device was closed"};
-      return read_range(*file, part_offset, part_size);
+      return read_range(*file, part_offset, part_size, kNoLoopTag);
     };
   }
 

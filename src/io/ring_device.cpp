@@ -35,6 +35,13 @@ Task<Result<Buffer>> read_range(std::shared_ptr<const DeviceFile> file, std::uin
   co_return buffer;
 }
 
+Task<Status> inspect_range(std::shared_ptr<const DeviceFile> file, DeviceRange range,
+                           std::function<void(Buffer)> inspect_buffer, Loop& loop, LoopTag loop_tag) {
+  CO_ASSIGN_OR_RETURN(Buffer buffer, co_await read_range(std::move(file), range.offset, range.size, loop, loop_tag));
+  inspect_buffer(std::move(buffer));
+  co_return Status{};
+}
+
 class RingDevice final : public Device {
  public:
   RingDevice(EventLoop& loop, FileDeviceRing& ring, std::shared_ptr<DeviceFile> file)
@@ -47,6 +54,13 @@ class RingDevice final : public Device {
     co_return co_await get_io_loops().run_on_chosen_loop({size}, std::bind_front(read_range, file_, offset, size));
   }
 
+  Task<Status> inspect_blocks(std::uint64_t offset, std::size_t size, BlockInspector inspector) override {
+    CO_RETURN_IF_ERROR(file_->check_range(offset, size));
+    co_return co_await inspector.io_loops.run_on_chosen_loop(
+        {inspector.work_bytes, inspector.loop_tag},
+        std::bind_front(inspect_range, file_, DeviceRange{offset, size}, std::move(inspector.inspect_buffer)));
+  }
+
   Task<Status> write_blocks(std::uint64_t offset, BufferList buffers) override {
     const IoWork work = describe_io_work(buffers);
     CO_RETURN_IF_ERROR(file_->check_write(offset, work.size_bytes));
@@ -55,10 +69,18 @@ class RingDevice final : public Device {
                   Loop& loop, LoopTag) { return run_transfer(loop, file, transfer); });
   }
 
-  Task<Status> write_generated_blocks(std::uint64_t offset, std::size_t /*max_size*/,
+  Task<Status> write_generated_blocks(std::uint64_t offset, std::size_t max_size,
                                       BlockGenerator generate_blocks) override {
-    const auto collect = [owned = std::move(generate_blocks)] { return collect_blocks(owned); };
-    co_return co_await write_blocks(offset, co_await loop_.run_blocking(collect, EventLoop::WorkerPool::kDeviceCopies));
+    auto collect = [owned = std::move(generate_blocks)] { return collect_blocks(owned); };
+    if (!get_io_loops().offloads_work(max_size)) {
+      co_return co_await write_blocks(
+          offset, co_await loop_.run_blocking(std::move(collect), EventLoop::WorkerPool::kDeviceCopies));
+    }
+    CO_RETURN_IF_ERROR(file_->check_write(offset, max_size));
+    co_return co_await get_io_loops().run_on_chosen_loop(
+        {max_size}, [file = file_, offset, owned = std::move(collect)](Loop& loop, LoopTag) {
+          return run_transfer(loop, file, std::make_shared<FileTransfer>(offset, owned(), true));
+        });
   }
 
   Task<Status> sync_writes() override {
