@@ -1,8 +1,8 @@
 """Measures one server at the campus's full mix, on block devices with io_uring and O_DIRECT, and prints JSON.
 
-Needs root. The devices are loop devices over memory, whose kernel threads run outside the server's cores and are
-reported separately. chunk_load_benchmark offers the chunk traffic; closes of small files in the server's site of five
-add shard traffic.
+Needs root. The devices are loop devices over memory. Their kernel threads are reported separately; they may run on any
+core, and limit the rate if other work keeps them waiting. chunk_load_benchmark offers the chunk traffic; closes of
+small files in the server's site of five add shard traffic.
 """
 
 from __future__ import annotations
@@ -25,8 +25,8 @@ SERVER_COUNT = 5
 FLASH_DEVICE_COUNT = 4
 FLASH_DEVICE_BYTES = GIB
 DISK_COUNT = 12
-# In so small a site half of the disks is reserved, and the rest must hold the retained bytes and all of flash.
-DISK_BYTES = 3 * GIB // 2
+# In so small a site a quarter of the disks is reserved, and the rest must hold the retained bytes and the open chunks.
+DISK_BYTES = 7 * GIB // 8
 RETAINED_BYTES = 5 * GIB
 WARM_UP_S = 6
 # At twice the campus load, a server applies the closes of the five replicas in forty that it holds.
@@ -100,6 +100,7 @@ def sample_cpu_seconds(process_ids: list[int]) -> dict[str, float]:
             name, process_seconds = read_cpu_seconds(path)
             if name.startswith("kworker/"):
                 seconds[f"kernel {path.parent.name}"] = process_seconds
+                seconds[f"wait {path.parent.name}"] = int(path.with_name("schedstat").read_text().split()[1]) / 1e9
     return seconds
 
 
@@ -117,11 +118,19 @@ def measure_load(loads: list[Any], process_ids: list[int]) -> dict[str, Any]:
         if name.endswith("_bytes")
     }
     threads = sorted(((value, name) for name, value in cores.items() if name.startswith("thread ")), reverse=True)
+
+    def sum_cores(prefix: str) -> float:
+        return round(sum(value for name, value in cores.items() if name.startswith(prefix)), 2)
+
     return {
         **figures,
         "error_count": read_counters()["error_count"],
-        "server_cores": round(cores["server"], 2),
-        "device_emulation_cores": round(sum(value for name, value in cores.items() if name.startswith("kernel ")), 2),
+        "server_cores": sum_cores("server"),
+        "server_cpu_s_per_gb": round(
+            cores["server"] * duration_s * 1e9 / (last["cell_bytes"] - first["cell_bytes"]), 2
+        ),
+        "device_emulation_cores": sum_cores("kernel "),
+        "device_emulation_waiting_threads": sum_cores("wait "),
         "busiest_threads": [f"{name.split()[1]} {value:.2f}" for value, name in threads if value >= 0.05],
     }
 
