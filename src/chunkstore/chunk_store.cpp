@@ -196,8 +196,10 @@ class LocalChunkStore final : public ChunkStore {
                                           copy->get_growth_bytes(size)));
     CO_ASSIGN_OR_RETURN(PreparedWrite write, copy->prepare_append(call.request_payload, request.checksum(),
                                                                   std::move(call.request_checksums)));
-    if (get_space_class(chunk_id, chunk->is_repair) == SpaceClass::kIngest)
+    if (get_space_class(chunk_id, chunk->is_repair) == SpaceClass::kIngest) {
       last_ingest_time_ = runtime_.clock.get_time();
+      drainer_->record_ingest(size);
+    }
     table_.refresh_chunk(*chunk);
     CO_RETURN_IF_ERROR(co_await complete_append(copy, std::move(write), get_write_priority(*chunk)));
     co_return pb::AppendChunk::Response{};

@@ -15,6 +15,7 @@ constexpr std::uint64_t kSliceConcurrency = 2;
 constexpr int kMaxSkippedChunkCount = 16;
 // Drain yields to requests only below this flash level, which is half of the level at which admission delays writers.
 constexpr double kMaxYieldingFlashLevel = 0.3;
+constexpr double kMaxPacedFlashLevel = 0.5;
 constexpr double kMinYieldingBusyFraction = 0.5;
 constexpr Duration kYieldPollInterval = 20ms;
 constexpr Duration kMaxYieldTime = 500ms;  // For each slice.
@@ -42,14 +43,28 @@ VolumePointer Drainer::choose_disk(std::uint64_t length) const {
   return best && !busy_disks_.contains(best->get_device_id()) ? best : nullptr;
 }
 
+bool Drainer::is_flash_below(double level) const {
+  const pb::ServerLoad load = space_.get_load();
+  return static_cast<double>(load.flash_used_bytes()) < level * static_cast<double>(load.flash_total_bytes());
+}
+
+Task<void> Drainer::pace_slice(std::uint64_t size_bytes) {
+  Clock& clock = runtime_.clock;
+  const Semaphore::Permit permit = co_await pacing_mutex_.acquire_permit();
+  if (const TimePoint start_time = pacer_.get_next_slice_time();
+      start_time > clock.get_time() && is_flash_below(kMaxPacedFlashLevel)) {
+    co_await clock.sleep_until(start_time);
+  }
+  const std::uint64_t undrained_bytes = table_.get_undrained_bytes();
+  pacer_.record_slice(size_bytes, undrained_bytes - std::min(undrained_bytes, table_.get_open_bytes()),
+                      clock.get_time());
+}
+
 Task<void> Drainer::yield_to_requests() {
   Clock& clock = runtime_.clock;
   const Deadline deadline = clock.get_deadline(kMaxYieldTime);
-  while (runtime_.io_loops.get_busy_fraction() > kMinYieldingBusyFraction && clock.get_time() < deadline) {
-    const pb::ServerLoad load = space_.get_load();
-    if (static_cast<double>(load.flash_used_bytes()) >=
-        kMaxYieldingFlashLevel * static_cast<double>(load.flash_total_bytes()))
-      break;
+  while (runtime_.io_loops.get_busy_fraction() > kMinYieldingBusyFraction && clock.get_time() < deadline &&
+         is_flash_below(kMaxYieldingFlashLevel)) {
     co_await clock.sleep_for(kYieldPollInterval);
   }
 }
@@ -77,13 +92,14 @@ Task<Status> Drainer::copy_data(std::shared_ptr<FlashCopy> origin, DiskCopy& des
   TaskGroup slices;
   for (std::uint64_t offset = 0; offset < length; offset += slice_size) {
     Semaphore::Permit permit = co_await slice_limit.acquire_permit();
+    const std::uint64_t size = std::min(slice_size, length - offset);
     co_await yield_to_requests();
+    co_await pace_slice(size);
     const ChunkId chunk_id = origin->get_metadata().chunk_id;
     if (status.is_ok() && table_.find_chunk(chunk_id) == nullptr) status = make_missing_chunk_error(chunk_id);
     if (!status.is_ok()) break;
-    slices.spawn_task([&, offset, owned_permit = std::move(permit)]() -> Task<void> {
-      const Status slice_status =
-          co_await copy_slice(*origin, destination, offset, std::min(slice_size, length - offset));
+    slices.spawn_task([&, offset, size, owned_permit = std::move(permit)]() -> Task<void> {
+      const Status slice_status = co_await copy_slice(*origin, destination, offset, size);
       if (status.is_ok()) status = slice_status;
     });
   }

@@ -4,6 +4,7 @@
 
 #include "chunkstore/device_set.h"
 #include "chunkstore/disk_copy.h"
+#include "chunkstore/drain_pacer.h"
 #include "chunkstore/flash_copy.h"
 #include "chunkstore/space_policy.h"
 
@@ -14,9 +15,13 @@ class Drainer {
  public:
   Drainer(Runtime runtime, const DeviceSet& devices, ChunkTable& table, const SpacePolicy& space);
 
+  void record_ingest(std::uint64_t size_bytes) { pacer_.record_ingest(size_bytes, runtime_.clock.get_time()); }
+
  private:
   // The emptiest idle disk with space for `length` bytes, or null.
   VolumePointer choose_disk(std::uint64_t length) const;
+  bool is_flash_below(double level) const;
+  Task<void> pace_slice(std::uint64_t size_bytes);
   // Lets requests go first while the event loop is busy and flash has ample free space.
   Task<void> yield_to_requests();
   Task<Status> copy_slice(FlashCopy& origin, DiskCopy& destination, std::uint64_t offset, std::uint64_t size);
@@ -30,6 +35,8 @@ class Drainer {
   ChunkTable& table_;
   const SpacePolicy& space_;
   std::set<DeviceId> busy_disks_;
+  DrainPacer pacer_;
+  Semaphore pacing_mutex_{1};
   TaskGroup tasks_;
 };
 

@@ -96,6 +96,55 @@ TEST_F(DrainTest, FullFlashRefusesIngestButAdmitsRepairAndLogs) {
   EXPECT_TRUE(is_ok(write_sealed_chunk(make_data_chunk_id(1001), bytes)));
 }
 
+class DrainPacingTest : public DrainTest {
+ protected:
+  static constexpr std::uint64_t kChunkCount = 4;
+  static constexpr std::uint64_t kChunkBytes = 25'000'000;
+  static constexpr std::uint64_t kIntervalBytes = 10'000'000;
+  static constexpr Duration kInterval = 100ms;
+
+  // Fills kChunkCount chunks at 100 MB/s, and then seals them together.
+  void seal_chunks_together(std::uint64_t flash_bytes) {
+    set_devices(1, flash_bytes, kChunkCount, 256 * kMiB);
+    ASSERT_TRUE(is_ok(start_server()));
+    for (std::uint64_t serial = 0; serial <= kChunkCount; ++serial)
+      ASSERT_TRUE(is_ok(create_chunk(make_data_chunk_id(serial))));
+    for (std::uint64_t serial = 0; serial < kChunkCount; ++serial) append_at_constant_rate(serial, kChunkBytes);
+    for (std::uint64_t serial = 0; serial < kChunkCount; ++serial)
+      ASSERT_TRUE(is_ok(seal_chunk(make_data_chunk_id(serial), kChunkBytes)));
+  }
+  // Returns the bytes that were drained meanwhile.
+  std::uint64_t append_at_constant_rate(std::uint64_t serial, std::uint64_t size) {
+    const std::uint64_t drained_bytes = get_drained_bytes();
+    const ChunkId open_id = make_data_chunk_id(serial);
+    for (std::uint64_t appended_bytes = 0; appended_bytes < size; appended_bytes += bytes.size()) {
+      const TimePoint next_time = world.get_clock().get_deadline(kInterval / (kIntervalBytes / bytes.size()));
+      EXPECT_TRUE(is_ok(append_bytes(open_id, store->find_chunk(open_id)->length, bytes)));
+      world.run_task(world.get_clock().sleep_until(next_time));
+    }
+    return get_drained_bytes() - drained_bytes;
+  }
+  std::uint64_t get_drained_bytes() const {
+    std::uint64_t total_bytes = 0;
+    for (const DeviceStatistics& device : store->get_device_statistics()) total_bytes += device.drain_write_bytes;
+    return total_bytes;
+  }
+};
+
+TEST_F(DrainPacingTest, FollowsTheRateOfIngestAndEndsWithIt) {
+  seal_chunks_together(kGiB);
+  for (int index = 0; index < 4; ++index) {
+    EXPECT_NEAR(append_at_constant_rate(kChunkCount, kIntervalBytes), kIntervalBytes, 0.35 * kIntervalBytes);
+  }
+  world.run_for(3 * kInterval);
+  EXPECT_EQ(get_drained_bytes(), kChunkCount * kChunkBytes);
+}
+
+TEST_F(DrainPacingTest, DoesNotApplyWhileFlashIsHalfFull) {
+  seal_chunks_together(192 * kMiB);
+  EXPECT_GT(append_at_constant_rate(kChunkCount, kIntervalBytes), 5 * kIntervalBytes);
+}
+
 class DrainRateTest : public DrainTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(DrainRateTest, DrainsAtTheSumOfTheDiskCaps) {
