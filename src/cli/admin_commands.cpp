@@ -90,6 +90,9 @@ Task<Status> record_lost_file(Session& session, const AdminOptions& options) {
   Client& client = session.get_client();
   CO_ASSIGN_OR_RETURN(const auto reader, co_await client.open_file(options.path, RedirectPolicy::kRefuse));
   if (reader->get_entry().is_lost()) co_return Status{};
+  if (reader->get_entry().has_staged()) {
+    co_return make_error(ErrorCode::kConflict, "{} is staged: delete or replace it instead", options.path);
+  }
   const Result<VerifyReport> report = co_await reader->verify_file();
   if (report.is_ok()) co_return make_error(ErrorCode::kConflict, "{} is readable, so it is not lost", options.path);
   if (!report.has_error(ErrorCode::kDataLoss)) co_return report.get_error();

@@ -52,6 +52,9 @@ Task<Status> CompleteWalk::check_dataset(std::string dataset_path, const Dataset
     print_aborted_notice(dataset_path);
   }
   const Status incompleteness = from_proto(response.incompleteness());
+  if (response.state() == pb::DATASET_STATE_STAGING && incompleteness.is_ok()) {
+    print_notice(fmt::format("{} is a staging dataset: its files can change and are not remote-safe", dataset_path));
+  }
   if (!incompleteness.is_ok()) {
     report_incompleteness(session_, incompleteness.get_error(), accepts_prefix_);
     is_complete_ = false;

@@ -54,7 +54,7 @@ Task<Status> download_missing_file(Session& session, TransferPool& pool, OutputD
     pool.count_skipped_file();
     co_return Status{};
   }
-  const auto reader = co_await session.get_reader().open_file_by_id(item.dataset_path, item.file_id);
+  const auto reader = co_await session.get_reader().open_listed_file(item.store_path, item.file_id);
   if (!reader.is_ok()) co_return add_path_context(reader.get_error(), item.store_path);
   co_return add_path_context(co_await download_file(loop, pool, **reader, directory, item), item.store_path);
 }

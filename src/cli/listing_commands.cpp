@@ -39,7 +39,7 @@ class DatasetStates {
       co_return states_[dataset_path] = std::nullopt;
     }
     CO_RETURN_IF_ERROR(response);
-    co_return record_state(dataset_path, response->dataset().state());
+    co_return record_state(dataset_path, get_reported_state(response->dataset()));
   }
 
   // Reads the states of the datasets among `page` concurrently. read_state() reports any error.
@@ -108,7 +108,12 @@ JsonObject describe_entry(const pb::Entry& entry, std::optional<pb::DatasetState
   } else {
     json.add_null("checksum");
   }
-  json.add_number("sequence", entry.sequence()).add_boolean("remote_safe", entry.is_remote_safe());
+  json.add_number("sequence", entry.has_staged() ? std::nullopt : std::optional(entry.sequence()));
+  json.add_boolean("remote_safe", entry.is_remote_safe());
+  if (entry.has_staged()) {
+    json.add_boolean("staged", true).add_boolean("open", entry.staged().is_open());
+    json.add_number("link_count", entry.staged().link_count());
+  }
   json.add_number("modification_unix_ns", get_modification_time(entry));
   if (entry.attributes().has_mode()) json.add_string("mode", fmt::format("{:04o}", entry.attributes().mode()));
   if (entry.type() == pb::ENTRY_TYPE_SYMLINK) json.add_string("target", entry.symlink_target());
@@ -122,9 +127,15 @@ std::string format_annotated_path(const pb::Entry& entry) {
   std::string text = entry.path();
   if (entry.type() == pb::ENTRY_TYPE_DIRECTORY && text != "/") text += "/";
   if (entry.type() == pb::ENTRY_TYPE_SYMLINK) text += " -> " + entry.symlink_target();
+  if (entry.staged().is_open()) text += " (open)";
   if (entry.is_incomplete()) text += " (incomplete)";
   if (entry.is_lost()) text += " (lost)";
   return text;
+}
+
+std::string_view get_protection_name(const pb::Entry& entry) {
+  if (entry.has_staged()) return "staged";
+  return entry.is_remote_safe() ? "remote-safe" : "local";
 }
 
 Task<Status> print_entry(Session& session, DatasetStates& states, pb::Entry entry) {
@@ -139,10 +150,9 @@ Task<Status> print_entry(Session& session, DatasetStates& states, pb::Entry entr
     if (state && states.get_dataset_path(entry) == entry.path() && (is_scan || state != pb::DATASET_STATE_OPEN)) {
       text += fmt::format(" ({})", get_dataset_state_name(*state));
     }
-    co_await session.print_line(
-        fmt::format("{:>9}  {}  {:<11}  {}", entry.type() == pb::ENTRY_TYPE_FILE ? format_size(entry.size()) : "-",
-                    format_unix_time(get_modification_time(entry)), entry.is_remote_safe() ? "remote-safe" : "local",
-                    escape_control_characters(text)));
+    co_await session.print_line(fmt::format(
+        "{:>9}  {}  {:<11}  {}", entry.type() == pb::ENTRY_TYPE_FILE ? format_size(entry.size()) : "-",
+        format_unix_time(get_modification_time(entry)), get_protection_name(entry), escape_control_characters(text)));
   }
   co_return Status{};
 }
@@ -195,7 +205,8 @@ Task<Status> run_stat(Session& session, const ListingOptions& options) {
     append_report_line(text, "Dataset",
                        fmt::format("{} ({})", states.get_dataset_path(entry), get_dataset_state_name(*state)));
   }
-  append_report_line(text, "Sequence number", std::to_string(entry.sequence()));
+  append_report_line(text, "Sequence number",
+                     entry.has_staged() ? "none: it is staged, and can change" : std::to_string(entry.sequence()));
   append_report_line(text, "Modified", format_unix_time(get_modification_time(entry)));
   append_report_line(text, "Remote-safe", entry.is_remote_safe() ? "yes" : "no");
   if (entry.type() == pb::ENTRY_TYPE_FILE) {
@@ -203,7 +214,7 @@ Task<Status> run_stat(Session& session, const ListingOptions& options) {
     append_report_line(text, "Checksum", format_checksum(entry.checksum()));
   }
   // A gateway does not expose the chunks of a file.
-  if (entry.type() == pb::ENTRY_TYPE_FILE && !entry.is_lost() && session.has_client()) {
+  if (entry.type() == pb::ENTRY_TYPE_FILE && !entry.is_lost() && !entry.staged().is_open() && session.has_client()) {
     CO_ASSIGN_OR_RETURN(const auto reader, co_await client.open_file(options.path, RedirectPolicy::kRefuse));
     CO_ASSIGN_OR_RETURN(const FileHealth health, co_await reader->get_health());
     const std::string tier_name = format_enum_name(pb::Tier_Name(health.tier), "TIER_");

@@ -43,7 +43,7 @@ Status parse_dataset_line(const std::string& line, Manifest& manifest) {
   if (!(fields >> state_name >> completeness >> encoded_path) || !fields.eof() ||
       !pb::DatasetState_Parse("DATASET_STATE_" + boost::to_upper_copy(state_name), &dataset.state) ||
       (completeness != "complete" && completeness != "prefix")) {
-    return Error{ErrorCode::kIoError, "expected dataset open|finished|aborted complete|prefix PATH"};
+    return Error{ErrorCode::kIoError, "expected dataset open|staging|finished|aborted complete|prefix PATH"};
   }
   dataset.is_complete = completeness == "complete";
   ASSIGN_OR_RETURN(dataset.path, http::decode_percent(encoded_path));

@@ -19,6 +19,10 @@ Task<Status> finish_dataset(Session& session, const MutationOptions& options, st
   return session.get_client().finish_dataset(std::move(path), options.is_aborted);
 }
 
+Task<Status> stage_dataset(Session& session, const MutationOptions& /*options*/, std::string path) {
+  return session.get_client().stage_dataset(std::move(path));
+}
+
 Task<Status> make_directory(Session& session, const MutationOptions& options, std::string path) {
   co_return to_status(co_await session.get_client().make_directory(path, options.creates_parents));
 }
@@ -92,7 +96,12 @@ void add_mutation_commands(Command parent) {
   finish.add_argument("DATASET", "Store path of the dataset", append_path);
   finish.add_flag("--aborted", "Tell the followers that the acquisition was aborted", options.is_aborted);
 
-  Command mv = add_command("mv", "Rename an entry within its dataset, never replacing another", move_entry);
+  Command stage =
+      add_command("stage", "Create a dataset whose files can change, at this site only, until 'finish'", stage_dataset);
+  stage.add_argument("DATASET", "Store path of a new or empty dataset", append_path);
+
+  Command mv = add_command("mv", "Rename an entry within its dataset; only in a staging dataset it replaces another",
+                           move_entry);
   mv.add_argument("PATH", "Store path", append_path);
   mv.add_argument("TARGET", "New store path, or a directory to move into", store_text(options.target));
 
@@ -100,7 +109,8 @@ void add_mutation_commands(Command parent) {
   mkdir.add_repeated_argument("PATH", "Store paths", 1, append_path);
   mkdir.add_flag("-p,--parents", "Create missing parents, and accept an existing directory", options.creates_parents);
 
-  Command rm = add_command("rm", "Delete files; they can be restored until they are purged", remove_entry);
+  Command rm =
+      add_command("rm", "Delete files; unless staged, they can be restored until they are purged", remove_entry);
   rm.add_repeated_argument("PATH", "Store paths", 1, append_path);
   rm.add_flag("-r,--recursive", "Remove directories with everything below them", options.is_recursive);
 }

@@ -113,6 +113,9 @@ Task<Status> locate_file(Session& session, std::string path) {
   request.set_dataset_path(std::string(get_entry_dataset(client.get_view().get_settings(), path)));
   request.set_shard_id(to_integer(get_dataset_shard(client.get_view().get_settings(), request.dataset_path())));
   request.set_file_id(reader->get_entry().sequence());
+  if (const pb::Entry& entry = reader->get_entry(); entry.has_staged()) {
+    request.mutable_staged()->set_staged_id(entry.staged().staged_id());
+  }
   std::set<std::uint64_t> printed_ids;
   while (request.offset() < reader->get_entry().size()) {
     const Deadline deadline = session.get_clock().get_deadline(kLayoutTimeout);

@@ -167,6 +167,9 @@ Task<Status> Uploader::upload_symlink(UploadItem item) {
   if (error) co_return make_system_error(error.value(), item.local_path);
   const std::optional<pb::Entry> entry = co_await find_existing_entry(item);
   if (entry && entry->type() == pb::ENTRY_TYPE_SYMLINK && entry->symlink_target() == target) co_return Status{};
+  if (entry && entry->has_staged() && entry->type() != pb::ENTRY_TYPE_DIRECTORY) {
+    CO_RETURN_IF_ERROR(add_path_context(co_await client_.delete_file(item.store_path), item.store_path));
+  }
   const Result<pb::Entry> created =
       co_await client_.make_symlink(item.store_path, target, make_attributes(item.status));
   co_return add_path_context(to_status(created), item.store_path);
@@ -174,8 +177,8 @@ Task<Status> Uploader::upload_symlink(UploadItem item) {
 
 Task<Status> Uploader::upload_file(UploadItem item, std::optional<CloseOrder> order) {
   const std::optional<pb::Entry> entry = co_await find_existing_entry(item);
-  const bool is_stored =
-      entry && entry->type() == pb::ENTRY_TYPE_FILE && !entry->is_lost() && S_ISREG(item.status.st_mode);
+  const bool is_stored = entry && entry->type() == pb::ENTRY_TYPE_FILE && !entry->is_lost() && !entry->has_staged() &&
+                         S_ISREG(item.status.st_mode);
   const Status status = co_await (is_stored ? compare_with_stored_file(item) : write_file(item, order));
   if (order) {
     co_await order->previous_done.take_value();

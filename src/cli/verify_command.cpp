@@ -2,7 +2,6 @@
 #include "cli/commands.h"
 #include "cli/complete_walk.h"
 #include "cli/transfer_pool.h"
-#include "topology/datasets.h"
 
 namespace paldera {
 namespace {
@@ -44,8 +43,7 @@ class TreeVerifier {
 
  private:
   Task<Status> verify_file(pb::Entry entry) {
-    const std::string dataset_path(get_entry_dataset(client_.get_view().get_settings(), entry.path()));
-    const auto reader = co_await client_.open_file_by_id(dataset_path, entry.sequence());
+    const auto reader = co_await client_.open_listed_file(entry.path(), entry.sequence());
     if (!reader.is_ok()) co_return add_path_context(reader.get_error(), entry.path());
     const Result<VerifyReport> report = co_await (*reader)->verify_file();
     if (!report.is_ok()) co_return add_path_context(report.get_error(), entry.path());

@@ -114,7 +114,7 @@ Task<Result<BufferedFileWriter::DirtyRow*>> BufferedFileWriter::load_row(std::ui
   }
   DirtyRow& row = dirty_rows_[row_index];
   row.shared_permit = std::move(permit);
-  row.fragments = RowFragments(kept_size);
+  row.fragments = RowFragments(kept_size, committer_.list_fragment_offsets(row_index * context_.row_bytes, kept_size));
   for (const Buffer& piece : pieces) row.buffer.write_data(row.buffer.get_size(), piece);
   row.eviction_position = eviction_order.insert(eviction_order.end(), {this, row_index});
   context_.dirty_bytes += row.buffer.get_memory_bytes();
@@ -254,6 +254,7 @@ Checksum BufferedFileWriter::compute_file_checksum() const {
 
 Task<Result<pb::Entry>> BufferedFileWriter::commit_file(pb::DraftKind kind, bool publishes,
                                                         std::uint64_t identical_file_id) {
+  if (is_staged()) co_return co_await commit_version(publishes);
   CO_RETURN_IF_ERROR(check_open());
   while (!dirty_rows_.empty()) co_await flush_row(dirty_rows_.begin()->first);
   co_await encoder_.wait_for_rows();
@@ -271,6 +272,7 @@ Task<Result<pb::Entry>> BufferedFileWriter::commit_file(pb::DraftKind kind, bool
     write.set_accepts_identical(options_.accepts_identical);
     write.set_identical_file_id(identical_file_id);
     write.set_relocated_file_id(options_.relocated_file_id);
+    write.set_relocated_staged_id(options_.relocated_staged_id);
     write.set_inode_number(options_.inode_number);
   }
   co_return co_await committer_.commit_rows(std::move(write));
@@ -292,6 +294,7 @@ void BufferedFileWriter::keep_draft_current(std::function<void()> before_commit)
 }
 
 void BufferedFileWriter::schedule_save(Deadline& save_time) {
+  if (is_staged()) save_time = TimePoint{};  // With the next version.
   if (!keeps_draft_current_ || save_time != kNoDeadline) return;
   save_time = context_.site.get_clock().get_deadline(kSaveDelay);
   if (save_tasks_.get_task_count() == 0) save_tasks_.spawn_task(run_saves());
@@ -343,7 +346,8 @@ Task<void> BufferedFileWriter::save_fragments(std::uint64_t row_index) {
     fragment->file_offset = row_offset + range.begin;
   }
   if (!fragments.empty()) fragments.front()->memory_permit = std::move(permit);
-  committer_.add_fragments(row_offset, std::move(fragments), [this, row_index](const Error&) {
+  committer_.add_fragments(row_offset, std::move(fragments), [this, row_index](const Error& error) {
+    if (is_staged()) return committer_.fail_file(error);
     if (const auto failed = dirty_rows_.find(row_index); failed != dirty_rows_.end()) {
       failed->second.fragments = RowFragments();
       schedule_save(failed->second.save_time);

@@ -33,6 +33,13 @@ class BufferedFileWriter final : public FileWriter {
   Task<Status> end_draft_lease() override;
   Task<Status> discard_file() override;
 
+  // Fails if the file is closed or has failed, or if the range exceeds the limit of its size.
+  Status check_open(std::uint64_t offset = 0, std::uint64_t size = 0) const;
+  // For a staged file (buffered_file_writer_staging.cpp). The first must precede all other calls.
+  Task<Result<pb::Entry>> open_staged_file(pb::Mutation::OpenStagedFile request);
+  // Makes everything written so far the file's next version. The attributes are a change.
+  Task<Result<pb::Entry>> commit_version(bool closes_file);
+
  private:
   struct DirtyRow {
     RowBuffer buffer;
@@ -50,7 +57,6 @@ class BufferedFileWriter final : public FileWriter {
   };
   using DirtyRowMap = std::map<std::uint64_t, DirtyRow>;
 
-  Status check_open(std::uint64_t offset = 0, std::uint64_t size = 0) const;
   std::uint64_t get_row_length(std::uint64_t row_index) const;
   // The range must lie within get_row_length(). The buffers of a dirty row change with the next write.
   Task<Result<BufferList>> read_row(std::uint64_t row_index, std::size_t offset, std::size_t size);
@@ -80,6 +86,11 @@ class BufferedFileWriter final : public FileWriter {
   void schedule_save(Deadline& save_time);
   Task<void> run_saves();
   Task<void> save_fragments(std::uint64_t row_index);
+
+  bool is_staged() const { return committer_.get_draft_kind() == pb::DRAFT_KIND_STAGED; }
+  // Enters the extents of a staged file into the summaries.
+  Task<Status> adopt_layout(const pb::Entry& entry);
+  Task<void> store_unsaved_changes(bool closes_file);
 
   WriteContext& context_;
   ReadContext& read_context_;

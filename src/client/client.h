@@ -8,6 +8,7 @@
 
 #include "client/file_writer.h"
 #include "client/shared_budgets.h"
+#include "client/staged_file.h"
 #include "client/store_reader.h"
 #include "io/runtime.h"
 #include "proto/chunkstore.pb.h"
@@ -34,13 +35,17 @@ struct ClientOptions {
   bool is_relocation = false;
   // If set, it applies besides memory_budget_bytes, and must outlive the client.
   SharedBudgets* shared_budgets = nullptr;
+  // Lookups and listings show a staged file as it was at its last close, or not at all.
+  bool hides_open_files = false;
 };
 
 struct CreateOptions {
   pb::Attributes attributes;
   bool creates_parents = true;
-  bool accepts_identical = true;  // Closing over a file with the same bytes succeeds.
+  // Closing over a file with the same bytes succeeds. In a staging dataset it replaces any file that is not open.
+  bool accepts_identical = true;
   std::uint64_t relocated_file_id = 0;
+  std::uint64_t relocated_staged_id = 0;
   // Called whenever bytes of the file have become durable on k+m servers, with their count.
   std::function<void(std::uint64_t)> on_progress;
   // If the dataset is finished while the file is open, the failing close saves its bytes under `.recovered/`. A caller
@@ -57,6 +62,7 @@ struct ReservedRows {
 struct NameState {
   std::optional<pb::Entry> entry;  // Unset if the name is known not to exist.
   Status creation_status;          // For a free name: the error with which a new file would be refused now.
+  bool is_staging = false;         // For a free name: it lies in a staging dataset.
 };
 
 // The one write path and read path, for one thread. Paths are normalized here. It must outlive its readers and writers.
@@ -75,6 +81,11 @@ class Client : public StoreReader {
   virtual Task<Result<std::unique_ptr<FileWriter>>> create_file(std::string path, CreateOptions options) = 0;
   // Creates, writes and closes.
   Task<Result<pb::Entry>> put_file(std::string path, Buffer data, CreateOptions options = {});
+  // In a staging dataset. kConflict while another writer has the file.
+  virtual Task<Result<std::unique_ptr<StagedFileWriter>>> open_staged_file(std::string path,
+                                                                           StagedOpenOptions options) = 0;
+  // Needs no round trip: `entry` is that of a staged file, from an earlier response.
+  virtual std::unique_ptr<LiveFileReader> open_live_file(pb::Entry entry) = 0;
   // Renews the lease of a draft that another client with this key has saved, for as long as the result exists.
   virtual std::shared_ptr<void> lease_draft(std::string_view dataset_path, std::uint64_t draft_id) = 0;
   // Servers only, in format 2. Stores rows of at most the full size, and keeps their space with one draft, whose lease
@@ -102,10 +113,16 @@ class Client : public StoreReader {
   virtual Task<Result<pb::MutationResult>> apply_mutation(pb::Mutation mutation) = 0;
   Task<Result<pb::Entry>> make_directory(std::string path, bool creates_parents, pb::Attributes attributes = {});
   Task<Result<pb::Entry>> make_symlink(std::string path, std::string target, pb::Attributes attributes = {});
-  Task<Result<pb::Entry>> rename_entry(std::string old_path, std::string new_path);
+  // Replaces an entry only in a staging dataset, and not with `keeps_target`.
+  Task<Result<pb::Entry>> rename_entry(std::string old_path, std::string new_path, bool keeps_target = false);
+  // In a staging dataset.
+  Task<Result<pb::Entry>> make_hard_link(std::string old_path, std::string new_path);
   Task<Result<pb::Entry>> set_attributes(std::string path, pb::Attributes attributes);
   Task<Status> remove_directory(std::string path);
   Task<Status> delete_file(std::string path);
+  // Makes the directory and its parents if necessary. kNotEmpty for an ordinary dataset with entries.
+  Task<Status> stage_dataset(std::string dataset_path);
+  // For a staging dataset it returns once all files are immutable, and waits for as long as that makes progress.
   Task<Status> finish_dataset(std::string dataset_path, bool is_aborted);
 
   // As read_events(), but kNotFound means only that this site does not have the dataset.

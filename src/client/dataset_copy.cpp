@@ -30,6 +30,12 @@ Status check_no_events_lost(const pb::Dataset& dataset) {
                     dataset.path(), dataset.last_sequence());
 }
 
+Error make_staging_error(std::string_view dataset_path) {
+  return make_error(ErrorCode::kNotReplicated,
+                    "{} is a staging dataset, whose files are only at the primary site until `paldera finish`",
+                    dataset_path);
+}
+
 Task<Result<pb::CheckDatasetCopy::Response>> check_dataset_copy(Client& client, pb::CheckDatasetCopy::Request request) {
   if (client.get_view().get_map().role() == pb::SITE_ROLE_REPLICA) {
     co_return co_await client.call_site<pb::CheckDatasetCopy>(request);
@@ -40,7 +46,7 @@ Task<Result<pb::CheckDatasetCopy::Response>> check_dataset_copy(Client& client, 
     co_return co_await client.call_site<pb::CheckDatasetCopy>(request);
   CO_RETURN_IF_ERROR(dataset);
   pb::CheckDatasetCopy::Response response;
-  response.set_state(dataset->state());
+  response.set_state(get_reported_state(*dataset));
   *response.mutable_incompleteness() = to_proto(check_no_events_lost(*dataset));
   co_return response;
 }

@@ -12,6 +12,8 @@ Task<Result<pb::Dataset>> read_local_dataset(Client& client, std::string dataset
 
 // For a dataset of a site that is not a replica: kPrimaryUnreachable if a lost primary may have had later events.
 Status check_no_events_lost(const pb::Dataset& dataset);
+// kNotReplicated, for a staging dataset.
+Error make_staging_error(std::string_view dataset_path);
 
 // Calls CheckDatasetCopy at a replica. Any other site has the answer in its own records.
 Task<Result<pb::CheckDatasetCopy::Response>> check_dataset_copy(Client& client, pb::CheckDatasetCopy::Request request);

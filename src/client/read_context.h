@@ -3,6 +3,7 @@
 #include "base/semaphore.h"
 #include "client/chunk_reader.h"
 #include "client/chunk_server_health.h"
+#include "client/read_leases.h"
 #include "client/site_connection.h"
 #include "client/wan_window.h"
 
@@ -35,6 +36,7 @@ struct ReadContext {
   // Grows by a tenth of the bytes read, and pays for hedged reads.
   std::uint64_t hedge_credit_bytes = kMaxHedgeCreditBytes;
   ChunkReader chunk_reader{site};
+  ReadLeases leases{site};
 };
 
 }  // namespace paldera

@@ -6,6 +6,7 @@
 
 #include "base/first_error.h"
 #include "base/path.h"
+#include "client/dataset_copy.h"
 #include "topology/datasets.h"
 #include "topology/map_entries.h"
 
@@ -166,6 +167,7 @@ Task<Result<pb::PendingEvents>> RemoteSafety::fetch_path_state(std::string path,
   CO_ASSIGN_OR_RETURN(auto results,
                       co_await run_query(fetch_pending_events(client_, std::move(paths)), path, deadline));
   if (!results.front().lost_path().empty()) co_return make_missing_copy_error(results.front().lost_path());
+  if (!results.front().staging_path().empty()) co_return make_staging_error(results.front().staging_path());
   co_return std::move(results.front());
 }
 
@@ -254,7 +256,7 @@ Task<void> RemoteSafety::mark_directories(pb::ListDirectory::Response& page) {
   }
   for (std::size_t index = 0; const pb::PendingEvents& pending : *results) {
     directories[index++]->set_is_remote_safe(!pending.is_absent() && pending.targets().empty() &&
-                                             pending.lost_path().empty());
+                                             pending.lost_path().empty() && pending.staging_path().empty());
   }
 }
 

@@ -21,8 +21,7 @@ Task<Result<pb::Entry>> find_similar_file(SiteConnection& site, const std::strin
   const pb::Entry& entry = response->entry();
   if (entry.type() != pb::ENTRY_TYPE_FILE) co_return make_error(ErrorCode::kAlreadyExists, "'{}' already exists", path);
   if (entry.size() == size && entry.checksum() == checksum.value_or(entry.checksum())) co_return entry;
-  co_return make_error(ErrorCode::kAlreadyExists,
-                       "'{}' already exists with other bytes, and a closed file cannot change", path);
+  co_return make_other_bytes_error(path);
 }
 
 Task<Result<pb::Entry>> compare_file(SiteConnection& site, std::string path, pb::Entry entry,
@@ -64,6 +63,13 @@ Task<Result<pb::Entry>> compare_file(SiteConnection& site, std::string path, pb:
 }
 
 }  // namespace
+
+Error make_other_bytes_error(std::string_view path) {
+  return make_error(ErrorCode::kAlreadyExists,
+                    "'{}' already exists with other bytes, and a closed file cannot change; only the files of a "
+                    "dataset made by `paldera stage` can",
+                    path);
+}
 
 Task<Result<pb::Entry>> confirm_repeated_write(SiteConnection& site, std::string path, std::uint64_t size,
                                                std::optional<Checksum> checksum, Client::BlockSource read_block) {

@@ -4,6 +4,8 @@
 
 namespace paldera {
 
+Error make_other_bytes_error(std::string_view path);
+
 // The implementation of Client::confirm_repeated_write().
 Task<Result<pb::Entry>> confirm_repeated_write(SiteConnection& site, std::string path, std::uint64_t size,
                                                std::optional<Checksum> checksum, Client::BlockSource read_block);

@@ -67,6 +67,24 @@ class RowCommitter {
   // Keeps the draft when this object is destroyed.
   void keep_draft(pb::DraftKind kind);
   pb::DraftKind get_draft_kind() const { return draft_kind_; }
+  // Commits into the draft of a staged file, which another mutation creates, and renews its lease.
+  void adopt_staged_draft(std::uint64_t draft_id) {
+    draft_id_ = draft_id;
+    has_draft_ = true;
+    draft_kind_ = pb::DRAFT_KIND_STAGED;
+    context_.leased_drafts[context_.site.get_shard_id(dataset_path_)].insert(draft_id);
+  }
+  void adopt_size(std::uint64_t size) { draft_size_ = size; }
+  void adopt_fragment(std::uint64_t file_offset) { fragment_offsets_.insert(file_offset); }
+  // Where the extents after the first one begin in the first `size` bytes of a row, relative to the row.
+  std::vector<std::size_t> list_fragment_offsets(std::uint64_t row_offset, std::size_t size) const {
+    std::vector<std::size_t> offsets;
+    for (auto offset = fragment_offsets_.upper_bound(row_offset);
+         !rows_.contains(row_offset) && offset != fragment_offsets_.end() && *offset < row_offset + size; ++offset) {
+      offsets.push_back(*offset - row_offset);
+    }
+    return offsets;
+  }
 
  private:
   struct Request {

@@ -8,8 +8,10 @@
 
 namespace paldera {
 
-RowFragments::RowFragments(std::size_t stored_size) {
-  if (stored_size > 0) fragments_.push_back({.range = {0, stored_size}});
+RowFragments::RowFragments(std::size_t stored_size, const std::vector<std::size_t>& offsets) {
+  std::size_t begin = 0;
+  for (const std::size_t offset : offsets) fragments_.push_back({.range = {std::exchange(begin, offset), offset}});
+  if (stored_size > 0) fragments_.push_back({.range = {begin, stored_size}});
 }
 
 void RowFragments::record_write(Range range) {

@@ -19,9 +19,10 @@ class RowFragments {
 
   static constexpr std::size_t kMaxFragmentCount = 32;
 
-  // The draft has the first `stored_size` bytes of the row as one extent.
-  explicit RowFragments(std::size_t stored_size = 0);
+  // The draft has the first `stored_size` bytes of the row, as extents that begin at 0 and at `offsets`.
+  explicit RowFragments(std::size_t stored_size = 0, const std::vector<std::size_t>& offsets = {});
 
+  bool is_empty() const { return fragments_.empty(); }
   void record_write(Range range);
   // Returns the ranges to store, in order, and assumes that they will be. Each replaces the fragments that it covers.
   std::vector<Range> plan_save(std::size_t row_length, std::size_t full_row_bytes);

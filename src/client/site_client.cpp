@@ -2,8 +2,11 @@
 
 #include "base/path.h"
 #include "client/buffered_file_writer.h"
+#include "client/dataset_copy.h"
+#include "client/live_file_reader.h"
 #include "client/repeated_write.h"
 #include "client/row_reservation.h"
+#include "client/staged_file_writer.h"
 #include "proto/replication.pb.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
@@ -22,6 +25,9 @@ std::vector<std::string*> list_operation_paths(pb::Mutation& mutation) {
       return {mutation.mutable_make_symlink()->mutable_path()};
     case pb::Mutation::kRename:
       return {mutation.mutable_rename()->mutable_old_path(), mutation.mutable_rename()->mutable_new_path()};
+    case pb::Mutation::kMakeHardLink:
+      return {mutation.mutable_make_hard_link()->mutable_old_path(),
+              mutation.mutable_make_hard_link()->mutable_new_path()};
     case pb::Mutation::kSetAttributes:
       return {mutation.mutable_set_attributes()->mutable_path()};
     case pb::Mutation::kRemoveDirectory:
@@ -68,14 +74,42 @@ SiteClient::SiteClient(std::unique_ptr<SiteConnection> site)
 
 Task<void> SiteClient::release_segments() { return write_context_.row_store.release_segments(); }
 
-Task<Result<std::unique_ptr<FileWriter>>> SiteClient::create_file(std::string path, CreateOptions options) {
+Task<Status> SiteClient::check_new_file(std::string& path) {
   CO_ASSIGN_OR_RETURN(path, normalize_path(path));
   if (path == "/") co_return Error{ErrorCode::kIsDirectory, "/ is a directory"};
   // A cached refusal may have been lifted.
   if (!site_->check_writable().is_ok() || !site_->check_admission(path).is_ok()) co_await site_->refresh_map();
   CO_RETURN_IF_ERROR(site_->check_writable());
-  CO_RETURN_IF_ERROR(site_->check_admission(path));
+  co_return site_->check_admission(path);
+}
+
+Task<Result<std::unique_ptr<FileWriter>>> SiteClient::create_file(std::string path, CreateOptions options) {
+  CO_RETURN_IF_ERROR(co_await check_new_file(path));
   co_return std::make_unique<BufferedFileWriter>(write_context_, read_context_, std::move(path), std::move(options));
+}
+
+Task<Status> SiteClient::join_staged_parts(std::string path) {
+  CO_ASSIGN_OR_RETURN(const auto reader, co_await open_local_file(path));
+  BufferedFileWriter writer(write_context_, read_context_, path,
+                            {.accepts_identical = false,
+                             .relocated_staged_id = reader->get_entry().staged().staged_id(),
+                             .recovers_after_finish = false});
+  CO_RETURN_IF_ERROR(co_await reader->stream_range(0, kMaxFileBytes,
+                                                   [&](Buffer data) { return writer.append_data(std::move(data)); }));
+  co_return to_status(co_await writer.close_file());
+}
+
+Task<Result<std::unique_ptr<StagedFileWriter>>> SiteClient::open_staged_file(std::string path,
+                                                                             StagedOpenOptions options) {
+  CO_RETURN_IF_ERROR(co_await check_new_file(path));
+  auto writer = co_await open_staged_writer(write_context_, read_context_, path, options);
+  if (!writer.has_error(ErrorCode::kSealed)) co_return writer;
+  CO_RETURN_IF_ERROR(co_await join_staged_parts(path));
+  co_return co_await open_staged_writer(write_context_, read_context_, std::move(path), std::move(options));
+}
+
+std::unique_ptr<LiveFileReader> SiteClient::open_live_file(pb::Entry entry) {
+  return make_live_reader(read_context_, std::move(entry));
 }
 
 Task<Result<pb::Entry>> SiteClient::confirm_repeated_write(std::string path, std::uint64_t size,
@@ -112,6 +146,7 @@ Task<Result<pb::MutationResult>> SiteClient::apply_mutation(pb::Mutation mutatio
 Task<Result<pb::LookUp::Response>> SiteClient::look_up_path(std::string& path, pb::LookUp::Request request) {
   CO_ASSIGN_OR_RETURN(path, normalize_path(path));
   request.set_path(path);
+  request.set_hides_open_files(site_->get_options().hides_open_files);
   co_return co_await site_->call_dataset<pb::LookUp>(get_entry_dataset(site_->get_settings(), path), request);
 }
 
@@ -124,6 +159,9 @@ Task<Error> SiteClient::resolve_miss(std::string path, Error local_error) {
   request.set_path(path);
   const auto response = co_await call_site<pb::ResolveAtPrimary>(request);
   if (!response.is_ok()) co_return response.get_error();
+  if (response->entry().has_staged()) {
+    co_return add_context(make_staging_error(get_entry_dataset(get_settings(), path)), path);
+  }
   co_return make_error(ErrorCode::kNotReplicated, "{} exists at the primary site and is not yet replicated to {}", path,
                        site_->get_settings().site_name());
 }
@@ -152,7 +190,7 @@ Task<Result<NameState>> SiteClient::look_up_name(std::string path) {
     if (get_role() != pb::SITE_ROLE_REPLICA) error.code = ErrorCode::kNotFound;
   }
   if (error.code != ErrorCode::kNotFound) co_return error;
-  co_return NameState{.creation_status = from_proto(response.creation_status())};
+  co_return NameState{.creation_status = from_proto(response.creation_status()), .is_staging = response.is_staging()};
 }
 
 Task<Status> SiteClient::check_local_directory(std::string path) {
@@ -223,6 +261,7 @@ Task<Result<pb::ListDirectory::Response>> SiteClient::list_entries(ListRequest r
   message.set_start_after(std::move(request.start_after));
   message.set_name_prefix(std::move(request.name_prefix));
   message.set_limit(request.limit);
+  message.set_hides_open_files(site_->get_options().hides_open_files);
   if (request.at_sequence) message.set_at_sequence(*request.at_sequence);
   const std::string_view dataset_path = get_directory_dataset(site_->get_settings(), path);
   auto response = co_await site_->call_dataset<pb::ListDirectory>(dataset_path, message);

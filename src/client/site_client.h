@@ -15,6 +15,9 @@ class SiteClient final : public Client {
   std::shared_ptr<void> lease_draft(std::string_view dataset_path, std::uint64_t draft_id) override;
   Task<Result<ReservedRows>> reserve_rows(std::string dataset_path, std::vector<BufferList> rows) override;
   Task<Result<std::unique_ptr<FileWriter>>> create_file(std::string path, CreateOptions options) override;
+  Task<Result<std::unique_ptr<StagedFileWriter>>> open_staged_file(std::string path,
+                                                                   StagedOpenOptions options) override;
+  std::unique_ptr<LiveFileReader> open_live_file(pb::Entry entry) override;
   Task<Result<std::unique_ptr<FileReader>>> open_file(std::string path, RedirectPolicy policy) override;
   Task<Result<std::unique_ptr<FileReader>>> open_file_by_id(std::string dataset_path, std::uint64_t file_id) override;
   Task<Result<pb::Entry>> confirm_repeated_write(std::string path, std::uint64_t size, std::optional<Checksum> checksum,
@@ -44,6 +47,10 @@ class SiteClient final : public Client {
 
  private:
   pb::SiteRole get_role() const { return get_view().get_map().role(); }
+  // Normalizes `path` in place, and refuses what would fail later: a read-only or full site.
+  Task<Status> check_new_file(std::string& path);
+  // Stores a staged file that consists of several parts again, as one.
+  Task<Status> join_staged_parts(std::string path);
   // Normalizes `path` in place.
   Task<Result<pb::LookUp::Response>> look_up_path(std::string& path, pb::LookUp::Request request = {});
   // Returns the error for a name that this site does not have (I14); any other error is returned unchanged.

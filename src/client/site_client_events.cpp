@@ -1,6 +1,7 @@
 #include "base/path.h"
 #include "client/site_client.h"
 #include "topology/datasets.h"
+#include "topology/staging_prefixes.h"
 
 namespace paldera {
 namespace {
@@ -23,6 +24,7 @@ Task<Result<pb::ReadEvents::Response>> SiteClient::read_local_events(pb::ReadEve
   CO_RETURN_IF_ERROR(co_await check_local_directory(path));
   pb::ReadEvents::Response empty;
   empty.mutable_dataset()->set_path(path);
+  if (is_staged_by_default(get_view(), path)) empty.mutable_dataset()->mutable_staging();
   empty.set_next_sequence(request.from_sequence());
   co_return empty;
 }

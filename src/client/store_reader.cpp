@@ -14,6 +14,15 @@ bool is_file_event(const pb::Event& event) {
          (event.type() == pb::EVENT_TYPE_RESTORE && event.symlink_target().empty());
 }
 
+pb::DatasetState get_reported_state(const pb::Dataset& dataset) {
+  return dataset.has_staging() ? pb::DATASET_STATE_STAGING : dataset.state();
+}
+
+Task<Result<std::unique_ptr<FileReader>>> StoreReader::open_listed_file(std::string path, std::uint64_t file_id) {
+  if (file_id == 0) return open_file(std::move(path), RedirectPolicy::kRefuse);
+  return open_file_by_id(std::string(get_entry_dataset(get_settings(), path)), file_id);
+}
+
 Task<bool> StoreReader::compute_remote_safety(pb::Entry entry) {
   if (entry.type() != pb::ENTRY_TYPE_DIRECTORY) co_return entry.is_remote_safe();
   co_return (co_await wait_until_remote_safe(entry.path(), TimePoint{})).is_ok();

@@ -27,6 +27,8 @@ struct ListRequest {
 std::string get_sort_key(const pb::Entry& entry);
 // A close, a recovered draft or a restored file.
 bool is_file_event(const pb::Event& event);
+// DATASET_STATE_STAGING for a staging dataset, whose state is open.
+pb::DatasetState get_reported_state(const pb::Dataset& dataset);
 
 // Reading from a site, through the native protocol or through a gateway. At a replica site, a name that the site does
 // not have fails with kNotReplicated, kPrimaryUnreachable or, only if that is known, kNotFound. It must outlive its
@@ -35,10 +37,14 @@ class StoreReader {
  public:
   virtual ~StoreReader() = default;
 
+  // A staged file is read as it was at its last close. kConflict if it is open and has never been closed.
   virtual Task<Result<std::unique_ptr<FileReader>>> open_file(std::string path, RedirectPolicy policy) = 0;
   // Works after a rename, and after a deletion until the file is purged.
   virtual Task<Result<std::unique_ptr<FileReader>>> open_file_by_id(std::string dataset_path,
                                                                     std::uint64_t file_id) = 0;
+
+  // By its id, or by its path if it is staged and has the id 0.
+  Task<Result<std::unique_ptr<FileReader>>> open_listed_file(std::string path, std::uint64_t file_id);
 
   virtual Task<Result<pb::Entry>> look_up_entry(std::string path) = 0;
   virtual Task<Result<pb::ListDirectory::Response>> list_directory(ListRequest request) = 0;

@@ -14,13 +14,21 @@ constexpr std::uint64_t kMinSplitBytes = 64 * kKiB;
 }  // namespace
 
 std::unique_ptr<StoredFileReader> StoredFileReader::open_file(ReadContext& context, std::string dataset_path,
-                                                              pb::Entry entry, pb::Layout first_page) {
+                                                              pb::Entry entry, pb::Layout first_page,
+                                                              std::uint64_t page_offset) {
   pb::GetLayout::Request request;
   request.set_dataset_path(std::move(dataset_path));
   request.set_file_id(entry.sequence());
+  std::shared_ptr<void> read_lease;
+  if (entry.has_staged()) {
+    request.mutable_staged()->set_staged_id(entry.staged().staged_id());
+    request.mutable_staged()->set_version(entry.staged().version());
+    read_lease = context.leases.lease_version(request.dataset_path(), request.staged());
+  }
   auto reader = std::make_unique<StoredFileReader>(context, std::move(request), std::move(entry));
+  reader->read_lease_ = std::move(read_lease);
   // If the page is unusable, the first read fetches it again and reports the error.
-  if (first_page.end_offset() > 0) (void)reader->layout_.add_page(0, std::move(first_page));
+  if (first_page.end_offset() > page_offset) (void)reader->layout_.add_page(page_offset, std::move(first_page));
   return reader;
 }
 
@@ -76,7 +84,8 @@ Task<Result<FetchedRange>> StoredFileReader::fetch_span(const LayoutPage& page, 
                                                         FetchMode mode) {
   const std::uint64_t size = span.end_offset - begin_offset;
   if (span.extents.empty()) {
-    CO_RETURN_IF_ERROR(co_await layout_.prove_hole(begin_offset, span.end_offset));
+    // The proof needs the whole layout of one version, and that of an open file is replaced many times a second.
+    if (!entry_.staged().is_open()) CO_RETURN_IF_ERROR(co_await layout_.prove_hole(begin_offset, span.end_offset));
     co_return FetchedRange{{Buffer::allocate_zeroed(size)}, extend_checksum_with_zeros(0, size)};
   }
   if (context_.uses_wan_window) co_await context_.wan_window.acquire_bytes(size);
@@ -103,6 +112,7 @@ Task<void> StoredFileReader::report_wrong_cell(const pb::SegmentLocation& locati
   pb::ReportWrongCell::Request request;
   request.set_dataset_path(layout_.get_dataset_path());
   request.set_file_id(entry_.sequence());
+  request.set_staged_id(entry_.staged().staged_id());
   request.set_file_offset(file_offset);
   request.set_chunk_index(chunk_index);
   *request.mutable_capability() = location.capability();

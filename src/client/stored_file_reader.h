@@ -9,9 +9,9 @@ namespace paldera {
 // fetched concurrently and delivered in order.
 class StoredFileReader final : public FileReader {
  public:
-  // `first_page` may be empty.
+  // `first_page` may be empty, and begins at `page_offset`. For a staged file it reads the version of `entry`.
   static std::unique_ptr<StoredFileReader> open_file(ReadContext& context, std::string dataset_path, pb::Entry entry,
-                                                     pb::Layout first_page);
+                                                     pb::Layout first_page, std::uint64_t page_offset = 0);
   // For the draft's writer, which reads only ranges that it knows to be committed. A hole is an error.
   static std::unique_ptr<StoredFileReader> open_draft(ReadContext& context, std::string dataset_path, std::string path,
                                                       std::uint64_t draft_id);
@@ -54,6 +54,7 @@ class StoredFileReader final : public FileReader {
   ReadContext& context_;
   pb::Entry entry_;
   LayoutCache layout_;
+  std::shared_ptr<void> read_lease_;
   bool is_redirected_ = false;
   std::optional<Duration> last_disk_wait_;
 };

@@ -19,7 +19,8 @@ class DatasetCheck {
     if (!is_unlisted) CO_RETURN_IF_ERROR(listing);
     CO_RETURN_IF_ERROR(co_await replay_events());
     if (is_unlisted) co_return Status{};  // It was removed, so only its history remains.
-    co_await compare_files();
+    // Staged entries have no events, and no snapshot that the counters could be compared with.
+    if (!has_staged_entries_ && !dataset_.has_staging()) co_await compare_files();
     co_return Status{};
   }
 
@@ -46,8 +47,11 @@ class DatasetCheck {
       has_more = page.has_more();
       for (const pb::Entry& entry : page.entries()) {
         request.set_start_after(get_sort_key(entry));
+        has_staged_entries_ |= entry.has_staged();
         if (entry.type() == pb::ENTRY_TYPE_DIRECTORY && get_directory_dataset(get_settings(), entry.path()) == path_) {
           CO_RETURN_IF_ERROR(co_await list_files(entry.path()));
+        } else if (entry.type() == pb::ENTRY_TYPE_FILE && entry.has_staged()) {
+          CO_RETURN_IF_ERROR(co_await check_staged_file(entry));
         } else if (entry.type() == pb::ENTRY_TYPE_FILE &&
                    !listed_files_.try_emplace(entry.sequence(), File{entry.size(), entry.checksum()}).second) {
           co_await report_error(fmt::format("file {} has a second name, {}", entry.sequence(), entry.path()));
@@ -113,6 +117,24 @@ class DatasetCheck {
     pb::GetLayout::Request request;
     request.set_dataset_path(path_);
     request.set_file_id(event.sequence());
+    co_return co_await check_layout(std::move(request), event);
+  }
+
+  // A file that has changed since the listing is skipped.
+  Task<Status> check_staged_file(const pb::Entry& entry) {
+    pb::GetLayout::Request request;
+    request.set_dataset_path(path_);
+    request.mutable_staged()->set_staged_id(entry.staged().staged_id());
+    request.mutable_staged()->set_version(entry.staged().version());
+    pb::Event expected;
+    expected.set_size(entry.size());
+    expected.set_checksum(entry.checksum());
+    const Result<bool> has_record = co_await check_layout(std::move(request), expected);
+    if (has_record.is_ok()) ++context_.counts.file_count;
+    co_return has_record.has_error(ErrorCode::kExpired) ? Status{} : to_status(has_record);
+  }
+
+  Task<Result<bool>> check_layout(pb::GetLayout::Request request, const pb::Event& event) {
     for (LayoutProgress progress;;) {
       const auto page = co_await context_.call_dataset<pb::GetLayout>(path_, request);
       if (page.has_error(ErrorCode::kNotFound)) co_return false;
@@ -167,6 +189,7 @@ class DatasetCheck {
   FsckContext& context_;
   std::string path_;
   std::optional<std::uint64_t> listed_sequence_;
+  bool has_staged_entries_ = false;
   std::map<std::uint64_t, File> listed_files_;
   std::map<std::uint64_t, File> replayed_files_;
   std::uint64_t sequence_ = 0;

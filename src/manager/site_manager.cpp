@@ -262,6 +262,10 @@ Task<void> SiteManager::run_status_loop() {
       if (const auto* server = view_.find_server(server_id_)) status.set_manager_name(server->name());
       *status.mutable_secret() = key_ring_.describe_secrets();
       state_.fill_status(status, request.includes_devices, clock_.get_time());
+      if (status.oldest_staged_unix_ns() != 0) {
+        const Duration age = clock_.get_wall_time() - WallTime(Duration(status.oldest_staged_unix_ns()));
+        status.set_oldest_staged_age_seconds(std::max(0.0, to_seconds(age)));
+      }
       for (const auto& fill_status : status_sources_) fill_status(status);
       request.promise.set_value(std::move(status));
     }

@@ -75,6 +75,12 @@ void SiteState::fill_shard_status(pb::SiteStatus& status) const {
   for (const auto& [shard_id, summary] : shard_summaries_) {
     status.set_undrained_bytes(status.undrained_bytes() + summary.undrained_bytes());
     status.set_dead_bytes(status.dead_bytes() + summary.dead_bytes());
+    status.set_staged_bytes(status.staged_bytes() + summary.staged_bytes());
+    status.set_staged_file_count(status.staged_file_count() + summary.staged_file_count());
+    if (const std::int64_t unix_ns = summary.oldest_staged_unix_ns();
+        unix_ns != 0 && (status.oldest_staged_unix_ns() == 0 || unix_ns < status.oldest_staged_unix_ns())) {
+      status.set_oldest_staged_unix_ns(unix_ns);
+    }
     status.set_relocated_bytes(status.relocated_bytes() + summary.relocated_bytes());
     status.set_backlog_bytes(status.backlog_bytes() + summary.backlog_bytes());
     status.set_backlog_event_count(status.backlog_event_count() + summary.backlog_event_count());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/path.h"
+#include "client/repeated_write.h"
 #include "erasure/row_layout.h"
 #include "metadata/state/limits.h"
 #include "proto/relocation.pb.h"
@@ -68,10 +69,7 @@ class RangeConfirmation {
                       request_.offset(), call_.request_payload.size(), request_.path());
   }
 
-  Error make_difference_error() const {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "'{}' already exists with other bytes, and a closed file cannot change", request_.path());
-  }
+  Error make_difference_error() const { return make_other_bytes_error(request_.path()); }
 
   Status check_hole(std::uint64_t begin_offset, std::uint64_t end_offset) const {
     const Buffer bytes = get_bytes(begin_offset, end_offset - begin_offset);

@@ -50,6 +50,7 @@ Task<Status> check_reported_cell(ServerId server_id, ClusterView& view, KeyRing&
   query.set_shard_id(to_integer(get_dataset_shard(view.get_settings(), report.dataset_path())));
   query.set_dataset_path(report.dataset_path());
   query.set_file_id(report.file_id());
+  if (report.staged_id() != 0) query.mutable_staged()->set_staged_id(report.staged_id());
   query.set_offset(report.file_offset());
   CO_ASSIGN_OR_RETURN(const auto page, co_await router.call_leader<pb::GetLayout>(query, call.deadline));
   const std::optional<RecordedCell> cell = find_recorded_cell(page.layout(), report, server_id);

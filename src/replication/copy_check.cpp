@@ -52,13 +52,16 @@ Task<Result<Response>> check_copy(Clock& clock, ClusterView& view, SiteClients& 
   }
 
   Response response;
-  response.set_state(dataset.state());
+  response.set_state(get_reported_state(dataset));
   Status incompleteness;
   if (!is_replica) {
     incompleteness = check_no_events_lost(dataset);
   } else if (!primary_dataset.is_ok()) {
     response.set_is_primary_unreachable(!primary_dataset.has_error(ErrorCode::kNotFound));
     incompleteness = co_await check_without_primary(*client, dataset);
+  } else if (primary_dataset->has_staging()) {
+    response.set_state(pb::DATASET_STATE_STAGING);
+    incompleteness = make_staging_error(path);
   } else if (dataset.last_sequence() < expected_sequence) {
     incompleteness =
         make_error(ErrorCode::kNotReplicated, "dataset {} is incomplete: this site has {} of its {} events", path,

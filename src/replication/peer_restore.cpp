@@ -14,6 +14,7 @@ constexpr std::uint32_t kSegmentsPerPage = 1000;
 // The shard accepts the new extents only if their size and checksum are those of its own record.
 Task<Status> restore_file(Client& local_client, Client& peer_client, std::string dataset_path,
                           pb::ListSegmentFiles::File file) {
+  if (file.file_id() == 0) co_return make_error(ErrorCode::kDataLoss, "{} is staged and has no copy", file.path());
   CO_ASSIGN_OR_RETURN(const auto reader, co_await peer_client.open_file_by_id(dataset_path, file.file_id()));
   CO_ASSIGN_OR_RETURN(const bool is_same_file,
                       co_await is_common_event(local_client, peer_client, dataset_path, file.file_id()));

@@ -16,7 +16,7 @@ constexpr Duration kWaitTimeout = 4min;
 
 // The same at both sites, and after a rename.
 std::string make_file_key(const Call& call, const pb::Entry& file) {
-  return fmt::format("{} {} {}", file.sequence(), file.creation_unix_ns(),
+  return fmt::format("{} {} {} {}", file.sequence(), file.staged().staged_id(), file.creation_unix_ns(),
                      get_entry_dataset(call.get_client().get_settings(), file.path()));
 }
 
@@ -115,6 +115,10 @@ void Md5Cache::record_md5(GatewayContext& gateway, const Client& client, const F
   pb::Mutation mutation;
   mutation.set_dataset_path(std::string(get_entry_dataset(client.get_settings(), reader.get_entry().path())));
   mutation.mutable_record_md5()->set_file_id(reader.get_entry().sequence());
+  if (const pb::Entry& entry = reader.get_entry(); entry.has_staged()) {
+    mutation.mutable_record_md5()->mutable_staged()->set_staged_id(entry.staged().staged_id());
+    mutation.mutable_record_md5()->mutable_staged()->set_version(entry.staged().version());
+  }
   mutation.mutable_record_md5()->set_md5(std::move(md5));
   recording_tasks_.spawn_task(submit_recording(gateway, std::move(mutation)));
 }

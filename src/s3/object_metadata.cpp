@@ -88,14 +88,19 @@ std::optional<pb::Attributes> plan_metadata_change(const pb::Attributes& current
 
 // The sequence number tells the files of a dataset apart, and the time those of the datasets that a link may lead to.
 EntityTag get_entity_tag(const pb::Entry& entry) {
-  const std::uint64_t version = static_cast<std::uint64_t>(entry.creation_unix_ns()) + entry.sequence();
+  const std::uint64_t version =
+      static_cast<std::uint64_t>(entry.creation_unix_ns()) + entry.sequence() + entry.staged().staged_id();
   return {entry.checksum(), entry.size(), entry.has_versioned_tag() ? version : 0};
 }
 
 http::Fields describe_object(const pb::Entry& entry, pb::SiteRole role) {
   http::Fields fields{{"ETag", format_entity_tag(get_entity_tag(entry))},
-                      {kSequenceField, std::to_string(entry.sequence())},
                       {kChecksumField, format_checksum(entry.checksum())}};
+  if (entry.has_staged()) {
+    fields.add_field(kStagedField, "true");
+    return fields;
+  }
+  fields.add_field(kSequenceField, std::to_string(entry.sequence()));
   if (role == pb::SITE_ROLE_REPLICA || (role == pb::SITE_ROLE_PROMOTED && entry.is_replicated_from_peer())) {
     fields.add_field("x-amz-replication-status", "REPLICA");
   } else if (has_replica_site(role)) {

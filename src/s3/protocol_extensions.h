@@ -19,6 +19,8 @@ inline constexpr char kEntryField[] = "x-paldera-entry";
 // In a HEAD request: respond with the file's MD5, even if the file must be read for it.
 inline constexpr char kMd5RequestField[] = "x-paldera-md5";
 inline constexpr char kSequenceField[] = "x-paldera-sequence";
+// "true" for an object in a staging dataset, which has no sequence number and no replication status.
+inline constexpr char kStagedField[] = "x-paldera-staged";
 inline constexpr char kChecksumField[] = "x-paldera-checksum";
 // "primary" if a replica site answers with the primary's file.
 inline constexpr char kSourceField[] = "x-paldera-source";

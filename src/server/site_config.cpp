@@ -11,6 +11,7 @@
 #include "server/host_files.h"
 #include "topology/failure_domains.h"
 #include "topology/map_entries.h"
+#include "topology/staging_prefixes.h"
 
 namespace paldera {
 namespace {
@@ -139,6 +140,11 @@ void read_beamline_table(const TomlReader& table, pb::BeamlineSettings& beamline
   beamline.set_dataset_depth(table.read_integer("dataset_depth", 1, kMaxDatasetDepth).value_or(0));
   beamline.set_weight(table.read_double("weight", 1e-3, 1e3).value_or(0));
   beamline.set_quota_bytes(table.read_size("quota").value_or(0));
+  for (const std::string& text : table.read_strings("staging_prefixes")) {
+    const Result<std::string> prefix = parse_staging_prefix(beamline, text);
+    if (!prefix.is_ok()) table.report_error("staging_prefixes", prefix.get_error().message);
+    if (prefix.is_ok()) beamline.add_staging_prefixes(*prefix);
+  }
   beamline.set_guaranteed_bytes_per_second(table.read_rate("guaranteed_rate").value_or(0));
 }
 

@@ -59,6 +59,9 @@ void write_beamline_table(const pb::BeamlineSettings& beamline, TomlWriter& writ
   if (beamline.dataset_depth() != 0) writer.write_literal("dataset_depth", beamline.dataset_depth());
   if (beamline.weight() != 0) writer.write_literal("weight", beamline.weight());
   if (beamline.quota_bytes() != 0) writer.write_size("quota", beamline.quota_bytes());
+  if (const auto& prefixes = beamline.staging_prefixes(); !prefixes.empty()) {
+    writer.write_strings("staging_prefixes", {prefixes.begin(), prefixes.end()});
+  }
   if (beamline.guaranteed_bytes_per_second() != 0) {
     writer.write_string("guaranteed_rate", fmt::format("{}B/s", beamline.guaranteed_bytes_per_second()));
   }

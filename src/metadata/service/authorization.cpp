@@ -14,7 +14,9 @@ bool implies_permission(const pb::Grant& grant, pb::Permission permission) {
   return grant.permission() == permission || grant.permission() == pb::PERMISSION_ADMIN;
 }
 
-Status authorize_rename(const Principal& principal, const pb::Mutation::Rename& rename) {
+// Also for a hard link.
+template <typename Rename>
+Status authorize_rename(const Principal& principal, const Rename& rename) {
   RETURN_IF_ERROR(principal.check_permission(pb::PERMISSION_WRITE, rename.old_path()));
   RETURN_IF_ERROR(principal.check_permission(pb::PERMISSION_WRITE, rename.new_path()));
   // A rename must not move bytes that the key cannot read to where it can.
@@ -57,9 +59,13 @@ Status authorize_mutation(const Principal& principal, const pb::Mutation& mutati
     case pb::Mutation::kMakeSymlink:
     case pb::Mutation::kSetAttributes:
     case pb::Mutation::kFinishDataset:
+    case pb::Mutation::kStageDataset:
+    case pb::Mutation::kOpenStagedFile:
       return principal.check_permission(pb::PERMISSION_WRITE, path);
     case pb::Mutation::kRename:
       return authorize_rename(principal, mutation.rename());
+    case pb::Mutation::kMakeHardLink:
+      return authorize_rename(principal, mutation.make_hard_link());
     case pb::Mutation::kRemoveDirectory:
       return principal.check_permission(is_beamline ? pb::PERMISSION_ADMIN : pb::PERMISSION_DELETE, path);
     case pb::Mutation::kDeleteFile:

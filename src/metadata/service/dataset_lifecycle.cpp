@@ -5,6 +5,7 @@
 #include "metadata/state/dataset_reader.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
+#include "topology/staging_prefixes.h"
 
 namespace paldera::metadata {
 namespace {
@@ -42,6 +43,7 @@ Task<Status> DatasetLifecycle::create_dataset(ShardSession& session, const Princ
   pb::Operation operation;
   pb::Operation::CreateDataset& creation = *operation.mutable_create_dataset();
   creation.set_path(path);
+  creation.set_is_staging(is_staged_by_default(session.get_view(), path));
   if (path != "/") {
     CO_RETURN_IF_ERROR(co_await complete_removal(session, path, deadline));
     Task<Result<pb::Entry>> request =

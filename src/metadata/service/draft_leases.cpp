@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "metadata/service/authorization.h"
+#include "metadata/service/staging_maintenance.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
 
@@ -99,12 +100,13 @@ Task<Status> DraftLeases::expire_due_drafts(std::vector<std::uint64_t> due_ids, 
 
 Task<Result<pb::RenewDrafts::Response>> serve_renew_drafts(ShardSession& session, const CallContext& call,
                                                            pb::RenewDrafts::Request request) {
-  if (request.draft_ids_size() > kMaxRenewalCount) {
-    co_return make_error(ErrorCode::kLimitExceeded, "the request has {} draft_ids; the limit is {}",
-                         request.draft_ids_size(), kMaxRenewalCount);
+  if (const int count = request.draft_ids_size() + request.read_versions_size(); count > kMaxRenewalCount) {
+    co_return make_error(ErrorCode::kLimitExceeded, "the request has {} draft_ids and read_versions; the limit is {}",
+                         count, kMaxRenewalCount);
   }
   // A renewal at a deposed leader would let the lease run out at its successor.
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
+  for (const pb::StagedVersion& version : request.read_versions()) renew_read_lease(session, *call.principal, version);
   std::vector<std::uint64_t> ended_ids;
   std::set<std::string> ended_datasets;
   for (const std::uint64_t draft_id : request.draft_ids()) {

@@ -1,7 +1,5 @@
 #include "metadata/service/layout_builder.h"
 
-#include "metadata/state/file_content.h"
-
 namespace paldera::metadata {
 
 LayoutBuilder::LayoutBuilder(const ShardSession& session, const Principal& principal, std::string_view dataset_path)
@@ -26,6 +24,13 @@ const pb::SegmentLocation& LayoutBuilder::load_location(std::uint64_t segment_id
 
 pb::Layout LayoutBuilder::build_layout(const pb::FileContent& content, std::uint64_t size, std::uint64_t offset,
                                        int max_extent_count) {
+  return build_layout(
+      [&](const ExtentVisitor& visitor) { scan_file_content(session_.get_state(), content, offset, visitor); }, size,
+      offset, max_extent_count);
+}
+
+pb::Layout LayoutBuilder::build_layout(const std::function<void(const ExtentVisitor&)>& scan_extents,
+                                       std::uint64_t size, std::uint64_t offset, int max_extent_count) {
   pb::Layout layout;
   layout.set_end_offset(size);
   if (offset >= size) return layout;
@@ -44,7 +49,7 @@ pb::Layout LayoutBuilder::build_layout(const pb::FileContent& content, std::uint
     if (!reads_dataset_) capability->set_end_offset(extent.chunk_offset() + extent.cell_size());
     return true;
   };
-  scan_file_content(session_.get_state(), content, offset, [&](pb::Extent extent) {
+  scan_extents([&](pb::Extent extent) {
     if (layout.extents_size() == max_extent_count || !cover_extent(extent)) {
       layout.set_end_offset(extent.file_offset());
       return false;

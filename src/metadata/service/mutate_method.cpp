@@ -4,6 +4,7 @@
 
 #include "metadata/service/authorization.h"
 #include "metadata/service/mutation_validation.h"
+#include "metadata/service/staging_maintenance.h"
 #include "metadata/state/mutations.h"
 #include "rpc/conversions.h"
 #include "security/audit_log.h"
@@ -19,13 +20,15 @@ constexpr int kRefusalNoticeFactor = 20;
 
 bool starts_file(const pb::Mutation& mutation) {
   const pb::WriteFile& write = mutation.write_file();
+  if (mutation.has_open_staged_file()) return true;
   return mutation.has_write_file() &&
          (write.creates_draft() || (write.draft_id() == 0 && write.part_draft_ids().empty()));
 }
 
 bool creates_dataset_entry(const pb::Mutation& mutation) {
   if (mutation.has_write_file()) return mutation.write_file().creates_parents() || !mutation.write_file().publishes();
-  return mutation.has_restore_file() || mutation.make_directory().creates_parents();
+  return mutation.has_restore_file() || mutation.make_directory().creates_parents() ||
+         mutation.open_staged_file().creates_parents();
 }
 
 bool carries_format_2_content(const pb::Mutation& mutation) {
@@ -33,11 +36,17 @@ bool carries_format_2_content(const pb::Mutation& mutation) {
   return mutation.has_reserve_rows() || !event.extents().empty() || !event.part_draft_ids().empty();
 }
 
+bool needs_staging(const pb::Mutation& mutation) {
+  const pb::WriteFile& write = mutation.write_file();
+  return mutation.has_stage_dataset() || mutation.has_open_staged_file() || mutation.has_make_hard_link() ||
+         write.draft_kind() == pb::DRAFT_KIND_STAGED || write.relocated_staged_id() != 0;
+}
+
 // Log pressure must not delay what frees space.
 bool is_ingest(const pb::Mutation& mutation) {
   return mutation.has_write_file() || mutation.has_make_directory() || mutation.has_make_symlink() ||
          mutation.has_rename() || mutation.has_set_attributes() || mutation.apply_event().draft_id() != 0 ||
-         carries_format_2_content(mutation);
+         carries_format_2_content(mutation) || needs_staging(mutation);
 }
 
 // Empty for a mutation that the audit log does not record.
@@ -117,6 +126,9 @@ class MutateCall {
     if (carries_format_2_content(mutation) && session_.get_view().get_format_version() < 2) {
       return Error{ErrorCode::kUnsupportedVersion, "reserved rows and replicated parts need format 2 on every server"};
     }
+    if (needs_staging(mutation) && session_.get_view().get_format_version() < 2) {
+      return Error{ErrorCode::kUnsupportedVersion, "a staging dataset needs format 2 on every server of the site"};
+    }
     return authorize_mutation(principal_, mutation);
   }
 
@@ -155,7 +167,11 @@ class MutateCall {
       operation.set_is_server(principal_.is_server());
       operation.set_waits_for_name(waits_for_name);
       if (!refusals_.empty() && starts_file(mutation)) {
-        *operation.mutable_refusal() = to_proto(check_refusals(refusals_, mutation.write_file().path()));
+        *operation.mutable_refusal() = to_proto(check_refusals(refusals_, get_target_path(mutation)));
+      }
+      if (mutation.has_finish_dataset()) {
+        const Status status = check_finish_backlog(session_, mutation.dataset_path());
+        if (!status.is_ok()) *operation.mutable_refusal() = to_proto(status);
       }
       if (is_ingest(mutation)) priority = CommandPriority::kIngest;
     }

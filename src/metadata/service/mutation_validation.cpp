@@ -63,6 +63,7 @@ Status normalize_extents(const pb::SiteSettings& settings, ShardId shard_id, pb:
   }
   std::map<std::uint64_t, pb::Extent> extents;
   for (pb::Extent& extent : *write.mutable_extents()) {
+    extent.clear_version();
     if (extent.file_offset() < write.size()) extents[extent.file_offset()].Swap(&extent);
   }
   write.clear_extents();
@@ -95,6 +96,12 @@ Status normalize_write(const pb::SiteSettings& settings, std::string_view datase
   }
   RETURN_IF_ERROR(normalize_request_attributes(write));
   return normalize_extents(settings, get_dataset_shard(settings, dataset_path), write);
+}
+
+Status normalize_staged_open(pb::Mutation::OpenStagedFile& request) {
+  if (request.draft_id() == 0) return make_invalid_error("draft_id must not be 0");
+  RETURN_IF_ERROR(check_limit("the length of writer_name", request.writer_name().size(), kMaxNameBytes));
+  return normalize_request_attributes(request);
 }
 
 Status check_event_content(const pb::SiteSettings& settings, std::string_view dataset_path,
@@ -133,8 +140,9 @@ Status check_file_path(const pb::SiteSettings& settings, std::string_view datase
   return make_invalid_error("'{}' cannot be a file, because '/' holds only beamline directories", path);
 }
 
-Status check_rename(const pb::SiteSettings& settings, std::string_view dataset_path,
-                    const pb::Mutation::Rename& rename) {
+// Also for a hard link.
+template <typename Rename>
+Status check_rename(const pb::SiteSettings& settings, std::string_view dataset_path, const Rename& rename) {
   RETURN_IF_ERROR(validate_path(rename.old_path()));
   RETURN_IF_ERROR(validate_path(rename.new_path()));
   if (get_entry_dataset(settings, rename.old_path()) != get_entry_dataset(settings, rename.new_path())) {
@@ -173,6 +181,11 @@ Status normalize_operation(const pb::SiteSettings& settings, pb::Mutation& mutat
       return normalize_request_attributes(*mutation.mutable_make_symlink());
     case pb::Mutation::kRename:
       return check_rename(settings, dataset_path, mutation.rename());
+    case pb::Mutation::kMakeHardLink:
+      return check_rename(settings, dataset_path, mutation.make_hard_link());
+    case pb::Mutation::kOpenStagedFile:
+      RETURN_IF_ERROR(check_file_path(settings, dataset_path, path));
+      return normalize_staged_open(*mutation.mutable_open_staged_file());
     case pb::Mutation::kSetAttributes:
       RETURN_IF_ERROR(check_entry_path(settings, dataset_path, path));
       return normalize_request_attributes(*mutation.mutable_set_attributes());

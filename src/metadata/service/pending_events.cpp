@@ -7,6 +7,7 @@
 #include "metadata/service/read_methods.h"
 #include "metadata/service/sliced_scanner.h"
 #include "metadata/service/unreplicated_copies.h"
+#include "metadata/state/staged_reader.h"
 #include "topology/datasets.h"
 
 namespace paldera::metadata {
@@ -59,6 +60,7 @@ class PendingEventFinder::Search {
     const auto add_dataset = [&](const pb::DatasetRecord& record) {
       add_target(record, record.dataset().last_sequence(), pending);
       if (record.dataset().has_unreplicated_loss()) lossy_datasets.push_back(record);
+      if (record.dataset().has_staging()) pending.set_staging_path(record.dataset().path());
     };
     if (path != "/") add_dataset(session_.read_dataset(path).value_or(pb::DatasetRecord{}));
     if (is_shallow_dataset(session_.get_settings(), path)) {
@@ -80,6 +82,12 @@ class PendingEventFinder::Search {
       entry_dataset_ = session_.read_dataset(dataset_path).value_or(pb::DatasetRecord{});
     }
     const pb::DatasetRecord& record = entry_dataset_;
+    if (record.dataset().has_staging()) {
+      const pb::DatasetRecord tree = make_staged_tree(record);
+      pending.set_is_absent(!DatasetReader(session_.get_state(), tree).find_entry(path).is_ok());
+      if (!pending.is_absent()) pending.set_staging_path(dataset_path);
+      co_return Status{};
+    }
     const DatasetReader reader(session_.get_state(), record);
     const bool is_live = record.has_dataset() && is_live_dataset(record);
     const Result<PathLocation> location = is_live ? reader.find_entry(path) : PathLocation{};
@@ -198,6 +206,9 @@ void redact_pending_events(const Principal& principal, const std::string& path, 
                      [&](const auto& target) { return !is_directory_visible(principal, target.dataset_path()); }),
       targets.end());
   if (!pending.lost_path().empty() && !has_any_permission(principal, pending.lost_path())) pending.set_lost_path(path);
+  if (!pending.staging_path().empty() && !is_directory_visible(principal, pending.staging_path())) {
+    pending.set_staging_path(path);
+  }
 }
 
 Task<Result<pb::GetPendingEvents::Response>> PendingEventFinder::serve_request(ShardSession& session,

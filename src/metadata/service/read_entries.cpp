@@ -2,17 +2,18 @@
 #include "metadata/service/authorization.h"
 #include "metadata/service/layout_builder.h"
 #include "metadata/service/read_methods.h"
+#include "metadata/service/staged_reads.h"
 #include "metadata/state/drafts.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/mutation_context.h"
 #include "metadata/state/site_role_checks.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
+#include "topology/staging_prefixes.h"
 
 namespace paldera::metadata {
 namespace {
 
-constexpr int kMaxLayoutExtentCount = 512;
 constexpr std::size_t kMaxScanKeyCount = 1024;
 
 Result<pb::DatasetRecord> read_dataset(const ShardSession& session, std::string_view dataset_path,
@@ -45,15 +46,18 @@ DirectoryPage read_granted_entries(const Principal& principal, const DatasetRead
 Result<bool> extend_listing(const ShardSession& session, const Principal& principal, std::string_view dataset_path,
                             pb::ListDirectory::Request& request, pb::ListDirectory::Response& response) {
   // The snapshots of a dataset outlive its removal.
-  ASSIGN_OR_RETURN(const pb::DatasetRecord dataset,
+  ASSIGN_OR_RETURN(pb::DatasetRecord dataset,
                    read_dataset(session, dataset_path, request.path(), request.has_at_sequence()));
-  if (!request.has_at_sequence()) request.set_at_sequence(dataset.dataset().last_sequence());
-  const std::uint64_t at_sequence = request.at_sequence();
+  // Staged entries have no snapshots. A listing that began with them continues with what the finish made of them.
+  const bool is_staged = serves_staged_entries(dataset, session.get_role());
+  if (!request.has_at_sequence() || is_staged) request.set_at_sequence(dataset.dataset().last_sequence());
+  const std::uint64_t at_sequence = std::max(request.at_sequence(), dataset.staging_end_sequence());
   if (at_sequence < dataset.oldest_snapshot_sequence() || at_sequence > dataset.dataset().last_sequence()) {
     return make_error(ErrorCode::kExpired, "this site does not keep the state of dataset '{}' at sequence {}",
                       dataset_path, at_sequence);
   }
   response.set_at_sequence(at_sequence);
+  if (is_staged) dataset = make_staged_tree(dataset);
   const DatasetReader reader(session.get_state(), dataset);
   ASSIGN_OR_RETURN(const std::uint64_t directory_id, reader.find_directory(request.path(), at_sequence));
   const int limit = get_page_item_count(request.limit());
@@ -68,9 +72,12 @@ Result<bool> extend_listing(const ShardSession& session, const Principal& princi
     response.set_has_more(response.entries_size() == limit || size_bytes > kMaxPageBytes);
     if (response.has_more()) return true;
     const std::string path = join_path(request.path(), std::string_view(sort_key).substr(0, sort_key.find('/')));
-    pb::Entry& entry = *response.add_entries();
-    entry = reader.make_entry(std::move(record), path, session.get_role(), parent_binding);
-    size_bytes += entry.ByteSizeLong();
+    std::optional<pb::Entry> entry =
+        is_staged ? read_staged_entry(session, record, path, request.hides_open_files())
+                  : reader.make_entry(std::move(record), path, session.get_role(), parent_binding);
+    if (!entry) continue;
+    size_bytes += entry->ByteSizeLong();
+    *response.add_entries() = *std::move(entry);
   }
   if (page.resume_after) request.set_start_after(*page.resume_after);
   return !page.resume_after;
@@ -86,9 +93,14 @@ Result<pb::GetLayout::Response> read_draft_layout(const ShardSession& session, c
   response.mutable_entry()->set_path(draft.path());
   response.mutable_entry()->set_size(draft.size());
   *response.mutable_entry()->mutable_attributes() = draft.attributes();
-  *response.mutable_layout() =
-      LayoutBuilder(session, principal, dataset_path)
-          .build_layout(get_draft_content(draft), draft.size(), request.offset(), kMaxLayoutExtentCount);
+  const auto scan_extents = [&](const ExtentVisitor& visitor) {
+    const KeyValueReader& state = session.get_state();
+    if (draft.staged_id() == 0) return scan_extent_list(state, draft.list_id(), request.offset(), visitor);
+    scan_staged_draft(state, draft, principal.has_permission(pb::PERMISSION_READ, draft.path()), request.offset(),
+                      visitor);
+  };
+  *response.mutable_layout() = LayoutBuilder(session, principal, dataset_path)
+                                   .build_layout(scan_extents, draft.size(), request.offset(), kMaxLayoutExtentCount);
   return response;
 }
 
@@ -100,6 +112,10 @@ Status check_file_creation(const ShardSession& session, const Principal& princip
   RETURN_IF_ERROR(principal.check_permission(pb::PERMISSION_WRITE, path));
   if (!dataset) return {};
   if (is_live_dataset(*dataset)) RETURN_IF_ERROR(check_dataset_open(*dataset));
+  if (dataset->dataset().has_staging()) {
+    const pb::DatasetRecord tree = make_staged_tree(*dataset);
+    return to_status(DatasetReader(session.get_state(), tree).resolve_path(path));
+  }
   RETURN_IF_ERROR(DatasetReader(session.get_state(), *dataset).resolve_path(path));
   if (!has_replica_site(session.get_role())) return {};
   pb::Entry unknown_file;
@@ -127,7 +143,9 @@ Task<Result<pb::LookUp::Response>> look_up_entry(ShardSession& session, const Ca
     co_return response;
   }
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
-  CO_ASSIGN_OR_RETURN(const pb::DatasetRecord dataset, read_dataset(session, dataset_path, path));
+  CO_ASSIGN_OR_RETURN(pb::DatasetRecord dataset, read_dataset(session, dataset_path, path));
+  const bool is_staged = serves_staged_entries(dataset, session.get_role());
+  if (is_staged) dataset = make_staged_tree(dataset);
   const DatasetReader reader(session.get_state(), dataset);
   Result<PathLocation> found = reader.find_entry(path);
   if (request.checks_seal() && found.has_error(ErrorCode::kNotFound) && reader.is_name_excluded(path)) {
@@ -140,6 +158,7 @@ Task<Result<pb::LookUp::Response>> look_up_entry(ShardSession& session, const Ca
   if (includes_layout || !is_entry_visible(principal, path, entry.type())) {
     CO_RETURN_IF_ERROR(principal.check_permission(pb::PERMISSION_READ, path));
   }
+  if (is_staged) co_return look_up_staged_entry(session, principal, request, *location.record);
   if (includes_layout) {
     const LocatedFile file{path, *location.record, reader.read_event(entry.sequence()).value_or(pb::EventRecord{})};
     CO_ASSIGN_OR_RETURN(
@@ -162,8 +181,12 @@ Task<Result<pb::LookUp::Response>> serve_look_up(ShardSession& session, const Ca
   pb::LookUp::Response response;
   const Status creation_status = check_file_creation(session, *call.principal, request.path());
   *response.mutable_creation_status() = to_proto(creation_status);
+  const std::string_view dataset_path = get_entry_dataset(session.get_settings(), request.path());
+  const auto dataset = session.read_dataset(dataset_path);
+  response.set_is_staging(dataset && is_live_dataset(*dataset)
+                              ? dataset->dataset().has_staging()
+                              : is_staged_by_default(session.get_view(), dataset_path));
   if (!creation_status.has_error(ErrorCode::kNameNotReleased)) co_return response;
-  const auto dataset = session.read_dataset(get_entry_dataset(session.get_settings(), request.path()));
   if (auto file =
           dataset ? DatasetReader(session.get_state(), *dataset).find_vacating_file(request.path()) : std::nullopt) {
     *response.mutable_deleted_entry() = std::move(*file->mutable_entry());
@@ -182,6 +205,7 @@ Task<Result<pb::GetLayout::Response>> serve_get_layout(ShardSession& session, co
   session.report_read(principal, dataset_path);
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
   if (is_draft) co_return read_draft_layout(session, principal, request);
+  if (request.has_staged()) co_return read_staged_layout(session, principal, request);
 
   const std::optional<pb::DatasetRecord> dataset = session.read_dataset(dataset_path);
   if (!dataset) co_return make_error(ErrorCode::kNotFound, "dataset '{}' does not exist", dataset_path);

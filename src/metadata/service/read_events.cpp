@@ -3,6 +3,8 @@
 #include "metadata/service/layout_builder.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/state/file_content.h"
+#include "metadata/state/staged_reader.h"
+#include "topology/staging_prefixes.h"
 
 namespace paldera::metadata {
 namespace {
@@ -25,6 +27,7 @@ pb::Dataset describe_dataset(const pb::DatasetRecord& record, pb::SiteRole role)
   dataset.clear_recent_directory_ids();
   dataset.clear_recent_directory_unix_ns();
   dataset.clear_end_clock_ns();
+  if (!serves_staged_entries(record, role)) dataset.clear_staging();
   dataset.set_is_sealed(is_dataset_sealed(record));
   if (has_replica_site(role)) {
     const std::uint64_t announced_sequence =
@@ -90,7 +93,7 @@ bool is_event_remote_safe(const ShardSession& session, const DatasetReader& read
   // A replica site cannot know what a directory has gained since, unless the event ended the dataset.
   return (has_replica_site(session.get_role()) || event.path() == dataset.path()) &&
          dataset.remote_safe_sequence() == dataset.last_sequence() && !dataset.has_unreplicated_loss() &&
-         !is_shallow_dataset(session.get_settings(), dataset.path());
+         !dataset.has_staging() && !is_shallow_dataset(session.get_settings(), dataset.path());
 }
 
 // Adds the visible events of one page from response.next_sequence on.
@@ -199,10 +202,13 @@ Task<Result<pb::ReadEvents::Response>> read_child_states(ShardSession& session, 
     const std::string path = join_path(request.dataset_path(), name);
     CO_RETURN_IF_ERROR(session.check_dataset_path(path));
     if (!is_directory_visible(*call.principal, path)) continue;
-    const pb::DatasetRecord record = session.read_dataset(path).value_or(pb::DatasetRecord{});
+    const std::optional<pb::DatasetRecord> stored = session.read_dataset(path);
+    const pb::DatasetRecord record = stored.value_or(pb::DatasetRecord{});
     if (record.dataset().is_diverged()) continue;
     response.add_child_names(name);
-    response.add_child_states(record.dataset().state());
+    const bool is_staging = stored && is_live_dataset(record) ? serves_staged_entries(record, session.get_role())
+                                                              : is_staged_by_default(session.get_view(), path);
+    response.add_child_states(is_staging ? pb::DATASET_STATE_STAGING : record.dataset().state());
   }
   co_return response;
 }
@@ -243,6 +249,10 @@ Task<Result<pb::ReadEvents::Response>> serve_read_events(ShardSession& session, 
     dataset.clear_backlog_bytes();
     dataset.clear_file_count();
     dataset.clear_size_bytes();
+    if (dataset.has_staging()) {
+      dataset.mutable_staging()->clear_file_count();
+      dataset.mutable_staging()->clear_size_bytes();
+    }
   }
   co_return response;
 }

@@ -6,6 +6,7 @@
 #include "metadata/state/limits.h"
 #include "metadata/state/removed_segments.h"
 #include "metadata/state/segment_operations.h"
+#include "metadata/state/staged_reader.h"
 
 namespace paldera::metadata {
 namespace {
@@ -22,8 +23,8 @@ Task<Result<pb::OperationOutcome>> submit_maintenance(ShardSession& session, con
 }
 
 struct SegmentOwner {
-  std::string key_prefix;  // Of all its references in the segment.
-  std::uint64_t file_id;   // 0 for a draft or a discarded list.
+  std::string key_prefix;   // Of all its references in the segment.
+  pb::FileReference files;  // Empty for a draft or a discarded list.
 };
 
 std::optional<SegmentOwner> find_next_owner(const KeyValueReader& state, std::uint64_t segment_id,
@@ -32,10 +33,8 @@ std::optional<SegmentOwner> find_next_owner(const KeyValueReader& state, std::ui
   scan_prefix(state, make_key(Table::kSegmentExtent, segment_id), begin, [&](std::string_view key, std::string_view) {
     const std::uint64_t list_id = take_key_integer(key);
     const std::uint64_t file_id = take_key_integer(key);
-    owner = {make_key(Table::kSegmentExtent, segment_id, list_id, file_id), file_id};
-    if (auto reference = read_record<pb::FileReference>(state, make_key(Table::kListOwner, list_id))) {
-      owner->file_id = reference->file_id();
-    }
+    owner = {make_key(Table::kSegmentExtent, segment_id, list_id, file_id), read_list_owners(state, list_id)};
+    if (list_id == 0) owner->files.set_file_id(file_id);
     return false;
   });
   return owner;
@@ -67,6 +66,12 @@ pb::ShardSummary read_shard_summary(const ShardSession& session) {
   if (!has_replica_site(session.get_role())) {
     summary.clear_backlog_bytes();
     summary.clear_backlog_event_count();
+  }
+  if (summary.staged_file_count() > 0) {
+    scan_prefix(session.get_state(), make_key(Table::kStagingAge), {}, [&](std::string_view key, std::string_view) {
+      summary.set_oldest_staged_unix_ns(static_cast<std::int64_t>(take_key_integer(key)));
+      return false;
+    });
   }
   scan_prefix(session.get_state(), make_key(Table::kBeamline), {}, [&](std::string_view, std::string_view value) {
     *summary.add_beamlines() = parse_record<pb::BeamlineUsage>(value);
@@ -174,16 +179,25 @@ Task<Result<pb::ListSegmentFiles::Response>> serve_list_segment_files(ShardSessi
   const DatasetReader reader(session.get_state(), *dataset);
   std::string cursor = request.cursor();
   std::set<std::uint64_t> file_ids;  // A multipart file owns several lists.
-  for (std::size_t count = 0; count < kMaxStepItemCount; ++count) {
+  std::set<std::uint64_t> staged_ids;
+  const auto add_file = [&](std::uint64_t file_id) {
+    if (!file_ids.insert(file_id).second) return;
+    const Result<LocatedFile> file = reader.find_file(file_id);
+    if (!file.is_ok()) return;
+    pb::ListSegmentFiles::File& listed = *response.add_files();
+    listed.set_path(file->path);
+    listed.set_file_id(file_id);
+  };
+  for (std::size_t count = 0; count + file_ids.size() < 2 * kMaxStepItemCount; ++count) {
     const std::optional<SegmentOwner> owner = find_next_owner(session.get_state(), request.segment_id(), cursor);
     if (!owner) co_return response;
     cursor = get_prefix_end(owner->key_prefix);
-    if (!file_ids.insert(owner->file_id).second) continue;
-    const Result<LocatedFile> file = reader.find_file(owner->file_id);
-    if (!file.is_ok()) continue;
-    pb::ListSegmentFiles::File& listed = *response.add_files();
-    listed.set_path(file->path);
-    listed.set_file_id(owner->file_id);
+    add_file(owner->files.file_id());
+    std::ranges::for_each(owner->files.linked_file_ids(), add_file);
+    const std::uint64_t staged_id = owner->files.staged_id();
+    if (staged_id == 0 || !dataset->dataset().has_staging() || !staged_ids.insert(staged_id).second) continue;
+    const pb::StagedNode node = read_staged_node(session.get_state(), staged_id);
+    if (!node.links().empty()) response.add_files()->set_path(list_staged_paths(session.get_state(), node).front());
   }
   response.set_cursor(std::move(cursor));
   co_return response;

@@ -5,6 +5,7 @@
 #include "metadata/service/list_deleted_files.h"
 #include "metadata/service/open_segment_pressure.h"
 #include "metadata/service/removal_backfill.h"
+#include "metadata/service/staging_maintenance.h"
 #include "metadata/service/unreplicated_copies.h"
 #include "metadata/state/dataset_trimming.h"
 #include "metadata/state/limits.h"
@@ -57,6 +58,8 @@ class ShardMaintenance {
     jobs.spawn_task(repeat_job(kLeasePeriod, &ShardMaintenance::complete_removals));
     jobs.spawn_task(repeat_job(kClockPeriod, &ShardMaintenance::record_clock));
     jobs.spawn_task(repeat_job(kTrimPeriod, &ShardMaintenance::trim_removed_datasets));
+    jobs.spawn_task(repeat_job(kLeasePeriod, &ShardMaintenance::end_retirements));
+    jobs.spawn_task(repeat_job(kLeasePeriod, &ShardMaintenance::resume_finishes));
     co_await jobs.join_tasks();
   }
 
@@ -285,16 +288,52 @@ class ShardMaintenance {
     co_return Status{};
   }
 
+  // Readers have had no time to renew their leases with a new leader.
+  Task<Status> end_retirements() {
+    expire_read_leases(session_);
+    if (session_.get_clock().get_time() < start_time_ + kRetirementPeriod) co_return Status{};
+    co_return co_await visit_table(Table::kRetirement, &ShardMaintenance::free_retired_versions, retirement_cursor_,
+                                   make_key(Table::kRetirement, session_.get_shard_clock_ns()));
+  }
+
+  Task<Status> free_retired_versions(const KeyValues& items) {
+    std::vector<pb::Operation> operations;
+    for (const auto& [key, value] : items) {
+      pb::Operation::EndRetirement& operation = *operations.emplace_back().mutable_end_retirement();
+      operation.set_key(key);
+      operation.set_is_postponed(has_reader(session_, key));
+    }
+    return submit_operations(std::move(operations));
+  }
+
+  Task<Status> resume_finishes() {
+    return visit_whole_table(Table::kFinishingDataset, &ShardMaintenance::finish_datasets);
+  }
+
+  Task<Status> finish_datasets(const KeyValues& items) {
+    for (const auto& [key, value] : items) {
+      pb::Operation operation;
+      operation.set_finish_staging_path(key.substr(1));
+      while (session_.get_state().get_value(key) && !is_read_only_site(session_.get_role()) &&
+             check_finish_backlog(session_, operation.finish_staging_path()).is_ok()) {
+        CO_RETURN_IF_ERROR(co_await submit_operations({operation}));
+      }
+    }
+    co_return Status{};
+  }
+
   Task<Status> expire_drafts() { return leases_.expire_drafts(get_deadline()); }
 
   ShardSession& session_;
   SegmentAllocator& allocator_;
   DatasetLifecycle& lifecycle_;
   DraftLeases leases_{session_};
+  const TimePoint start_time_ = session_.get_clock().get_time();
   // No key appears before these, so erased keys, which the store skips one by one, are not scanned again.
   std::string expiry_cursor_;
   std::string retention_cursor_;
   std::string discard_cursor_;
+  std::string retirement_cursor_;
   // Of the files behind retention_cursor_ that were not purged because they have unreplicated copies.
   std::optional<std::string> first_held_purge_key_;
   TimePoint held_purge_retry_time_;

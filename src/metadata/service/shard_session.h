@@ -89,6 +89,8 @@ class ShardSession {
   std::optional<std::uint64_t> minimum_segment_serial;  // Chosen at the first creation of a segment.
   std::set<std::string> datasets_in_creation;
   std::map<std::uint64_t, TimePoint> draft_renewal_times;
+  // By staged id and version. A reader of the newest version has UINT64_MAX.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, TimePoint> read_renewal_times;
   FollowerPacer follower_pacer;
   pb::CrowdingSummary crowding;
   std::uint64_t crowded_placement_count = 0;  // Of new segments and moved chunks, in this leadership.

@@ -3,6 +3,7 @@
 #include "metadata/state/dataset_writer.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
+#include "metadata/state/staged_writer.h"
 
 namespace paldera::metadata {
 namespace {
@@ -84,6 +85,9 @@ void collect_retired_dataset(ShardUpdate& update, std::uint64_t dataset_id) {
   for (const auto& [key, value] : items) {
     if (key.starts_with(static_cast<char>(Table::kEvent))) {
       release_inode(update, dataset_id, parse_record<pb::EventRecord>(value));
+    } else if (key.starts_with(static_cast<char>(Table::kEntry))) {
+      const pb::Entry entry = parse_record<pb::EntryRecord>(value).entry();
+      if (entry.has_staged()) schedule_retirement(update, entry.sequence());
     }
     update.erase_key(key);
   }

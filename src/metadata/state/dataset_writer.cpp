@@ -425,6 +425,17 @@ void DatasetWriter::change_state(pb::Event event) {
   if (state == pb::DATASET_STATE_REMOVED) record_.set_pending_removal_sequence(get_last_sequence());
 }
 
+bool DatasetWriter::can_seal_names() const {
+  return supports_name_seal() && !record_.has_sealed_names() && record_.acknowledged_draft_count() == 0;
+}
+
+void DatasetWriter::end_dataset(pb::DatasetState state) {
+  const bool is_aborted = state == pb::DATASET_STATE_ABORTED;
+  pb::Event event = make_event(is_aborted ? pb::EVENT_TYPE_ABORTED : pb::EVENT_TYPE_FINISHED, get_path());
+  if (can_seal_names()) event.set_name_seal(pb::NAME_SEAL_BEGINS);
+  change_state(std::move(event));
+}
+
 void DatasetWriter::defer_release(const pb::DeferredRelease& release) {
   update_.put_record(make_key(Table::kDeferredRelease, get_id(), get_last_sequence()), release);
   update_.put_marker(make_key(Table::kDeferringDataset, get_path()));

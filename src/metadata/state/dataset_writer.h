@@ -37,6 +37,8 @@ class DatasetWriter : public DatasetReader {
   pb::EntryRecord rewrite_lost_file(pb::Event event, PathLocation location, pb::FileContent content);
   // Finishes, aborts or removes the dataset.
   void change_state(pb::Event event);
+  // Finishes or aborts it by a local event, which seals the names if it can.
+  void end_dataset(pb::DatasetState state);
 
   // These two are not events: extents are local to a site.
   void mark_file_lost(LocatedFile file);
@@ -49,6 +51,7 @@ class DatasetWriter : public DatasetReader {
   // The sequence number that the peer must acknowledge before `path` may be bound to `entry`; 0 if none (I10).
   std::uint64_t get_blocking_sequence(std::string_view path, const pb::Entry& entry) const;
   bool supports_name_seal() const;
+  bool can_seal_names() const;
   // As make_entry(), for the outcome of a mutation, which is stored and so depends on the format.
   pb::Entry make_outcome_entry(pb::EntryRecord record, std::string_view path) const;
 

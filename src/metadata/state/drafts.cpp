@@ -7,6 +7,8 @@
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
 #include "metadata/state/row_reservations.h"
+#include "metadata/state/staged_files.h"
+#include "metadata/state/staged_writer.h"
 
 namespace paldera::metadata {
 namespace {
@@ -47,10 +49,27 @@ bool defer_recovery(DatasetWriter& writer, pb::DatasetRecord& record, const pb::
   return true;
 }
 
+// A draft of a dataset that is being finished waits for the end of that.
+void recover_staged_draft(ShardUpdate& update, pb::DatasetRecord& dataset, const pb::Operation::ExpireDraft& operation,
+                          const pb::DraftRecord& draft) {
+  StagedWriter writer(update, dataset);
+  if (!check_dataset_open(dataset).is_ok() || find_staging_blocker(dataset, update.get_role()) != 0) return;
+  for (const std::string& path : list_recovery_paths(update.get_settings(), draft, update.allocate_serial())) {
+    if (!validate_path(path).is_ok()) continue;
+    const Result<PathLocation> location = writer.get_names().resolve_path(path);
+    if (!location.is_ok() || location->record) continue;
+    consume_draft(update, operation.draft_id(), draft);
+    pb::StagedNode node = writer.make_file(get_draft_content(draft), operation.checksum(), draft.attributes());
+    node.mutable_entry()->set_is_incomplete(true);
+    return writer.link_node(node, path, *location);
+  }
+}
+
 // If every candidate path is taken, the draft stays, and the next attempt has other candidates.
 void recover_draft(ShardUpdate& update, const pb::Operation::ExpireDraft& operation, const pb::DraftRecord& draft) {
   pb::DatasetRecord* dataset = update.find_dataset(draft.dataset_path());
   if (dataset == nullptr) return;
+  if (dataset->dataset().has_staging()) return recover_staged_draft(update, *dataset, operation, draft);
   DatasetWriter writer(update, *dataset);
   if (update.get_role() == pb::SITE_ROLE_PRIMARY && defer_recovery(writer, *dataset, operation)) return;
   pb::Entry entry;
@@ -99,6 +118,7 @@ void consume_draft(ShardUpdate& update, std::uint64_t draft_id, const pb::DraftR
 void discard_draft(ShardUpdate& update, std::uint64_t draft_id, const pb::DraftRecord& draft) {
   consume_draft(update, draft_id, draft);
   if (draft.reservations().empty()) discard_extent_list(update, draft.list_id());
+  if (draft.kind() == pb::DRAFT_KIND_STAGED) revoke_write_lease(update, draft.staged_id());
 }
 
 void expire_draft(ShardUpdate& update, const pb::Operation::ExpireDraft& operation) {

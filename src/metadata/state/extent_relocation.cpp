@@ -53,6 +53,7 @@ Status apply_extent_relocation(const MutationContext& context, const pb::Mutatio
     if (const std::optional<pb::Extent> extent = find_source(context, dataset_id, source)) {
       remove_list_extent(update, draft.list_id(), *copy);
       copy->set_file_offset(extent->file_offset());
+      copy->set_version(extent->version());
       replace_extent(update, dataset_id, source, *copy);
       update.add_relocated_bytes(copy->length());
       context.get_result().set_affected_count(context.get_result().affected_count() + 1);

@@ -207,17 +207,38 @@ void collect_extent_list(ShardUpdate& update, std::string_view key) {
 
 void attach_file_content(ShardUpdate& update, const pb::FileContent& content, std::uint64_t file_id) {
   for (const pb::Extent& extent : content.inline_extents()) add_reference(update, 0, file_id, extent);
-  pb::FileReference owner;
-  owner.set_file_id(file_id);
-  for (const auto& part : content.parts()) update.put_record(make_key(Table::kListOwner, part.list_id()), owner);
+  for (const pb::FileContent::Part& part : content.parts()) {
+    pb::FileReference owners = read_list_owners(update.get_store(), part.list_id());
+    if (owners.file_id() == file_id || std::ranges::count(owners.linked_file_ids(), file_id) > 0) continue;
+    if (owners.file_id() == 0) {
+      owners.set_file_id(file_id);
+    } else {
+      owners.add_linked_file_ids(file_id);
+    }
+    store_list_owners(update, part.list_id(), owners);
+  }
 }
 
 void release_file_content(ShardUpdate& update, const pb::FileContent& content, std::uint64_t file_id) {
   for (const pb::Extent& extent : content.inline_extents()) remove_reference(update, 0, file_id, extent);
   for (const pb::FileContent::Part& part : content.parts()) {
-    update.erase_key(make_key(Table::kListOwner, part.list_id()));
-    discard_extent_list(update, part.list_id());
+    pb::FileReference owners = read_list_owners(update.get_store(), part.list_id());
+    auto& linked_ids = *owners.mutable_linked_file_ids();
+    linked_ids.erase(std::remove(linked_ids.begin(), linked_ids.end(), file_id), linked_ids.end());
+    if (owners.file_id() == file_id) owners.clear_file_id();
+    store_list_owners(update, part.list_id(), owners);
   }
+}
+
+pb::FileReference read_list_owners(const KeyValueReader& store, std::uint64_t list_id) {
+  return read_record<pb::FileReference>(store, make_key(Table::kListOwner, list_id)).value_or(pb::FileReference{});
+}
+
+void store_list_owners(ShardUpdate& update, std::uint64_t list_id, const pb::FileReference& owners) {
+  const std::string key = make_key(Table::kListOwner, list_id);
+  if (owners.ByteSizeLong() > 0) return update.put_record(key, owners);
+  update.erase_key(key);
+  discard_extent_list(update, list_id);
 }
 
 }  // namespace paldera::metadata

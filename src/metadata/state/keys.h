@@ -18,7 +18,7 @@ enum class Table : char {
   kDataset = 'D',           // path -> DatasetRecord
   kBacklog = 'L',           // dataset path, if it has unacknowledged events
   kPendingRemoval = 'P',    // dataset path, if its parent's entry is still to be removed
-  kEntry = 'N',             // dataset id, directory id, sort key -> EntryRecord
+  kEntry = 'N',             // dataset id or tree id, directory id, sort key -> EntryRecord
   kOldEntry = 'H',          // dataset id, directory id, sort key, NUL, end sequence -> EntryRecord
   kEvent = 'E',             // dataset id, sequence -> EventRecord
   kVacatedName = 'V',       // dataset id, path -> VacatedName
@@ -38,11 +38,17 @@ enum class Table : char {
   kDeadSegment = 'K',       // segment id, if it is sealed and has no extent
   kSparseSegment = 's',     // live percentage, segment id, if it is sealed, has extents and is partly dead
   kRemovedDataset = 'r',    // dataset path, if it is removed and its last event is not a trimmed one
-  kRetiredDataset = 'g',    // dataset id before a trim -> the last of its keys that was erased
+  kRetiredDataset = 'g',    // dataset id before a trim, or former tree id -> the last of its keys that was erased
   kRemovedSegments = 'k',   // last serial number -> SegmentRange
   kReportSerial = 'J',      // server id -> ReportChunks.Response
   kRequest = 'Q',           // client id xor key id, request serial / 16 -> RequestGroup
   kExpiry = 'T',            // shard clock, serial -> ExpiryRecord
+  kStagedNode = 'i',        // staged id -> StagedNode
+  kOldStagedVersion = 'v',  // staged id, version -> OldStagedVersion
+  kOpenStagedFile = 'w',    // tree id, staged id, if the file has a writer and a name
+  kRetirement = 'o',        // shard clock, staged id, version or 0 for the node
+  kStagingAge = 't',        // Staging.oldest_unix_ns, dataset path, if it has staged files
+  kFinishingDataset = 'f',  // dataset path, if it is staging and has a final state
 };
 
 inline constexpr std::string_view kKeyTerminator{"\0", 1};

@@ -13,6 +13,8 @@
 #include "metadata/state/removed_segments.h"
 #include "metadata/state/segment_operations.h"
 #include "metadata/state/site_role_checks.h"
+#include "metadata/state/staged_writer.h"
+#include "metadata/state/staging_lifecycle.h"
 #include "rpc/conversions.h"
 
 namespace paldera::metadata {
@@ -33,7 +35,7 @@ Status create_dataset(ShardUpdate& update, const pb::Operation::CreateDataset& o
   dataset.set_is_replicated_from_peer(operation.is_replicated_from_peer());
   record->set_has_unpublished_parent_sequence(true);
   record->clear_pending_removal_sequence();
-  return {};
+  return operation.is_staging() && !operation.is_replicated_from_peer() ? stage_dataset(update, *record) : Status{};
 }
 
 void confirm_dataset_removal(ShardUpdate& update, const pb::Operation::ConfirmDatasetRemoval& operation) {
@@ -134,6 +136,14 @@ Status apply_operation(ShardUpdate& update, const pb::Operation& operation, pb::
       break;
     case pb::Operation::kCollectDatasetId:
       collect_retired_dataset(update, operation.collect_dataset_id());
+      break;
+    case pb::Operation::kFinishStagingPath:
+      if (pb::DatasetRecord* dataset = update.find_dataset(operation.finish_staging_path())) {
+        continue_finish(update, *dataset);
+      }
+      break;
+    case pb::Operation::kEndRetirement:
+      end_retirement(update, operation.end_retirement());
       break;
     case pb::Operation::kRecordsHeader:
       break;

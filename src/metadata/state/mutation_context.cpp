@@ -26,10 +26,7 @@ Result<pb::DraftRecord> MutationContext::find_draft(std::uint64_t draft_id) cons
 
 Status MutationContext::check_binding(const DatasetWriter& writer, std::string_view path, const PathLocation& location,
                                       bool creates_parents, const pb::Entry* entry) const {
-  if (location.record) return make_error(ErrorCode::kAlreadyExists, "'{}' already exists", path);
-  if (location.missing_directory_count > 0 && !creates_parents) {
-    return make_error(ErrorCode::kNotFound, "directory '{}' does not exist", get_parent_path(path));
-  }
+  RETURN_IF_ERROR(check_free_name(path, location, creates_parents));
   const std::uint64_t sequence = entry == nullptr ? 0 : writer.get_blocking_sequence(path, *entry);
   if (sequence == 0) return {};
   return request_acknowledgement(sequence, make_unreleased_name_error(path, sequence));
@@ -40,6 +37,12 @@ Error MutationContext::request_acknowledgement(std::uint64_t sequence, Error err
     outcome_.set_blocker(pb::BLOCKER_NAME);
     outcome_.set_awaited_sequence(sequence);
   }
+  return error;
+}
+
+Error MutationContext::suggest_staging(Error error) const {
+  if (update_.get_format_version() >= 2)
+    error.message += "; only the files of a dataset made by `paldera stage` can change";
   return error;
 }
 
@@ -60,11 +63,18 @@ void MutationContext::set_entry(const DatasetWriter& writer, pb::EntryRecord rec
   *get_result().mutable_entry() = writer.make_outcome_entry(std::move(record), path);
 }
 
+Status check_free_name(std::string_view path, const PathLocation& location, bool creates_parents) {
+  if (location.record) return make_error(ErrorCode::kAlreadyExists, "'{}' already exists", path);
+  if (location.missing_directory_count == 0 || creates_parents) return {};
+  return make_error(ErrorCode::kNotFound, "directory '{}' does not exist", get_parent_path(path));
+}
+
 Status check_dataset_open(const pb::DatasetRecord& record) {
   const pb::Dataset& dataset = record.dataset();
-  if (dataset.state() == pb::DATASET_STATE_OPEN) return {};
+  const pb::DatasetState state = dataset.has_staging() ? dataset.staging().final_state() : dataset.state();
+  if (state == pb::DATASET_STATE_OPEN) return {};
   return make_error(ErrorCode::kDatasetFinished, "dataset '{}' is {} and accepts no new entries", dataset.path(),
-                    dataset.state() == pb::DATASET_STATE_ABORTED ? "aborted" : "finished");
+                    state == pb::DATASET_STATE_ABORTED ? "aborted" : "finished");
 }
 
 }  // namespace paldera::metadata

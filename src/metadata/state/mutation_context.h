@@ -28,6 +28,8 @@ class MutationContext {
   // Blocks the mutation until the replica site has acknowledged `sequence`. Returns `error`.
   Error request_acknowledgement(std::uint64_t sequence, Error error) const;
   Error request_next_step(std::string resume_path = {}) const;
+  // For a change that a staging dataset would accept.
+  Error suggest_staging(Error error) const;
   void set_entry(const DatasetWriter& writer, pb::EntryRecord record, std::string_view path) const;
 
  private:
@@ -36,6 +38,7 @@ class MutationContext {
   pb::OperationOutcome& outcome_;
 };
 
+Status check_free_name(std::string_view path, const PathLocation& location, bool creates_parents);
 // kDatasetFinished unless the dataset is open.
 Status check_dataset_open(const pb::DatasetRecord& record);
 Error make_unreleased_name_error(std::string_view path, std::uint64_t sequence);

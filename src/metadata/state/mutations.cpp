@@ -69,6 +69,10 @@ const std::string& get_target_path(const Mutation& mutation) {
       return mutation.make_symlink().path();
     case Mutation::kRename:
       return mutation.rename().new_path();
+    case Mutation::kOpenStagedFile:
+      return mutation.open_staged_file().path();
+    case Mutation::kMakeHardLink:
+      return mutation.make_hard_link().new_path();
     case Mutation::kSetAttributes:
       return mutation.set_attributes().path();
     case Mutation::kRemoveDirectory:

@@ -2,11 +2,17 @@
 
 #include "base/path.h"
 #include "metadata/state/limits.h"
+#include "metadata/state/staged_mutations.h"
+#include "metadata/state/staging_lifecycle.h"
 
 namespace paldera::metadata {
 namespace {
 
 using Mutation = pb::Mutation;
+
+Error make_not_empty_error(std::string_view path) {
+  return make_error(ErrorCode::kNotEmpty, "directory '{}' is not empty", path);
+}
 
 Status make_directory(const MutationContext& context, DatasetWriter& writer, const pb::DatasetRecord& dataset,
                       const Mutation::MakeDirectory& request) {
@@ -46,23 +52,12 @@ Status make_symlink(const MutationContext& context, DatasetWriter& writer, const
 Status check_directory_rename(const MutationContext& context, const DatasetWriter& writer, std::uint64_t directory_id,
                               const Mutation::Rename& request) {
   const std::string& old_path = request.old_path();
-  const std::string& new_path = request.new_path();
   if (is_shallow_dataset(context.get_update().get_settings(), writer.get_path())) {
     return make_error(ErrorCode::kCrossDataset, "'{}' is a dataset or contains datasets and cannot be renamed",
                       old_path);
   }
-  if (new_path != old_path && is_path_within(new_path, old_path)) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot move '{}' into itself ('{}')", old_path, new_path);
-  }
-  // Every entry must keep a valid path. The bounds cover directories only, so they allow for one more name.
   const pb::Inode inode = writer.read_event(directory_id).value_or(pb::EventRecord{}).inode();
-  const std::size_t new_depth = get_path_depth(new_path);
-  const bool is_too_long = new_path.size() > old_path.size() &&
-                           new_path.size() + inode.subtree_path_bytes() + 1 + kMaxNameBytes > kMaxPathBytes;
-  const bool is_too_deep = new_depth > get_path_depth(old_path) && new_depth + inode.subtree_depth() >= kMaxPathDepth;
-  if (!is_too_long && !is_too_deep) return {};
-  return make_error(ErrorCode::kLimitExceeded, "paths below '{}' could exceed {} bytes or depth {}", new_path,
-                    kMaxPathBytes, kMaxPathDepth);
+  return check_directory_move(request, inode.subtree_path_bytes(), inode.subtree_depth());
 }
 
 // The replica site must stop calling the new name absent before the rename binds it. The event that tells it changes
@@ -92,6 +87,9 @@ Status rename_entry(const MutationContext& context, DatasetWriter& writer, const
     RETURN_IF_ERROR(check_directory_rename(context, writer, entry.sequence(), request));
   }
   ASSIGN_OR_RETURN(const PathLocation destination, writer.resolve_path(request.new_path()));
+  if (destination.record) {
+    return context.suggest_staging(make_error(ErrorCode::kAlreadyExists, "'{}' already exists", request.new_path()));
+  }
   RETURN_IF_ERROR(context.check_binding(writer, request.new_path(), destination, false, &entry));
   pb::Event event = make_event(pb::EVENT_TYPE_RENAME, request.new_path());
   event.set_old_path(request.old_path());
@@ -105,32 +103,29 @@ Status rename_entry(const MutationContext& context, DatasetWriter& writer, const
 
 Status set_attributes(const MutationContext& context, DatasetWriter& writer, const Mutation::SetAttributes& request) {
   ASSIGN_OR_RETURN(const PathLocation location, writer.find_entry(request.path()));
-  pb::Attributes merged = location.record->entry().attributes();
-  merge_attributes(merged, request.attributes());
-  if (merged.ByteSizeLong() > kMaxAttributeBytes) {
-    return make_error(ErrorCode::kLimitExceeded, "the attributes of '{}' would have {} bytes; the limit is {}",
-                      request.path(), merged.ByteSizeLong(), kMaxAttributeBytes);
-  }
+  RETURN_IF_ERROR(check_attribute_change(location.record->entry(), request.attributes(), request.path()));
   pb::Event event = make_event(pb::EVENT_TYPE_SET_ATTRIBUTES, request.path());
   *event.mutable_attributes() = request.attributes();
   context.set_entry(writer, writer.set_attributes(std::move(event), location), request.path());
   return {};
 }
 
-Error make_not_empty_error(std::string_view path) {
-  return make_error(ErrorCode::kNotEmpty, "directory '{}' is not empty", path);
-}
-
-Status remove_dataset(DatasetWriter& writer, pb::DatasetRecord& dataset, bool requires_implicit) {
+Status remove_dataset(ShardUpdate& update, DatasetWriter& writer, pb::DatasetRecord& dataset, bool requires_implicit) {
   if (requires_implicit && dataset.dataset().state() != pb::DATASET_STATE_OPEN) {
     return make_error(ErrorCode::kConflict, "dataset '{}' was finished or aborted explicitly", writer.get_path());
   }
-  if (!writer.is_directory_empty(kRootDirectoryId)) return make_not_empty_error(writer.get_path());
+  if (requires_implicit && dataset.dataset().has_staging()) {
+    return make_error(ErrorCode::kConflict, "'{}' is a staging dataset", writer.get_path());
+  }
+  if (!writer.is_directory_empty(kRootDirectoryId) || has_staged_entries(update.get_store(), dataset)) {
+    return make_not_empty_error(writer.get_path());
+  }
   if (dataset.acknowledged_draft_count() > 0) {
     return make_error(ErrorCode::kNotEmpty, "dataset '{}' has {} saved files that are still open", writer.get_path(),
                       dataset.acknowledged_draft_count());
   }
   dataset.set_removal_requires_implicit(requires_implicit);
+  end_staging(update, dataset);
   writer.change_state(make_event(pb::EVENT_TYPE_REMOVE_DIRECTORY, writer.get_path()));
   return {};
 }
@@ -138,13 +133,7 @@ Status remove_dataset(DatasetWriter& writer, pb::DatasetRecord& dataset, bool re
 Status remove_directory(DatasetWriter& writer, const std::string& path, bool requires_implicit) {
   ASSIGN_OR_RETURN(const PathLocation location, writer.find_entry(path));
   const pb::Entry& entry = location.record->entry();
-  if (entry.type() != pb::ENTRY_TYPE_DIRECTORY) {
-    return make_error(ErrorCode::kNotDirectory, "'{}' is not a directory", path);
-  }
-  if (requires_implicit && !entry.is_implicit()) {
-    return make_error(ErrorCode::kConflict, "directory '{}' was made explicitly", path);
-  }
-  if (!writer.is_directory_empty(entry.sequence())) return make_not_empty_error(path);
+  RETURN_IF_ERROR(check_directory_removal(writer, entry.sequence(), entry, path, requires_implicit));
   writer.remove_directory(make_event(pb::EVENT_TYPE_REMOVE_DIRECTORY, path), location);
   return {};
 }
@@ -168,28 +157,69 @@ Status check_files_closed(const pb::DatasetRecord& record) {
 
 // A repetition succeeds, and seals the names if they are not sealed. The other outcome does not succeed, because
 // followers have already been told the first. If files are still open, the recovery of the last one seals the names.
-Status finish_dataset(const MutationContext& context, DatasetWriter& writer, const pb::DatasetRecord& record,
+Status finish_dataset(const MutationContext& context, DatasetWriter& writer, pb::DatasetRecord& record,
                       bool is_aborted) {
-  const bool seals_names =
-      writer.supports_name_seal() && !record.has_sealed_names() && record.acknowledged_draft_count() == 0;
-  if (record.dataset().state() != (is_aborted ? pb::DATASET_STATE_ABORTED : pb::DATASET_STATE_FINISHED)) {
+  const pb::DatasetState state = is_aborted ? pb::DATASET_STATE_ABORTED : pb::DATASET_STATE_FINISHED;
+  if (record.dataset().state() != state && record.dataset().staging().final_state() != state) {
     RETURN_IF_ERROR(check_dataset_open(record));
     if (!is_aborted && context.get_update().get_format_version() >= 2) RETURN_IF_ERROR(check_files_closed(record));
-  } else if (!seals_names) {
-    return {};
   }
-  pb::Event event = make_event(is_aborted ? pb::EVENT_TYPE_ABORTED : pb::EVENT_TYPE_FINISHED, writer.get_path());
-  if (seals_names) event.set_name_seal(pb::NAME_SEAL_BEGINS);
-  writer.change_state(std::move(event));
+  if (record.dataset().has_staging()) return finish_staging_dataset(context, record, state);
+  if (record.dataset().state() != state || writer.can_seal_names()) writer.end_dataset(state);
   return {};
 }
 
 }  // namespace
 
+Status check_directory_move(const Mutation::Rename& request, std::size_t subtree_path_bytes,
+                            std::size_t subtree_depth) {
+  const std::string& old_path = request.old_path();
+  const std::string& new_path = request.new_path();
+  if (new_path != old_path && is_path_within(new_path, old_path)) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot move '{}' into itself ('{}')", old_path, new_path);
+  }
+  // Every entry must keep a valid path. The bounds cover directories only, so they allow for one more name.
+  const std::size_t new_depth = get_path_depth(new_path);
+  const bool is_too_long =
+      new_path.size() > old_path.size() && new_path.size() + subtree_path_bytes + 1 + kMaxNameBytes > kMaxPathBytes;
+  const bool is_too_deep = new_depth > get_path_depth(old_path) && new_depth + subtree_depth >= kMaxPathDepth;
+  if (!is_too_long && !is_too_deep) return {};
+  return make_error(ErrorCode::kLimitExceeded, "paths below '{}' could exceed {} bytes or depth {}", new_path,
+                    kMaxPathBytes, kMaxPathDepth);
+}
+
+Status check_directory_removal(const DatasetReader& names, std::uint64_t directory_id, const pb::Entry& entry,
+                               std::string_view path, bool requires_implicit) {
+  if (entry.type() != pb::ENTRY_TYPE_DIRECTORY) {
+    return make_error(ErrorCode::kNotDirectory, "'{}' is not a directory", path);
+  }
+  if (requires_implicit && !entry.is_implicit()) {
+    return make_error(ErrorCode::kConflict, "directory '{}' was made explicitly", path);
+  }
+  return names.is_directory_empty(directory_id) ? Status{} : make_not_empty_error(path);
+}
+
+Status check_attribute_change(const pb::Entry& entry, const pb::Attributes& change, std::string_view path) {
+  pb::Attributes merged = entry.attributes();
+  merge_attributes(merged, change);
+  if (merged.ByteSizeLong() <= kMaxAttributeBytes) return {};
+  return make_error(ErrorCode::kLimitExceeded, "the attributes of '{}' would have {} bytes; the limit is {}", path,
+                    merged.ByteSizeLong(), kMaxAttributeBytes);
+}
+
 Status change_live_dataset(const MutationContext& context, const Mutation& mutation) {
   ASSIGN_OR_RETURN(pb::DatasetRecord* const dataset, context.find_live_dataset());
   DatasetWriter writer(context.get_update(), *dataset);
+  const bool changes_entry = !mutation.has_finish_dataset() && !mutation.has_stage_dataset() &&
+                             mutation.remove_directory().path() != writer.get_path();
+  if (changes_entry && dataset->dataset().has_staging()) return change_staged_entry(context, *dataset, mutation);
   switch (mutation.operation_case()) {
+    case Mutation::kStageDataset:
+      return stage_dataset(context.get_update(), *dataset);
+    case Mutation::kOpenStagedFile:
+    case Mutation::kMakeHardLink:
+      return context.suggest_staging(
+          make_error(ErrorCode::kDatasetFinished, "'{}' is not a staging dataset", writer.get_path()));
     case Mutation::kMakeDirectory:
       return make_directory(context, writer, *dataset, mutation.make_directory());
     case Mutation::kMakeSymlink:
@@ -202,7 +232,8 @@ Status change_live_dataset(const MutationContext& context, const Mutation& mutat
     case Mutation::kRemoveDirectory: {
       const Mutation::RemoveDirectory& removal = mutation.remove_directory();
       const bool requires_implicit = removal.requires_implicit() && context.get_update().get_format_version() >= 2;
-      if (removal.path() == writer.get_path()) return remove_dataset(writer, *dataset, requires_implicit);
+      if (removal.path() == writer.get_path())
+        return remove_dataset(context.get_update(), writer, *dataset, requires_implicit);
       return remove_directory(writer, removal.path(), requires_implicit);
     }
     case Mutation::kDeleteFile:
@@ -235,6 +266,9 @@ Status remove_dataset_entry(const MutationContext& context, const Mutation::Remo
 Status restore_file(const MutationContext& context, const std::string& path) {
   ASSIGN_OR_RETURN(pb::DatasetRecord* const dataset, context.find_dataset());
   DatasetWriter writer(context.get_update(), *dataset);
+  if (dataset->dataset().has_staging()) {
+    return make_error(ErrorCode::kNotFound, "'{}' cannot be restored, because it lies in a staging dataset", path);
+  }
   const std::vector<std::uint64_t> file_ids = writer.list_deleted_files(path, false, 1);
   if (file_ids.empty()) return make_error(ErrorCode::kNotFound, "no deleted file '{}' can be restored", path);
   RETURN_IF_ERROR(context.find_live_dataset());
@@ -266,6 +300,7 @@ Status record_md5(const MutationContext& context, const Mutation::RecordMd5& req
   if (context.get_update().get_format_version() < 2) {
     return Error{ErrorCode::kInvalidArgument, "stored-data format 1 has no MD5 digests"};
   }
+  if (request.has_staged()) return record_staged_md5(context, request);
   ASSIGN_OR_RETURN(pb::DatasetRecord* const dataset, context.find_dataset());
   DatasetWriter writer(context.get_update(), *dataset);
   ASSIGN_OR_RETURN(LocatedFile file, writer.find_file(request.file_id()));

@@ -232,6 +232,8 @@ void ShardUpdate::update_indexes(const pb::DatasetRecord& before, const pb::Data
   update_marker(make_key(Table::kPendingRemoval, path), before.pending_removal_sequence() != 0,
                 after.pending_removal_sequence() != 0);
   update_marker(make_key(Table::kRemovedDataset, path), has_removed_history(old_state), has_removed_history(state));
+  if (old_state.has_staging() || state.has_staging())
+    update_staging_indexes(path, old_state.staging(), state.staging());
 
   pb::ShardSummary& summary = *shard_.mutable_summary();
   const std::uint64_t published_bytes = after.published_bytes() - before.published_bytes();
@@ -252,6 +254,19 @@ void ShardUpdate::update_indexes(const pb::DatasetRecord& before, const pb::Data
   usage.set_size_bytes(usage.size_bytes() + state.size_bytes() - old_state.size_bytes());
   usage.set_file_count(usage.file_count() + state.file_count() - old_state.file_count());
   put_record(usage_key, usage);
+}
+
+void ShardUpdate::update_staging_indexes(std::string_view path, const pb::Dataset::Staging& before,
+                                         const pb::Dataset::Staging& after) {
+  update_marker(make_key(Table::kFinishingDataset, path), before.final_state() != pb::DATASET_STATE_OPEN,
+                after.final_state() != pb::DATASET_STATE_OPEN);
+  if (before.oldest_unix_ns() != after.oldest_unix_ns()) {
+    update_marker(make_key(Table::kStagingAge, before.oldest_unix_ns(), path), before.oldest_unix_ns() != 0, false);
+    update_marker(make_key(Table::kStagingAge, after.oldest_unix_ns(), path), false, after.oldest_unix_ns() != 0);
+  }
+  pb::ShardSummary& summary = *shard_.mutable_summary();
+  summary.set_staged_bytes(summary.staged_bytes() + after.size_bytes() - before.size_bytes());
+  summary.set_staged_file_count(summary.staged_file_count() + after.file_count() - before.file_count());
 }
 
 void ShardUpdate::update_indexes(const pb::SegmentRecord& before, const pb::SegmentRecord& after) {

@@ -107,6 +107,8 @@ class ShardUpdate {
   // An absent record is passed as an empty one.
   void update_indexes(const pb::DatasetRecord& before, const pb::DatasetRecord& after);
   void update_indexes(const pb::SegmentRecord& before, const pb::SegmentRecord& after);
+  void update_staging_indexes(std::string_view path, const pb::Dataset::Staging& before,
+                              const pb::Dataset::Staging& after);
   void update_space_indexes(const pb::SegmentRecord& before, const pb::SegmentRecord& after);
   void update_chunk_indexes(const pb::Segment& before, const pb::Segment& after);
   // Returns the change in the number of markers.

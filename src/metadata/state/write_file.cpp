@@ -5,6 +5,8 @@
 #include "metadata/state/drafts.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
+#include "metadata/state/staged_files.h"
+#include "metadata/state/staged_mutations.h"
 #include "topology/datasets.h"
 
 namespace paldera::metadata {
@@ -18,7 +20,10 @@ class FileWrite {
 
   Status apply_write() {
     RETURN_IF_ERROR(write_.part_draft_ids().empty() ? load_draft() : load_parts());
+    if (draft_.kind() == pb::DRAFT_KIND_STAGED || write_.draft_kind() == pb::DRAFT_KIND_STAGED)
+      return write_staged_file();
     if (!write_.publishes()) return save_draft();
+    if (write_.relocated_staged_id() != 0) return relocate_staged_file();
     return write_.relocated_file_id() != 0 ? relocate_file() : publish_file();
   }
 
@@ -38,6 +43,9 @@ class FileWrite {
     size_ = 0;
     for (const std::uint64_t draft_id : write_.part_draft_ids()) {
       ASSIGN_OR_RETURN(parts_.emplace_back(), context_.find_draft(draft_id));
+      if (parts_.back().kind() == pb::DRAFT_KIND_STAGED) {
+        return make_error(ErrorCode::kInvalidArgument, "draft {:016x} belongs to a staged file", draft_id);
+      }
       size_ += parts_.back().size();
     }
     if (size_ > kMaxFileBytes) {
@@ -108,14 +116,14 @@ class FileWrite {
   }
 
   // Consumes the drafts.
-  pb::FileContent take_content() {
+  pb::FileContent take_content(bool allows_inline_extents = true) {
     pb::FileContent content;
     if (!parts_.empty()) {
       for (std::size_t index = 0; index < parts_.size(); ++index) {
         consume_draft(update_, write_.part_draft_ids(static_cast<int>(index)), parts_[index]);
         content.MergeFrom(get_draft_content(parts_[index]));
       }
-    } else if (has_stored_draft() || write_.extents_size() > kMaxInlineExtentCount) {
+    } else if (has_stored_draft() || write_.extents_size() > kMaxInlineExtentCount || !allows_inline_extents) {
       if (has_stored_draft()) consume_draft(update_, write_.draft_id(), draft_);
       store_extents();
       content = get_draft_content(draft_);
@@ -149,8 +157,41 @@ class FileWrite {
     return event;
   }
 
+  Status write_staged_file() {
+    if (draft_.kind() != write_.draft_kind()) {
+      return make_error(ErrorCode::kInvalidArgument, "draft {:016x} has another draft_kind", write_.draft_id());
+    }
+    if (!write_.publishes() && !write_.advances_version()) return save_draft();
+    RETURN_IF_ERROR(check_extents());
+    return advance_staged_version(context_, write_, std::move(draft_), removals_);
+  }
+
+  Status publish_staged_file(pb::DatasetRecord& dataset) {
+    StagedWriter writer(update_, dataset);
+    ASSIGN_OR_RETURN(const PathLocation location, writer.get_names().resolve_path(write_.path()));
+    RETURN_IF_ERROR(check_staged_replacement(context_, writer, write_, location));
+    RETURN_IF_ERROR(check_extents());
+    pb::StagedNode node = writer.make_file(take_content(false), write_.checksum(), make_close_event().attributes());
+    if (write_.inode_number() != 0) node.mutable_entry()->set_inode_number(write_.inode_number());
+    writer.link_node(node, write_.path(), location);
+    *context_.get_result().mutable_entry() = make_staged_entry(node, write_.path());
+    return {};
+  }
+
+  Status relocate_staged_file() {
+    ASSIGN_OR_RETURN(pb::StagedNode node, find_relocated_staged_file(context_, write_, size_));
+    RETURN_IF_ERROR(check_extents());
+    release_staged_content(update_, node);
+    *node.mutable_content() = take_content(false);
+    attach_staged_content(update_, node);
+    store_staged_node(update_, node);
+    *context_.get_result().mutable_entry() = make_staged_entry(node, write_.path());
+    return {};
+  }
+
   Status publish_file() {
     ASSIGN_OR_RETURN(pb::DatasetRecord* const dataset, context_.find_live_dataset());
+    if (dataset->dataset().has_staging()) return publish_staged_file(*dataset);
     DatasetWriter writer(update_, *dataset);
     ASSIGN_OR_RETURN(const PathLocation location, writer.resolve_path(write_.path()));
     if (location.record) return publish_over_entry(writer, dataset->dataset(), location);
@@ -178,8 +219,9 @@ class FileWrite {
     // continue with ConfirmFileRange. Only the bytes of a file that an operator recorded as lost are replaced here.
     if (!write_.accepts_identical() || !has_same_checksum(entry) || (entry.size() > 0 && !entry.is_lost())) {
       const bool has_other_bytes = entry.type() == pb::ENTRY_TYPE_FILE && !has_same_checksum(entry);
-      return make_error(ErrorCode::kAlreadyExists, "'{}' already exists{}", write_.path(),
-                        has_other_bytes ? " with other bytes, and a closed file cannot change" : "");
+      const Error error = make_error(ErrorCode::kAlreadyExists, "'{}' already exists{}", write_.path(),
+                                     has_other_bytes ? " with other bytes, and a closed file cannot change" : "");
+      return has_other_bytes ? context_.suggest_staging(error) : error;
     }
     if (entry.is_lost() && update_.get_format_version() >= 2) return rewrite_lost_file(writer, dataset, location);
     if (entry.is_lost()) return replace_content(writer, entry.sequence());

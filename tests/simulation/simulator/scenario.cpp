@@ -11,6 +11,7 @@
 #include "simulation/simulator/quarantine_audit.h"
 #include "simulation/simulator/reader_workload.h"
 #include "simulation/simulator/rollback_phase.h"
+#include "simulation/simulator/staging_workload.h"
 #include "simulation/simulator/storage_audit.h"
 #include "simulation/simulator/writer_workload.h"
 #include "support/test_racks.h"
@@ -132,6 +133,9 @@ class Scenario {
         }
       }
     }
+    if (seed_ % 2 == 0) return;
+    staging_.emplace(*clients_[0], *clients_[1], options_.has_north ? clients_.back().get() : nullptr, model_, seed_);
+    world_.run_task(staging_->create_files());
   }
 
   Client& connect_client(SimulatedSite& site, const std::string& host_name) {
@@ -160,6 +164,17 @@ class Scenario {
     }
   }
 
+  void spawn_staging_tasks(TaskGroup& workloads, const TaskGroup& faults) {
+    for (std::size_t index = 0; index < StagingWorkload::kFileCount; ++index) {
+      workloads.spawn_task([this, index, &faults]() -> Task<void> {
+        while (faults.get_task_count() > 0) co_await staging_->change_file(index);
+      });
+      workloads.spawn_task([this, &faults]() -> Task<void> {
+        for (; faults.get_task_count() > 0; co_await clock_.sleep_for(20ms)) co_await staging_->read_file();
+      });
+    }
+  }
+
   void run_under_faults(FaultInjector& injector) {
     TaskGroup faults;
     faults.spawn_task(injector.inject_faults(kMinFaultCount + random_.generate_below(10), 1500ms));
@@ -168,6 +183,7 @@ class Scenario {
     for (ReaderWorkload& reader : readers_) workloads.spawn_task(run_workload(reader, 50ms, faults));
     NameWorkload names(*clients_.front(), *clients_.back(), model_, seed_);
     if (options_.has_north) workloads.spawn_task(run_workload(names, 20ms, faults));
+    if (staging_) spawn_staging_tasks(workloads, faults);
     // Every third seed also has an operator at each site, who uses the connection of its last client.
     std::deque<OperatorWorkload> operators;
     TaskGroup operations;
@@ -192,6 +208,7 @@ class Scenario {
       model_.require_success(world_.run_task(clients_.front()->finish_dataset(dataset.path, false)), "finish",
                              dataset.path);
     }
+    if (staging_) followers_.spawn_task(staging_->finish_dataset());
     wait_for_tasks(followers_, "the followers");
   }
 
@@ -256,6 +273,7 @@ class Scenario {
     Client& north_client = *clients_.back();
     model_.require_success(world_.run_task(north_client.call_site<pb::DeclarePrimaryLost>({})), "promote", "north");
     for (DatasetModel& dataset : model_.get_datasets()) workloads.spawn_task(readers_.back().verify_survivors(dataset));
+    if (staging_) workloads.spawn_task(staging_->check_names_at_north());
     wait_for_tasks(workloads, "the reads at North");
   }
 
@@ -271,6 +289,7 @@ class Scenario {
   std::vector<std::unique_ptr<Client>> clients_;
   std::deque<WriterWorkload> writers_;
   std::deque<ReaderWorkload> readers_;
+  std::optional<StagingWorkload> staging_;  // In seeds with an odd number.
   TaskGroup followers_;
 };
 

@@ -1,0 +1,94 @@
+#include "client/buffered_file_writer.h"
+#include "rpc/conversions.h"
+#include "topology/datasets.h"
+
+namespace paldera {
+
+// The committer has the draft before the shard does, so that its destructor ends a lease of unknown outcome.
+Task<Result<pb::Entry>> BufferedFileWriter::open_staged_file(pb::Mutation::OpenStagedFile request) {
+  request.set_draft_id(context_.site.get_runtime().random.generate_uint64() | 1);
+  committer_.adopt_staged_draft(request.draft_id());
+  pb::Mutation mutation;
+  mutation.set_dataset_path(committer_.get_dataset_path());
+  *mutation.mutable_open_staged_file() = std::move(request);
+  CO_ASSIGN_OR_RETURN(pb::MutationResult result, co_await context_.mutations.submit_mutation(std::move(mutation)));
+  CO_RETURN_IF_ERROR(from_proto(result.status()));
+  if (const Status status = co_await adopt_layout(result.entry()); !status.is_ok()) {
+    static_cast<void>(co_await discard_file());  // After a failure the lease expires.
+    co_return add_context(status.get_error(), "cannot open " + committer_.get_path());
+  }
+  co_return std::move(*result.mutable_entry());
+}
+
+Task<Status> BufferedFileWriter::adopt_layout(const pb::Entry& entry) {
+  size_ = entry.size();
+  committer_.adopt_size(size_);
+  pb::GetLayout::Request request;
+  request.set_dataset_path(committer_.get_dataset_path());
+  request.mutable_staged()->set_staged_id(entry.staged().staged_id());
+  request.mutable_staged()->set_version(entry.staged().version());
+  while (request.offset() < size_) {
+    CO_ASSIGN_OR_RETURN(const auto page,
+                        co_await context_.site.call_dataset<pb::GetLayout>(request.dataset_path(), request));
+    for (const pb::Extent& extent : page.layout().extents()) {
+      RowSummary& summary = summaries_[extent.file_offset() / context_.row_bytes];
+      if (extent.file_offset() % context_.row_bytes != summary.length ||
+          summary.length + extent.length() > context_.row_bytes) {
+        co_return make_error(ErrorCode::kInvalidArgument, "the extent at offset {} does not continue its row",
+                             extent.file_offset());
+      }
+      if (summary.length > 0) committer_.adopt_fragment(extent.file_offset());
+      summary.checksum = combine_checksums(summary.checksum, extent.data_checksum(), extent.length());
+      summary.length += extent.length();
+    }
+    request.set_offset(std::max(page.layout().end_offset(), request.offset() + 1));
+  }
+  if (compute_file_checksum() == entry.checksum()) co_return Status{};
+  co_return make_error(ErrorCode::kChecksumMismatch, "the layout is incomplete: it has the checksum {}; expected {}",
+                       format_checksum(compute_file_checksum()), format_checksum(entry.checksum()));
+}
+
+// A whole row can share the closing mutation, which fragments cannot.
+Task<void> BufferedFileWriter::store_unsaved_changes(bool closes_file) {
+  std::vector<std::uint64_t> row_indexes;
+  for (const auto& [row_index, row] : dirty_rows_) {
+    if (row.save_time != kNoDeadline) row_indexes.push_back(row_index);
+  }
+  for (const std::uint64_t row_index : row_indexes) {
+    const auto dirty = dirty_rows_.find(row_index);
+    if (dirty == dirty_rows_.end()) continue;  // Another file has evicted it.
+    const bool is_whole = (closes_file && dirty->second.fragments.is_empty()) ||
+                          committer_.has_pending_change(row_index * context_.row_bytes);
+    co_await (is_whole ? flush_row(row_index) : save_fragments(row_index));
+  }
+}
+
+Task<Result<pb::Entry>> BufferedFileWriter::commit_version(bool closes_file) {
+  CO_RETURN_IF_ERROR(check_open());
+  co_await store_unsaved_changes(closes_file);
+  CO_RETURN_IF_ERROR(co_await committer_.wait_for_fragments(0, kMaxFileBytes));
+  pb::WriteFile write;
+  write.set_size(size_);
+  write.set_draft_kind(pb::DRAFT_KIND_STAGED);
+  write.set_advances_version(true);
+  *write.mutable_attributes() = options_.attributes;
+  if (closes_file) {
+    co_await encoder_.wait_for_rows();
+    for (; !dirty_rows_.empty(); erase_dirty_row(dirty_rows_.begin())) {
+      const RowBuffer& buffer = dirty_rows_.begin()->second.buffer;
+      summaries_[dirty_rows_.begin()->first] = {.length = static_cast<std::uint32_t>(buffer.get_size()),
+                                                .checksum = compute_checksum(buffer.get_pieces())};
+    }
+    write.set_publishes(true);
+    write.set_checksum(compute_file_checksum());
+  }
+  Result<pb::Entry> entry = co_await committer_.commit_rows(std::move(write));
+  if (entry.has_error(ErrorCode::kExpired)) {
+    co_return make_error(ErrorCode::kExpired,
+                         "{} can no longer be written: its lease has ended, or its dataset was aborted",
+                         committer_.get_path());
+  }
+  co_return entry;
+}
+
+}  // namespace paldera

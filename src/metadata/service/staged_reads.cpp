@@ -1,0 +1,67 @@
+#include "metadata/service/staged_reads.h"
+
+#include <algorithm>
+
+#include "metadata/service/layout_builder.h"
+
+namespace paldera::metadata {
+namespace {
+
+pb::Layout build_staged_layout(const ShardSession& session, const Principal& principal, const pb::StagedNode& node,
+                               const StagedSnapshot& snapshot, std::uint64_t offset) {
+  const auto scan_extents = [&](const ExtentVisitor& visitor) {
+    scan_staged_snapshot(session.get_state(), snapshot, offset, visitor);
+  };
+  return LayoutBuilder(session, principal, node.dataset_path())
+      .build_layout(scan_extents, snapshot.entry.size(), offset, kMaxLayoutExtentCount);
+}
+
+}  // namespace
+
+std::optional<pb::Entry> read_staged_entry(const ShardSession& session, const pb::EntryRecord& name,
+                                           std::string_view path, bool hides_open_files) {
+  const pb::StagedNode node = read_staged_node(session.get_state(), name.entry().sequence());
+  return hides_open_files ? find_closed_entry(session.get_state(), node, path) : make_staged_entry(node, path);
+}
+
+Result<pb::LookUp::Response> look_up_staged_entry(const ShardSession& session, const Principal& principal,
+                                                  const pb::LookUp::Request& request, const pb::EntryRecord& name) {
+  const std::string& path = request.path();
+  const bool includes_layout = request.includes_layout() && name.entry().type() == pb::ENTRY_TYPE_FILE;
+  std::optional<pb::Entry> entry =
+      read_staged_entry(session, name, path, includes_layout || request.hides_open_files());
+  if (!entry && request.hides_open_files()) return make_error(ErrorCode::kNotFound, "'{}' does not exist", path);
+  if (!entry) return make_error(ErrorCode::kConflict, "'{}' is open for writing and has never been closed", path);
+  pb::LookUp::Response response;
+  *response.mutable_entry() = *std::move(entry);
+  if (!includes_layout) return response;
+  const pb::StagedNode node = read_staged_node(session.get_state(), name.entry().sequence());
+  ASSIGN_OR_RETURN(const StagedSnapshot snapshot,
+                   find_staged_snapshot(session.get_state(), node, node.closed_version(), path));
+  *response.mutable_layout() = build_staged_layout(session, principal, node, snapshot, 0);
+  return response;
+}
+
+Result<pb::GetLayout::Response> read_staged_layout(const ShardSession& session, const Principal& principal,
+                                                   const pb::GetLayout::Request& request) {
+  const KeyValueReader& state = session.get_state();
+  ASSIGN_OR_RETURN(const pb::StagedNode node,
+                   find_staged_file(state, request.dataset_path(), request.staged().staged_id()));
+  const std::vector<std::string> paths = list_staged_paths(state, node);
+  const auto path = std::ranges::find_if(
+      paths, [&](const std::string& candidate) { return principal.has_permission(pb::PERMISSION_READ, candidate); });
+  if (path == paths.end()) {  // The message must not reveal a path.
+    return make_error(ErrorCode::kPermissionDenied, "access key {} has no read grant for staged file {}",
+                      principal.get_access_key(), get_staged_id(node));
+  }
+  const std::uint64_t version = request.staged().version() != 0 ? request.staged().version() : get_staged_version(node);
+  ASSIGN_OR_RETURN(const StagedSnapshot snapshot, find_staged_snapshot(state, node, version, *path));
+  pb::GetLayout::Response response;
+  *response.mutable_entry() = snapshot.entry;
+  if (version != request.known_version()) {
+    *response.mutable_layout() = build_staged_layout(session, principal, node, snapshot, request.offset());
+  }
+  return response;
+}
+
+}  // namespace paldera::metadata

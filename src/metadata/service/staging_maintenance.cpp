@@ -1,0 +1,57 @@
+#include "metadata/service/staging_maintenance.h"
+
+#include "metadata/service/authorization.h"
+#include "metadata/state/staged_writer.h"
+
+namespace paldera::metadata {
+namespace {
+
+// A finish gets this fraction of the site's backlog limit, which is well below the level at which writes are delayed.
+constexpr std::uint64_t kFinishBacklogDivisor = 4;
+
+}  // namespace
+
+void renew_read_lease(ShardSession& session, const Principal& principal, const pb::StagedVersion& version) {
+  const pb::StagedNode node = read_staged_node(session.get_state(), version.staged_id());
+  if (!node.has_entry() || version.version() > get_staged_version(node) ||
+      !check_dataset_grant(principal, session.get_settings(), node.dataset_path(), pb::PERMISSION_READ).is_ok()) {
+    return;
+  }
+  session.read_renewal_times[{version.staged_id(), version.version() != 0 ? version.version() : UINT64_MAX}] =
+      session.get_clock().get_time();
+}
+
+void expire_read_leases(ShardSession& session) {
+  const TimePoint now = session.get_clock().get_time();
+  std::erase_if(session.read_renewal_times, [&](const auto& lease) { return now - lease.second >= kRetirementPeriod; });
+}
+
+bool has_reader(const ShardSession& session, std::string_view retirement_key) {
+  const pb::StagedVersion retired = parse_retirement_key(retirement_key);
+  const std::uint64_t staged_id = retired.staged_id();
+  const pb::StagedNode node = read_staged_node(session.get_state(), staged_id);
+  // A reader needs the old versions from its own on. One whose version has ended needs none.
+  for (auto lease = session.read_renewal_times.lower_bound({staged_id, 0});
+       lease != session.read_renewal_times.end() && lease->first.first == staged_id; ++lease) {
+    const std::uint64_t version = lease->first.second;
+    if (retired.version() == 0) return true;
+    if (version > retired.version()) return false;
+    if (find_staged_snapshot(session.get_state(), node, version, {}).is_ok()) return true;
+  }
+  return false;
+}
+
+Status check_finish_backlog(const ShardSession& session, std::string_view dataset_path) {
+  const pb::Dataset dataset = session.read_dataset(dataset_path).value_or(pb::DatasetRecord{}).dataset();
+  const std::uint64_t limit_bytes = session.get_settings().backlog_limit_bytes() / kFinishBacklogDivisor;
+  if (!dataset.has_staging() || !has_replica_site(session.get_role()) || limit_bytes == 0 ||
+      dataset.backlog_bytes() < limit_bytes) {
+    return {};
+  }
+  return make_error(ErrorCode::kFull,
+                    "dataset '{}' no longer changes, but {} of its files wait for the replication of {} bytes before "
+                    "them; the site completes the finish by itself",
+                    dataset_path, dataset.staging().file_count(), dataset.backlog_bytes());
+}
+
+}  // namespace paldera::metadata

@@ -1,0 +1,218 @@
+// The names of a staging dataset, its finish, and what the replica site says about it.
+#include "client/dataset_copy.h"
+#include "rpc/conversions.h"
+#include "simulation/staging_fixture.h"
+
+namespace paldera {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class StagingDataset : public StagingFixture {
+ protected:
+  using StagingFixture::StagingFixture;
+
+  pb::Dataset read_dataset(const std::string& path = "/b/p/d") {
+    return require_value(run_task(read_local_dataset(*other_, path)));
+  }
+  void purge_file(const std::string& path) {
+    ASSERT_TRUE(is_ok(run_task(primary_->delete_file(path))));
+    pb::Mutation purge;
+    purge.mutable_purge_files()->set_path(path);
+    ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(purge))));
+  }
+};
+
+TEST_F(StagingDataset, NamesAreReplacedAndReusedWithoutTheWanAndWithoutEvents) {
+  cluster_.set_wan_cut(true);
+  const TimePoint start_time = world_.get_clock().get_time();
+  put_random_file("/b/p/d/a/f", 100);
+  const std::string bytes = put_random_file("/b/p/d/a/f.tmp", 200);
+  EXPECT_TRUE(
+      has_error(run_task(primary_->rename_entry("/b/p/d/a/f.tmp", "/b/p/d/a/f", true)), ErrorCode::kAlreadyExists));
+  ASSERT_TRUE(is_ok(run_task(primary_->rename_entry("/b/p/d/a/f.tmp", "/b/p/d/a/f"))));
+  ASSERT_TRUE(is_ok(run_task(primary_->make_directory("/b/p/d/b", false))));
+  EXPECT_TRUE(has_error(run_task(primary_->rename_entry("/b/p/d/b", "/b/p/d/a")), ErrorCode::kNotEmpty));
+  EXPECT_TRUE(has_error(run_task(primary_->rename_entry("/b/p/d/b", "/b/p/d/a/f")), ErrorCode::kNotDirectory));
+  EXPECT_TRUE(has_error(run_task(primary_->rename_entry("/b/p/d/a/f", "/b/p/d/b")), ErrorCode::kIsDirectory));
+  EXPECT_TRUE(has_error(run_task(primary_->rename_entry("/b/p/d/a", "/b/p/d/a/c")), ErrorCode::kInvalidArgument));
+  ASSERT_TRUE(is_ok(run_task(primary_->rename_entry("/b/p/d/a", "/b/p/d/b"))));
+  for (int round = 0; round < 3; ++round) {
+    put_random_file("/b/p/d/a", 10);
+    ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/d/a"))));
+  }
+  ASSERT_TRUE(is_ok(run_task(primary_->make_symlink("/b/p/d/a", "b/f"))));
+  EXPECT_LT(world_.get_clock().get_time() - start_time, 1s);
+  EXPECT_THAT(list_paths(*other_, "/b/p/d"), ElementsAre("a", "b", "b/f"));
+  EXPECT_TRUE(has_contents(*other_, "/b/p/d/b/f", bytes));
+  EXPECT_EQ(read_dataset().last_sequence(), 0);
+  EXPECT_EQ(read_dataset().size_bytes(), 200);
+  EXPECT_TRUE(has_error(run_task(primary_->remove_directory("/b/p/d")), ErrorCode::kNotEmpty));
+}
+
+TEST_F(StagingDataset, HardLinksShareTheFileAndThenItsSpaceUntilTheLastIsPurged) {
+  std::string model = put_random_file("/b/p/d/f", 2 * kRowBytes);
+  for (const char* path : {"/b/p/d/g", "/b/p/d/h", "/b/p/d/i"}) {
+    ASSERT_TRUE(is_ok(run_task(primary_->make_hard_link("/b/p/d/f", path))));
+  }
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/d/f"))));
+  const auto writer = open_writer("/b/p/d/g");
+  write_random_bytes(*writer, model, model.size(), kRowBytes);
+  ASSERT_TRUE(is_ok(run_task(writer->close_file())));
+  const pb::Entry entry = look_up_entry("/b/p/d/h");
+  EXPECT_EQ(entry.staged().link_count(), 3);
+  EXPECT_EQ(entry.inode_number(), look_up_entry("/b/p/d/g").inode_number());
+  EXPECT_EQ(read_dataset().size_bytes(), 3 * model.size());
+
+  ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/b/p/d", false))));
+  wait_until_remote_safe("/b/p/d");
+  EXPECT_EQ(look_up_entry("/b/p/d/g").inode_number(), entry.inode_number());
+  EXPECT_NE(look_up_entry("/b/p/d/h").inode_number(), entry.inode_number());
+  for (const char* path : {"/b/p/d/g", "/b/p/d/i", "/b/p/d/h"}) {
+    world_.run_for(3min);
+    EXPECT_EQ(get_stored_bytes(), model.size());
+    EXPECT_TRUE(has_contents(*other_, path, model));
+    EXPECT_TRUE(has_contents(*north_, path, model));
+    purge_file(path);
+  }
+  world_.run_for(1min);
+  EXPECT_EQ(get_stored_bytes(), 0);
+}
+
+TEST_F(StagingDataset, NorthRedirectsOrRefusesAndNothingIsRemoteSafe) {
+  const std::string bytes = put_random_file("/b/p/d/s/f", 100);
+  world_.run_for(10s);
+  EXPECT_TRUE(has_error(run_task(north_->look_up_entry("/b/p/d/s/f")), ErrorCode::kNotReplicated));
+  EXPECT_TRUE(has_error(run_task(north_->list_directory({.path = "/b/p/d/s"})), ErrorCode::kNotReplicated));
+  EXPECT_TRUE(has_error(run_task(north_->look_up_entry("/b/p/d/s/g")), ErrorCode::kNotFound));
+  EXPECT_TRUE(has_contents(*require_value(run_task(north_->open_file("/b/p/d/s/f", RedirectPolicy::kFollow))), bytes));
+  pb::CheckDatasetCopy::Request check;
+  check.set_dataset_path("/b/p/d");
+  EXPECT_TRUE(has_error(from_proto(require_value(run_task(check_dataset_copy(*north_, check))).incompleteness()),
+                        ErrorCode::kNotReplicated));
+  EXPECT_FALSE(look_up_entry("/b/p/d/s/f").is_remote_safe());
+  for (const char* path : {"/b/p/d/s/f", "/b/p/d/s", "/b/p/d", "/b"}) {
+    const Status status = run_task(primary_->wait_until_remote_safe(path, get_deadline()));
+    ASSERT_TRUE(has_error(status, ErrorCode::kNotReplicated)) << path;
+    EXPECT_THAT(status.get_error().message, HasSubstr("paldera finish"));
+  }
+  EXPECT_TRUE(has_error(run_task(north_->wait_until_remote_safe("/b/p", get_deadline())), ErrorCode::kNotReplicated));
+  const pb::SiteStatus status = require_value(cluster_.get_status(cluster_.get_primary()));
+  EXPECT_EQ(status.staged_bytes(), 100);
+  EXPECT_NEAR(status.oldest_staged_age_seconds(), 10, 5);
+
+  cluster_.set_wan_cut(true);
+  EXPECT_TRUE(has_error(run_task(north_->look_up_entry("/b/p/d/s/f")), ErrorCode::kPrimaryUnreachable));
+  ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::DeclarePrimaryLost>({}))));
+  world_.run_for(5s);
+  EXPECT_TRUE(has_error(run_task(north_->look_up_entry("/b/p/d/s/f")), ErrorCode::kPrimaryUnreachable));
+}
+
+TEST_F(StagingDataset, FinishNamesAnOpenFileAndAnAbortKeepsItsLastVersion) {
+  std::string model;
+  const auto writer = open_writer("/b/p/d/s/open");
+  write_random_bytes(*writer, model, 0, 3000);
+  ASSERT_TRUE(is_ok(run_task(writer->sync_file())));
+  const Status refusal = run_task(other_->finish_dataset("/b/p/d", false));
+  ASSERT_TRUE(has_error(refusal, ErrorCode::kNotEmpty));
+  EXPECT_THAT(refusal.get_error().message, HasSubstr("/b/p/d/s/open"));
+  put_random_file("/b/p/d/later", 1);
+
+  ASSERT_TRUE(is_ok(run_task(other_->finish_dataset("/b/p/d", true))));
+  ASSERT_TRUE(is_ok(run_task(writer->append_data(Buffer::copy_from("late")))));
+  EXPECT_TRUE(has_error(run_task(writer->close_file()), ErrorCode::kExpired));
+  wait_until_remote_safe("/b/p/d");
+  EXPECT_TRUE(has_contents(*north_, "/b/p/d/s/open", model));
+  EXPECT_TRUE(require_value(run_task(north_->look_up_entry("/b/p/d/s/open"))).is_incomplete());
+  EXPECT_TRUE(has_error(run_task(primary_->open_staged_file("/b/p/d/later", {})), ErrorCode::kDatasetFinished));
+  EXPECT_EQ(require_value(cluster_.get_status(cluster_.get_primary())).staged_bytes(), 0);
+}
+
+TEST_F(StagingDataset, OrdinaryDatasetRefusesChangesAndNamesTheCommand) {
+  put_random_file("/b/p/ordinary/f", 10);
+  put_random_file("/b/p/ordinary/g", 10);
+  for (const Status& status : {to_status(run_task(primary_->open_staged_file("/b/p/ordinary/f", {}))),
+                               to_status(run_task(primary_->rename_entry("/b/p/ordinary/f", "/b/p/ordinary/g"))),
+                               to_status(run_task(primary_->make_hard_link("/b/p/ordinary/f", "/b/p/ordinary/h"))),
+                               to_status(run_task(primary_->put_file("/b/p/ordinary/f", Buffer::copy_from("x"))))}) {
+    ASSERT_FALSE(status.is_ok());
+    EXPECT_THAT(status.get_error().message, HasSubstr("paldera stage"));
+  }
+  EXPECT_TRUE(has_error(run_task(primary_->stage_dataset("/b/p/ordinary")), ErrorCode::kNotEmpty));
+  EXPECT_TRUE(has_error(run_task(primary_->stage_dataset("/b/p")), ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(is_ok(run_task(primary_->stage_dataset("/b/p/d"))));
+}
+
+// North would otherwise serve the deleted file while the primary has other bytes under its name.
+TEST_F(StagingDataset, NameOfAnEarlierDatasetWaitsForItsAcknowledgement) {
+  put_random_file("/b/p/old/f", 10);
+  wait_until_remote_safe("/b/p/old");
+  cluster_.set_wan_cut(true);
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/old/f"))));
+  ASSERT_TRUE(is_ok(run_task(primary_->stage_dataset("/b/p/old"))));
+  EXPECT_TRUE(has_error(run_task(primary_->open_staged_file("/b/p/old/f", {.creates_file = true})),
+                        ErrorCode::kNameNotReleased));
+  cluster_.set_wan_cut(false);
+  world_.run_for(30s);
+  put_random_file("/b/p/old/f", 20);
+  EXPECT_TRUE(has_error(run_task(north_->look_up_entry("/b/p/old/f")), ErrorCode::kNotReplicated));
+}
+
+class ConfiguredStaging : public StagingDataset {
+ protected:
+  ConfiguredStaging()
+      : StagingDataset({.adjust_settings = [](pb::SiteSettings& settings) {
+          settings.set_backlog_limit_bytes(4 * kMiB);
+          pb::BeamlineSettings& beamline = *settings.add_beamlines();
+          beamline.set_name("b");
+          beamline.add_staging_prefixes("processed");
+          beamline.add_staging_prefixes("*/scratch");
+        }}) {}
+};
+
+TEST_F(ConfiguredStaging, PrefixMakesNewDatasetsStagingDatasets) {
+  for (const auto& [path, is_staged] :
+       {std::pair{"/b/processed/d", true}, {"/b/p/scratch", true}, {"/b/p/raw", false}}) {
+    ASSERT_TRUE(is_ok(run_task(primary_->make_directory(path, true))));
+    const std::string file_path = fmt::format("{}/f", path);
+    EXPECT_EQ(require_value(run_task(primary_->look_up_name(file_path))).is_staging, is_staged) << path;
+    EXPECT_EQ(read_dataset(path).has_staging(), is_staged) << path;
+    put_random_file(file_path, 10);
+    EXPECT_EQ(look_up_entry(file_path).has_staged(), is_staged) << path;
+  }
+  put_random_file("/b/processed/f", 10);
+  EXPECT_FALSE(look_up_entry("/b/processed/f").has_staged());
+}
+
+TEST_F(ConfiguredStaging, LongFinishIsPacedByItsBacklogAndSurvivesARestart) {
+  std::map<std::string, std::string> contents;
+  for (int index = 0; index < 700; ++index) {
+    const std::string path = fmt::format("/b/p/d/{}/{}/{}", index % 3, index % 7, index);
+    contents[path] = put_random_file(path, 8000);
+  }
+  const std::vector<std::string> paths = list_paths(*other_, "/b/p/d");
+  const pb::ListDirectory::Response first_page = require_value(run_task(other_->list_directory({.path = "/b/p/d"})));
+  const std::uint64_t stored_bytes = get_stored_bytes();
+  cluster_.set_wan_cut(true);
+  EXPECT_TRUE(has_error(run_task(primary_->finish_dataset("/b/p/d", false)), ErrorCode::kFull));
+  EXPECT_LT(read_dataset().backlog_bytes(), 3 * kMiB);
+  EXPECT_TRUE(has_error(run_task(primary_->delete_file("/b/p/d/0/0/0")), ErrorCode::kDatasetFinished));
+  EXPECT_EQ(list_paths(*other_, "/b/p/d"), paths);
+
+  restart_site(cluster_.get_primary(), pb::SITE_ROLE_PRIMARY, false);
+  cluster_.set_wan_cut(false);
+  world_.run_for(2min);
+  EXPECT_EQ(read_dataset().state(), pb::DATASET_STATE_FINISHED);
+  wait_until_remote_safe("/b/p/d");
+  EXPECT_EQ(list_paths(*north_, "/b/p/d"), paths);
+  EXPECT_EQ(require_value(run_task(other_->list_directory({.path = "/b/p/d", .at_sequence = first_page.at_sequence()})))
+                .entries_size(),
+            3);
+  for (const auto& [path, expected] : contents) ASSERT_TRUE(has_contents(*north_, path, expected));
+  EXPECT_EQ(get_stored_bytes(), stored_bytes);
+  EXPECT_EQ(read_dataset().file_count(), 700);
+}
+
+}  // namespace
+}  // namespace paldera
