@@ -1,6 +1,7 @@
 #include "repair/repair_worker.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "base/log.h"
 #include "base/scope_exit.h"
@@ -17,6 +18,8 @@ constexpr std::size_t kMaxAttemptCount = 96;
 // Flash has no seeks to amortize, and no scheduler that puts appends before repair. Large reads from it would only
 // occupy the event loops and connections that ingest needs.
 constexpr std::uint64_t kFlashSliceBytes = 256 * kKiB;
+// A slice waits for the slowest of its sources, which would leave the others idle.
+constexpr std::size_t kFlashSliceConcurrency = 3;
 // While ingest keeps a server busy, its repairs of this margin or above share one flash slice in each interval.
 constexpr std::uint32_t kMinYieldingMargin = 3;
 constexpr Duration kYieldingSliceInterval = 10ms;
@@ -308,15 +311,25 @@ Task<Status> RepairWorker::copy_slices(Attempt& attempt, const pb::Segment& segm
   Status append_status;
   TaskGroup append;
   BufferList slices;
-  for (std::uint64_t offset = 0; offset < segment.length();) {
-    // A drained chunk may still be cached on flash, which only its server knows.
-    const std::uint64_t slice_bytes = reader.has_read_disk() ? kRepairSliceBytes : kFlashSliceBytes;
-    if (!reader.has_read_disk()) co_await yield_to_ingest(attempt.request.margin());
-    const std::uint64_t length = verifier.get_slice_length(offset, slice_bytes);
-    CO_ASSIGN_OR_RETURN(Buffer decoded, co_await read_slice(attempt, reader, offset, length));
+  std::deque<Promise<Result<Buffer>>> pending_slices;
+  TaskGroup reads;
+  for (std::uint64_t offset = 0, read_offset = 0; offset < segment.length();) {
+    // A drained chunk may still be cached on flash, which only its server knows. The first slice tells.
+    while (read_offset < segment.length() &&
+           pending_slices.size() < (offset == 0 || reader.has_read_disk() ? 1 : kFlashSliceConcurrency)) {
+      const std::uint64_t slice_bytes = reader.has_read_disk() ? kRepairSliceBytes : kFlashSliceBytes;
+      if (!reader.has_read_disk()) co_await yield_to_ingest(attempt.request.margin());
+      const std::uint64_t length = verifier.get_slice_length(read_offset, slice_bytes);
+      reads.spawn_task([&, read_offset, length, slice = pending_slices.emplace_back()]() -> Task<void> {
+        slice.set_value(co_await read_slice(attempt, reader, read_offset, length));
+      });
+      read_offset += length;
+    }
+    CO_ASSIGN_OR_RETURN(Buffer decoded, co_await pending_slices.front().take_value());
+    pending_slices.pop_front();
     CO_ASSIGN_OR_RETURN(decoded, co_await verifier.correct_slice(offset, std::move(decoded)));
+    offset += decoded.size();
     slices.push_back(std::move(decoded));
-    offset += length;
     if (get_total_size(slices) < kMinAppendBytes && offset < segment.length()) continue;
     co_await append.join_tasks();
     CO_RETURN_IF_ERROR(append_status);
