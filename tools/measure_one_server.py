@@ -53,16 +53,11 @@ def start_process(stack: contextlib.ExitStack, command: list[Any], cores: set[in
     return process
 
 
-def generate_site(
-    stack: contextlib.ExitStack, directory: Path, process_count: int, has_device_loops: bool
-) -> LocalCluster:
+def generate_site(stack: contextlib.ExitStack, directory: Path, process_count: int) -> LocalCluster:
     """The first `process_count` servers share the block devices. North is never started."""
     lines = []
     for index in range(SERVER_COUNT):
-        fields = [f"{tier}={directory}/{tier}-node" for tier in ("flash", "disk") if index == 0 and has_device_loops]
-        for field in fields:
-            with open(field.partition("=")[2], "wb") as file:
-                file.truncate(GIB)
+        fields = []
         tiers = [("flash", FLASH_DEVICE_COUNT, FLASH_DEVICE_BYTES), ("disk", DISK_COUNT, DISK_BYTES)]
         for tier, count, size_bytes in tiers if index < process_count else []:
             paths = [directory / f"{tier}-{index}-{number}" for number in range(count // process_count)]
@@ -142,7 +137,7 @@ def measure_load(loads: list[Any], process_ids: list[int]) -> dict[str, Any]:
 
 def measure_server(stack: contextlib.ExitStack, options: argparse.Namespace) -> dict[str, Any]:
     directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
-    cluster = generate_site(stack, directory, options.processes, options.device_loops > 0)
+    cluster = generate_site(stack, directory, options.processes)
     if options.io_loops is not None:
         config = cluster.get_site_config()
         config.write_text(
@@ -156,8 +151,6 @@ def measure_server(stack: contextlib.ExitStack, options: argparse.Namespace) -> 
         command = [PALDERA, "server", "--config", cluster.get_site_config(), "--name", f"p{index}"]
         log = stack.enter_context((directory / f"p{index}.log").open("w"))
         cores = server_cores if index < options.processes else other_cores
-        if index == 0 and options.device_loops:
-            command = ["env", f"PALDERA_DEVICE_LOOPS={options.device_loops}", *command]
         process_ids.append(start_process(stack, command, cores, stderr=log).pid)
     put_arguments = ("put", "-", "/ready/p/d/file")
     wait_until(lambda: cluster.run_command(*put_arguments, expected_status=None).returncode == 0, "the site is up")
@@ -172,7 +165,6 @@ def measure_server(stack: contextlib.ExitStack, options: argparse.Namespace) -> 
         command += ["--threads", 8 // options.processes, "--warm-up", WARM_UP_S, "--duration", options.duration]
         command += ["--rate", options.rate * 1e9 / options.processes]
         command += ["--retained-bytes", RETAINED_BYTES // options.processes]
-        command += ["--device-loops", options.device_loops]
         loads.append(start_process(stack, command, other_cores, stdout=subprocess.PIPE))
     figures = measure_load(loads, process_ids[: options.processes])
     report = json.loads(closes.stdout.read())
@@ -187,7 +179,6 @@ def main() -> int:
     parser.add_argument("--duration", type=int, default=60, help="measured seconds")
     parser.add_argument("--rate", type=float, default=0, help="GB/s of cells; by default as many as possible")
     parser.add_argument("--processes", type=int, choices=[1, 2, 4], default=1, help="servers that share the hardware")
-    parser.add_argument("--device-loops", type=int, default=0, help="loops that own devices; use with --io-loops 0")
     parser.add_argument("--load-program", default=REPOSITORY / "build/release/bin/chunk_load_benchmark")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)

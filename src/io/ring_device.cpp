@@ -71,8 +71,6 @@ class RingDevice final : public Device {
 
   Task<Status> write_generated_blocks(std::uint64_t offset, std::size_t max_size,
                                       BlockGenerator generate_blocks) override {
-    static const bool is_device_loop = std::getenv("PALDERA_DEVICE_LOOPS") != nullptr;
-    if (is_device_loop) co_return co_await write_blocks(offset, collect_blocks(generate_blocks));
     auto collect = [owned = std::move(generate_blocks)] { return collect_blocks(owned); };
     if (!get_io_loops().offloads_work(max_size)) {
       co_return co_await write_blocks(

@@ -14,7 +14,6 @@
 #include "proto/chunkstore.pb.h"
 #include "rpc/conversions.h"
 #include "rpc/rpc_client.h"
-#include "server/device_loops.h"
 #include "server/site_config.h"
 
 namespace paldera {
@@ -48,7 +47,6 @@ constexpr std::array kReadKinds{ReadKind{"replication", pb::IO_CLASS_REPLICATION
 struct LoadOptions {
   std::string config_path;
   std::size_t server_index = 0;
-  std::size_t device_loop_count = 0;
   std::size_t thread_count = 8;
   std::size_t writers_per_thread = 3;
   double warm_up_seconds = 5;
@@ -78,7 +76,7 @@ struct SharedLoad {
 // The connections of one detector host, one server at North and one peer server.
 class LoadThread {
  public:
-  LoadThread(SharedLoad& load, Runtime runtime, std::size_t thread_index)
+  LoadThread(SharedLoad& load, Runtime runtime)
       : load_(load),
         clock_(runtime.clock),
         server_(load.site.servers.at(load.options.server_index)),
@@ -87,13 +85,9 @@ class LoadThread {
         server_client_(RpcClient::create(runtime, {key_ring_.get_credentials(kServerAccessKey)})),
         wan_client_(RpcClient::create(
             runtime, {key_ring_.get_credentials(kServerAccessKey), load.secrets.cluster_tls.ca_certificate})) {
-    const auto route_address = [&](const std::string& address) {
-      const std::size_t loop_count = load.options.device_loop_count;
-      return loop_count == 0 ? address : DeviceLoops::get_loop_address(address, thread_index % loop_count);
-    };
-    user_client_->set_addresses(server_.id, {route_address(server_.address)});
-    server_client_->set_addresses(server_.id, {route_address(server_.address)});
-    wan_client_->set_addresses(server_.id, {route_address(server_.wan_addresses.front())});
+    user_client_->set_addresses(server_.id, {server_.address});
+    server_client_->set_addresses(server_.id, {server_.address});
+    wan_client_->set_addresses(server_.id, server_.wan_addresses);
   }
 
   Task<void> run_writers() {
@@ -297,9 +291,9 @@ Status run_load(SharedLoad& load) {
   }
   std::vector<std::jthread> threads;
   while (threads.size() < load.options.thread_count) {
-    threads.emplace_back([&load, index = threads.size()] {
+    threads.emplace_back([&load] {
       const std::unique_ptr<EventLoop> loop = EventLoop::create();
-      LoadThread thread(load, loop->get_runtime(), index);
+      LoadThread thread(load, loop->get_runtime());
       loop->run_task(thread.run_writers());
     });
   }
@@ -325,7 +319,6 @@ int main(int argument_count, char** arguments) {
   CLI::App app("Offers one server its share of the campus's chunk traffic.");
   app.add_option("site_config", options.config_path, "The server's site.toml")->required();
   app.add_option("--server-index", options.server_index, "Position of the server in that file");
-  app.add_option("--device-loops", options.device_loop_count, "The value of PALDERA_DEVICE_LOOPS in the server");
   app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
   app.add_option("--warm-up", options.warm_up_seconds, "Seconds before the measurement");
   app.add_option("--duration", options.measured_seconds, "Seconds of the measurement");

@@ -13,7 +13,6 @@
 #include "io/tcp_sockets.h"
 #include "s3/gateway.h"
 #include "security/audit_log.h"
-#include "server/device_loops.h"
 #include "server/etcd_recovery.h"
 #include "server/loop_count.h"
 #include "server/process_service.h"
@@ -90,10 +89,7 @@ Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
   if (&store_loop != &loop) {
     environment.metadata_loop.emplace(store_loop, std::bind_front(call_synchronously, std::ref(store_loop)));
   }
-  NodeOptions node_options = make_node_options(setup.inputs);
-  const char* const device_loop_count = std::getenv("PALDERA_DEVICE_LOOPS");
-  const DeviceLoops device_loops(device_loop_count == nullptr ? 0 : std::stoul(device_loop_count), node_options);
-  CO_ASSIGN_OR_RETURN(const auto node, co_await start_node(environment, node_options));
+  CO_ASSIGN_OR_RETURN(const auto node, co_await start_node(environment, make_node_options(setup.inputs)));
 
   // The components beside the node start here, and are destroyed before it. A front end finds its address in
   // setup.server (s3_address, status_address) and its certificate in setup.secrets.s3_tls.
