@@ -30,10 +30,11 @@ Longest stall in the first 3 s, in virtual time, over seeds 1 to 8:
 | Only 1 | 0.80 to 1.60 | 1.01 to 1.53 | 0.91 to 0.95 |
 | Only 2 | 0.80 to 1.67 | 0.75 to 1.38 | 1.15 to 2.00 |
 | Only 3 | 0.60 to 1.07 | 1.36 to 1.87 | 1.15 to 2.77 |
-| All | 0.60 to 1.07 | 0.45 to 0.72 | 0.90 to 0.91 |
+| All three | 0.60 to 1.07 | 0.45 to 0.72 | 0.90 to 0.91 |
+| Also 0.24 T for a leader whose heartbeat was just late | 0.47 to 0.72 | 0.46 to 0.89 | 0.90 to 0.91 |
 
-Two of the eight seeds still miss 1 s at a period of 0.2 s. Pauses of 180 ms start no takeover, and in the traced seed a slow leader handed
-its shard to one of the other two that was not marked yet.
+Pauses of 180 ms started no takeover until the last change, so such a leader kept its shards until the manager marked it. Taking over at the
+late heartbeat itself was rejected: it skips the probe of the other replicas, and a follower with a slow link would take every shard.
 
 ## What failed
 

@@ -231,7 +231,7 @@ Task<void> SegmentWriter::wait_for_acknowledgements(Append& append) {
     }
     // If this process was descheduled, the acknowledgements are waiting in its sockets.
     co_await clock.wait_for_notification(append.changed,
-                                         clock.get_deadline(site_.get_view().get_failure_timeout() / 25));
+                                         clock.get_deadline(site_.get_view().get_failure_timeout() / 50));
     if (clock.get_time() >= get_straggler_deadline(append)) break;
   }
   if (append.is_finished()) co_return;

@@ -34,7 +34,8 @@ bool PeerMonitor::is_site_punctual() const {
   return now >= overload_end_time_ && now - last_tick_time_ <= get_tick_interval() * 3 / 2;
 }
 
-Duration PeerMonitor::get_leader_timeout(ServerId leader_id) const {
+Duration PeerMonitor::get_leader_timeout(ServerId leader_id, bool was_late) const {
+  if (was_late && is_site_punctual()) return get_tick_interval() * 6 / 5;
   return is_site_punctual() || view_.is_server_slow(leader_id) ? 3 * get_tick_interval() : view_.get_failure_timeout();
 }
 

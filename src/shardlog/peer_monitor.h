@@ -25,8 +25,8 @@ class PeerMonitor {
   // Whether this process and all but a few peers have been on time for a while. A server that lags is then at fault
   // itself, and is replaced before the failure timeout.
   bool is_site_punctual() const;
-  // The silence after which a follower suspects its leader.
-  Duration get_leader_timeout(ServerId leader_id) const;
+  // The silence after which a follower suspects its leader. `was_late`: a recent heartbeat of it was late.
+  Duration get_leader_timeout(ServerId leader_id, bool was_late) const;
 
   void record_request(ServerId server_id);
   void record_reply(ServerId server_id);

@@ -20,6 +20,7 @@ constexpr int kColdStartDelay = 2;
 constexpr int kRefreshInterval = 10;
 constexpr int kUnreadableLogTimeout = 10;
 constexpr int kDamagedSourceBackoff = 2;
+constexpr int kLatenessLifetime = 2;
 
 // Across a split in halves, none of them answers once in 16 elections.
 constexpr int kWitnessCount = 4;
@@ -55,8 +56,8 @@ pb::ReplicaStatus Replica::get_status(std::int64_t known_revision) {
   status.set_flushed_position(state_.get_store().get_flushed_position());
   status.set_can_take_over(can_take_over());
   status.set_is_leading(get_leader_role() != nullptr || is_raising_epoch_);
-  status.set_has_leader_contact(!disconnection_time_ &&
-                                host_.clock.get_time() - heartbeat_time_ < 3 * host_.peers.get_tick_interval());
+  const Duration contact_duration = std::min(3 * host_.peers.get_tick_interval(), get_leader_timeout());
+  status.set_has_leader_contact(!disconnection_time_ && host_.clock.get_time() - heartbeat_time_ < contact_duration);
   return status;
 }
 
@@ -118,6 +119,9 @@ void Replica::process_heartbeat(ServerId sender_id, bool proves_contact, const p
   state_.observe_commit_position(heartbeat.commit_position(), heartbeat.revision());
   if (sender_id != state_.get_leader_id() || !proves_contact) return;
   track_leader_change();
+  if (heartbeat_time_ == contact_time_ && get_leader_silence() >= host_.peers.get_tick_interval() * 3 / 2) {
+    lateness_end_time_ = host_.clock.get_deadline(kLatenessLifetime * host_.get_failure_timeout());
+  }
   contact_time_ = heartbeat_time_ = host_.clock.get_time();
   disconnection_time_.reset();
   declined_election_count_ = 0;
@@ -203,13 +207,15 @@ void Replica::track_leader_change() {
   contact_time_ = host_.clock.get_time();
   disconnection_time_.reset();
   declined_election_count_ = 0;
+  lateness_end_time_ = {};
   is_takeover_requested_ = false;
 }
 
 Duration Replica::get_leader_timeout() const {
   // A leader that has sent no heartbeat yet may be waiting for etcd.
   const bool has_sent_heartbeat = has_known_leader_ && heartbeat_time_ == contact_time_;
-  return has_sent_heartbeat ? host_.peers.get_leader_timeout(state_.get_leader_id()) : host_.get_failure_timeout();
+  if (!has_sent_heartbeat) return host_.get_failure_timeout();
+  return host_.peers.get_leader_timeout(state_.get_leader_id(), host_.clock.get_time() < lateness_end_time_);
 }
 
 Deadline Replica::get_election_time() {

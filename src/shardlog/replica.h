@@ -62,8 +62,9 @@ class Replica {
   bool has_digest_mismatch_ = false;  // At the last comparison.
 
   ServerId tracked_leader_id_{};
-  TimePoint contact_time_{};    // The last heartbeat, or when tracked_leader_id_ was set.
-  TimePoint heartbeat_time_{};  // The last heartbeat.
+  TimePoint contact_time_{};       // The last heartbeat, or when tracked_leader_id_ was set.
+  TimePoint heartbeat_time_{};     // The last heartbeat.
+  TimePoint lateness_end_time_{};  // Until then, a late heartbeat of the leader is recent.
   std::optional<TimePoint> disconnection_time_;
   bool has_known_leader_ = false;  // Since this process started.
   bool is_takeover_requested_ = false;

@@ -252,17 +252,21 @@ Task<Result<pb::OpenSegment::Response>> SegmentAllocator::open_segment(ShardSess
   const ScopeExit return_unused([&] { return_length(session, charged_path, unused_length); });
 
   const Deadline retry_deadline = get_admission_deadline(session, call);
+  TimePoint attempt_time = session.get_clock().get_time();
   Result<pb::Segment> segment = co_await assign_segment(session, call, request);
   for (Duration delay = kInitialRetryDelay; !segment.is_ok();
        delay = std::min(2 * delay, session.get_failure_timeout())) {
     CO_RETURN_IF_ERROR(session.check_active());
     log_debug("opening a segment for {} failed: {}", request.dataset_path(), segment.get_error().message);
+    // An attempt that has waited for a timeout has found silent servers, which the next one avoids.
+    if (session.get_clock().get_time() - attempt_time >= session.get_failure_timeout() / 10) delay = kInitialRetryDelay;
     // Only the gate refuses: the loads in the view and a full device are out of date within milliseconds.
     if (session.get_clock().get_deadline(delay) >= retry_deadline) {
       co_return Error{ErrorCode::kUnavailable,
                       "no segment could be opened: " + describe_open_failure(session, segment.get_error())};
     }
     co_await session.get_clock().sleep_for(delay);
+    attempt_time = session.get_clock().get_time();
     segment = co_await assign_segment(session, call, request);
   }
 
