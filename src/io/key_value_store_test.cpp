@@ -66,7 +66,7 @@ class RocksDbStoreTest : public testing::Test {
 
   TemporaryDirectory directory_;
   std::filesystem::path store_path_ = directory_.get_path() / "store";
-  std::unique_ptr<EventLoop> loop_ = EventLoop::create(1);
+  std::unique_ptr<EventLoop> loop_ = EventLoop::create();
   std::unique_ptr<KeyValueStore> store_ = require_value(open_store());
 };
 
@@ -80,8 +80,9 @@ KeyValueChanges make_large_batch(const std::string& value) {
 }
 
 Task<void> check_large_batches(KeyValueStore& store) {
-  for (int round = 0; round < 40; ++round) {
+  for (int round = 0; round < 28; ++round) {
     const std::string value = std::to_string(round);
+    for (int count = 0; count < round % 7; ++count) store.apply_changes(make_large_batch("overwritten"));
     store.apply_changes({{"k0001", "stale"}, {"k0001+", "kept"}});
     KeyValueChanges changes = make_large_batch(value);
     changes["k0001"].reset();
@@ -98,6 +99,7 @@ Task<void> check_large_batches(KeyValueStore& store) {
     } else {
       store.apply_changes({{"k4999", "later"}});
       EXPECT_EQ(store.get_value("k4999"), "later");
+      EXPECT_EQ(store.create_snapshot()->get_value("k4999"), "later");
     }
   }
 }
@@ -106,13 +108,16 @@ TEST_F(RocksDbStoreTest, LargeBatchIsVisibleAtOnceAndPrecedesLaterChanges) {
   loop_->run_task(check_large_batches(*store_));
 }
 
-// The flush reaches the worker thread before the batch does.
+// The flush reaches a single worker thread before the batch does.
 Task<Status> apply_and_flush(KeyValueStore& store, KeyValueChanges changes) {
   store.apply_changes(std::move(changes));
   co_return co_await store.flush_changes();
 }
 
 TEST_F(RocksDbStoreTest, FlushAndClosingIncludeALargeBatch) {
+  store_.reset();
+  loop_ = EventLoop::create(1);
+  store_ = require_value(open_store());
   ASSERT_TRUE(is_ok(loop_->run_task(apply_and_flush(*store_, make_large_batch("flushed")))));
   const std::filesystem::path copy_path = directory_.get_path() / "copy";
   std::filesystem::copy(store_path_, copy_path);

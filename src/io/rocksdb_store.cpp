@@ -11,6 +11,8 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <deque>
 #include <mutex>
 #include <set>
 #include <shared_mutex>
@@ -27,6 +29,8 @@ namespace {
 constexpr std::uint64_t kUserCacheDivisor = 8;
 // A smaller batch takes about as long as the handover to a worker thread.
 constexpr std::size_t kMinBackgroundKeyCount = 256;
+// One turn of the loop can commit several batches. A read searches each of them.
+constexpr std::size_t kMaxPendingWriteCount = 4;
 
 // Only damage permits replacing a store. A full file system, a wrong owner or an exhausted limit can affect all
 // replicas of a shard at once. RocksDB reports most of these only in its message, and some as corruption.
@@ -59,13 +63,15 @@ class PendingWrite {
   PendingWrite(rocksdb::DB& handle, KeyValueChanges changes) : handle_(handle), changes_(std::move(changes)) {}
 
   const KeyValueChanges& get_changes() const { return changes_; }
+  bool is_finished() const { return is_finished_; }
   rocksdb::Status write_changes() {
-    std::call_once(is_written_, [this] {
+    std::call_once(write_flag_, [this] {
       rocksdb::WriteBatch batch;
       for (auto change = changes_.begin(); change != changes_.end() && outcome_.ok(); ++change) {
         outcome_ = change->second ? batch.Put(change->first, *change->second) : batch.Delete(change->first);
       }
       if (outcome_.ok()) outcome_ = write_batch(handle_, batch);
+      is_finished_ = true;
     });
     return outcome_;
   }
@@ -73,7 +79,8 @@ class PendingWrite {
  private:
   rocksdb::DB& handle_;
   const KeyValueChanges changes_;
-  std::once_flag is_written_;
+  std::once_flag write_flag_;
+  std::atomic<bool> is_finished_ = false;
   rocksdb::Status outcome_;
 };
 
@@ -87,14 +94,24 @@ struct Database {
   std::uint64_t erased_range_count = 0;
   std::shared_mutex handle_mutex;  // Worker threads hold it while they use the handle.
   std::set<const rocksdb::Snapshot*> snapshots;
-  std::shared_ptr<PendingWrite> pending_write;  // Until it is complete, the handle may show any part of it.
+  // Oldest first. Every thread writes them in this order and stops at a failure, so the handle has a prefix of them.
+  std::deque<std::shared_ptr<PendingWrite>> pending_writes;
 
-  void complete_write() {
-    if (pending_write) record_status(std::exchange(pending_write, nullptr)->write_changes());
+  void complete_oldest_write() {
+    const rocksdb::Status outcome = pending_writes.front()->write_changes();
+    pending_writes.pop_front();
+    record_status(outcome);
+    if (!outcome.ok()) pending_writes.clear();
+  }
+  void remove_finished_writes() {
+    while (!pending_writes.empty() && pending_writes.front()->is_finished()) complete_oldest_write();
+  }
+  void complete_writes() {
+    while (!pending_writes.empty()) complete_oldest_write();
   }
 
   void close_handle() {
-    complete_write();
+    complete_writes();
     const std::unique_lock lock(handle_mutex);
     for (const rocksdb::Snapshot* snapshot : std::exchange(snapshots, {})) handle->ReleaseSnapshot(snapshot);
     handle.reset();
@@ -307,12 +324,10 @@ std::optional<std::pair<ino_t, std::int64_t>> get_directory_identity(const std::
   return std::pair(file_status.st_ino, file_status.st_ctim.tv_sec * 1'000'000'000 + file_status.st_ctim.tv_nsec);
 }
 
-// The task may outlive the store, which completes the write at its end.
-Task<void> write_in_background(EventLoop& loop, std::weak_ptr<Database> owner, std::weak_ptr<PendingWrite> pending) {
-  const std::shared_ptr<PendingWrite> write = pending.lock();
-  if (!write) co_return;
-  co_await loop.run_blocking([write] { return write->write_changes(); });
-  if (const auto database = owner.lock(); database && database->pending_write == write) database->complete_write();
+// The task may outlive the store, which another thread may destroy, so it shares nothing else with it.
+Task<void> write_in_background(EventLoop& loop, std::deque<std::shared_ptr<PendingWrite>> writes) {
+  co_await loop.run_blocking(
+      [writes] { return std::ranges::all_of(writes, [](const auto& write) { return write->write_changes().ok(); }); });
 }
 
 class RocksDbStore final : public KeyValueStore {
@@ -327,7 +342,7 @@ class RocksDbStore final : public KeyValueStore {
     }
   }
 
-  ~RocksDbStore() override { database_->complete_write(); }
+  ~RocksDbStore() override { database_->complete_writes(); }
 
   rocksdb::Status open_database() {
     std::error_code ignored;  // Open() reports the same failure.
@@ -344,27 +359,29 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   std::optional<std::string> get_value(std::string_view key) const override {
-    const DatabaseReader reader(*database_);
-    return KeyValueOverlay(reader, get_pending_changes()).get_value(key);
+    return read_with_pending_writes(DatabaseReader(*database_), 0,
+                                    [&](const KeyValueReader& reader) { return reader.get_value(key); });
   }
   void scan_range(std::string_view begin, std::string_view end, const KeyValueVisitor& visitor) const override {
-    const DatabaseReader reader(*database_);
-    KeyValueOverlay(reader, get_pending_changes()).scan_range(begin, end, visitor);
+    read_with_pending_writes(DatabaseReader(*database_), 0,
+                             [&](const KeyValueReader& reader) { reader.scan_range(begin, end, visitor); });
   }
 
-  // Insertion into the memtable is the largest cost of a command, so a large batch is left to a worker thread. At most
-  // one write is pending, and everything but a read completes it first.
+  // Insertion into the memtable is the largest cost of a command, so a large batch is left to a worker thread, and so
+  // is any that must follow it. Everything else but a read completes the pending writes first.
   void apply_changes(KeyValueChanges changes) override {
-    database_->complete_write();
+    database_->remove_finished_writes();
+    auto& pending_writes = database_->pending_writes;
+    if (pending_writes.size() == kMaxPendingWriteCount) database_->complete_oldest_write();
     if (!database_->is_usable()) return;
-    const bool is_small = changes.size() < kMinBackgroundKeyCount;
-    database_->pending_write = std::make_shared<PendingWrite>(*database_->handle, std::move(changes));
-    if (is_small) return database_->complete_write();
-    loop_.get_detached_tasks().spawn_task(write_in_background(loop_, database_, database_->pending_write));
+    const bool is_immediate = changes.size() < kMinBackgroundKeyCount && pending_writes.empty();
+    pending_writes.push_back(std::make_shared<PendingWrite>(*database_->handle, std::move(changes)));
+    if (is_immediate) return database_->complete_writes();
+    loop_.get_detached_tasks().spawn_task(write_in_background(loop_, pending_writes));
   }
 
   void erase_range(std::string_view begin, std::string_view end) override {
-    database_->complete_write();
+    database_->complete_writes();
     rocksdb::WriteBatch batch;
     database_->record_status(batch.DeleteRange(begin, end));
     database_->may_have_range_tombstones = true;
@@ -373,7 +390,7 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   Task<Status> flush_changes() override {
-    database_->complete_write();
+    database_->complete_writes();
     if (!database_->is_usable()) co_return get_status();
     CO_RETURN_IF_ERROR(check_flush_space(*database_->handle, directory_));
     const std::shared_ptr<Database> database = database_;
@@ -397,12 +414,13 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   std::unique_ptr<KeyValueReader> create_snapshot() override {
-    database_->complete_write();
+    database_->complete_writes();
     return std::make_unique<Snapshot>(database_);
   }
   Status get_status() const override { return database_->status; }
 
   Task<Status> check_medium() override {
+    database_->remove_finished_writes();
     if (get_directory_identity(directory_) != identity_) {
       database_->record_status(rocksdb::Status::IOError(directory_.string(), "was removed, replaced or changed"));
     }
@@ -472,9 +490,13 @@ class RocksDbStore final : public KeyValueStore {
   std::uint64_t get_user_cache_bytes() const override { return memory_bytes_ / kUserCacheDivisor; }
 
  private:
-  const KeyValueChanges& get_pending_changes() const {
-    static const KeyValueChanges kNoChanges;
-    return database_->pending_write && database_->is_usable() ? database_->pending_write->get_changes() : kNoChanges;
+  // Calls `read` with a view of `base` under the pending writes from `index` on.
+  template <typename Read>
+  std::invoke_result_t<Read, const KeyValueReader&> read_with_pending_writes(const KeyValueReader& base,
+                                                                             std::size_t index, Read read) const {
+    if (index == database_->pending_writes.size() || !database_->is_usable()) return read(base);
+    return read_with_pending_writes(KeyValueOverlay(base, database_->pending_writes[index]->get_changes()), index + 1,
+                                    read);
   }
 
   std::filesystem::path get_next_set_aside_directory() const {
