@@ -35,7 +35,7 @@ void Replica::start_replica() {
 }
 
 void Replica::stop_replica() {
-  is_running_ = false;
+  if (std::exchange(is_running_, false)) state_.get_store().write_buffered_changes();
   tasks_.cancel_tasks();
   leader_role_.reset();
 }

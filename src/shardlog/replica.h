@@ -15,7 +15,7 @@ class Replica {
   Replica(HostContext& host, ShardId shard_id) : host_(host), state_(host, shard_id) {}
 
   void start_replica();
-  // Cancels all work and ends the leadership.
+  // Writes the buffered changes, cancels all work and ends the leadership.
   void stop_replica();
 
   ShardState& get_state() { return state_; }

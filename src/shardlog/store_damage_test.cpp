@@ -74,6 +74,12 @@ TEST_F(StoreDamageTest, ScrubFindsDamageThatNoReadTouches) {
   for (int server = 1; server <= 4; ++server) EXPECT_EQ(get_health(server).damage_count, server % 2);
 }
 
+TEST_F(StoreDamageTest, StoppedReplicaHasWrittenItsLastCommand) {
+  submit_command();
+  site_.get_shard_host(1).stop_replicas();
+  EXPECT_TRUE(get_store(1).get_contents().contains(make_state_key(kCommandCount)));
+}
+
 TEST_F(StoreDamageTest, AlteredPositionOrRecordIsDamage) {
   for (const auto& [server, type] : {std::pair(2, KeyType::kPosition), std::pair(3, KeyType::kRecord)}) {
     site_.crash_server(server);
