@@ -1,4 +1,5 @@
 # Alert rules for Prometheus. Every server reports the totals of its site, so each rule aggregates by site.
+# The servers decide when a health condition holds; a rule adds how long it may last. `paldera status` has the details.
 groups:
   - name: paldera
     rules:
@@ -16,75 +17,6 @@ groups:
         annotations:
           summary: "No server is scraped"
           runbook: docs/runbooks.md#lost-site
-      - alert: PalderaShardsUnavailable
-        expr: min by (site) (paldera_shards - paldera_shards_available) > 0
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value }} shards of {{ $labels.site }} have no leader"
-          runbook: docs/runbooks.md#lost-etcd-quorum
-      - alert: PalderaSegmentsUnreadable
-        expr: max by (site) (paldera_lost_segments) > 0
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value }} segments of {{ $labels.site }} have too few chunks to be read"
-          runbook: docs/runbooks.md#dead-server
-      - alert: PalderaLowMargin
-        expr: max by (site, margin) (paldera_segments{margin=~"0|1"}) > 0
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value }} segments of {{ $labels.site }} are at margin {{ $labels.margin }}"
-          runbook: docs/runbooks.md#dead-server
-      - alert: PalderaTooFewHosts
-        expr: max by (site) (paldera_too_few_hosts) > 0
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.site }} cannot survive the loss of a host and two disks"
-          runbook: docs/failure-domains.md#limits
-      - alert: PalderaNotSpread
-        expr: max by (site) (paldera_crowded_segments + paldera_crowded_shards + paldera_etcd_crowded) > 0
-        for: 6h
-        labels: {severity: warning}
-        annotations:
-          summary: "A host or rack of {{ $labels.site }} holds more than its limit"
-          runbook: docs/failure-domains.md#status
-      - alert: PalderaRepairBlocked
-        expr: max by (site) (paldera_repair_blocked_segments) > 0
-        for: 15m
-        labels: {severity: critical}
-        annotations:
-          summary: "No server of {{ $labels.site }} can take rebuilt chunks"
-          runbook: docs/runbooks.md#dead-server
-      - alert: PalderaStateDirectoryFull
-        expr: max by (site) (paldera_full_state_directories) > 0
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value }} state directories of {{ $labels.site }} are full"
-          runbook: docs/runbooks.md#full-tier
-      - alert: PalderaMetadataStoreDamaged
-        expr: max by (site) (paldera_set_aside_stores) > 0
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $value }} damaged metadata stores of {{ $labels.site }} are being replaced"
-          runbook: docs/shard-log.md#damaged-stores
-      - alert: PalderaChunksQuarantined
-        expr: max by (site) (paldera_quarantined_chunks) > 0
-        for: 15m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $value }} chunks of {{ $labels.site }} have no record in their shard"
-          runbook: docs/repair.md#quarantine
-      - alert: PalderaEvacuationBlocked
-        expr: max by (site) (paldera_evacuation_blocked_chunks) > 0
-        for: 1h
-        labels: {severity: warning}
-        annotations:
-          summary: "No disk of {{ $labels.site }} can take {{ $value }} chunks that are being evacuated"
-          runbook: docs/hardware.md#priority-and-progress
       - alert: PalderaSecretRotationUnfinished
         expr: max by (site) (paldera_secret_rotating) == 1
         for: 7d
@@ -93,71 +25,203 @@ groups:
           summary: "{{ $labels.site }} still accepts two cluster secrets"
           runbook: docs/rotation.md#access-keys
       - alert: PalderaWritesRefused
-        expr: max by (site, cause) (paldera_admission_refusing) == 1
+        expr: >-
+          max by (site, cause) (paldera_admission_refusing) == 1
+          and on (site) max by (site) (paldera_health_condition{condition="writes_refused"}) == 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.site }} refuses new files; cause: {{ $labels.cause }}"
           runbook: docs/runbooks.md#full-tier
-      - alert: PalderaServerDown
-        expr: min by (site) (paldera_servers - paldera_servers_up) > 0
-        for: 5m
-        labels: {severity: warning}
+      - alert: PalderaWritesStalled
+        expr: max by (site) (paldera_health_condition{condition="writes_stalled"}) == 1
+        labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} servers of {{ $labels.site }} are down"
+          summary: "A beamline of {{ $labels.site }} makes no durable progress"
+          runbook: docs/monitoring.md#health
+      - alert: PalderaShardsUnavailable
+        expr: max by (site) (paldera_health_condition{condition="shards_unavailable"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Shards of {{ $labels.site }} have no leader"
+          runbook: docs/runbooks.md#lost-etcd-quorum
+      - alert: PalderaSegmentsUnreadable
+        expr: max by (site) (paldera_health_condition{condition="segments_unreadable"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Segments of {{ $labels.site }} have too few chunks to be read"
           runbook: docs/runbooks.md#dead-server
-      - alert: PalderaDeviceFailed
-        expr: paldera_device_failed == 1
-        for: 5m
+      - alert: PalderaLowMargin
+        expr: max by (site) (paldera_health_condition{condition="low_margin"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Segments of {{ $labels.site }} are at margin 0 or 1"
+          runbook: docs/runbooks.md#dead-server
+      - alert: PalderaRepairBlocked
+        expr: max by (site) (paldera_health_condition{condition="repair_blocked"}) == 1
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "No server of {{ $labels.site }} can take rebuilt chunks"
+          runbook: docs/runbooks.md#dead-server
+      - alert: PalderaTooFewHosts
+        expr: max by (site) (paldera_health_condition{condition="too_few_hosts"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} cannot survive the loss of a host and two disks"
+          runbook: docs/failure-domains.md#limits
+      - alert: PalderaStateDirectoryFull
+        expr: max by (site) (paldera_health_condition{condition="state_directory_full"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A state directory of {{ $labels.site }} is full"
+          runbook: docs/runbooks.md#full-tier
+      - alert: PalderaDatasetsDiverged
+        expr: max by (site) (paldera_health_condition{condition="datasets_diverged"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Datasets of {{ $labels.site }} are refused because their histories differ"
+          runbook: docs/runbooks.md#rolled-back-site
+      - alert: PalderaPeerUnreachable
+        expr: max by (site) (paldera_health_condition{condition="peer_unreachable"}) == 1
+        for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.tier }} device {{ $labels.index }} of {{ $labels.instance }} has failed"
-          runbook: docs/runbooks.md#dead-disk
-      - alert: PalderaDeviceSlow
-        expr: paldera_device_slow == 1
-        for: 30m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.tier }} device {{ $labels.index }} of {{ $labels.instance }} is slow"
-          runbook: docs/runbooks.md#dead-disk
+          summary: "{{ $labels.site }} does not reach its peer site"
+          runbook: docs/runbooks.md#wan-outage
       - alert: PalderaIngestThrottled
-        expr: max by (site, cause) (paldera_admission_throttled) == 1
+        expr: >-
+          max by (site, cause) (paldera_admission_throttled) == 1
+          and on (site) max by (site) (paldera_health_condition{condition="ingest_throttled"}) == 1
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} throttles ingest; cause: {{ $labels.cause }}"
           runbook: docs/runbooks.md#full-tier
-      - alert: PalderaCapacityTierFilling
-        expr: max by (site) (paldera_capacity_used_ratio) > 0.8
+      - alert: PalderaThrottlingSoon
+        expr: max by (site) (paldera_health_condition{condition="throttling_soon"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} will throttle ingest within 10 minutes"
+          runbook: docs/runbooks.md#full-tier
+      - alert: PalderaQuotaExceeded
+        expr: max by (site) (paldera_health_condition{condition="quota_exceeded"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A beamline of {{ $labels.site }} has reached its quota"
+          runbook: docs/runbooks.md#full-tier
+      - alert: PalderaRecentStall
+        expr: max by (site) (paldera_health_condition{condition="recent_stall"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "A beamline of {{ $labels.site }} was stalled in the last hour"
+          runbook: docs/monitoring.md#health
+      - alert: PalderaServerDown
+        expr: max by (site) (paldera_health_condition{condition="servers_down"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Servers of {{ $labels.site }} are down or reconciling"
+          runbook: docs/runbooks.md#dead-server
+      - alert: PalderaServerSlow
+        expr: max by (site) (paldera_health_condition{condition="servers_slow"}) == 1
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "The capacity tier of {{ $labels.site }} is {{ $value | humanizePercentage }} full"
+          summary: "Servers of {{ $labels.site }} are slow"
+          runbook: docs/runbooks.md#dead-server
+      - alert: PalderaDeviceFailed
+        expr: max by (site) (paldera_health_condition{condition="devices_failed"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Devices of {{ $labels.site }} have failed"
+          runbook: docs/runbooks.md#dead-disk
+      - alert: PalderaDeviceSlow
+        expr: max by (site) (paldera_health_condition{condition="devices_slow"}) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Devices of {{ $labels.site }} are slow"
+          runbook: docs/runbooks.md#dead-disk
+      - alert: PalderaSegmentsDegraded
+        expr: max by (site) (paldera_health_condition{condition="segments_degraded"}) == 1
+        for: 24h
+        labels: {severity: warning}
+        annotations:
+          summary: "Segments of {{ $labels.site }} have been degraded for a day"
+          runbook: docs/runbooks.md#dead-server
+      - alert: PalderaNotSpread
+        expr: max by (site) (paldera_health_condition{condition="not_spread"}) == 1
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "A host or rack of {{ $labels.site }} holds more than its limit"
+          runbook: docs/failure-domains.md#status
+      - alert: PalderaMetadataStoreDamaged
+        expr: max by (site) (paldera_health_condition{condition="metadata_store_damaged"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Damaged metadata stores of {{ $labels.site }} are being replaced"
+          runbook: docs/shard-log.md#damaged-stores
+      - alert: PalderaChunksQuarantined
+        expr: max by (site) (paldera_health_condition{condition="chunks_quarantined"}) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Chunks of {{ $labels.site }} have no record in their shard"
+          runbook: docs/repair.md#quarantine
+      - alert: PalderaEvacuationBlocked
+        expr: max by (site) (paldera_health_condition{condition="evacuation_blocked"}) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "No disk of {{ $labels.site }} can take the chunks that are being evacuated"
+          runbook: docs/hardware.md#priority-and-progress
+      - alert: PalderaCapacityTierFilling
+        expr: max by (site) (paldera_health_condition{condition="capacity_filling"}) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The capacity tier of {{ $labels.site }} is more than 80% full"
           runbook: docs/runbooks.md#full-tier
-      - alert: PalderaReplicationStalled
-        expr: min by (site) (paldera_backlog_bytes) > 0 and max by (site) (paldera_replication_bytes_per_second) == 0
+      - alert: PalderaBacklogFilling
+        expr: max by (site) (paldera_health_condition{condition="backlog_filling"}) == 1
         for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The backlog of {{ $labels.site }} reaches its limit within 4 hours"
+          runbook: docs/runbooks.md#wan-outage
+      - alert: PalderaReplicationStalled
+        expr: max by (site) (paldera_health_condition{condition="replication_stalled"}) == 1
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} has a backlog and replicates nothing"
           runbook: docs/runbooks.md#wan-outage
-      - alert: PalderaDatasetsDiverged
-        expr: max by (site) (paldera_diverged_datasets) > 0
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value }} datasets of {{ $labels.site }} are refused because a site was rolled back"
-          runbook: docs/runbooks.md#rolled-back-site
       - alert: PalderaReplicationHeldBack
-        expr: max by (site) (paldera_held_back_datasets) > 0
+        expr: max by (site) (paldera_health_condition{condition="replication_held_back"}) == 1
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "The replication of {{ $value }} datasets of {{ $labels.site }} keeps failing"
+          summary: "The replication of datasets of {{ $labels.site }} keeps failing"
           runbook: docs/replication.md#a-file-that-cannot-be-read
-      - alert: PalderaBacklogFilling
-        expr: max by (site) (paldera_time_to_backlog_full_seconds) < 4 * 3600
-        for: 10m
+      - alert: PalderaPurgesSuspended
+        expr: max by (site) (paldera_health_condition{condition="purges_suspended"}) == 1
+        for: 7d
         labels: {severity: warning}
         annotations:
-          summary: "The backlog of {{ $labels.site }} reaches its limit in {{ $value | humanizeDuration }}"
-          runbook: docs/runbooks.md#wan-outage
+          summary: "{{ $labels.site }} frees no space of deleted files"
+          runbook: docs/runbooks.md#lost-site
+      - alert: PalderaStagedDataOld
+        expr: max by (site) (paldera_health_condition{condition="staged_data_old"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Files of {{ $labels.site }} have been staged for a day, and have no second site"
+          runbook: docs/monitoring.md#health

@@ -14,9 +14,4 @@ inline JsonObject describe_held_back_dataset(const pb::HeldBackDataset& dataset)
       .add_string("cause", dataset.cause());
 }
 
-inline std::string format_held_back_dataset(const pb::HeldBackDataset& dataset) {
-  return escape_control_characters(fmt::format("{} at sequence {} for {:.0f} s: {}", dataset.path(),
-                                               dataset.next_sequence(), dataset.seconds(), dataset.cause()));
-}
-
 }  // namespace paldera

@@ -7,6 +7,7 @@
 #include "proto/replication.pb.h"
 #include "replication/dataset_positions.h"
 #include "replication/link_shares.h"
+#include "status/status_text.h"
 #include "topology/datasets.h"
 
 namespace paldera {
@@ -116,7 +117,7 @@ Task<Status> print_replication_status(Session& session) {
   }
   for (const pb::HeldBackDataset& dataset : status.held_back_datasets()) {
     co_await session.print_result(describe_held_back_dataset(dataset).add_string("type", "held_back"),
-                                  "held back  " + format_held_back_dataset(dataset));
+                                  "held back  " + escape_control_characters(format_held_back_dataset(dataset)));
   }
   co_return Status{};
 }

@@ -4,11 +4,10 @@
 #include "cli/formatting.h"
 #include "cli/held_back_dataset.h"
 #include "cli/site_operator.h"
-#include "status/domain_summary.h"
-#include "status/forecast.h"
+#include "status/health.h"
 #include "status/planned_changes.h"
 #include "status/space_alerts.h"
-#include "topology/purge_suspension.h"
+#include "status/status_text.h"
 
 namespace paldera {
 namespace {
@@ -34,22 +33,13 @@ std::optional<T> make_optional_if(bool has_value, T value) {
   return has_value ? std::optional(value) : std::nullopt;
 }
 
-// A sum over the shards. While some of them do not answer, 0 would wrongly say that nothing is left.
-std::optional<std::uint64_t> get_shard_total(const pb::SiteStatus& status, std::uint64_t total) {
-  return make_optional_if(total > 0 || status.shards_available() == status.shards_total(), total);
-}
-
-std::string format_shard_total(const pb::SiteStatus& status, std::uint64_t byte_count) {
-  return get_shard_total(status, byte_count) ? format_size(byte_count) : "unknown";
-}
-
 // A replica site cannot know what the primary has saved.
 std::optional<std::uint64_t> get_backlog_total(const pb::SiteStatus& status, std::uint64_t total) {
   return status.role() == pb::SITE_ROLE_REPLICA ? std::nullopt : get_shard_total(status, total);
 }
 
 std::string format_backlog(const pb::SiteStatus& status) {
-  if (status.role() == pb::SITE_ROLE_REPLICA) return "unknown at a replica site; see the status of the primary site";
+  if (status.role() == pb::SITE_ROLE_REPLICA) return describe_peer_backlog(status);
   std::string backlog = fmt::format("{}, replicating at {}", format_shard_total(status, status.backlog_bytes()),
                                     format_rate(status.replication_bytes_per_second()));
   if (status.seconds_until_backlog_cleared() > 0) {
@@ -103,6 +93,30 @@ JsonObject describe_secret(const pb::SecretStatus& secret) {
       .add_number("previous_key_count", secret.previous_key_count());
 }
 
+JsonObject describe_stall_summary(const pb::StallSummary& stalls) {
+  return JsonObject()
+      .add_number("longest_seconds", stalls.longest_seconds())
+      .add_number("ongoing_seconds", stalls.ongoing_seconds());
+}
+
+JsonObject describe_peer(const pb::SiteStatus& status) {
+  const pb::PeerContact& contact = status.peer().last_contact();
+  JsonObject json;
+  json.add_string("name", status.peer().name())
+      .add_boolean("unreachable", status.peer().is_unreachable())
+      .add_number("last_known_backlog_bytes",
+                  make_optional_if(contact.has_backlog(), contact.backlog().backlog_bytes()));
+  return contact.unix_ns() == 0 ? json.add_null("last_contact")
+                                : json.add_string("last_contact", format_unix_time(contact.unix_ns()));
+}
+
+JsonObject describe_finding(const HealthFinding& finding) {
+  return JsonObject()
+      .add_string("condition", finding.condition->name)
+      .add_string("severity", get_severity_name(finding.condition->severity))
+      .add_string("text", finding.text);
+}
+
 JsonObject describe_beamline(const pb::BeamlineStatus& beamline) {
   return JsonObject()
       .add_string("name", beamline.name())
@@ -114,6 +128,7 @@ JsonObject describe_beamline(const pb::BeamlineStatus& beamline) {
       .add_number("admitted_bytes_per_second", beamline.admitted_bytes_per_second())
       .add_number("share_bytes_per_second",
                   make_optional_if(beamline.has_share_bytes_per_second(), beamline.share_bytes_per_second()))
+      .add_object("stalls", describe_stall_summary(beamline.stalls()))
       .add_boolean("throttled", beamline.is_throttled())
       .add_boolean("over_quota", beamline.is_over_quota());
 }
@@ -162,7 +177,7 @@ JsonObject describe_server(const pb::ServerStatus& server) {
   return json;
 }
 
-JsonObject describe_status(const pb::SiteStatus& status) {
+JsonObject describe_status(const pb::SiteStatus& status, const Health& health) {
   const SpaceAlerts alerts = collect_space_alerts(status);
   JsonObject margins;
   for (const auto& [margin, count] : sort_margins(status)) margins.add_number(std::to_string(margin), count);
@@ -170,6 +185,12 @@ JsonObject describe_status(const pb::SiteStatus& status) {
       .add_string("site", status.site_name())
       .add_string("role", get_role_name(status))
       .add_string("manager", status.manager_name())
+      .add_string("measured_at", format_unix_time(status.measured_unix_ns()))
+      .add_string("health", get_severity_name(health.severity))
+      .add_array("findings", describe_each(health.findings, describe_finding))
+      .add_object("stalls", describe_stall_summary(status.stalls()))
+      .add_number("close_p99_seconds", make_optional_if(status.has_close_p99_seconds(), status.close_p99_seconds()))
+      .add_boolean("purges_suspended", status.are_purges_suspended())
       .add_number("servers_up", status.servers_up())
       .add_number("servers_reconciling", status.servers_reconciling())
       .add_number("servers_total", status.servers_total())
@@ -184,7 +205,14 @@ JsonObject describe_status(const pb::SiteStatus& status) {
       .add_number("full_state_directory_count", alerts.full_server_names.size())
       .add_number("flash_used_fraction", status.flash_used_fraction())
       .add_number("capacity_used_fraction", status.capacity_used_fraction())
+      .add_number("capacity_committed_fraction", status.capacity_committed_fraction())
+      .add_number("seconds_until_capacity_full",
+                  make_optional_if(status.has_seconds_until_capacity_full(), status.seconds_until_capacity_full()))
       .add_number("undrained_bytes", get_shard_total(status, status.undrained_bytes()))
+      .add_number("staged_bytes", get_shard_total(status, status.staged_bytes()))
+      .add_number("staged_file_count", get_shard_total(status, status.staged_file_count()))
+      .add_number("oldest_staged_age_seconds",
+                  make_optional_if(status.staged_file_count() > 0, status.oldest_staged_age_seconds()))
       .add_number("drained_bytes", status.drained_bytes())
       .add_number("dead_bytes", get_shard_total(status, status.dead_bytes()))
       .add_number("relocated_bytes", get_shard_total(status, status.relocated_bytes()))
@@ -214,44 +242,25 @@ JsonObject describe_status(const pb::SiteStatus& status) {
       .add_array("servers", describe_each(status.servers(), describe_server));
 }
 
-void append_health(std::string& text, const pb::SiteStatus& status) {
-  append_report_line(text, "Servers", fmt::format("{} of {} up", status.servers_up(), status.servers_total()));
-  for (const pb::ServerStatus& server : status.servers()) {
-    if (server.state() != pb::SERVER_STATE_UP)
-      append_report_line(text, "", server.name() + " is " + get_state_name(server));
-    if (server.is_slow()) append_report_line(text, "", server.name() + " is slow, so writes avoid it");
+void append_health(std::string& text, const Health& health) {
+  append_report_line(text, "Health", get_severity_name(health.severity));
+  for (const HealthFinding& finding : health.findings) {
+    append_report_line(text, finding.condition->severity == Severity::kCritical ? "ALERT" : "Warning",
+                       escape_control_characters(finding.text));
   }
+}
+
+void append_protection(std::string& text, const pb::SiteStatus& status, const pb::SiteSettings& settings) {
+  append_report_line(text, "Servers", fmt::format("{} of {} up", status.servers_up(), status.servers_total()));
   append_report_line(text, "Devices",
                      fmt::format("{} failed, {} slow", status.failed_device_count(), status.slow_device_count()));
-  for (const pb::ServerStatus& server : status.servers()) {
-    for (const pb::DeviceStatus& device : server.devices()) {
-      if (!device.info().is_failed() && !device.info().is_slow()) continue;
-      append_report_line(text, "",
-                         fmt::format("{}: {} is {}", server.name(), device.info().path(),
-                                     device.info().is_failed() ? "failed" : "slow"));
-    }
-  }
-  for (const pb::ServerStatus& server : status.servers()) {
-    if (server.load().set_aside_store_count() == 0) continue;
-    append_report_line(text, "ALERT", fmt::format("{} is replacing its damaged metadata store", server.name()));
-  }
   append_report_line(text, "Shards",
                      fmt::format("{} of {} available", status.shards_available(), status.shards_total()));
   std::string segments = fmt::format("{} degraded", status.degraded_segment_count());
   for (const auto& [margin, count] : sort_margins(status)) segments += fmt::format(", {} at margin {}", count, margin);
   append_report_line(text, "Segments", segments);
   append_report_line(text, "Survives", describe_survival(status.domains()));
-  for (const DomainAlert& alert : list_domain_alerts(status.domains())) {
-    append_report_line(text, alert.is_critical ? "ALERT" : "", alert.text);
-  }
-  const pb::RepairProgress& repair = status.repair();
-  if (repair.remaining_bytes() == 0 && repair.lost_segment_count() == 0) return;
-  const std::string estimate =
-      repair.remaining_seconds() > 0 ? ", about " + format_seconds(repair.remaining_seconds()) : "";
-  append_report_line(text, "Repair",
-                     fmt::format("{} remaining at {}{}; {} segments blocked, {} lost",
-                                 format_size(repair.remaining_bytes()), format_rate(repair.bytes_per_second()),
-                                 estimate, repair.blocked_segment_count(), repair.lost_segment_count()));
+  for (const std::string& line : describe_rebuild(status, settings)) append_report_line(text, "Rebuild", line);
 }
 
 void append_usage(std::string& text, const pb::SiteStatus& status) {
@@ -262,32 +271,16 @@ void append_usage(std::string& text, const pb::SiteStatus& status) {
   append_report_line(text, "Capacity tier",
                      fmt::format("{:.1f}% used, {} dead", 100 * status.capacity_used_fraction(),
                                  format_shard_total(status, status.dead_bytes())));
-  const SpaceAlerts alerts = collect_space_alerts(status);
-  for (const std::string& name : alerts.full_server_names) {
-    append_report_line(text, "ALERT", fmt::format("the state directory of {} is full", name));
+  if (status.has_seconds_until_capacity_full()) {
+    append_report_line(text, "", "full in " + format_seconds(status.seconds_until_capacity_full()));
   }
-  if (alerts.quarantined_chunk_count > 0) {
-    append_report_line(text, "ALERT",
-                       fmt::format("{} chunks ({}) are quarantined; see `paldera admin quarantine list`",
-                                   alerts.quarantined_chunk_count, format_size(alerts.quarantined_bytes)));
-  }
+  if (status.staged_file_count() > 0) append_report_line(text, "Staged", describe_staged_files(status));
   append_report_line(text, "Replication backlog", format_backlog(status));
-  if (status.diverged_dataset_count() > 0) {
-    append_report_line(text, "ALERT",
-                       fmt::format("{} datasets have diverged between the sites: see `paldera admin diverged`",
-                                   status.diverged_dataset_count()));
-  }
-  for (const pb::HeldBackDataset& dataset : status.held_back_datasets()) {
-    append_report_line(text, "ALERT", "replication is held back in " + format_held_back_dataset(dataset));
-  }
   std::string admission = get_admission_name(status);
   if (!status.admission_cause().empty()) admission += " by " + status.admission_cause();
   admission += ", ingest at " + format_rate(status.ingest_bytes_per_second());
-  if (status.admission() == pb::ADMISSION_STATE_OPEN && status.has_seconds_until_throttling()) {
-    admission += ", throttling in " + format_seconds(status.seconds_until_throttling());
-  }
+  if (status.has_close_p99_seconds()) admission += ", close p99 " + format_latency(status.close_p99_seconds());
   append_report_line(text, "Admission", admission);
-  if (!status.admission_message().empty()) append_report_line(text, "", status.admission_message());
   for (const pb::BeamlineStatus& beamline : status.beamlines()) {
     std::string share =
         beamline.has_share_bytes_per_second() ? " of a share of " + format_rate(beamline.share_bytes_per_second()) : "";
@@ -299,6 +292,7 @@ void append_usage(std::string& text, const pb::SiteStatus& status) {
         fmt::format("{}: {} in {} files, {}{}{}{}", beamline.name(), format_size(beamline.size_bytes()),
                     beamline.file_count(), format_rate(beamline.admitted_bytes_per_second()), share,
                     beamline.is_throttled() ? ", throttled" : "", beamline.is_over_quota() ? ", over quota" : ""));
+    if (beamline.has_stalls()) append_report_line(text, "", "stalls: " + describe_stalls(beamline.stalls()));
   }
 }
 
@@ -311,12 +305,14 @@ Task<Status> run_status(Session& session, bool includes_devices) {
   append_report_line(
       text, "Site",
       fmt::format("{} ({}), managed by {}", status.site_name(), get_role_name(status), status.manager_name()));
-  append_health(text, status);
+  const Health health = assess_health(status);
+  append_health(text, health);
+  append_protection(text, status, session.get_client().get_settings());
   for (const std::string& line : describe_planned_changes(status)) append_report_line(text, "Change", line);
   append_usage(text, status);
-  const bool is_suspended = are_purges_suspended(session.get_client().get_view().get_map());
-  if (is_suspended) append_report_line(text, "ALERT", "purges are suspended until 'admin resume-purges'");
-  co_await session.print_result(describe_status(status).add_boolean("purges_suspended", is_suspended), text);
+  JsonObject json = describe_status(status, health);
+  status.has_peer() ? json.add_object("peer", describe_peer(status)) : json.add_null("peer");
+  co_await session.print_result(json, text);
   co_return Status{};
 }
 

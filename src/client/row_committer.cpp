@@ -43,6 +43,7 @@ RowCommitter::RowCommitter(WriteContext& context, std::string path, std::functio
       open_file_position_(context.open_files.insert(context.open_files.end(), this)),
       path_(std::move(path)),
       dataset_path_(get_entry_dataset(context.site.get_settings(), path_)),
+      activity_(context.activity_reporter.track_dataset(dataset_path_)),
       on_progress_(std::move(on_progress)),
       open_time_(context.site.get_clock().get_time()) {}
 
@@ -112,6 +113,7 @@ void RowCommitter::handle_row_change(PendingRow& row) {
   rows_changed_.notify_all();
   if (!row.status.is_ok()) return fail_file(row.status.get_error());
   has_stored_row_ = true;
+  activity_->record_progress(context_.site.get_clock().get_time());
   const std::uint64_t size_bytes =
       row.is_stored() ? row.unreported_bytes : std::min(row.unreported_bytes, row.stored_part_bytes);
   row.unreported_bytes -= size_bytes;
@@ -129,10 +131,14 @@ Task<Result<pb::Entry>> RowCommitter::commit_rows(pb::WriteFile write) {
   while (request_) co_await commit_ended_.wait();
   CO_RETURN_IF_ERROR(status_);
   const Promise<Result<pb::Entry>> result;
+  const bool publishes = write.publishes();
+  const TimePoint start_time = context_.site.get_clock().get_time();
   request_ = Request{std::move(write), result};
   start_commits();
   rows_changed_.notify_all();
-  co_return co_await result.take_value();
+  Result<pb::Entry> entry = co_await result.take_value();
+  if (publishes && entry.is_ok()) activity_->record_close(context_.site.get_clock().get_time() - start_time);
+  co_return entry;
 }
 
 void RowCommitter::request_draft() {
@@ -176,6 +182,8 @@ Deadline RowCommitter::get_commit_time(const RowList& stored_rows) const {
 
 Task<void> RowCommitter::run_commits() {
   Clock& clock = context_.site.get_clock();
+  activity_->begin_wait(clock.get_time());
+  const ScopeExit end_wait([&] { activity_->end_wait(clock.get_time()); });
   while (status_.is_ok() &&
          (request_ || needs_draft_ || requested_size_ > draft_size_ || !rows_.empty() || !fragments_.empty())) {
     RowList rows = list_stored_rows();
@@ -259,6 +267,7 @@ Task<std::optional<Result<pb::Entry>>> RowCommitter::send_commit(pb::WriteFile w
   }
   CO_RETURN_IF_ERROR(outcome);
   record_committed_rows(rows, size);
+  activity_->record_progress(context_.site.get_clock().get_time());
   ++commit_count_;
   needs_draft_ = false;
   has_draft_ = true;

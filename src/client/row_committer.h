@@ -110,6 +110,7 @@ class RowCommitter {
   std::list<RowCommitter*>::iterator open_file_position_;
   std::string path_;
   std::string dataset_path_;
+  std::shared_ptr<BeamlineActivity> activity_;
   std::function<void(std::uint64_t)> on_progress_;
   std::map<std::uint64_t, std::shared_ptr<PendingRow>> rows_;  // By file offset.
   std::map<std::uint64_t, RowList> fragments_;                 // By the file offset of their row.

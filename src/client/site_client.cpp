@@ -72,7 +72,12 @@ Status check_regular_file(const pb::Entry& entry) {
 SiteClient::SiteClient(std::unique_ptr<SiteConnection> site)
     : site_(std::move(site)), read_context_(*site_), write_context_(*site_) {}
 
-Task<void> SiteClient::release_segments() { return write_context_.row_store.release_segments(); }
+Task<void> SiteClient::release_segments() {
+  TaskGroup tasks;
+  tasks.spawn_task(write_context_.activity_reporter.send_last_report());
+  co_await write_context_.row_store.release_segments();
+  co_await tasks.join_tasks();
+}
 
 Task<Status> SiteClient::check_new_file(std::string& path) {
   CO_ASSIGN_OR_RETURN(path, normalize_path(path));

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "client/activity_reporter.h"
 #include "client/mutation_batcher.h"
 #include "client/row_store.h"
 
@@ -46,6 +47,7 @@ struct WriteContext {
   Semaphore borrowable_memory{max_dirty_bytes / 2};
   std::map<std::uint32_t, std::set<std::uint64_t>> leased_drafts;  // By shard.
   std::list<RowCommitter*> open_files;
+  ActivityReporter activity_reporter{site};
   MutationBatcher mutations;
   RowStore row_store;
   TaskGroup tasks;

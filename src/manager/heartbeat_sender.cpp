@@ -1,5 +1,8 @@
 #include "manager/heartbeat_sender.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/log.h"
 #include "io/io_loops.h"
 #include "manager/device_counters.h"
@@ -58,8 +61,13 @@ Task<Status> HeartbeatSender::send_heartbeat(const HeartbeatSources& sources) {
   sources.complete_load(load);
   const TimePoint start_time = runtime_.clock.get_time();
   const Deadline deadline = start_time + kResponseTimeoutFactor * view_.get_failure_timeout();
-  CO_ASSIGN_OR_RETURN(auto response, co_await components_.election.call_manager<pb::SendHeartbeat>(
-                                         build_request(sources, load), deadline));
+  pb::SendHeartbeat::Request request = build_request(sources, load);
+  const WriterActivities activities = std::exchange(writer_activities_, {});
+  for (const auto& [name, activity] : activities) *request.add_writer_activities() = activity;
+  auto reply = co_await components_.election.call_manager<pb::SendHeartbeat>(std::move(request), deadline);
+  if (!reply.is_ok())
+    std::ranges::for_each(std::views::values(activities), std::bind_front(&HeartbeatSender::add_writer_activity, this));
+  CO_ASSIGN_OR_RETURN(auto response, std::move(reply));
   if (components_.election.get_manager().term() != term) co_return Status{};
   if (!response.lacks_coordinator()) {
     components_.election.record_manager_response(runtime_.clock.get_time() - start_time);
@@ -83,6 +91,7 @@ pb::SendHeartbeat::Request HeartbeatSender::build_request(const HeartbeatSources
   request.set_serial(++serial_);
   request.set_is_reconciled(sources.is_reconciled());
   request.set_map_version(view_.get_map().version());
+  request.set_history_end_unix_ns(components_.history.get_end_unix_ns());
   request.set_key_revision(components_.key_store.get_revision());
   if (now >= sent_.next_loads_time) {
     request.set_load_serial(sent_.load_serial);
@@ -134,6 +143,7 @@ void HeartbeatSender::apply_response(pb::SendHeartbeat::Response response, const
   sent_.load_serial = std::max(sent_.load_serial, response.load_serial());
   if (response.has_map()) components_.map_store.install_update(response);
   components_.key_store.import_changes(response);
+  for (pb::HistorySample& sample : *response.mutable_history()) components_.history.add_sample(std::move(sample));
   if (response.has_shares()) {
     components_.pacer.update_shares(std::move(*response.mutable_shares()), load, runtime_.clock.get_time());
   }

@@ -7,6 +7,7 @@
 #include "manager/admission/server_gate.h"
 #include "manager/manager_service.h"
 #include "manager/peer_prober.h"
+#include "manager/site_history.h"
 #include "topology/cluster_view.h"
 
 namespace paldera {
@@ -19,6 +20,7 @@ struct HeartbeatComponents {
   Election& election;
   PeerProber& prober;
   GatePacer& pacer;
+  SiteHistory& history;
 };
 
 // Reports this server to the manager, and applies the map, keys, loads and shares in the responses.
@@ -29,6 +31,10 @@ class HeartbeatSender {
 
   // Sends a heartbeat at regular intervals, and whenever an execution of `heartbeat` is requested.
   Task<void> run_heartbeat_loop(HeartbeatSources sources, CoalescedOperation& heartbeat);
+  // Keeps it until a manager has received it.
+  void add_writer_activity(const pb::WriterActivity& activity) {
+    merge_activity(writer_activities_[activity.beamline_name()], activity);
+  }
 
  private:
   // What the manager of `term` has received, serialized.
@@ -55,6 +61,7 @@ class HeartbeatSender {
   std::uint64_t incarnation_;
   ClusterView& view_;
   HeartbeatComponents components_;
+  WriterActivities writer_activities_;
   std::uint64_t serial_ = 0;
   SentState sent_;
 };

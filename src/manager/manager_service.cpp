@@ -18,6 +18,14 @@ bool may_see_beamline(const Principal& principal, const std::string& beamline_na
   });
 }
 
+bool may_write_in_beamline(const Principal& principal, const std::string& beamline_name) {
+  return principal.has_permission(pb::PERMISSION_WRITE, "/" + beamline_name) ||
+         std::ranges::any_of(principal.get_key().grants(), [&](const pb::Grant& grant) {
+           return get_beamline_name(grant.path_prefix()) == beamline_name &&
+                  principal.has_permission(pb::PERMISSION_WRITE, grant.path_prefix());
+         });
+}
+
 template <typename Beamline>
 void remove_hidden_beamlines(google::protobuf::RepeatedPtrField<Beamline>& beamlines, const Principal& principal) {
   const auto is_hidden = [&](const Beamline& beamline) { return !may_see_beamline(principal, beamline.name()); };
@@ -77,7 +85,7 @@ class ManagerServiceImpl final : public ManagerService {
         prober_(dependencies.runtime, dependencies.server_id, dependencies.view, election_),
         gate_(dependencies.runtime.clock, heartbeat_, [&chunk_store] { return chunk_store.get_load(); }),
         sender_(dependencies.runtime, dependencies.server_id, dependencies.incarnation, dependencies.view,
-                {chunk_store, map_store_, key_store_, election_, prober_, gate_.get_pacer()}) {
+                {chunk_store, map_store_, key_store_, election_, prober_, gate_.get_pacer(), history_}) {
     register_methods();
     tasks_.spawn_task(key_store_.run_reload_loop());
     dependencies.key_ring.set_refresh_function([this] { return key_store_.wait_for_reload(); });
@@ -125,6 +133,9 @@ class ManagerServiceImpl final : public ManagerService {
                                                  bind_handler(&ManagerServiceImpl::get_manager_status));
     server.register_method<pb::GetStatus>(Access::kAnyKey, bind_handler(&ManagerServiceImpl::get_status));
     server.register_method<pb::GetClusterMap>(Access::kAnyKey, bind_handler(&ManagerServiceImpl::get_cluster_map));
+    server.register_method<pb::ReportWriterActivity>(Access::kAnyKey,
+                                                     bind_handler(&ManagerServiceImpl::report_writer_activity));
+    server.register_method<pb::GetBacklog>(Access::kServer, bind_handler(&ManagerServiceImpl::get_backlog));
     register_audited_method<pb::DeclareDevicesDead>(server, bind_handler(&ManagerServiceImpl::declare_devices_dead));
   }
 
@@ -155,7 +166,7 @@ class ManagerServiceImpl final : public ManagerService {
       log_info("became the manager: term={}", term);
       site_manager_ = std::make_unique<SiteManager>(dependencies_.runtime.clock, dependencies_.server_id,
                                                     dependencies_.view, dependencies_.key_ring, router_, map_store_,
-                                                    key_store_, election_, manager_tasks_);
+                                                    key_store_, election_, history_, manager_tasks_);
     }
     heartbeat_.request_execution();
   }
@@ -179,7 +190,7 @@ class ManagerServiceImpl final : public ManagerService {
   Task<Result<pb::GetManagerStatus::Response>> get_manager_status(CallContext&, pb::GetManagerStatus::Request request) {
     if (!site_manager_) co_return make_not_manager_error();
     pb::GetManagerStatus::Response response;
-    CO_ASSIGN_OR_RETURN(*response.mutable_status(), co_await site_manager_->request_status(request.includes_devices()));
+    CO_ASSIGN_OR_RETURN(*response.mutable_status(), co_await site_manager_->request_status(std::move(request)));
     co_return response;
   }
 
@@ -188,6 +199,7 @@ class ManagerServiceImpl final : public ManagerService {
     const Deadline deadline = std::min(call.deadline, clock.get_deadline(kMaxStatusTimeout));
     pb::GetManagerStatus::Request manager_request;
     manager_request.set_includes_devices(request.includes_devices());
+    manager_request.set_includes_history(request.includes_history());
     for (;;) {
       auto reply = co_await election_.call_manager<pb::GetManagerStatus>(manager_request, deadline);
       if (reply.is_ok()) {
@@ -202,6 +214,36 @@ class ManagerServiceImpl final : public ManagerService {
       }
       co_await clock.sleep_for(retry_delay);
     }
+  }
+
+  Task<Result<pb::ReportWriterActivity::Response>> report_writer_activity(CallContext& call,
+                                                                          pb::ReportWriterActivity::Request request) {
+    for (const pb::WriterActivity& activity : request.beamlines()) {
+      const std::string& name = activity.beamline_name();
+      if (find_beamline_settings(dependencies_.view.get_settings(), name) != nullptr &&
+          may_write_in_beamline(*call.principal, name)) {
+        sender_.add_writer_activity(activity);
+      }
+    }
+    co_return pb::ReportWriterActivity::Response();
+  }
+
+  Task<Result<pb::GetBacklog::Response>> get_backlog(CallContext& call, pb::GetBacklog::Request request) {
+    if (!site_manager_) {
+      if (request.is_forwarded()) co_return make_not_manager_error();
+      request.set_is_forwarded(true);
+      co_return co_await election_.call_manager<pb::GetBacklog>(request, call.deadline);
+    }
+    const auto& summaries = site_manager_->get_shard_summaries();
+    if (summaries.size() < dependencies_.view.get_settings().shard_count()) {
+      co_return make_error(ErrorCode::kUnavailable, "only {} shards have reported to the manager", summaries.size());
+    }
+    pb::GetBacklog::Response response;
+    for (const auto& [shard_id, summary] : summaries) {
+      response.set_backlog_bytes(response.backlog_bytes() + summary.backlog_bytes());
+      response.set_backlog_event_count(response.backlog_event_count() + summary.backlog_event_count());
+    }
+    co_return response;
   }
 
   Task<Result<pb::GetClusterMap::Response>> get_cluster_map(CallContext& call, pb::GetClusterMap::Request request) {
@@ -230,6 +272,7 @@ class ManagerServiceImpl final : public ManagerService {
   Dependencies dependencies_;
   ShardRouter& router_;
   CoalescedOperation heartbeat_;
+  SiteHistory history_;
   MapStore map_store_;
   KeyStore key_store_;
   Election election_;

@@ -29,6 +29,7 @@ class ActiveManager {
   virtual const std::map<DeviceId, DeviceStatistics>& get_device_statistics() const = 0;
   // Zero for a server that is not down.
   virtual Duration get_down_duration(ServerId server_id) const = 0;
+  virtual void record_peer_contact(const pb::PeerContact& contact) = 0;
   // `function` fills in its part of every status reply while this manager is active.
   virtual void add_status_source(std::function<void(pb::SiteStatus&)> function) = 0;
   // The same for `fill_status(*source, status)`, for as long as `source` lives.

@@ -5,6 +5,7 @@
 #include "proto/namespace.pb.h"
 #include "topology/connection_allowance.h"
 #include "topology/datasets.h"
+#include "topology/purge_suspension.h"
 
 namespace paldera {
 namespace {
@@ -31,7 +32,7 @@ void record_beamline(pb::ClusterMap& map, const std::string& name) {
 }  // namespace
 
 SiteManager::SiteManager(Clock& clock, ServerId server_id, ClusterView& view, KeyRing& key_ring, ShardRouter& router,
-                         MapStore& map_store, KeyStore& key_store, Election& election,
+                         MapStore& map_store, KeyStore& key_store, Election& election, SiteHistory& history,
                          const std::vector<ManagerTask>& manager_tasks)
     : clock_(clock),
       server_id_(server_id),
@@ -43,6 +44,8 @@ SiteManager::SiteManager(Clock& clock, ServerId server_id, ClusterView& view, Ke
       election_(election),
       term_(election.get_manager().term()),
       state_(view, election.get_previous_manager_id(), clock.get_time()),
+      history_(history),
+      recorder_(history),
       coordinator_response_time_(clock.get_time()) {
   log_server_changes();
   for (const ManagerTask& function : manager_tasks) {
@@ -52,6 +55,7 @@ SiteManager::SiteManager(Clock& clock, ServerId server_id, ClusterView& view, Ke
   tasks_.spawn_task(run_map_loop());
   tasks_.spawn_task(run_coordinator_check_loop());
   tasks_.spawn_task(run_status_loop());
+  tasks_.spawn_task(run_history_loop());
 }
 
 SiteManager::~SiteManager() {
@@ -88,7 +92,12 @@ Result<pb::SendHeartbeat::Response> SiteManager::handle_heartbeat(const pb::Send
   RETURN_IF_ERROR(state_.record_heartbeat(request, now));
   if (state_.get_admission().take_poll_request()) request_heartbeats(false);
 
+  for (const pb::WriterActivity& activity : request.writer_activities()) recorder_.record_activity(activity, now);
+
   pb::SendHeartbeat::Response response;
+  if (request.has_history_end_unix_ns()) {
+    history_.export_samples(request.history_end_unix_ns(), *response.mutable_history());
+  }
   state_.fill_response(request, response, now);
   key_store_.export_changes(request.key_revision(), response);
   // A manager in maintenance asks for its replacement in the same way.
@@ -235,8 +244,8 @@ Task<void> SiteManager::run_coordinator_check_loop() {
   }
 }
 
-Task<Result<pb::SiteStatus>> SiteManager::request_status(bool includes_devices) {
-  const StatusRequest request{includes_devices};
+Task<Result<pb::SiteStatus>> SiteManager::request_status(pb::GetManagerStatus::Request options) {
+  const StatusRequest request{std::move(options)};
   if (status_requests_.size() >= kMaxStatusRequestCount) {
     request.promise.set_value(Error{ErrorCode::kUnavailable, "too many status requests are waiting"});
   } else {
@@ -259,18 +268,35 @@ Task<void> SiteManager::run_status_loop() {
     for (const StatusRequest& request : std::span(status_requests_).first(request_count)) {
       pb::SiteStatus status;
       status.set_shards_available(answer_count);
-      if (const auto* server = view_.find_server(server_id_)) status.set_manager_name(server->name());
-      *status.mutable_secret() = key_ring_.describe_secrets();
-      state_.fill_status(status, request.includes_devices, clock_.get_time());
-      if (status.oldest_staged_unix_ns() != 0) {
-        const Duration age = clock_.get_wall_time() - WallTime(Duration(status.oldest_staged_unix_ns()));
-        status.set_oldest_staged_age_seconds(std::max(0.0, to_seconds(age)));
-      }
-      for (const auto& fill_status : status_sources_) fill_status(status);
+      fill_present_status(status, request.options.includes_devices());
+      recorder_.fill_status(status, request.options.includes_history(), clock_.get_time());
       request.promise.set_value(std::move(status));
     }
     status_requests_.erase(status_requests_.begin(), status_requests_.begin() + request_count);
     co_await clock_.sleep_for(kMinStatusInterval);
+  }
+}
+
+void SiteManager::fill_present_status(pb::SiteStatus& status, bool includes_devices) {
+  status.set_measured_unix_ns(to_unix_nanoseconds(clock_.get_wall_time()));
+  if (const auto* server = view_.find_server(server_id_)) status.set_manager_name(server->name());
+  *status.mutable_secret() = key_ring_.describe_secrets();
+  status.set_are_purges_suspended(are_purges_suspended(view_.get_map()));
+  state_.fill_status(status, includes_devices, clock_.get_time());
+  if (status.oldest_staged_unix_ns() != 0) {
+    const Duration age(status.measured_unix_ns() - status.oldest_staged_unix_ns());
+    status.set_oldest_staged_age_seconds(std::max(0.0, to_seconds(age)));
+  }
+  for (const auto& fill_status : status_sources_) fill_status(status);
+}
+
+Task<void> SiteManager::run_history_loop() {
+  for (;;) {
+    co_await clock_.sleep_for(kHistoryInterval);
+    if (!state_.is_warmed_up()) continue;
+    pb::SiteStatus status;
+    fill_present_status(status, false);
+    recorder_.add_sample(status);
   }
 }
 

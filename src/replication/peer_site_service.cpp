@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "metadata/state/site_role_checks.h"
 #include "replication/link_shares.h"
+#include "replication/peer_site_monitor.h"
 
 namespace paldera {
 namespace {
@@ -35,6 +36,8 @@ PeerSiteService::PeerSiteService(Runtime runtime, ServerId server_id, ClusterVie
     return run_in_role(view_, pb::SITE_ROLE_PROMOTED,
                        [this] { return fence_former_primary(runtime_.clock, clients_); });
   });
+  manager_service.add_manager_task(
+      [this](ActiveManager& manager) { return monitor_peer_site(runtime_.clock, view_, clients_, manager); });
   manager_service.add_manager_task(std::bind_front(&PeerSiteService::report_held_back_datasets, this));
 }
 

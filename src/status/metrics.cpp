@@ -6,10 +6,11 @@
 #include <prometheus/text_serializer.h>
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "http/message.h"
-#include "status/forecast.h"
+#include "status/health.h"
 #include "status/space_alerts.h"
 
 namespace paldera {
@@ -44,6 +45,21 @@ class MetricSet {
 
 // Prometheus rejects a whole scrape if one label value is not UTF-8.
 std::string encode_label(std::string_view bytes) { return http::encode_percent(bytes, "/:"); }
+
+void add_condition_metrics(MetricSet& metrics, const pb::SiteStatus& status) {
+  metrics.add_gauge("health", "0: ok; 1: warning; 2: critical.", static_cast<int>(assess_health(status).severity));
+  for (const HealthCondition& condition : list_health_conditions()) {
+    metrics.add_gauge(
+        "health_condition", "1 while the condition holds.", !condition.describe(status).empty(),
+        {{"condition", std::string(condition.name)}, {"severity", std::string(get_severity_name(condition.severity))}});
+  }
+}
+
+void add_writer_metrics(MetricSet& metrics, const pb::SiteStatus& status) {
+  metrics.add_gauge("longest_stall_seconds", "Of any writer in the last hour.", status.stalls().longest_seconds());
+  metrics.add_gauge("close_p99_seconds", "Of the last 20 s; NaN without closes.",
+                    status.has_close_p99_seconds() ? status.close_p99_seconds() : std::nan(""));
+}
 
 void add_health_metrics(MetricSet& metrics, const pb::SiteStatus& status, const pb::SiteSettings& settings) {
   metrics.add_gauge("servers_up", "Servers that are up or reconciling.", status.servers_up());
@@ -121,7 +137,7 @@ void add_change_metrics(MetricSet& metrics, const pb::SiteStatus& status) {
                     !status.secret().other_generations().empty());
 }
 
-void add_flow_metrics(MetricSet& metrics, const pb::SiteStatus& status, const pb::SiteSettings& settings) {
+void add_flow_metrics(MetricSet& metrics, const pb::SiteStatus& status) {
   metrics.add_gauge("ingest_bytes_per_second", "Admitted user data.", status.ingest_bytes_per_second());
   metrics.add_gauge("drain_bytes_per_second", "User data that leaves flash.", status.drain_bytes_per_second());
   metrics.add_gauge("replication_bytes_per_second", "User data that becomes remote-safe.",
@@ -129,11 +145,15 @@ void add_flow_metrics(MetricSet& metrics, const pb::SiteStatus& status, const pb
   metrics.add_gauge("flash_used_ratio", "Undrained share of the flash tier.", status.flash_used_fraction());
   metrics.add_gauge("capacity_used_ratio", "Used share of the capacity tier.", status.capacity_used_fraction());
   metrics.add_gauge("backlog_limit_bytes", "Limit of the backlog; 0 if there is none.", status.backlog_limit_bytes());
-  metrics.add_gauge("time_to_flash_full_seconds", "At the present rates; +Inf if flash is not filling.",
-                    estimate_seconds_until_flash_full(status, settings).value_or(kInfinity));
+  metrics.add_gauge("time_to_flash_full_seconds", "+Inf if flash is not filling.",
+                    status.has_seconds_until_flash_full() ? status.seconds_until_flash_full() : kInfinity);
+  metrics.add_gauge("time_to_capacity_full_seconds", "With undrained data; +Inf if the capacity tier is not filling.",
+                    status.has_seconds_until_capacity_full() ? status.seconds_until_capacity_full() : kInfinity);
   // A sum that lacks a shard would look like progress.
   if (status.shards_available() == status.shards_total()) {
     metrics.add_gauge("undrained_bytes", "User data on flash only.", status.undrained_bytes());
+    metrics.add_gauge("staged_bytes", "User data in staging datasets, at this site only.", status.staged_bytes());
+    metrics.add_gauge("oldest_staged_age_seconds", "0 without staged files.", status.oldest_staged_age_seconds());
     metrics.add_gauge("dead_bytes", "Stored user data that no file or draft references.", status.dead_bytes());
     metrics.add_counter("relocated_bytes_total", "User data that was moved to other segments.",
                         status.relocated_bytes(), {});
@@ -142,8 +162,8 @@ void add_flow_metrics(MetricSet& metrics, const pb::SiteStatus& status, const pb
   if (status.shards_available() == status.shards_total() && status.role() != pb::SITE_ROLE_REPLICA) {
     metrics.add_gauge("backlog_bytes", "User data that is not remote-safe.", status.backlog_bytes());
     metrics.add_gauge("backlog_events", "Events that are not remote-safe.", status.backlog_event_count());
-    metrics.add_gauge("time_to_backlog_full_seconds", "At the present rates; +Inf if the backlog is not growing.",
-                      estimate_seconds_until_backlog_full(status).value_or(kInfinity));
+    metrics.add_gauge("time_to_backlog_full_seconds", "+Inf if the backlog is not growing.",
+                      status.has_seconds_until_backlog_full() ? status.seconds_until_backlog_full() : kInfinity);
   }
   for (const char* cause : {"flash", "capacity", "backlog", "state", "servers", "fenced"}) {
     const bool is_cause = status.admission_cause() == cause;
@@ -162,6 +182,8 @@ void add_beamline_metrics(MetricSet& metrics, const pb::BeamlineStatus& beamline
   metrics.add_gauge("beamline_size_bytes", "Stored user data.", beamline.size_bytes(), labels);
   metrics.add_gauge("beamline_files", "Stored files.", beamline.file_count(), labels);
   metrics.add_gauge("beamline_throttled", "1 if its ingest is paced.", beamline.is_throttled(), labels);
+  metrics.add_gauge("beamline_stall_seconds", "The stall in progress.", beamline.stalls().ongoing_seconds(), labels);
+  metrics.add_gauge("beamline_longest_stall_seconds", "In the last hour.", beamline.stalls().longest_seconds(), labels);
   metrics.add_gauge("beamline_over_quota", "1 if it has reached its quota.", beamline.is_over_quota(), labels);
 }
 
@@ -202,10 +224,12 @@ std::string format_metrics(const pb::SiteStatus* status, const pb::SiteSettings&
   MetricSet metrics(encode_label(settings.site_name()));
   metrics.add_gauge("manager_reachable", "1 if the site's manager answered this server.", status != nullptr);
   if (status != nullptr) {
+    add_condition_metrics(metrics, *status);
+    add_writer_metrics(metrics, *status);
     add_health_metrics(metrics, *status, settings);
     add_domain_metrics(metrics, status->domains());
     add_change_metrics(metrics, *status);
-    add_flow_metrics(metrics, *status, settings);
+    add_flow_metrics(metrics, *status);
     for (const pb::BeamlineStatus& beamline : status->beamlines()) add_beamline_metrics(metrics, beamline);
   }
   add_device_metrics(metrics, chunk_store);

@@ -4,12 +4,12 @@
 #include <map>
 
 #include "base/text_format.h"
-#include "status/domain_summary.h"
-#include "status/forecast.h"
+#include "status/health.h"
+#include "status/history_plots.h"
 #include "status/html.h"
 #include "status/page_style.h"
 #include "status/planned_changes.h"
-#include "status/space_alerts.h"
+#include "status/status_text.h"
 #include "topology/map_entries.h"
 
 namespace paldera {
@@ -17,13 +17,19 @@ namespace {
 
 constexpr int kRefreshSeconds = 3;
 
-std::string format_document(std::string_view title, const Html& body, bool reloads) {
-  const Html refresh = reloads ? format_html(R"(<meta http-equiv="refresh" content="{}">)", kRefreshSeconds) : Html();
+// Without scripts the page reloads itself, unless that would erase the form.
+std::string format_document(std::string_view title, const Html& form, const Html& main) {
+  Html refresh;
+  if (!main.get_markup().empty()) refresh = format_html(R"(<script defer src="/status.js"></script>)");
+  if (form.get_markup().empty()) {
+    refresh += format_html(R"(<noscript><meta http-equiv="refresh" content="{}"></noscript>)", kRefreshSeconds);
+  }
   return fmt::format(
       R"(<!doctype html><html lang="en"><head><meta charset="utf-8">)"
       R"(<meta name="viewport" content="width=device-width, initial-scale=1">{}<title>{}</title><style>{}</style></head>)"
-      "<body><h1>{}</h1>{}</body></html>\n",
-      refresh.get_markup(), escape_html(title), kPageStyle, escape_html(title), body.get_markup());
+      R"(<body><p id="stale" role="alert">These figures are <span id="stale-age"></span> s old: this server does not )"
+      "answer. Open the page of another server.</p><h1>{}</h1>{}<main>{}</main></body></html>\n",
+      refresh.get_markup(), escape_html(title), kPageStyle, escape_html(title), form.get_markup(), main.get_markup());
 }
 
 double compute_fraction(auto part, auto total) {
@@ -42,42 +48,32 @@ Html render_line(std::string_view style, std::string_view text) {
   return format_html(R"(<p class="{}">{}</p>)", style, text);
 }
 
-Html render_forecast(std::optional<double> seconds) {
-  return seconds ? render_line("", "Full in " + format_seconds(*seconds) + " at the present rates") : Html();
+Html render_forecast(bool is_filling, double seconds) {
+  return is_filling ? render_line("", "Full in " + format_seconds(seconds) + " at the rate of the last minute")
+                    : Html();
 }
 
-bool has_all_shards(const pb::SiteStatus& status) { return status.shards_available() == status.shards_total(); }
+Html render_token_form(std::string_view message) {
+  if (message.empty()) return {};
+  const Html form = format_html(
+      R"(<p><label for="token">Paste the output of <code>paldera status-token</code>:</label></p><form action="/">)"
+      R"(<input id="token" name="token" autocomplete="off" autofocus> <button>Show the status</button></form>)");
+  return render_section("token-form", message, form);
+}
 
-std::string format_shard_total(const pb::SiteStatus& status, std::uint64_t byte_count) {
-  return byte_count > 0 || has_all_shards(status) ? format_size(byte_count) : "unknown";
+Html render_health_section(Severity severity, const Html& lines) {
+  return format_html(R"(<section id="health" data-severity="{0}"><h2>Health: {0}</h2>{1}</section>)",
+                     get_severity_name(severity), lines);
 }
 
 Html render_health(const pb::SiteStatus& status) {
+  const Health health = assess_health(status);
   Html lines;
-  const auto add_count = [&](std::string_view style, std::string_view label, std::uint64_t count) {
-    if (count > 0) lines += render_line(style, fmt::format("{}: {}", label, count));
-  };
-  if (status.role() == pb::SITE_ROLE_FENCED) lines += render_line("critical", "This site was declared lost");
-  if (!status.admission_message().empty()) lines += render_line("critical", status.admission_message());
-  add_count("critical", "Unreadable segments", status.repair().lost_segment_count());
-  add_count("critical", "Unavailable shards", status.shards_total() - status.shards_available());
-  add_count("critical", "Segments that cannot be rebuilt for lack of space", status.repair().blocked_segment_count());
-  const SpaceAlerts alerts = collect_space_alerts(status);
-  add_count("critical", "Full state directories", alerts.full_server_names.size());
-  for (const DomainAlert& alert : list_domain_alerts(status.domains())) {
-    lines += render_line(alert.is_critical ? "critical" : "warning", alert.text);
-  }
-  add_count("warning", "Quarantined chunks", alerts.quarantined_chunk_count);
-  add_count("critical", "Datasets whose histories differ between the sites", status.diverged_dataset_count());
-  add_count("warning", "Datasets whose replication is held back", status.held_back_datasets().size());
-  add_count("warning", "Servers down", status.servers_total() - status.servers_up());
-  add_count("warning", "Servers reconciling", status.servers_reconciling());
-  add_count("warning", "Failed devices", status.failed_device_count());
-  add_count("warning", "Slow devices", status.slow_device_count());
-  add_count("warning", "Degraded segments", status.degraded_segment_count());
-  if (lines.get_markup().empty()) lines = render_line("ok", "All servers and devices work, and no segment is degraded");
+  for (const auto& [condition, text] : health.findings)
+    lines += render_line(get_severity_name(condition->severity), text);
+  if (health.findings.empty()) lines = render_line("ok", "All servers and devices work, and no segment is degraded");
   lines += render_line("", "Survives: " + describe_survival(status.domains()));
-  return render_section("health", "Health", lines);
+  return render_health_section(health.severity, lines);
 }
 
 Html render_changes(const pb::SiteStatus& status) {
@@ -88,17 +84,17 @@ Html render_changes(const pb::SiteStatus& status) {
 
 Html render_ingest(const pb::SiteStatus& status) {
   Html content = render_line("figure", format_rate(status.ingest_bytes_per_second()));
-  if (status.admission() == pb::ADMISSION_STATE_OPEN) {
-    content += render_line("ok", "Admission is open");
-    if (status.has_seconds_until_throttling()) {
-      content += render_line("", "Throttling in " + format_seconds(status.seconds_until_throttling()));
-    }
-  } else if (status.admission() == pb::ADMISSION_STATE_THROTTLED) {
-    content +=
-        render_line("warning", fmt::format("Throttled to {}; cause: {}",
-                                           format_rate(status.permitted_bytes_per_second()), status.admission_cause()));
-  } else {
+  if (status.admission() == pb::ADMISSION_STATE_REFUSING) {
     content += render_line("critical", "Refusing new files; cause: " + status.admission_cause());
+  } else if (status.admission() == pb::ADMISSION_STATE_THROTTLED) {
+    content += render_line("warning", "Throttled; cause: " + status.admission_cause());
+  } else if (status.role() == pb::SITE_ROLE_REPLICA) {
+    content += render_line("", "From the primary site only");
+  } else {
+    content += render_line("ok", "Admission is open");
+  }
+  if (status.has_close_p99_seconds()) {
+    content += render_line("", "Close p99: " + format_latency(status.close_p99_seconds()));
   }
   return render_section("ingest", "Ingest", content);
 }
@@ -107,15 +103,27 @@ Html render_level(double fraction) {
   return format_html(R"(<p class="figure">{:.1f}% used</p>{})", 100 * fraction, render_bar(fraction));
 }
 
-Html render_flash(const pb::SiteStatus& status, const pb::SiteSettings& settings) {
+Html render_flash(const pb::SiteStatus& status) {
   return render_section(
       "flash", "Flash",
       format_html("{}<p>Undrained: {}</p><p>Draining at {}</p>{}", render_level(status.flash_used_fraction()),
                   format_shard_total(status, status.undrained_bytes()), format_rate(status.drain_bytes_per_second()),
-                  render_forecast(estimate_seconds_until_flash_full(status, settings))));
+                  render_forecast(status.has_seconds_until_flash_full(), status.seconds_until_flash_full())));
+}
+
+Html render_capacity(const pb::SiteStatus& status) {
+  return render_section(
+      "capacity", "Capacity tier",
+      format_html("{}<p>With undrained data: {:.1f}%</p>{}", render_level(status.capacity_used_fraction()),
+                  100 * status.capacity_committed_fraction(),
+                  render_forecast(status.has_seconds_until_capacity_full(), status.seconds_until_capacity_full())));
 }
 
 Html render_backlog(const pb::SiteStatus& status) {
+  if (status.role() == pb::SITE_ROLE_REPLICA) {
+    return render_section("backlog", "Replication backlog",
+                          render_line(status.peer().is_unreachable() ? "warning" : "", describe_peer_backlog(status)));
+  }
   if (!has_replica_site(status.role())) return {};
   Html content = render_line("figure", format_shard_total(status, status.backlog_bytes()));
   if (status.backlog_limit_bytes() > 0) {
@@ -123,24 +131,38 @@ Html render_backlog(const pb::SiteStatus& status) {
     content += render_line("", "Limit: " + format_size(status.backlog_limit_bytes()));
   }
   content += render_line("", "Replicating at " + format_rate(status.replication_bytes_per_second()));
-  content += render_forecast(estimate_seconds_until_backlog_full(status));
+  content += render_forecast(status.has_seconds_until_backlog_full(), status.seconds_until_backlog_full());
   if (status.seconds_until_backlog_cleared() > 0) {
     content += render_line("", "Cleared in " + format_seconds(status.seconds_until_backlog_cleared()));
   }
   return render_section("backlog", "Replication backlog", content);
 }
 
+Html render_staged_files(const pb::SiteStatus& status) {
+  if (status.staged_file_count() == 0) return {};
+  return render_section("staged", "Staged, at this site only", render_line("", describe_staged_files(status)));
+}
+
 Html render_beamline(const pb::BeamlineStatus& beamline, double max_rate) {
   const double rate = beamline.admitted_bytes_per_second();
-  const Html rate_cells =
-      format_html("<td>{}</td><td>{}</td>", format_rate(rate), render_bar(compute_fraction(rate, max_rate)));
-  if (beamline.name().empty()) {
-    return format_html(R"(<tr><td class="muted">hidden</td>{}<td colspan="3"></td></tr>)", rate_cells);
+  const Html name = beamline.name().empty() ? format_html(R"(<span class="muted">hidden</span>)")
+                                            : format_html("<b>{}</b>", beamline.name());
+  Html details;
+  if (!beamline.name().empty()) {
+    details =
+        render_line("muted", fmt::format("{} in {} files", format_size(beamline.size_bytes()), beamline.file_count()));
   }
-  std::string state = beamline.is_throttled() ? "throttled to " + format_rate(beamline.share_bytes_per_second()) : "";
-  if (beamline.is_over_quota()) state = "over quota";
-  return format_html(R"(<tr><td>{}</td>{}<td>{}</td><td>{}</td><td class="warning">{}</td></tr>)", beamline.name(),
-                     rate_cells, format_size(beamline.size_bytes()), beamline.file_count(), state);
+  if (beamline.is_throttled()) {
+    details += render_line("warning", "Throttled to " + format_rate(beamline.share_bytes_per_second()));
+  }
+  if (beamline.is_over_quota()) details += render_line("warning", "Over quota");
+  if (beamline.stalls().ongoing_seconds() > 0) {
+    details += render_line("critical", "Stalled for " + format_latency(beamline.stalls().ongoing_seconds()));
+  } else if (beamline.has_stalls()) {
+    details += render_line("warning", "Stalls: " + describe_stalls(beamline.stalls()));
+  }
+  return format_html(R"(<div class="beamline"><div class="axis">{}<span class="rate">{}</span></div>{}{}</div>)", name,
+                     format_rate(rate), render_bar(compute_fraction(rate, max_rate)), details);
 }
 
 Html render_beamlines(const pb::SiteStatus& status) {
@@ -149,24 +171,19 @@ Html render_beamlines(const pb::SiteStatus& status) {
   Html rows;
   for (const auto& beamline : status.beamlines()) rows += render_beamline(beamline, max_rate);
   return render_section("beamlines", "Ingest by beamline",
-                        status.beamlines().empty()
-                            ? render_line("muted", "No beamline has data")
-                            : format_html(R"(<table><tr><th>Beamline</th><th colspan="2">Ingest</th><th>Stored</th>)"
-                                          "<th>Files</th><th></th></tr>{}</table>",
-                                          rows));
+                        status.beamlines().empty() ? render_line("muted", "No beamline has data")
+                                                   : format_html(R"(<div class="beamlines">{}</div>)", rows));
 }
 
-Html render_rebuild(const pb::RepairProgress& repair) {
-  if (repair.remaining_bytes() == 0) {
-    return render_line("muted", repair.unexamined_shard_count() > 0 ? "Counting lost chunks" : "Nothing to rebuild");
+Html render_rebuild(const pb::SiteStatus& status, const pb::SiteSettings& settings) {
+  const pb::RepairProgress& repair = status.repair();
+  Html content;
+  for (const std::string& line : describe_rebuild(status, settings)) content += render_line("", line);
+  if (repair.remaining_bytes() > 0) {
+    content +=
+        render_bar(compute_fraction(repair.repaired_bytes(), repair.repaired_bytes() + repair.remaining_bytes()));
   }
-  const std::uint64_t total_bytes = repair.repaired_bytes() + repair.remaining_bytes();
-  const std::string progress = repair.remaining_seconds() > 0
-                                   ? fmt::format("at {}, {} remaining", format_rate(repair.bytes_per_second()),
-                                                 format_seconds(repair.remaining_seconds()))
-                                   : "so far; no estimate of the remaining time yet";
-  return format_html("<p>Rebuilt {} of {} {}</p>{}", format_size(repair.repaired_bytes()), format_size(total_bytes),
-                     progress, render_bar(compute_fraction(repair.repaired_bytes(), total_bytes)));
+  return render_section("rebuild", "Rebuild", content);
 }
 
 Html render_segments(const pb::SiteStatus& status, const pb::SiteSettings& settings) {
@@ -181,17 +198,20 @@ Html render_segments(const pb::SiteStatus& status, const pb::SiteSettings& setti
     rows +=
         format_html(R"(<tr class="{}"><td>{}</td><td>{}</td></tr>)", count == 0 ? "muted" : used_style, margin, count);
   }
-  return render_section("segments", "Segments by margin",
-                        format_html("<table><tr><th>Further losses survived</th><th>Segments</th></tr>{}</table>{}",
-                                    rows, render_rebuild(status.repair())));
+  return render_section(
+      "segments", "Segments by margin",
+      format_html("<table><tr><th>Further losses survived</th><th>Segments</th></tr>{}</table>", rows));
 }
 
-Html render_device(const pb::DeviceStatus& device) {
+Html render_device(const pb::ServerStatus& server, const pb::DeviceStatus& device) {
   const pb::DeviceInfo& info = device.info();
   const std::string tier = format_enum_name(pb::Tier_Name(info.tier()), "TIER_");
-  const std::string name = info.path().empty() ? tier + " device" : info.path();
+  const std::string name = get_device_label(server, device);
   if (info.is_failed()) {
     return format_html(R"(<span class="device {} failed" title="{}: failed">&times;</span>)", tier, name);
+  }
+  if (server.state() == pb::SERVER_STATE_DOWN) {
+    return format_html(R"(<span class="device {} unknown" title="{}: its server is down">?</span>)", tier, name);
   }
   const double used_percent = 100 * compute_fraction(device.counters().used_bytes(), info.size_bytes());
   const char* const working_style = device.is_evacuating() ? "evacuating" : "";
@@ -210,7 +230,7 @@ Html render_server(const pb::ServerStatus& server) {
   if (server.is_slow()) state += ", slow";
   const char* running_style = server.state() == pb::SERVER_STATE_UP && is_active && !server.is_slow() ? "" : "warning";
   Html devices;
-  for (const pb::DeviceStatus& device : server.devices()) devices += render_device(device);
+  for (const pb::DeviceStatus& device : server.devices()) devices += render_device(server, device);
   return format_html(R"(<div class="server {}"><b>{}</b> <span>{}</span><div>{}</div></div>)",
                      is_down ? "critical" : running_style, server.name(), state, devices);
 }
@@ -218,10 +238,11 @@ Html render_server(const pb::ServerStatus& server) {
 Html render_servers(const pb::SiteStatus& status) {
   Html cells;
   for (const pb::ServerStatus& server : status.servers()) cells += render_server(server);
-  return render_section("servers", fmt::format("Servers: {} of {} up", status.servers_up(), status.servers_total()),
-                        format_html(R"(<div class="servers">{}</div><p class="muted">Rounded: flash. Square: disk. )"
-                                    "The fill is the used space. &times; failed, ! slow, dashed: evacuating.</p>",
-                                    cells));
+  return render_section(
+      "servers", fmt::format("Servers: {} of {} up", status.servers_up(), status.servers_total()),
+      format_html(R"(<div class="servers">{}</div><p class="muted">Rounded: flash. Square: disk. )"
+                  "The fill is the used space. &times; failed, ? unknown, ! slow, dashed: evacuating.</p>",
+                  cells));
 }
 
 Html render_lag_report(const LagReport& report) {
@@ -257,30 +278,29 @@ Html render_lags(const pb::SiteStatus& status, const std::optional<Result<LagRep
 }  // namespace
 
 std::string format_status_page(const pb::SiteStatus& status, const pb::SiteSettings& settings,
-                               const std::optional<Result<LagReport>>& lags) {
-  const Html body = format_html(
-      R"(<p class="muted">Role: {} &middot; code {}+{} &middot; manager {} &middot; <a href="/token">{}</a></p>)"
-      R"({}{}<div class="columns">{}{}{}{}</div>{}<div class="columns">{}{}</div>{})",
-      format_enum_name(pb::SiteRole_Name(status.role()), "SITE_ROLE_"), settings.data_chunk_count(),
-      settings.parity_chunk_count(), status.manager_name(), lags ? "Change the token" : "Enter a token to see names",
-      render_health(status), render_changes(status), render_ingest(status), render_flash(status, settings),
-      render_section("capacity", "Capacity tier", render_level(status.capacity_used_fraction())),
-      render_backlog(status), render_servers(status), render_beamlines(status), render_segments(status, settings),
-      render_lags(status, lags));
-  return format_document("Paldera store: " + status.site_name(), body, true);
+                               const std::optional<Result<LagReport>>& lags, std::string_view token_error) {
+  const Html main = format_html(
+      R"(<p class="muted">Measured at <time>{}</time> &middot; role: {} &middot; code {}+{} &middot; manager {} )"
+      R"(&middot; <a href="/token">{}</a></p>{}{}<div class="columns">{}{}{}{}{}</div>{}{}{})"
+      R"(<div class="columns">{}{}</div>{})",
+      format_unix_time(status.measured_unix_ns()), format_enum_name(pb::SiteRole_Name(status.role()), "SITE_ROLE_"),
+      settings.data_chunk_count(), settings.parity_chunk_count(), status.manager_name(),
+      lags ? "Change the token" : "Enter a token to see names", render_health(status), render_changes(status),
+      render_ingest(status), render_flash(status), render_capacity(status), render_backlog(status),
+      render_staged_files(status),
+      render_section("history", "Last hour",
+                     format_html(R"(<div class="columns">{}</div>)", render_history_plots(status))),
+      render_beamlines(status), render_servers(status), render_segments(status, settings),
+      render_rebuild(status, settings), render_lags(status, lags));
+  return format_document("Paldera store: " + status.site_name(), render_token_form(token_error), main);
 }
 
-std::string format_unavailable_page(const Error& error) {
-  return format_document("Paldera store",
-                         render_section("health", "The status is unavailable", render_line("critical", error.message)),
-                         true);
+std::string format_unavailable_page(const Error& error, std::string_view token_error) {
+  const Html line = render_line("critical", "The status is unavailable: " + error.message);
+  return format_document("Paldera store", render_token_form(token_error),
+                         render_health_section(Severity::kCritical, line));
 }
 
-std::string format_token_page(std::string_view message) {
-  const Html form = format_html(
-      R"(<p><label for="token">Paste the output of <code>paldera status-token</code>:</label></p><form action="/">)"
-      R"(<input id="token" name="token" autocomplete="off" autofocus> <button>Show the status</button></form>)");
-  return format_document("Paldera store", render_section("token-form", message, form), false);
-}
+std::string format_token_page() { return format_document("Paldera store", render_token_form("Token"), {}); }
 
 }  // namespace paldera

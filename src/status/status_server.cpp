@@ -6,6 +6,7 @@
 #include "http/server.h"
 #include "replication/site_clients.h"
 #include "status/metrics.h"
+#include "status/page_script.h"
 #include "status/status_page.h"
 #include "status/status_token.h"
 
@@ -20,6 +21,7 @@ constexpr Duration kStatusTimeout = 8s;
 constexpr Duration kLagQueryTimeout = 3s;
 
 constexpr std::string_view kHtmlType = "text/html; charset=utf-8";
+constexpr std::string_view kScriptType = "text/javascript; charset=utf-8";
 constexpr std::string_view kTextType = "text/plain; charset=utf-8";
 constexpr std::string_view kMetricsType = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -30,7 +32,7 @@ struct Document {
 };
 
 struct StatusCache {
-  bool includes_devices = false;
+  bool is_for_page = false;
   Semaphore mutex{1};
   TimePoint expiry{};
   Result<pb::SiteStatus> status = Error{};
@@ -44,14 +46,18 @@ std::string get_token(const http::Request& request, const http::Target& target) 
                                           : target.parameters.get_value("token")));
 }
 
-// Of a beamline on which `viewer` has no grant, only the ingest rate remains. Device paths are for admin keys.
+// Of a beamline on which `viewer` has no grant, the rates and the state remain. Device paths are for admin keys.
 void redact_status(pb::SiteStatus& status, const Principal& viewer) {
   for (pb::BeamlineStatus& beamline : *status.mutable_beamlines()) {
     const std::string path = "/" + beamline.name();
     if (viewer.has_grant_within(path) || viewer.has_permission(pb::PERMISSION_READ, path)) continue;
-    const double rate = beamline.admitted_bytes_per_second();
-    beamline.Clear();
-    beamline.set_admitted_bytes_per_second(rate);
+    beamline.clear_name();
+    beamline.clear_size_bytes();
+    beamline.clear_file_count();
+    beamline.clear_quota_bytes();
+  }
+  for (pb::HeldBackDataset& dataset : *status.mutable_held_back_datasets()) {
+    if (!viewer.has_permission(pb::PERMISSION_READ, dataset.path())) dataset.Clear();
   }
   if (viewer.has_permission(pb::PERMISSION_ADMIN, "/")) return;
   for (pb::ServerStatus& server : *status.mutable_servers()) {
@@ -87,7 +93,8 @@ class StatusServerImpl final : public StatusServer {
     http::Response response{document.status,
                             {{"Content-Type", std::string(document.content_type)},
                              {"Cache-Control", "no-store"},
-                             {"Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'"},
+                             {"Content-Security-Policy",
+                              "default-src 'none'; style-src 'unsafe-inline'; script-src 'self'; connect-src 'self'"},
                              {"Referrer-Policy", "no-referrer"},
                              {"X-Content-Type-Options", "nosniff"}}};
     if (document.status == 401) response.fields.add_field("WWW-Authenticate", "Bearer");
@@ -99,7 +106,8 @@ class StatusServerImpl final : public StatusServer {
     if (request.method != "GET" && request.method != "HEAD") co_return Document{405, kTextType, "use GET or HEAD\n"};
     const Result<http::Target> target = http::parse_target(request.target);
     if (!target.is_ok()) co_return Document{400, kTextType, target.get_error().message + "\n"};
-    if (target->path == "/token") co_return Document{200, kHtmlType, format_token_page("Token")};
+    if (target->path == "/token") co_return Document{200, kHtmlType, format_token_page()};
+    if (target->path == "/status.js") co_return Document{200, kScriptType, std::string(kPageScript)};
     if (target->path == "/metrics/process") {
       co_return Document{200, kMetricsType, format_process_metrics(view_, rpc_server_, measure_process_usage())};
     }
@@ -113,29 +121,31 @@ class StatusServerImpl final : public StatusServer {
       if (!principal.is_ok()) {
         const Error& error = principal.get_error();
         const unsigned status = is_transient(error.code) ? 503 : 401;
-        co_return is_page ? Document{status, kHtmlType, format_token_page("Refused: " + error.message)}
-                          : Document{status, kTextType, error.message + "\n"};
+        if (!is_page) co_return Document{status, kTextType, error.message + "\n"};
+        Document page = co_await create_page(*viewer, "The token was refused: " + error.message);
+        page.status = status;
+        co_return page;
       }
       viewer = *principal;
     }
-    if (is_page) co_return co_await create_page(*viewer);
+    if (is_page) co_return co_await create_page(*viewer, "");
     const Result<pb::SiteStatus> status = co_await read_status(metrics_cache_, *viewer);
     co_return Document{200, kMetricsType,
                        format_metrics(status.is_ok() ? &*status : nullptr, view_.get_settings(), chunk_store_)};
   }
 
-  Task<Document> create_page(const Principal& viewer) {
+  Task<Document> create_page(const Principal& viewer, std::string token_error) {
     const Result<pb::SiteStatus> status = co_await read_status(page_cache_, viewer);
-    if (!status.is_ok()) co_return Document{503, kHtmlType, format_unavailable_page(status.get_error())};
+    if (!status.is_ok()) co_return Document{503, kHtmlType, format_unavailable_page(status.get_error(), token_error)};
     std::optional<Result<LagReport>> lags;
     if (!viewer.get_access_key().empty()) lags = co_await read_lags(status->role(), viewer);
-    co_return Document{200, kHtmlType, format_status_page(*status, view_.get_settings(), lags)};
+    co_return Document{200, kHtmlType, format_status_page(*status, view_.get_settings(), lags, token_error)};
   }
 
   Task<Result<pb::SiteStatus>> read_status(StatusCache& cache, const Principal& viewer) {
     const Semaphore::Permit permit = co_await cache.mutex.acquire_permit();
     if (clock_.get_time() >= cache.expiry) {
-      cache.status = co_await request_status(cache.includes_devices);
+      cache.status = co_await request_status(cache.is_for_page);
       cache.expiry = clock_.get_deadline(kCacheLifetime);
     }
     Result<pb::SiteStatus> status = cache.status;
@@ -143,9 +153,10 @@ class StatusServerImpl final : public StatusServer {
     co_return status;
   }
 
-  Task<Result<pb::SiteStatus>> request_status(bool includes_devices) {
+  Task<Result<pb::SiteStatus>> request_status(bool is_for_page) {
     pb::GetStatus::Request request;
-    request.set_includes_devices(includes_devices);
+    request.set_includes_devices(is_for_page);
+    request.set_includes_history(is_for_page);
     CO_ASSIGN_OR_RETURN(
         pb::GetStatus::Response response,
         co_await rpc_client_.call_method<pb::GetStatus>(server_id_, request, clock_.get_deadline(kStatusTimeout)));
@@ -170,7 +181,7 @@ class StatusServerImpl final : public StatusServer {
   Clock& clock_;
   const ChunkStore& chunk_store_;
   SiteClients clients_;
-  StatusCache page_cache_{.includes_devices = true};
+  StatusCache page_cache_{.is_for_page = true};
   StatusCache metrics_cache_;
   std::unique_ptr<http::Server> http_server_;
 };

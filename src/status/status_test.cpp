@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "status/forecast.h"
+#include "status/health.h"
 #include "status/status_page.h"
 
 namespace paldera {
@@ -29,27 +29,31 @@ pb::SiteStatus make_filling_status() {
   return status;
 }
 
-TEST(ForecastTest, DividesFreeUserBytesByNetRate) {
-  pb::SiteStatus status = make_filling_status();
-  EXPECT_EQ(estimate_seconds_until_flash_full(status, make_settings()), 300);
-  EXPECT_EQ(estimate_seconds_until_backlog_full(status), 30);
-
-  status.set_ingest_bytes_per_second(10e6);
-  EXPECT_EQ(estimate_seconds_until_flash_full(status, make_settings()), std::nullopt);
-  EXPECT_EQ(estimate_seconds_until_backlog_full(status), std::nullopt);
+TEST(HealthTest, IsAsSevereAsItsWorstFindingWhichComesFirst) {
+  pb::SiteStatus status;
+  EXPECT_EQ(assess_health(status).severity, Severity::kOk);
+  status.add_beamlines()->set_is_over_quota(true);
+  EXPECT_EQ(assess_health(status).severity, Severity::kWarning);
+  (*status.mutable_segments_by_margin())[1] = 3;
+  const Health health = assess_health(status);
+  EXPECT_EQ(health.severity, Severity::kCritical);
+  ASSERT_EQ(health.findings.size(), 2);
+  EXPECT_EQ(health.findings[0].text, "Segments at margin 1: 3");
+  EXPECT_EQ(health.findings[1].condition->name, "quota_exceeded");
 }
 
 TEST(StatusPageTest, ShowsThrottleCauseForecastAndRebuildProgress) {
   pb::SiteStatus status = make_filling_status();
   status.set_admission(pb::ADMISSION_STATE_THROTTLED);
   status.set_admission_cause("backlog");
+  status.set_seconds_until_flash_full(300);
   status.mutable_repair()->set_repaired_bytes(1'000'000'000);
   status.mutable_repair()->set_remaining_bytes(3'000'000'000);
   status.mutable_repair()->set_remaining_seconds(600);
   const std::string page = format_status_page(status, make_settings(), std::nullopt);
   EXPECT_THAT(page, HasSubstr("cause: backlog"));
   EXPECT_THAT(page, HasSubstr("Full in 5 min"));
-  EXPECT_THAT(page, HasSubstr("10 min remaining"));
+  EXPECT_THAT(page, HasSubstr("it ends at 1970-01-01T00:10:00Z (in 10 min)"));
   EXPECT_THAT(page, HasSubstr("width:25.0%"));
 }
 
@@ -69,13 +73,16 @@ TEST(StatusPageTest, EscapesEveryName) {
   pb::SiteStatus status = make_filling_status();
   status.set_site_name(name);
   status.set_manager_name(name);
+  status.set_admission(pb::ADMISSION_STATE_REFUSING);
   status.set_admission_message(name);
+  status.mutable_peer()->set_name(name);
+  status.mutable_peer()->set_is_unreachable(true);
   status.add_beamlines()->set_name(name);
   status.mutable_servers(0)->set_name(name);
   status.mutable_servers(0)->add_devices()->mutable_info()->set_path(name);
   LagReport lags;
   lags.datasets.emplace_back().dataset.set_path(name);
-  const std::string page = format_status_page(status, make_settings(), lags);
+  const std::string page = format_status_page(status, make_settings(), lags, name);
   EXPECT_THAT(page, Not(HasSubstr("<img")));
   EXPECT_THAT(page, HasSubstr("<td>&#34;&#62;&#60;img src=x&#62;{}</td>"));
 }

@@ -5,7 +5,12 @@ import urllib.error
 import urllib.request
 
 from direct_http import open_url
-from local_cluster import wait_until
+from local_cluster import make_key_variables, wait_until
+
+
+def create_token(cluster, *options, key=None):
+    environment = key and make_key_variables(key)
+    return cluster.run_json_command("status-token", *options, environment=environment)["token"]
 
 
 def fetch_document(server, target, token=None, method="GET"):

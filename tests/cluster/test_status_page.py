@@ -1,16 +1,16 @@
 """The status page, the metrics, and the alert rules and dashboard that use them."""
 
-import html
 import json
 import os
 import re
-import subprocess
 
 import pytest
+import yaml
 
 from cluster_factory import open_cluster_factory
-from local_cluster import REPOSITORY, destroy_device, kill_servers, make_key_variables, wait_until
-from status_helpers import fetch_document, wait_for_document
+from local_cluster import REPOSITORY, destroy_device, kill_servers, wait_until
+from status_browser import open_browser
+from status_helpers import create_token, fetch_document, wait_for_document
 
 MARKUP_DATASET = "/tomo/proposal7/<img src=x onerror=alert(1)>\"'&"
 OTHER_DATASET = "/mx1/proposal8/crystal"
@@ -29,11 +29,6 @@ def lagging_cluster():
         destroy_device(cluster.get_servers()[1].capacity_devices[2])
         kill_servers(cluster.get_servers()[-1:])
         yield cluster
-
-
-def create_token(cluster, *options, key=None):
-    environment = key and make_key_variables(key)
-    return cluster.run_json_command("status-token", *options, environment=environment)["token"]
 
 
 def test_without_token_failures_are_shown_and_nothing_is_named(lagging_cluster):
@@ -100,6 +95,12 @@ def test_alerts_dashboard_and_manual_match_the_served_metrics(lagging_cluster):
     assert set() < find_metric_names("packaging/prometheus-alerts.yml") <= served_names
     assert find_metric_names("docs/monitoring.md") == served_names
 
+    rules = yaml.safe_load((REPOSITORY / "packaging/prometheus-alerts.yml").read_text())["groups"][0]["rules"]
+    alerted_conditions = {
+        (name, rule["labels"]["severity"]) for rule in rules for name in re.findall(r'condition="(\w+)"', rule["expr"])
+    }
+    assert alerted_conditions == set(re.findall(r'condition="(\w+)",severity="(\w+)"', metrics))
+
 
 def test_json_log_has_one_object_per_line(lagging_cluster):
     records = [json.loads(line) for line in lagging_cluster.get_servers()[-1].read_log().splitlines()]
@@ -107,30 +108,20 @@ def test_json_log_has_one_object_per_line(lagging_cluster):
 
 
 def test_browser_shows_every_section_and_markup_in_a_name_as_text(lagging_cluster, tmp_path):
-    url = f"{lagging_cluster.get_servers()[0].status_endpoint}/?token={create_token(lagging_cluster)}"
-    command = ["chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync"]
-    command += ["--disable-background-networking", "--disable-component-update", f"--user-data-dir={tmp_path}"]
-    command += ["--no-sandbox"] if os.geteuid() == 0 else []
-
-    def load_page_with_lag():
-        result = subprocess.run([*command, "--dump-dom", url], capture_output=True, check=True, timeout=120)
-        document = result.stdout.decode(errors="replace")
-        return document if "proposal7" in document else None
-
-    document = wait_until(load_page_with_lag, "the page lists the dataset")
-    assert f"<td>{html.escape(MARKUP_DATASET, quote=False)}</td>" in document
-    assert not re.search(r"<(img|script|link)\b", document)
-    sections = dict(re.findall(r'<section id="(\w+)">(.*?)</section>', document))
     expected_texts = {
         "ingest": "Admission is open",
         "flash": "% used",
         "capacity": "% used",
         "backlog": "Limit: ",
+        "history": "Close p99",
         "servers": "primary-06",
-        "beamlines": "<td>tomo</td>",
+        "beamlines": "tomo",
         "segments": "Further losses survived",
-        "lag": "<th>Lag</th>",
+        "lag": MARKUP_DATASET,
     }
-    for section_id, expected_text in expected_texts.items():
-        assert expected_text in sections[section_id]
-    assert sections["servers"].count('class="device ') == 7 * 6
+    with open_browser(tmp_path) as browser:
+        browser.open_page(lagging_cluster.get_servers()[0], create_token(lagging_cluster))
+        for section_id, expected_text in expected_texts.items():
+            browser.wait_for_text(f"#{section_id}", expected_text)
+        assert browser.count_elements("img, link, script:not([src='/status.js'])") == 0
+        assert browser.count_elements("#servers .device") == 7 * 6

@@ -3,7 +3,6 @@
 namespace paldera {
 namespace {
 
-constexpr Duration kIngestTimeConstant = 3s;
 // Admitted bytes that are not published after about this time are assumed to show in the levels.
 constexpr Duration kInFlightTimeConstant = 500ms;
 // The capabilities of this many writers fit into the remaining space.
@@ -16,6 +15,8 @@ constexpr double kGrantSeconds = 0.05;
 constexpr double kWindowsPerHeadroom = 32;
 constexpr double kWindowSeconds = 0.1;
 constexpr double kMinForecastRate = 1e3;
+// The shards' logs grow on flash until they are trimmed, which is no trend of ingest.
+constexpr double kMinFlashForecastLevel = 0.1;
 // Servers without writers report only at the regular interval, so they are polled while the last capacity fills.
 constexpr double kPollsPerCapacityHeadroom = 8;
 // Files in progress stop at this level of flash or capacity, shortly before chunk stores refuse new chunks.
@@ -59,7 +60,6 @@ AdmissionController::AdmissionController(TimePoint now)
     : flash_(kFlashPolicy, now),
       capacity_(kCapacityPolicy, now),
       backlog_(kBacklogPolicy, now),
-      ingest_rate_(kIngestTimeConstant, now),
       unpublished_rate_(kInFlightTimeConstant, now),
       allocator_(now) {}
 
@@ -69,6 +69,8 @@ void AdmissionController::record_demands(ServerId server_id,
   for (const pb::BeamlineDemand& demand : demands) {
     unpublished_rate_.add_bytes(static_cast<double>(demand.admitted_bytes()), now);
     unpolled_bytes_ += static_cast<double>(demand.admitted_bytes());
+    ingested_bytes_ += static_cast<double>(demand.admitted_bytes());
+    ingest_rates_[demand.name()].add_bytes(static_cast<double>(demand.admitted_bytes()), now);
     if (has_decided_ || !demand.has_freeing_rates()) continue;
     flash_.set_freeing_rate(demand.freeing_rates().drain_bytes_per_second(), now);
     backlog_.set_freeing_rate(demand.freeing_rates().replication_bytes_per_second(), now);
@@ -86,7 +88,6 @@ bool AdmissionController::take_poll_request() {
 }
 
 void AdmissionController::record_published_bytes(double size_bytes, TimePoint now) {
-  ingest_rate_.add_bytes(size_bytes, now);
   unpublished_rate_.add_bytes(-size_bytes, now);
 }
 
@@ -98,6 +99,11 @@ void AdmissionController::update_decisions(const SiteUsage& usage, const pb::Clu
   flash_.update_usage(usage.flash, in_flight_bytes, now);
   capacity_.update_usage(usage.capacity, in_flight_bytes, now);
   backlog_.update_usage({backlog_limit > 0 ? backlog_bytes / backlog_limit : 0, backlog_limit}, in_flight_bytes, now);
+  for (std::size_t index = 0; index < trends_.size(); ++index) {
+    // Open chunks leave flash when they are sealed, however fast drain is.
+    const TierUsage& tier = list_governors()[index]->get_usage();
+    trends_[index].add_sample((tier.level - tier.open_level) * tier.size_bytes, ingested_bytes_, now);
+  }
   allocator_.update_shares(find_limiting_governor().get_limit(now), map.settings(), now);
 
   segment_server_count_ = map.settings().data_chunk_count() + map.settings().parity_chunk_count();
@@ -202,22 +208,40 @@ void AdmissionController::fill_status(pb::SiteStatus& status, TimePoint now) con
   fill_forecasts(status, now);
 }
 
+void AdmissionController::fill_tier_forecast(pb::SiteStatus& status, const TierGovernor& governor,
+                                             double fill_bytes_per_second) const {
+  const TierUsage& tier = governor.get_usage();
+  if (&governor == &flash_ && tier.level - tier.open_level < kMinFlashForecastLevel) return;
+  const auto get_seconds_until = [&](double level) {
+    return std::max(0.0, level - tier.level) * tier.size_bytes / fill_bytes_per_second;
+  };
+  if (&governor == &flash_) status.set_seconds_until_flash_full(get_seconds_until(1));
+  if (&governor == &capacity_) status.set_seconds_until_capacity_full(get_seconds_until(1));
+  if (&governor == &backlog_) status.set_seconds_until_backlog_full(get_seconds_until(1));
+  // The permitted rate reaches the offered rate shortly before the setpoint.
+  const double seconds = get_seconds_until(governor.get_policy().setpoint);
+  if (status.has_seconds_until_throttling() && status.seconds_until_throttling() <= seconds) return;
+  status.set_seconds_until_throttling(seconds);
+  status.set_throttling_forecast_cause(std::string(governor.get_policy().cause));
+}
+
 void AdmissionController::fill_forecasts(pb::SiteStatus& status, TimePoint now) const {
-  const double ingest_rate = ingest_rate_.get_bytes_per_second(now);
+  double ingest_rate = 0;
+  for (const auto& [name, meter] : ingest_rates_) ingest_rate += meter.get_bytes_per_second(now);
+  for (pb::BeamlineStatus& beamline : *status.mutable_beamlines()) {
+    const auto found = ingest_rates_.find(beamline.name());
+    if (found != ingest_rates_.end()) beamline.set_admitted_bytes_per_second(found->second.get_bytes_per_second(now));
+  }
   status.set_ingest_bytes_per_second(std::floor(ingest_rate));
   status.set_drain_bytes_per_second(std::floor(flash_.get_freeing_rate(now)));
   status.set_replication_bytes_per_second(std::floor(backlog_.get_freeing_rate(now)));
 
-  double seconds_until_throttling = status.admission() == pb::ADMISSION_STATE_OPEN ? kUnlimitedRate : 0;
-  for (const TierGovernor* governor : list_governors()) {
-    const TierUsage& tier = governor->get_usage();
-    const double fill_rate = ingest_rate - governor->get_freeing_rate(now);
-    if (tier.size_bytes == 0 || fill_rate < kMinForecastRate) continue;
-    // The permitted rate reaches the offered rate shortly before the setpoint.
-    const double remaining_bytes = std::max(0.0, governor->get_policy().setpoint - tier.level) * tier.size_bytes;
-    seconds_until_throttling = std::min(seconds_until_throttling, remaining_bytes / fill_rate);
+  status.set_capacity_committed_fraction(std::min(1.0, capacity_.get_usage().level));
+  if (status.admission() != pb::ADMISSION_STATE_OPEN) status.set_seconds_until_throttling(0);
+  for (std::size_t index = 0; index < trends_.size(); ++index) {
+    const std::optional<double> fill_rate = trends_[index].get_fill_bytes_per_second();
+    if (fill_rate >= kMinForecastRate) fill_tier_forecast(status, *list_governors()[index], *fill_rate);
   }
-  if (seconds_until_throttling != kUnlimitedRate) status.set_seconds_until_throttling(seconds_until_throttling);
 
   const double clearing_rate = backlog_.get_freeing_rate(now) - ingest_rate;
   if (status.backlog_bytes() == 0) {

@@ -5,7 +5,9 @@
 #include <map>
 #include <string>
 
+#include "manager/admission/burst_rate_meter.h"
 #include "manager/admission/fair_allocator.h"
+#include "manager/admission/level_trend.h"
 #include "manager/admission/tier_governor.h"
 
 namespace paldera {
@@ -56,13 +58,16 @@ class AdmissionController {
   void add_refusal(std::string beamline_name, std::string message, bool includes_files_in_progress);
   // Returns the smallest distance to a quota.
   double add_quota_refusals(const SiteUsage& usage, const pb::SiteSettings& settings);
+  void fill_tier_forecast(pb::SiteStatus& status, const TierGovernor& governor, double fill_bytes_per_second) const;
   void fill_forecasts(pb::SiteStatus& status, TimePoint now) const;
 
   TierGovernor flash_;
   TierGovernor capacity_;
   TierGovernor backlog_;
-  RateEstimator ingest_rate_;
-  RateEstimator unpublished_rate_;  // Admitted less published.
+  std::map<std::string, BurstRateMeter> ingest_rates_;  // By beamline.
+  double ingested_bytes_ = 0;
+  std::array<LevelTrend, 3> trends_;  // In the order of list_governors().
+  RateEstimator unpublished_rate_;    // Admitted less published.
   double unpolled_bytes_ = 0;
   FairAllocator allocator_;
   bool is_refusing_for_state_ = false;
