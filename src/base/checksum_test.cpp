@@ -1,6 +1,7 @@
 #include "base/checksum.h"
 
 #include <gtest/gtest.h>
+#include <isa-l/crc64.h>
 
 #include "io/random.h"
 
@@ -16,6 +17,27 @@ TEST(Checksum, CoversConcatenationOfBuffers) {
   const BufferList buffers{Buffer::copy_from("345"), Buffer(), Buffer::copy_from("6789")};
   EXPECT_EQ(compute_checksum(buffers, compute_checksum(as_byte_span("12"))),
             compute_checksum(as_byte_span("123456789")));
+}
+
+TEST(Checksum, KernelWithoutAvx512MatchesTheReferenceAtEverySizeAndAlignment) {
+  SeededRandom random(1);
+  const std::string text = random.generate_bytes(300'000);
+  for (std::size_t size = 0; size < 280'000; size += size < 2500 ? 1 : 9973) {
+    const ByteSpan bytes = as_byte_span(text).subspan(random.generate_below(64), size);
+    const Checksum prefix_checksum = random.generate_uint64();
+    ASSERT_EQ(compute_checksum_without_avx512(bytes, prefix_checksum),
+              crc64_ecma_refl_base(prefix_checksum, bytes.data(), size))
+        << "size=" << size;
+  }
+}
+
+TEST(Checksum, DerivesTheChecksumOfEveryPrefix) {
+  const std::string text = SeededRandom(1).generate_bytes(10'000);
+  const ByteSpan bytes = as_byte_span(text);
+  for (std::size_t size = 0; size <= bytes.size(); ++size) {
+    ASSERT_EQ(compute_prefix_checksum(bytes, compute_checksum(bytes), size), compute_checksum(bytes.first(size)))
+        << "size=" << size;
+  }
 }
 
 TEST(Checksum, CombinesAndExtendsLikeOnePass) {

@@ -293,9 +293,10 @@ void RowFetcher::append_row(std::uint32_t row_index, FetchedRange& range) {
     const std::uint32_t size = std::min(bytes.end - cell_offset, extent.cell_size()) - begin;
     range.buffers.push_back(cells[index].get_slice(begin, size));
     if (mode_ == FetchMode::kRange) continue;
-    range.checksum = size == extent.cell_size()
-                         ? combine_checksums(range.checksum, extent.cell_checksums(static_cast<int>(index)), size)
-                         : compute_checksum(range.buffers.back(), range.checksum);
+    const Checksum checksum =
+        begin == 0 ? compute_prefix_checksum(cells[index], extent.cell_checksums(static_cast<int>(index)), size)
+                   : compute_checksum(range.buffers.back());
+    range.checksum = combine_checksums(range.checksum, checksum, size);
   }
 }
 

@@ -46,7 +46,10 @@ EncodedRow encode_row(const ErasureCode& code, const BufferList& pieces) {
   for (std::size_t index = 0; index < full_cell_count; ++index) {
     row.data_checksum = combine_checksums(row.data_checksum, row.cell_checksums[index], cell_size);
   }
-  row.data_checksum = compute_checksum({row.cells[full_cell_count].data(), row.length % cell_size}, row.data_checksum);
+  const std::size_t rest_size = row.length % cell_size;
+  const Checksum rest_checksum =
+      compute_prefix_checksum(row.cells[full_cell_count], row.cell_checksums[full_cell_count], rest_size);
+  row.data_checksum = combine_checksums(row.data_checksum, rest_checksum, rest_size);
   return row;
 }
 
