@@ -78,35 +78,49 @@ class FrameSender : public std::enable_shared_from_this<FrameSender<Stream>> {
   };
 
   void write_pieces() {
-    if (!splice_pieces()) return;
-    if (piece_index_ == writing_.size()) {
-      writing_.clear();
-      writing_.swap(pending_);
-      piece_index_ = 0;
+    while (splice_pieces()) {
+      if (piece_index_ == writing_.size()) {
+        writing_.clear();
+        writing_.swap(pending_);
+        piece_index_ = 0;
+      }
+      if (writing_.empty()) {
+        is_writing_ = false;
+        writes_ended_.notify_all();
+        if (linger_timer_) linger_timer_->cancel();
+        return;
+      }
+      if (!copy_pieces()) return;
     }
-    if (writing_.empty()) {
-      is_writing_ = false;
-      writes_ended_.notify_all();
-      if (linger_timer_) linger_timer_->cancel();
-      return;
-    }
+  }
+
+  // Sends from the pieces at the front of the queue that are not spliced. Returns false if it has to wait.
+  bool copy_pieces() {
     boost::container::static_vector<boost::asio::const_buffer, kMaxPiecesPerWrite> buffers;
     auto piece = writing_.begin() + static_cast<std::ptrdiff_t>(piece_index_);
     for (; piece != writing_.end() && !piece->is_spliced && buffers.size() < kMaxPiecesPerWrite; ++piece) {
       buffers.emplace_back(piece->get_bytes().data(), piece->get_bytes().size());
     }
     buffers.front() += piece_offset_;
-    auto handler = [self = this->shared_from_this()](const boost::system::error_code& error, std::size_t size) {
-      if (error) return self->close_stream();
-      self->consume_bytes(size);
-      self->write_pieces();
+    const auto create_handler = [this] {
+      return [self = this->shared_from_this()](const boost::system::error_code& error, std::size_t size) {
+        if (error) return self->close_stream();
+        self->consume_bytes(size);
+        self->write_pieces();
+      };
     };
     if constexpr (kIsPlainTcp<Stream>) {
       // A header shares its packet with the payload that follows.
-      stream_->async_send(buffers, piece != writing_.end() ? MSG_MORE : 0, std::move(handler));
+      const int flags = piece != writing_.end() ? MSG_MORE : 0;
+      // Asio would queue the completion behind those of other sockets.
+      boost::system::error_code error;
+      consume_bytes(stream_->send(buffers, flags, error));
+      if (!error) return true;
+      stream_->async_send(buffers, flags, create_handler());  // Waits for the socket, or reports the error.
     } else {
-      stream_->async_write_some(buffers, std::move(handler));
+      stream_->async_write_some(buffers, create_handler());
     }
+    return false;
   }
 
   // Sends the spliced pieces at the front of the queue. Returns false if it has to wait for the socket.
