@@ -32,7 +32,7 @@ from paused_transfers import PausedTransfers
 
 Figures = dict[str, float]
 
-SMALL_FILE_OPTIONS = ("--file-size", "2KiB", "--writers", 4096, "--hot-share", 0.5)
+FIVE_SERVERS = ("--servers", "5", "--code", "2+3")
 
 
 @dataclass(frozen=True)
@@ -68,6 +68,11 @@ def open_site(prefault_bytes: int, *options: str) -> Iterator[LocalCluster]:
         cluster.wait_for_status(lambda status: status["servers_reconciling"] == 0, "all servers have reconciled")
         prefault_memory(prefault_bytes)
         yield cluster
+        devices = [device for server in cluster.get_all_servers() for device in server.devices]
+        cluster.stop_cluster()
+        # One thread takes longer to free their memory than the workload took to fill it.
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(Path.unlink, devices))
 
 
 def get_server_cpu_seconds(cluster: LocalCluster) -> float:
@@ -136,9 +141,18 @@ def measure_one_file(settings: Settings) -> Figures:
         }
 
 
-def measure_sustained_ingest(settings: Settings) -> Figures:
-    with open_site(settings.scale_bytes(48), "--flash-size", "128MiB") as cluster:
-        figures = write_files(cluster, "--max-bytes", settings.scale_bytes(26))
+def measure_one_writer(settings: Settings) -> Figures:
+    """The writer's thread also generates the bytes, and the reader's compares them."""
+    with open_site(settings.scale_bytes(24)) as cluster:
+        size = settings.scale_bytes(2)
+        figures = write_files(cluster, "--writers", 1, "--datasets", 1, "--file-size", size, "--max-bytes", 4 * size)
+        return {"gb_per_s": figures["gb_per_s"], "read_gb_per_s": read_files(cluster, "--readers", 1)}
+
+
+def measure_sustained_ingest(settings: Settings, gigabytes: float, *cluster_options: str) -> Figures:
+    """`cluster_options` make flash much smaller than the load."""
+    with open_site(settings.scale_bytes(48), *cluster_options) as cluster:
+        figures = write_files(cluster, "--max-bytes", settings.scale_bytes(gigabytes))
         return {**figures, "read_gb_per_s": read_files(cluster)}
 
 
@@ -171,9 +185,11 @@ def measure_s3(settings: Settings, *cluster_options: str) -> Figures:
         return figures
 
 
-def measure_small_files(settings: Settings) -> Figures:
+def measure_small_files(settings: Settings, dataset_count: int) -> Figures:
+    """200,000 files of 2 KiB."""
     with open_site(settings.scale_bytes(8)) as cluster:
-        figures = write_files(cluster, *SMALL_FILE_OPTIONS, "--duration", "4s")
+        options = ("--file-size", 2048, "--writers", 4096, "--datasets", dataset_count, "--duration", "10m")
+        figures = write_files(cluster, *options, "--max-bytes", int(200_000 * settings.scale) * 2048)
         read_files_per_s = read_files(cluster, "--readers", 1024) * 1e9 / 2048
         return {"files_per_s": figures["files_per_s"], "read_files_per_s": read_files_per_s}
 
@@ -260,7 +276,7 @@ def measure_replication(settings: Settings) -> Figures:
 
 def measure_overload(settings: Settings) -> Figures:
     """Five servers get 16,000 readers that stop reading their sockets for most of the time, and 2,000 writers."""
-    with open_site(0, "--servers", "5", "--code", "2+3") as cluster:
+    with open_site(0, *FIVE_SERVERS) as cluster:
         write_files(cluster, "--max-bytes", settings.scale_bytes(4))
         readers = [
             cluster.start_command("bench", "read", get_history_path(cluster), "--readers", 4000) for _ in range(4)
@@ -295,6 +311,14 @@ def measure_gateway_overload(settings: Settings) -> Figures:
     return figures
 
 
+def measure_idle_site(_settings: Settings, duration_s: float = 3) -> Figures:
+    with open_site(0) as cluster:
+        time.sleep(1)  # The work of the start ends meanwhile.
+        cpu_seconds = get_server_cpu_seconds(cluster)
+        time.sleep(duration_s)
+        return {"cores": (get_server_cpu_seconds(cluster) - cpu_seconds) / duration_s}
+
+
 def measure_commands(settings: Settings) -> Figures:
     """Seconds for each command, with 100,000 local files of 2 KiB in memory and a directory of a million."""
     start_time = time.monotonic()
@@ -305,9 +329,6 @@ def measure_commands(settings: Settings) -> Figures:
         names = [f"{index:06}" for index in range(int(100_000 * settings.scale))]
         for name in names:
             (source / name).write_bytes(os.urandom(2048))
-        cpu_seconds = get_server_cpu_seconds(cluster)
-        time.sleep(3)
-        figures["idle_cores"] = (get_server_cpu_seconds(cluster) - cpu_seconds) / 3
 
         def time_command(name: str, *arguments: object, expected_status: int = 0) -> None:
             figures[name] = measure_seconds(lambda: cluster.run_command(*arguments, expected_status=expected_status))
@@ -351,22 +372,26 @@ def measure_mount_listing(cluster: LocalCluster, directory: str, file_count: int
 
 WORKLOADS: dict[str, Callable[[Settings], Figures]] = {
     "ingest": measure_ingest,
-    "sustained": measure_sustained_ingest,
+    "sustained": lambda settings: measure_sustained_ingest(settings, 26, "--flash-size", "128MiB"),
+    "five-servers": lambda settings: measure_sustained_ingest(settings, 13, *FIVE_SERVERS, "--flash-size", "512MiB"),
     "latency": measure_close_latency,
     "paced": measure_paced_ingest,
     "large-files": measure_large_files,
     "one-file": measure_one_file,
+    "one-writer": measure_one_writer,
     "beamtime": measure_beamtime,
     "s3": measure_s3,
     "s3-tls": lambda settings: measure_s3(settings, "--tls"),
     "mount": measure_mount,
     "one-mount": lambda settings: measure_mount(settings, 1),
     "real-disk": measure_real_disk,
-    "small-files": measure_small_files,
+    "small-files": lambda settings: measure_small_files(settings, 14),
+    "one-dataset": lambda settings: measure_small_files(settings, 1),
     "rebuild": measure_rebuild,
     "replication": measure_replication,
     "overload": measure_overload,
     "gateway-overload": measure_gateway_overload,
+    "idle": measure_idle_site,
     "commands": measure_commands,
     "listing": measure_listing,
 }
