@@ -20,6 +20,7 @@ constexpr std::size_t kPieceBytes = kMiB;
 constexpr std::size_t kMaxPieceCount = 8;
 constexpr std::size_t kMaxQueuedBytes = 8 * kMiB;
 constexpr std::size_t kMaxQueuedWriteCount = 64;
+constexpr std::size_t kMaxLiveReadBytes = 16 * kMiB;  // At a time.
 
 static_assert(PALDERA_LIMIT_EXCEEDED == static_cast<int>(ErrorCode::kLimitExceeded));
 
@@ -114,6 +115,7 @@ struct paldera_writer : Handle<WriteQueue> {
   Status status;
 };
 struct paldera_reader : Handle<SequentialReader> {};
+struct paldera_live_reader : Handle<LiveFileReader> {};
 struct paldera_follower : Handle<EventQueue> {};
 // NOLINTEND(readability-identifier-naming)
 
@@ -222,6 +224,52 @@ paldera_status paldera_read_at(paldera_reader* reader, std::uint64_t offset, voi
 }
 
 void paldera_close_reader(paldera_reader* reader) { delete reader; }
+
+paldera_status paldera_stage_dataset(paldera_client* client, const char* dataset_path) {
+  return run_operation({client, dataset_path}, [&] {
+    return client->thread->run_task([&] { return client->thread->get_client().stage_dataset(dataset_path); });
+  });
+}
+
+paldera_status paldera_open_staged_file(paldera_client* client, const char* path, std::uint64_t* size,
+                                        paldera_writer** writer) {
+  return create_handle(client, path, writer, [&](Client& connected) -> Task<Result<std::unique_ptr<WriteQueue>>> {
+    if (size == nullptr) co_return Error{ErrorCode::kInvalidArgument, "size is NULL"};
+    CO_ASSIGN_OR_RETURN(auto file,
+                        co_await connected.open_staged_file(path, {.creates_file = true, .creates_parents = true}));
+    *size = file->get_size();
+    co_return std::make_unique<WriteQueue>(std::move(file));
+  });
+}
+
+paldera_status paldera_open_live_file(paldera_client* client, const char* path, paldera_live_reader** reader) {
+  return create_handle(client, path, reader, [&](Client& connected) -> Task<Result<std::unique_ptr<LiveFileReader>>> {
+    CO_ASSIGN_OR_RETURN(pb::Entry entry, co_await connected.look_up_entry(path));
+    if (entry.has_staged() && entry.type() == pb::ENTRY_TYPE_FILE) co_return connected.open_live_file(std::move(entry));
+    co_return make_error(ErrorCode::kInvalidArgument, "{} is not a file in a staging dataset", path);
+  });
+}
+
+paldera_status paldera_read_live_at(paldera_live_reader* reader, std::uint64_t offset, void* data, std::size_t size,
+                                    std::size_t* read_size) {
+  if (read_size != nullptr) *read_size = 0;
+  return run_operation({reader, size > 0 ? data : reader, read_size}, [&]() -> Status {
+    return reader->thread->run_task([&]() -> Task<Status> {
+      for (std::size_t expected_size = 0; *read_size == expected_size && expected_size < size;) {
+        expected_size = std::min(size, expected_size + kMaxLiveReadBytes);
+        CO_ASSIGN_OR_RETURN(const BufferList buffers,
+                            co_await reader->object->read_range(offset + *read_size, expected_size - *read_size));
+        for (const Buffer& buffer : buffers) {
+          std::copy_n(buffer.data(), buffer.size(), static_cast<std::uint8_t*>(data) + *read_size);
+          *read_size += buffer.size();
+        }
+      }
+      co_return Status{};
+    });
+  });
+}
+
+void paldera_close_live_reader(paldera_live_reader* reader) { delete reader; }
 
 paldera_status paldera_follow_dataset(paldera_client* client, const char* dataset_path, std::uint64_t from_sequence,
                                       paldera_follower** follower) {

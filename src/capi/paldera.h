@@ -67,6 +67,7 @@ typedef struct paldera_event {
 typedef struct paldera_client paldera_client;
 typedef struct paldera_writer paldera_writer;
 typedef struct paldera_reader paldera_reader;
+typedef struct paldera_live_reader paldera_live_reader;
 typedef struct paldera_follower paldera_follower;
 
 /* NOLINTEND(readability-identifier-naming, modernize-use-using) */
@@ -101,6 +102,20 @@ uint64_t paldera_get_file_size(const paldera_reader* reader);
 /* Stores fewer than `size` bytes only at the end of the file. After a failure, the content of `data` is undefined. */
 paldera_status paldera_read_at(paldera_reader* reader, uint64_t offset, void* data, size_t size, size_t* read_size);
 void paldera_close_reader(paldera_reader* reader);
+
+/* In a staging dataset, paldera_create_file() replaces a file with its close, and paldera_open_file() reads a file as
+ * it was at its last close. */
+paldera_status paldera_stage_dataset(paldera_client* client, const char* dataset_path);
+/* Opens or creates a staged file, and stores its size. Live readers see its writes in their order, and
+ * paldera_discard_writer() leaves those that they may have seen. PALDERA_CONFLICT if it has another writer. */
+paldera_status paldera_open_staged_file(paldera_client* client, const char* path, uint64_t* size,
+                                        paldera_writer** writer);
+/* Opens a staged file, also one that is being written. */
+paldera_status paldera_open_live_file(paldera_client* client, const char* path, paldera_live_reader** reader);
+/* As paldera_read_at(), from the newest version of the file. */
+paldera_status paldera_read_live_at(paldera_live_reader* reader, uint64_t offset, void* data, size_t size,
+                                    size_t* read_size);
+void paldera_close_live_reader(paldera_live_reader* reader);
 
 /* Follows the events from `from_sequence` on; the first is 1. The dataset need not exist yet. */
 paldera_status paldera_follow_dataset(paldera_client* client, const char* dataset_path, uint64_t from_sequence,

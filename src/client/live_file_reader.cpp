@@ -22,7 +22,7 @@ class VersionFollower final : public LiveFileReader {
   // The range comes from one version, unless the writer replaces that before all pages of its layout are fetched. It
   // then comes page by page, each from the newest version.
   Task<Result<BufferList>> read_range(std::uint64_t offset, std::uint64_t size) override {
-    const std::uint64_t end_offset = offset + std::min(size, kMaxFileBytes);
+    const std::uint64_t end_offset = std::min(offset, kMaxFileBytes) + std::min(size, kMaxFileBytes);
     const Deadline deadline = context_.site.get_operation_deadline();
     BufferList buffers;
     for (bool reads_pages = false; offset < end_offset;) {

@@ -1,6 +1,7 @@
 """The C library, as installed: from a program that GCC builds, and from threads of this process."""
 
 import ctypes
+import json
 import os
 import random
 import re
@@ -9,10 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster_factory import open_cluster_factory
-from local_cluster import REPOSITORY, run_paldera
+from local_cluster import REPOSITORY, run_paldera, wait_until
 from package import compile_c_program, run_tool
 
-OK, INVALID_ARGUMENT, NOT_FOUND, ALREADY_EXISTS, TIMEOUT, LIMIT_EXCEEDED = 0, 2, 3, 4, 16, 27
+OK, INVALID_ARGUMENT, NOT_FOUND, ALREADY_EXISTS, TIMEOUT, CONFLICT, LIMIT_EXCEEDED = 0, 2, 3, 4, 16, 19, 27
 EVENT_FILE, EVENT_FINISHED = 1, 4
 
 
@@ -47,9 +48,9 @@ class Library:
         self.require_success(name, *arguments, ctypes.byref(handle))
         return handle
 
-    def read_range(self, reader, offset, size):
+    def read_range(self, reader, offset, size, function="read_at"):
         data, read_size = ctypes.create_string_buffer(size), ctypes.c_size_t()
-        self.require_success("read_at", reader, offset, data, size, ctypes.byref(read_size))
+        self.require_success(function, reader, offset, data, size, ctypes.byref(read_size))
         return data.raw[: read_size.value]
 
 
@@ -162,3 +163,30 @@ def test_failures_have_a_status_and_a_message(library, client):
         assert library.call_function("write_at", writer, 1 << 40, data, 1) == LIMIT_EXCEEDED
         library.require_success("write_at", writer, 0, data, 1)
         assert library.call_function("close_writer", writer) == expected_status
+
+
+def test_staged_file_is_read_while_it_grows_and_hidden_from_copies_until_its_close(library, client, config):
+    dataset = "/c/p/staged"
+    path, size, content = f"{dataset}/scan", ctypes.c_uint64(), b""
+    library.require_success("stage_dataset", client, dataset)
+    for closed_content in (None, b"first"):
+        writer = library.create_handle("open_staged_file", client, path, ctypes.byref(size))
+        assert size.value == len(content)
+        reader = library.create_handle("open_live_file", client, path)
+        data = b"first" if closed_content is None else random.randbytes(20_000_000)
+        library.require_success("write_at", writer, len(content), data, len(data))
+        content += data
+        wait_until(lambda: library.read_range(reader, 0, 30_000_000, "read_live_at") == content, "the write is visible")
+        second = ctypes.c_void_p()
+        assert (
+            library.call_function("open_staged_file", client, path, ctypes.byref(size), ctypes.byref(second))
+            == CONFLICT
+        )
+        assert json.loads(run_paldera("--config", config, "stat", "--json", path).stdout)["open"]
+        copy = run_paldera("--config", config, "get", path, "-", expected_status=0 if closed_content else 1)
+        assert copy.stdout == (closed_content or b"")
+        assert path.encode() in run_paldera("--config", config, "finish", dataset, expected_status=1).stderr
+        library.require_success("close_writer", writer)
+        library.call_function("close_live_reader", reader)
+    library.require_success("finish_dataset", client, dataset)
+    assert run_paldera("--config", config, "get", path, "-").stdout == content
