@@ -87,19 +87,29 @@ Status check_object_write(const Call& call) {
   return Error{ErrorCode::kInvalidArgument, "a key that ends in / names a directory, which cannot hold bytes"};
 }
 
-Task<Result<std::shared_ptr<FileReader>>> open_copy_source(Call& call) {
+Result<Resource> parse_copy_source(const Call& call) {
   const std::string_view text = call.get_fields().get_value("x-amz-copy-source");
-  CO_ASSIGN_OR_RETURN(http::Target target, http::parse_target(fmt::format("/{}", text)));
+  ASSIGN_OR_RETURN(http::Target target, http::parse_target(fmt::format("/{}", text)));
   if (target.parameters.find_value("versionId").value_or("null") != "null") {
-    co_return Error{kNotImplemented, "the parameter versionId is not supported"};
+    return Error{kNotImplemented, "the parameter versionId is not supported"};
   }
   if (target.path.starts_with("//")) target.path.erase(0, 1);
-  CO_ASSIGN_OR_RETURN(const Resource source, parse_resource(target.path));
-  CO_ASSIGN_OR_RETURN(OpenObject object, co_await open_object(call, source.path));
-  if (evaluate_preconditions(call.get_fields(), "x-amz-copy-source-", get_entity_tag(object.reader->get_entry()),
-                             object.get_last_modified()) != Precondition::kHolds) {
-    co_return make_error(kPreconditionFailed, "a condition on the copy source {} does not hold", source.path);
+  return parse_resource(target.path);
+}
+
+Status check_copy_conditions(const Call& call, const pb::Entry& source, UnixSeconds last_modified) {
+  if (evaluate_preconditions(call.get_fields(), "x-amz-copy-source-", get_entity_tag(source), last_modified) ==
+      Precondition::kHolds) {
+    return {};
   }
+  return make_error(kPreconditionFailed, "a condition on the copy source {} does not hold",
+                    call.get_fields().get_value("x-amz-copy-source"));
+}
+
+Task<Result<std::shared_ptr<FileReader>>> open_copy_source(Call& call) {
+  CO_ASSIGN_OR_RETURN(const Resource source, parse_copy_source(call));
+  CO_ASSIGN_OR_RETURN(OpenObject object, co_await open_object(call, source.path));
+  CO_RETURN_IF_ERROR(check_copy_conditions(call, object.reader->get_entry(), object.get_last_modified()));
   co_return std::move(object.reader);
 }
 

@@ -25,6 +25,8 @@ Task<Status> stream_copy(Call& call, FileReader& reader, ByteRange range, FileRe
 
 // Refuses a request that cannot write the call's object, before its body is read.
 Status check_object_write(const Call& call);
+Result<Resource> parse_copy_source(const Call& call);
+Status check_copy_conditions(const Call& call, const pb::Entry& source, UnixSeconds last_modified);
 // The object named by x-amz-copy-source, if its conditions hold.
 Task<Result<std::shared_ptr<FileReader>>> open_copy_source(Call& call);
 // Applies If-None-Match to the outcome of a close. If the name already had these bytes, it gets `metadata`.

@@ -20,11 +20,17 @@ Task<Result<std::unique_ptr<FileWriter>>> create_object(Call& call, const pb::At
                                         .recovers_after_finish = false});
 }
 
+Task<Result<pb::Entry>> store_directory_marker(Call& call, pb::Attributes metadata) {
+  Result<pb::Entry> entry = co_await call.get_client().make_directory(call.get_path(), true, metadata);
+  co_return co_await conclude_close(call, std::move(entry), std::move(metadata));
+}
+
 Task<Status> put_directory_marker(Call& call) {
   CO_RETURN_IF_ERROR(call.check_permission(pb::PERMISSION_WRITE));
+  CO_ASSIGN_OR_RETURN(pb::Attributes metadata, parse_metadata(call.get_fields()));
   const auto body = co_await call.receive_payload(0, nullptr);
   CO_RETURN_IF_ERROR(body.has_error(kEntityTooLarge) ? check_object_write(call) : to_status(body));
-  CO_RETURN_IF_ERROR(co_await call.get_client().make_directory(call.get_path(), true));
+  CO_RETURN_IF_ERROR(co_await store_directory_marker(call, std::move(metadata)));
   co_return co_await call.exchange.send_response({200, {{"ETag", format_entity_tag({})}}});
 }
 
@@ -63,16 +69,38 @@ Task<Result<pb::Entry>> copy_file(Call& call, FileReader& source, pb::Attributes
   co_return co_await conclude_close(call, co_await writer->close_file(), std::move(metadata));
 }
 
+// s3fs-fuse changes the mode and the times of a directory by copying its marker onto itself.
+Task<Result<pb::Entry>> copy_directory_marker(Call& call, bool replaces_metadata) {
+  CO_RETURN_IF_ERROR(call.check_permission(pb::PERMISSION_WRITE));
+  CO_ASSIGN_OR_RETURN(const Resource resource, parse_copy_source(call));
+  if (!resource.names_directory) CO_RETURN_IF_ERROR(check_object_write(call));
+  CO_RETURN_IF_ERROR(call.session->principal->check_permission(pb::PERMISSION_READ, resource.path));
+  CO_ASSIGN_OR_RETURN(const pb::Entry source, co_await call.get_client().look_up_entry(resource.path));
+  if (source.type() != pb::ENTRY_TYPE_DIRECTORY) {
+    co_return make_error(ErrorCode::kNotFound, "{} is not a directory", resource.path);
+  }
+  CO_RETURN_IF_ERROR(check_copy_conditions(call, source, get_last_modified(source)));
+  CO_ASSIGN_OR_RETURN(pb::Attributes metadata,
+                      parse_metadata(replaces_metadata ? call.get_fields() : load_fields(source.attributes())));
+  co_return co_await store_directory_marker(call, std::move(metadata));
+}
+
+Task<Result<pb::Entry>> copy_source_file(Call& call, bool replaces_metadata) {
+  CO_RETURN_IF_ERROR(check_object_write(call));
+  CO_ASSIGN_OR_RETURN(const auto source, co_await open_copy_source(call));
+  CO_ASSIGN_OR_RETURN(
+      pb::Attributes metadata,
+      parse_metadata(replaces_metadata ? call.get_fields() : load_fields(source->get_entry().attributes())));
+  co_return co_await copy_file(call, *source, std::move(metadata));
+}
+
 Task<Status> copy_object(Call& call) {
   const std::string_view directive = call.get_fields().find_value("x-amz-metadata-directive").value_or("COPY");
   if (directive != "COPY" && directive != "REPLACE") {
     co_return Error{ErrorCode::kInvalidArgument, "x-amz-metadata-directive must be COPY or REPLACE"};
   }
-  CO_ASSIGN_OR_RETURN(const auto source, co_await open_copy_source(call));
-  CO_ASSIGN_OR_RETURN(
-      pb::Attributes metadata,
-      parse_metadata(directive == "COPY" ? load_fields(source->get_entry().attributes()) : call.get_fields()));
-  CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await copy_file(call, *source, std::move(metadata)));
+  const auto copy_source = call.resource.names_directory ? copy_directory_marker : copy_source_file;
+  CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await copy_source(call, directive == "REPLACE"));
   XmlWriter document("CopyObjectResult");
   document.add_text("ETag", format_entity_tag(get_entity_tag(entry)));
   document.add_text("LastModified", format_time(get_last_modified(entry), kXmlTimeFormat));
@@ -113,10 +141,9 @@ Result<Resource> parse_deleted_object(const Call& call, XmlRecord& object) {
 }  // namespace
 
 Task<Status> put_object(Call& call) {
-  const bool is_copy = call.get_fields().has_field("x-amz-copy-source");
-  if (call.resource.names_directory && !is_copy) co_return co_await put_directory_marker(call);
+  if (call.get_fields().has_field("x-amz-copy-source")) co_return co_await copy_object(call);
+  if (call.resource.names_directory) co_return co_await put_directory_marker(call);
   CO_RETURN_IF_ERROR(check_object_write(call));
-  if (is_copy) co_return co_await copy_object(call);
   CO_ASSIGN_OR_RETURN(pb::Attributes attributes, parse_metadata(call.get_fields()));
   CO_ASSIGN_OR_RETURN(const auto writer, co_await create_object(call, attributes));
   CO_ASSIGN_OR_RETURN(const http::Fields checksums, co_await call.receive_payload(kMaxFileBytes, [&](Buffer data) {
