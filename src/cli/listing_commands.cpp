@@ -5,6 +5,7 @@
 #include "cli/formatting.h"
 #include "cli/session.h"
 #include "client/deleted_files.h"
+#include "rpc/conversions.h"
 #include "topology/datasets.h"
 
 namespace paldera {
@@ -169,6 +170,18 @@ Task<Status> list_deleted_files(Session& session, const ListingOptions& options)
   });
 }
 
+// A replica site has no events of a staging dataset, which would otherwise seem empty for days.
+Task<Status> check_not_staged_elsewhere(Session& session, std::string dataset_path) {
+  pb::ReadEvents::Request events;
+  events.set_dataset_path(dataset_path);
+  const auto response = co_await session.get_reader().read_events(events);
+  if (!response.is_ok() || response->dataset().file_count() > 0) co_return Status{};
+  pb::CheckDatasetCopy::Request request;
+  request.set_dataset_path(std::move(dataset_path));
+  const auto copy = co_await session.check_dataset_copy(std::move(request));
+  co_return copy.is_ok() && copy->state() == pb::DATASET_STATE_STAGING ? from_proto(copy->incompleteness()) : Status{};
+}
+
 Task<Status> run_ls(Session& session, const ListingOptions& options) {
   if (options.lists_deleted_files) co_return co_await list_deleted_files(session, options);
   StoreReader& client = session.get_reader();
@@ -177,6 +190,10 @@ Task<Status> run_ls(Session& session, const ListingOptions& options) {
   CO_ASSIGN_OR_RETURN(const std::optional<pb::DatasetState> state, co_await states.read_state(root));
   if (state == pb::DATASET_STATE_ABORTED) print_aborted_notice(states.get_dataset_path(root));
   if (root.type() != pb::ENTRY_TYPE_DIRECTORY) co_return co_await print_entry(session, states, std::move(root));
+  if (state == pb::DATASET_STATE_OPEN &&
+      get_path_depth(root.path()) == get_dataset_depth(client.get_settings(), root.path())) {
+    CO_RETURN_IF_ERROR(co_await check_not_staged_elsewhere(session, root.path()));
+  }
   if (options.is_recursive) {
     co_return co_await client.walk_tree(
         options.path, [&](pb::Entry entry) { return print_entry(session, states, std::move(entry)); }, true);

@@ -84,7 +84,10 @@ Task<Status> export_deleted_files(Session& session, TransferPool& pool, OutputDi
 }
 
 Task<Status> export_dataset(Session& session, TransferPool& pool, OutputDirectory directory, pb::Dataset dataset) {
-  if (dataset.remote_safe_sequence() == dataset.last_sequence() && !dataset.has_unreplicated_loss()) co_return Status{};
+  if (dataset.remote_safe_sequence() == dataset.last_sequence() && !dataset.has_unreplicated_loss() &&
+      !dataset.has_staging()) {
+    co_return Status{};
+  }
   if (dataset.state() != pb::DATASET_STATE_REMOVED) {
     CO_RETURN_IF_ERROR(co_await export_directory(session, pool, directory, dataset.path(), {.path = dataset.path()}));
   }

@@ -21,10 +21,13 @@ class StagedFile : public StagingFixture {
       write_random_bytes(writer, model, offset, 1 + random.generate_below(choice % 3 == 0 ? kRowBytes : 9000));
     }
   }
+  std::unique_ptr<Client> connect_client(ClientOptions options) {
+    return require_value(run_task(Client::connect(world_.get_host("client").get_runtime(), std::move(options))));
+  }
   void set_memory_budget(std::uint64_t budget_bytes) {
     ClientOptions options = cluster_.get_primary().make_client_options();
     options.memory_budget_bytes = budget_bytes;
-    primary_ = require_value(run_task(Client::connect(world_.get_host("client").get_runtime(), options)));
+    primary_ = connect_client(std::move(options));
   }
 
   const std::string path_ = "/b/p/d/f";
@@ -224,6 +227,49 @@ TEST_F(StagedFile, AttributesTakeEffectInOrderWithTheWrites) {
   const pb::Entry entry = require_value(run_task(writer->close_file()));
   EXPECT_FALSE(entry.attributes().has_modification_unix_ns());
   EXPECT_EQ(entry.attributes().mode(), 0600);
+}
+
+TEST_F(StagedFile, GatewayClientSeesOnlyClosedVersions) {
+  ClientOptions options = cluster_.get_primary().make_client_options();
+  options.hides_open_files = true;
+  const auto gateway = connect_client(std::move(options));
+  std::string model;
+  auto writer = open_writer(path_);
+  write_random_bytes(*writer, model, 0, 100);
+  ASSERT_TRUE(is_ok(run_task(writer->sync_file())));
+  EXPECT_THAT(list_paths(*gateway, "/b/p/d"), testing::IsEmpty());
+  EXPECT_TRUE(has_error(run_task(gateway->open_file(path_, RedirectPolicy::kRefuse)), ErrorCode::kNotFound));
+  ASSERT_TRUE(is_ok(run_task(writer->close_file())));
+  writer = open_writer(path_, {.truncates = true});
+  EXPECT_EQ(look_up_entry(path_).size(), 0);
+  EXPECT_EQ(require_value(run_task(gateway->list_directory({.path = "/b/p/d"}))).entries(0).size(), 100);
+  EXPECT_TRUE(has_contents(*gateway, path_, model));
+}
+
+TEST_F(StagedFile, KeyWithoutTheReadGrantCannotReadThroughAnIdALinkOrALease) {
+  const std::string path = "/b/p/d/private/f";
+  put_random_file(path, 100);
+  pb::CreateKey::Request request;
+  for (const auto& [permission, prefix] :
+       {std::pair{pb::PERMISSION_WRITE, "/b/p/d"}, {pb::PERMISSION_READ, "/b/p/d/own"}}) {
+    pb::Grant& grant = *request.mutable_key()->add_grants();
+    grant.set_permission(permission);
+    grant.set_path_prefix(prefix);
+  }
+  const auto key = require_value(run_task(primary_->call_site<pb::CreateKey>(request)));
+  world_.run_for(5s);
+  const auto client = connect_client(cluster_.get_primary().make_client_options(key.key().access_key()));
+  EXPECT_TRUE(has_error(run_task(client->open_live_file(look_up_entry(path))->read_range(0, 100)),
+                        ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(has_error(run_task(client->make_hard_link(path, "/b/p/d/own")), ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(has_error(run_task(client->open_staged_file(path, {})), ErrorCode::kPermissionDenied));
+
+  pb::Mutation lease;
+  lease.set_dataset_path("/b/p/d");
+  lease.mutable_open_staged_file()->set_path(path);
+  lease.mutable_open_staged_file()->set_draft_id(7);
+  ASSERT_TRUE(is_ok(run_task(client->apply_mutation(lease))));
+  EXPECT_FALSE(run_task(client->open_draft(path, 7)->read_range(0, 100)).is_ok());
 }
 
 }  // namespace

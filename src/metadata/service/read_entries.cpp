@@ -52,9 +52,9 @@ Result<bool> extend_listing(const ShardSession& session, const Principal& princi
   const bool is_staged = serves_staged_entries(dataset, session.get_role());
   if (!request.has_at_sequence() || is_staged) request.set_at_sequence(dataset.dataset().last_sequence());
   const std::uint64_t at_sequence = std::max(request.at_sequence(), dataset.staging_end_sequence());
-  if (at_sequence < dataset.oldest_snapshot_sequence() || at_sequence > dataset.dataset().last_sequence()) {
+  if (request.at_sequence() < dataset.oldest_snapshot_sequence() || at_sequence > dataset.dataset().last_sequence()) {
     return make_error(ErrorCode::kExpired, "this site does not keep the state of dataset '{}' at sequence {}",
-                      dataset_path, at_sequence);
+                      dataset_path, request.at_sequence());
   }
   response.set_at_sequence(at_sequence);
   if (is_staged) dataset = make_staged_tree(dataset);

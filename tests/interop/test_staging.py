@@ -1,0 +1,166 @@
+"""Staging datasets through the command line and S3, at both sites."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+
+import boto3.s3.transfer
+import pytest
+
+from cli_helpers import describe_tree, list_paths, make_dataset_path, read_files, write_files
+from local_cluster import run_paldera, wait_until
+from mount_helpers import generate_bytes, requires_fuse
+from s3_helpers import BUCKET, get_error, get_object_key, list_items
+
+
+def stage_new_dataset(cluster):
+    dataset = make_dataset_path()
+    cluster.run_command("stage", dataset)
+    return dataset
+
+
+def test_command_line_replaces_staged_files_and_finish_replicates_the_tree(gateway, tmp_path):
+    cluster = gateway.cluster
+    dataset = stage_new_dataset(cluster)
+    source = write_files(tmp_path / "source", {"a/b/large": generate_bytes(6_000_000), "a/empty": b"", "c": b"old"})
+    (source / "link").symlink_to("c")
+    cluster.run_command("put", "-r", source, f"{dataset}/tree")
+    (source / "c").write_bytes(b"newer")
+    (source / "link").unlink()
+    (source / "link").symlink_to("a")
+    cluster.run_command("put", "-r", source, f"{dataset}/tree")
+    cluster.put_bytes(f"{dataset}/result", b"first")
+    cluster.put_bytes(f"{dataset}/result.tmp", b"second")
+    cluster.run_command("mv", f"{dataset}/result.tmp", f"{dataset}/result")
+
+    entry = cluster.run_json_command("stat", f"{dataset}/result")
+    expected = {"staged": True, "open": False, "remote_safe": False, "sequence": None, "dataset_state": "staging"}
+    assert {name: entry[name] for name in expected} == expected and entry["margin"] == 4
+    assert b"(staging)" in cluster.run_command("ls", dataset.rpartition("/")[0]).stdout
+    assert b"dataset staging complete" in cluster.run_command("manifest", "export", dataset).stdout
+    assert cluster.run_json_command("verify", dataset)["file_count"] == 4
+    cluster.run_command("admin", "fsck")
+    cluster.wait_for_status(lambda status: (status["staged_bytes"] or 0) >= 6_000_011, "the staged bytes are counted")
+    assert cluster.get_status()["oldest_staged_age_seconds"] > 0
+    cluster.run_command("admin", "export-unreplicated", tmp_path / "export")
+    assert (tmp_path / "export" / dataset[1:] / "result").read_bytes() == b"second"
+    cluster.run_command("get", "-r", f"{dataset}/tree", tmp_path / "staged")
+    assert describe_tree(tmp_path / "staged") == describe_tree(source)
+    assert b"paldera finish" in cluster.run_command("wait", dataset, "--remote-safe", expected_status=4).stderr
+
+    cluster.run_command("wait", dataset, "--remote-safe", site="north", expected_status=4)
+    assert b"staging dataset" in cluster.run_command("ls", dataset, site="north", expected_status=4).stderr
+    assert cluster.run_command("get", f"{dataset}/result", "-", site="north").stdout == b"second"
+    cluster.run_command("get", "--no-redirect", f"{dataset}/result", "-", site="north", expected_status=4)
+    cluster.run_command("get", "-r", dataset, tmp_path / "incomplete", site="north", expected_status=4)
+
+    cluster.run_command("finish", dataset)
+    cluster.run_command("wait", dataset, "--remote-safe")
+    cluster.run_command("get", "-r", f"{dataset}/tree", tmp_path / "north", site="north")
+    assert describe_tree(tmp_path / "north") == describe_tree(source)
+    events = cluster.run_json_lines_command("follow", dataset, site="north")
+    names = [event["path"].removeprefix(dataset) for event in events if event["type"] == "file"]
+    assert names == ["/result", "/tree/a/b/large", "/tree/a/empty", "/tree/c"]
+    assert "staged" not in cluster.run_json_command("stat", f"{dataset}/result")
+    cluster.put_bytes(f"{dataset}/result", b"third", expected_status=1)
+    cluster.run_command("stage", dataset, expected_status=1)
+    cluster.run_command("admin", "fsck")
+
+
+def test_s3_replaces_copies_and_deletes_staged_objects(gateway, tmp_path):
+    cluster, client = gateway.cluster, gateway.create_boto3_client()
+    dataset = stage_new_dataset(cluster)
+    key, large_content = get_object_key(f"{dataset}/a/object"), generate_bytes(12_000_000)
+    tags = [client.put_object(Bucket=BUCKET, Key=key, Body=body)["ETag"] for body in (b"", b"one", b"two")]
+    (tmp_path / "large").write_bytes(large_content)
+    config = boto3.s3.transfer.TransferConfig(multipart_threshold=5 << 20, multipart_chunksize=5 << 20)
+    client.upload_file(str(tmp_path / "large"), BUCKET, key, Config=config)
+    response = gateway.send_request("GET", f"/{BUCKET}/{key}")
+    assert response.body == large_content and len({*tags, response.headers["etag"]}) == 4
+    assert response.headers["x-paldera-staged"] == "true" and "x-amz-replication-status" not in response.headers
+    assert gateway.send_request("PUT", f"/{BUCKET}/{key}", b"new", {"if-none-match": "*"}).status == 412
+    assert get_error(client.get_object, Bucket=BUCKET, Key=key, IfMatch=tags[-1])[0] == 412
+    assert gateway.select_server("north").send_request("GET", f"/{BUCKET}/{key}").status == 307
+
+    copy_key = get_object_key(f"{dataset}/copy")
+    client.put_object(Bucket=BUCKET, Key=copy_key, Body=b"replaced")
+    client.copy_object(Bucket=BUCKET, Key=copy_key, CopySource={"Bucket": BUCKET, "Key": key})
+    client.delete_object(Bucket=BUCKET, Key=key)
+    assert list(list_items(client, "list_objects_v2", 1, Prefix=get_object_key(dataset))) == [copy_key]
+    assert cluster.get_bytes(f"{dataset}/copy") == large_content
+    client.delete_object(Bucket=BUCKET, Key=copy_key)
+    assert cluster.run_json_command("stat", dataset)["dataset_state"] == "staging"
+    assert list_paths(cluster, dataset) == []
+
+
+@contextlib.contextmanager
+def mount_with_s3fs(gateway, directory):
+    """Yield the mount point of BUCKET."""
+    mount_point = directory / "s3fs"
+    mount_point.mkdir()
+    environment = gateway.get_client_environment(directory)
+    environment.update(AWSACCESSKEYID=gateway.access_key, AWSSECRETACCESSKEY=gateway.secret_key)
+    options = f"url={gateway.endpoint},use_path_request_style,sigv4"
+    with subprocess.Popen(["s3fs", BUCKET, mount_point, "-f", "-o", options], env=environment) as process:
+        try:
+            wait_until(lambda: os.path.ismount(mount_point) or process.poll() is not None, "s3fs has mounted")
+            assert process.poll() is None
+            yield mount_point
+        finally:
+            subprocess.run(["fusermount3", "-uz", mount_point], check=False)
+            process.terminate()
+
+
+SHELL_SESSION = """
+set -e
+mkdir -p a/b
+echo hello > a/text
+echo again >> a/text
+head -c 30000000 "$1" > a/b/large
+printf patch | dd of=a/b/large bs=1 seek=12000000 conv=notrunc status=none
+truncate -s 25000000 a/b/large
+echo new > text.tmp
+cp a/text target
+mv text.tmp target
+chmod 600 target
+touch -d 2020-01-01 target a/b
+chmod 750 a/b
+mv a renamed
+echo gone > removed
+rm removed
+"""
+
+
+@requires_fuse
+@pytest.mark.skipif(shutil.which("s3fs") is None, reason="s3fs-fuse is not installed")
+def test_s3fs_fuse_gives_the_same_bytes_as_a_local_disk(plain_gateway, tmp_path):
+    cluster = plain_gateway.cluster
+    dataset = stage_new_dataset(cluster)
+    (tmp_path / "input").write_bytes(generate_bytes(30_000_000))
+    (tmp_path / "local").mkdir()
+    with mount_with_s3fs(plain_gateway, tmp_path) as mount_point:
+        for directory in (tmp_path / "local", mount_point / get_object_key(dataset)):
+            subprocess.run(
+                ["sh", "-c", SHELL_SESSION, "sh", tmp_path / "input"], cwd=directory, check=True, timeout=120
+            )
+        assert (directory / "renamed/b").stat().st_mode & 0o777 == 0o750
+    cluster.run_command("finish", dataset)
+    cluster.run_command("get", "-r", dataset, tmp_path / "copy")
+    assert read_files(tmp_path / "copy") == read_files(tmp_path / "local")
+
+
+def test_beamline_setting_stages_new_datasets_below_its_prefixes(create_cluster):
+    cluster = create_cluster("--sites", 1, "--servers", 7, "--code", "2+3")
+    cluster.stop_cluster()
+    site_config = cluster.get_site_config()
+    text = site_config.read_text() + '\n[[beamlines]]\nname = "mx1"\nstaging_prefixes = ["processed/", "{}"]\n'
+    site_config.write_text(text.replace('"{}"', '"too/many/names"'))
+    result = run_paldera("server", "--config", site_config, "--name", "primary-00", expected_status=2)
+    assert b"'too/many/names' must be relative to the beamline and have 1 to 2 names" in result.stderr
+    site_config.write_text(text.replace('"{}"', '"*/scratch"'))
+    cluster.start_cluster()
+    cluster.wait_for_status(lambda status: status["beamlines"], "the setting is in effect")
+    for dataset, expected_status in [("/mx1/processed/a", 0), ("/mx1/p1/scratch", 0), ("/mx1/p1/raw", 1)]:
+        cluster.put_bytes(f"{dataset}/file", b"first")
+        cluster.put_bytes(f"{dataset}/file", b"second", expected_status=expected_status)
