@@ -184,7 +184,7 @@ beamlines could have cut a valid guarantee by filling flash. Now only the rates 
 On real processes with a drain of 50 MB/s and 560 MB of flash, a burst took flash to 94%, appends failed on full devices, and writers
 stalled for 1.3 s. `SuddenFillTest` had missed it, because its drain is 5 MB/s; with the faster one it reached 94% too. The buckets hold
 7 s of the permitted rate, a third of that flash even at the lowest rate. They shrank with the share, but a shrinking bucket
-stayed full, so what a beamline had spent during the fill was forgiven. Keeping the deficit instead gives 87%.
+stayed full, so what a beamline had spent during the fill was forgiven. Keeping the deficit instead gives 87 to 89%, and 86 to 88% with the same rule for the reserve.
 
 Doing that at every size was wrong: the share fluctuates, and the beamline at 94% of its share in
 `BeamlinesUnderTheirShareAreNotDelayedAcrossManagerChanges` was paced. It applies only while 7 s of the sustained rate exceed half of the free space.

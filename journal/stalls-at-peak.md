@@ -14,24 +14,26 @@ The first runs stalled for up to 10 s before any fault. Two causes were the meas
 
 ## Results
 
-Real processes, one run for each figure, at a load average of 75 to 130 on 32 cores. No write failed.
+Real processes, one run for each figure, at a load average of 65 to 130 on 32 cores. No write failed.
 
 | Case | Longest stall, ms | Longest close, ms | Simulated stall, ms |
 |---|---|---|---|
 | 14, 200 and 2,000 datasets | 141, 85, 135 | 48, 84, 130 | 11 |
 | Flash fills | 914 | 28,000 | 575 to 644 |
 | The backlog fills | 890 | 30,500 | 643 to 668 |
-| Servers paused in turn | 992 | 992 | 559 |
-| Three run 10% of the time | 878 | 1,396 | 719 to 909 |
+| Servers paused in turn | 992, 945 | 992, 945 | 559 |
+| Three run 10% of the time | 878, **1,102** | 1,396, 1,443 | 650 to 909 |
 | A silent chunk server, with 2.1% more bytes | 85 | 102; 95 without the fault | 64 |
 | A split of 32 servers | 1,056 | 1,055 | 1,303 and 1,560 |
 | A slow flash device: p99 372 ms for 12 s, then 2.0 ms as before | | | 399 |
-| Hot dataset, killed leader: no loss of rate | 131 | 131 | |
+| Hot dataset, killed leader: no loss of rate at 5,600 files/s, **8%** at 8,900 | 131, 170 | 131, 622 | |
 | Hot dataset, paused leader: 1.1% less rate | 362 | 1,056 | 475 |
 | Quiet beamlines across a killed manager: p99 20 ms, against 77 ms before the throttling | 736 at the change | | |
 
+A leader with 5% packet loss blames one chunk server after another until it is marked slow: 0.6 and 2.3 s in two simulated runs.
+
 The closes of 28 and 30 s are of beamlines that offer several times their share for 20 s, so their files queue. One earlier run of the hot dataset, beside
-a second cluster, lost 23% of its rate after a kill with no stall above 140 ms. It was not traced, and four further kills did not repeat it.
+a second cluster, lost 23% of its rate after a kill with no stall above 140 ms. Neither loss was traced; three further kills at a fixed 4,900 files/s lost nothing.
 
 ## Changes from these runs
 

@@ -123,20 +123,26 @@ void FairAllocator::update_shares(const IngestLimit& limit, const pb::SiteSettin
       is_limited ? divide_rate(limit.sustained_rate, limit.freeing_rate, demands) : RateDivision{};
   const bool do_buckets_exceed_space = limit.sustained_rate * kBurstSeconds > limit.burst_bytes;
   for (auto demand = demands.begin(); auto& [name, beamline] : beamlines_) {
-    update_reserve(beamline, sustained_division.compute_share(*demand), limit.burst_bytes, now);
+    update_reserve(beamline, sustained_division.compute_share(*demand), limit.burst_bytes, do_buckets_exceed_space,
+                   now);
     update_pacing(beamline, division_.compute_share(*demand), do_buckets_exceed_space, now);
     ++demand;
   }
   last_update_ = now;
 }
 
-void FairAllocator::update_reserve(Beamline& beamline, double sustained_share, double max_bytes, TimePoint now) const {
+void FairAllocator::update_reserve(Beamline& beamline, double sustained_share, double max_bytes,
+                                   bool do_buckets_exceed_space, TimePoint now) const {
   if (sustained_share == kUnlimitedRate) {
     beamline.reserve_bytes = kUnlimitedRate;
     return;
   }
   const double seconds = beamline.reserve_bytes == kUnlimitedRate ? kInitialReserveSeconds : kMaxReserveSeconds;
   const double size_bytes = std::min(max_bytes, sustained_share * get_fill_seconds(seconds, now));
+  // As for the credit in update_pacing(). Half of its own bytes have shrunk the size, and must not count twice.
+  const double old_size_bytes = std::exchange(beamline.max_reserve_bytes, size_bytes);
+  if (do_buckets_exceed_space && !beamline.is_paced)
+    beamline.reserve_bytes += size_bytes - old_size_bytes + beamline.unaccounted_bytes / 2;
   const double refilled_bytes = beamline.reserve_bytes + sustained_share * to_seconds(now - last_update_);
   beamline.reserve_bytes = std::max(0.0, std::min(refilled_bytes, size_bytes) - beamline.unaccounted_bytes);
 }

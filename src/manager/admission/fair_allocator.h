@@ -79,6 +79,7 @@ class FairAllocator {
     double credit_bytes = kUnlimitedRate;
     double max_credit_bytes = 0;
     double reserve_bytes = kUnlimitedRate;
+    double max_reserve_bytes = 0;
     double unaccounted_bytes = 0;  // Admitted since the last update.
     bool is_paced = false;
     double paced_rate = 0;
@@ -89,7 +90,8 @@ class FairAllocator {
   Beamline& get_beamline(const std::string& name, TimePoint now);
   // For how long the buckets have been filling, up to `max_seconds`.
   double get_fill_seconds(double max_seconds, TimePoint now) const;
-  void update_reserve(Beamline& beamline, double sustained_share, double max_bytes, TimePoint now) const;
+  void update_reserve(Beamline& beamline, double sustained_share, double max_bytes, bool do_buckets_exceed_space,
+                      TimePoint now) const;
   void update_pacing(Beamline& beamline, double share, bool do_buckets_exceed_space, TimePoint now) const;
   static void split_share(Beamline& beamline);
 
