@@ -45,11 +45,49 @@ last of each were run back to back, so the gain is between a tenth and a quarter
 
 At a load average of 27, one dataset closed 38,400 files/s from 2,048 writers, and 20,000 files/s had a p99 of 17 ms (one run of
 3 s each). 50,000 needs 20 µs. The memtable is still 26% of the thread and the digest tree 14%, so writing both on another loop,
-behind an overlay for reads, would give it. Followers apply the same work and would need that too. It was not built.
+behind an overlay for reads, would give it. [The memtable has since moved](#the-leaders-thread).
 
-The two syncs of a close stay in series. If the record went to the log while its cells were in flight, a new leader could not tell
-whether they had arrived. It would need a second record, which is the same sync again, or all k+m chunk servers at every takeover.
-The hop to the leader could overlap with the cells' sync, but the leader would wait for a confirmation that takes that same hop.
+## The leader's thread
+
+| Change | Share of the leader's thread, from profiles |
+|---|---|
+| A worker thread writes batches of 256 keys or more, and reads see them through an overlay | The memtable fell from 23% at the primary and 14% at North to between 4% and 9% at North |
+| Up to four such batches wait, because one turn of the loop commits several | From 9% to under 2% |
+| A batch of mutations, its operations, outcomes and response share one arena; so does a batch for a copy worker | Not measured apart. Allocation is still 13% |
+| A busy dataset fetches and publishes 2,048 events at once instead of 512 | Not measured apart. In virtual time 30,000 files replicate at 380,000 files/s, so no window limits the rate |
+
+The first background task removed its batch from the store when it finished. At shutdown another thread destroys the store, so the task now shares only the batches.
+
+Backlogs of 100,000 to 120,000 files of 2 KiB on 2 x 7 servers. Each pair ran at the same time, at a load average of 90 to 113, where no thread gets a whole core:
+
+| Pair | North's leader, µs for each file | Files/s |
+|---|---|---|
+| 0.1.0; all but the queue of four | 112; 43 | 5,500; 15,100 |
+| Before this section; all but the queue of four | 49; 37 | 8,300; 11,700 |
+| Without; with the queue of four, twice | 42; 43 and 47; 45 | 11,200; 12,300 and 10,100; 11,200 |
+
+40,000 files/s need 25 µs, which these runs do not show. The profile is now flat: the state machine 15%, the digest tree 8%, allocation
+19%, and the rest mostly the replicator's messages. Its own loop for the replicator would roughly halve the thread's work, and was not built.
+
+On 16 servers, the primary's busiest thread needed 23 and 21 µs for each close at load averages of 80 and 60, against 28 and 27 in 0.1.0 at the same time.
+
+With 56 writers of 2 MiB files, one dataset reached 1.64 and 1.59 GB/s and 14 datasets 1.26 and 1.18, alternately, at a load average of 100. Their CPU time
+for each GB was 3.6 and 4.0 s against 3.7 and 4.3. That shows no extra cost of one dataset, but not its limit on a quiet machine.
+
+## Overlapping the steps of a close
+
+A close sends its cells and waits for their sync (A), calls the leader (B), and the leader appends to the log and waits for that sync (C).
+
+| Overlap | Why it was not built |
+|---|---|
+| C with A, publishing at once | A crash of the writer leaves a visible file whose cells never arrived, which breaks I2 and promise 2 |
+| C with A as an intent, which a second record confirms | The acknowledgement must follow that record, so two syncs stay in series |
+| C with A as an intent, confirmed only in the leader's memory | After a takeover, the order of the confirmations is lost, and with it the acknowledged sequence numbers and the winner of a name. Numbering the intents instead makes each close wait for every earlier writer's cells, because sequence numbers have no gaps. A new leader would also have to probe k+m chunks for each intent, and with one server down it cannot tell an acknowledged row from one that lacks a cell. It must then publish both, the second against I2 |
+| B with A | The leader must wait for the confirmation of the cells, which takes the same hop |
+
+Any overlap saves at most B and C, which are the whole close of an empty file. With one writer on tmpfs at a load average of 57, the median was
+0.55, 0.36 and 0.52 ms for an empty file, and 2.2, 3.0 and 3.3 ms for 2 KiB, which waits for the slowest of 14 servers. So the bound is 12 to 25% there, and half
+where syncs dominate. The rate would not change, because closes are pipelined.
 
 ## Bytes in flight, and large files
 
@@ -87,3 +125,8 @@ as it could. It now spaces the answers, which bounds their rate and puts more ev
 
 The ratio fell from 2.9 and 7.2 to 1.6 and 1.1. The target is 1.2, and these runs are too disturbed to decide it. A cache of recent
 events was not built: each response still reads the store.
+
+`tools/measure_one_dataset.py followers --datasets 14` gives the clients their own cores. At a load average of 55 to 60, p99 went from 49 to 151 ms in
+one run and from 23 to 29 ms in another, so the target is still unconfirmed. With all 1,000 followers on one dataset, which is 5 million events/s,
+the followers fell behind and closes took 7 s in three runs. The busiest server thread was about 20% busy on average, and the benchmark's writer shares a process with
+the followers. The cause was not traced.

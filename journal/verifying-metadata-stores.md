@@ -57,4 +57,40 @@ With its two silent faults, the simulator fails at seed 3 without the verificati
 
 ## Cost on a running cluster
 
-With 1,024 readers of 195,000 small files in one dataset on a default local cluster, reads fell from about 18,000 to 9,000 files/s. In one profile the leader's loop was 98% busy: `DigestTree::get_value` took 58% of the samples, of which the scans that load uncached buckets took 31% and the point reads 20%. A larger cache and smaller buckets were not tried.
+With 1,024 readers of 195,000 small files in one dataset on a default local cluster, reads fell from about 18,000 to 9,000 files/s. In one profile the leader's loop was 98% busy: `DigestTree::get_value` took 58% of the samples, of which the scans that load uncached buckets took 31% and the point reads 20%.
+
+A cached key took about 100 bytes, so 16 MiB held a quarter of that dataset, and most lookups scanned two leaves and then read the same two keys again.
+
+| Option | Outcome |
+|---|---|
+| Store each leaf as one RocksDB value | Not built. One read would prove a key, but a scattered insertion would write 4 KiB |
+| Store a leaf's hashes in its record | Not built. It adds 200 bytes to each scattered insertion, and beyond the cache the scan of the parent's records costs what the leaf's scan did |
+| **Cache a leaf's hashes without its keys** | Chosen. A hash covers key and value, so finding it among the leaf's hashes proves a value: about 17 bytes for each key. Only an absence, a scan or a change needs the keys, which are now packed into one string. A read that loads a leaf takes its value from that scan |
+| **A direct-mapped cache of recent values** | Chosen, for the dataset, directory and segment records that every lookup reads. A cached value needs the same proof as a stored one, so nothing invalidates it |
+| Drop a leaf's keys only at its eviction | Failed in a unit test: each reloaded leaf evicted several that had only hashes, and a cyclic pass never converged. A leaf that was loaded for a present key now drops its keys at once |
+
+The digests and their records are unchanged. CLOCK replaced the LRU list, whose updates missed the CPU's cache on every level. RocksDB's last level lost its filter, because the tree proves absences.
+
+200,000 files in one dataset, 16 servers, CPU time of the busiest thread for each read. The machine was overloaded, so only runs at the same time compare:
+
+| Load average | 0.1.0, µs | Current, µs | Files/s |
+|---|---|---|---|
+| 12 to 17, in turn, before these changes | 55 | 116 | 15,000 against 7,800 |
+| 53, with keys dropped only at eviction | 70 | 80 | 9,100 against 8,100 |
+| 88 | 79 | 57 | 4,100 against 3,600 |
+| 82 | 82 | 62 | 4,000 against 3,700 |
+
+In the last two runs the leader was busy for at most a third of the time, so their rates measure the machine's other load. The site's total CPU time was 16 to 31% higher than in 0.1.0. In the one profile, the excess had compactions that the writes had left, and the scrub, which grows with the duration. A quiet run must confirm the rate. A lookup now spends 18% of the thread in two point reads of RocksDB, against 37% in five.
+
+### Writes
+
+With 4,096 writers, names arrive scattered, so a file caused three scattered memtable insertions instead of one: its entry, and the records of two levels. They merge only within a batch. The buffer grew to 2,048 keys once [a worker thread writes it](one-dataset.md#the-leaders-thread), and a tick now writes it only when the replica is idle.
+
+| 200,000 files in 14 datasets, simultaneous with 0.1.0 | Site's CPU µs for each file | Files/s |
+|---|---|---|
+| Written at every tick, load average 87 | 265 against 196 | 8,900 against 9,900 |
+| Written when full or idle, load average 60 | 198 against 178 | 26,300 against 22,000 |
+
+The tree's update remains: 16 µs on the four replicas together. In one dataset the total was 212 against 166 µs. Deferring the records behind a journal of their changes would merge at most two updates of a leaf here, and was not built.
+
+The idle rule first made a cluster test hang. A server that stopped within two ticks of its last command had written nothing, so its next log segment began at position 0 and nothing was trimmed. A replica now writes its buffer when it stops.
