@@ -70,6 +70,7 @@ Backlogs of 100,000 to 120,000 files of 2 KiB on 2 x 7 servers. Each pair ran at
 19%, and the rest mostly the replicator's messages. Its own loop for the replicator would roughly halve the thread's work, and was not built.
 
 On 16 servers, the primary's busiest thread needed 23 and 21 µs for each close at load averages of 80 and 60, against 28 and 27 in 0.1.0 at the same time.
+On 7 servers it needed 16 µs, at 20,500 files/s and a load average of 115. That is within the 20 µs that 50,000 files/s allow, but neither that rate nor the p99 at 20,000 could be measured.
 
 With 56 writers of 2 MiB files, one dataset reached 1.64 and 1.59 GB/s and 14 datasets 1.26 and 1.18, alternately, at a load average of 100. Their CPU time
 for each GB was 3.6 and 4.0 s against 3.7 and 4.3. That shows no extra cost of one dataset, but not its limit on a quiet machine.

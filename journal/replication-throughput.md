@@ -38,3 +38,17 @@ stayed. With the later changes to the write path, two runs on the shared machine
 |---|---|
 | Large files | The machine is 84% busy at 8.4 CPU s/GB: the primary's ingest, its reads, AES-GCM twice (OpenSSL 3.0 has no VAES code), the WAN emulator's extra hop and North's ingest |
 | One dataset of tiny files, or of files above 32 MiB | Its leader, at about 7,000 files/s; see [the later work](one-dataset.md) |
+
+## The share of the sustained rate
+
+One run each on 16 servers a site, at a load average of 100 to 115. The target is 70%.
+
+| Replication of 3 GB | GB/s | Sustained ingest, GB/s | Share |
+|---|---|---|---|
+| From the first write | 0.29 | 0.80 | 36% |
+| A backlog that was written before | 0.60 | 0.84 | 71% |
+
+The first row cannot reach 70% on one machine that is limited by its CPU. It contains two ingests of 3.9 CPU s/GB and a read over TLS, against 5.5 for
+sustained ingest, which bounds it near 60%. In its profile a third of the time was the kernel allocating the pages of the devices on tmpfs, and nothing in the
+replicator stood out, so nothing was changed. The second row leaves the primary's ingest out, as separate machines would:
+`tools/measure_one_dataset.py replication --datasets 14 --file-bytes 2097152 --files 1400 --writers 56`.
