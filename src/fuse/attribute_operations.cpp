@@ -56,20 +56,36 @@ Task<Result<std::optional<std::string>>> fetch_dataset_state(Client& client, std
   pb::ReadEvents::Request request;
   request.set_dataset_path(std::string(get_directory_dataset(client.get_view().get_settings(), path)));
   CO_ASSIGN_OR_RETURN(const auto response, co_await client.read_events(std::move(request)));
-  const pb::DatasetState state = response.dataset().state();
+  const pb::DatasetState state = get_reported_state(response.dataset());
   co_return std::string(state == pb::DATASET_STATE_FINISHED  ? "finished"
                         : state == pb::DATASET_STATE_ABORTED ? "aborted"
+                        : state == pb::DATASET_STATE_STAGING ? "staging"
                                                              : "open");
 }
 
-Task<Result<std::optional<std::string>>> compute_value(Client& client, const pb::Entry& entry, std::string_view name) {
+// For a file that this mount writes.
+std::optional<std::string> compute_open_value(const NodeState& node, std::string_view name) {
+  if (name == "open") return "true";
+  if (name == "remote_safe") return "false";
+  if (name == "staged") return fmt::format("{}", node.attributes.is_staged());
+  return std::nullopt;
+}
+
+Task<Result<std::optional<std::string>>> compute_value(Worker& worker, const pb::Entry& entry, std::string_view name) {
+  Client& client = worker.get_client();
   const bool is_file = entry.type() == pb::ENTRY_TYPE_FILE;
-  if (name == "sequence") co_return std::to_string(entry.sequence());
-  if (name == "remote_safe") co_return fmt::format("{}", co_await client.compute_remote_safety(entry));
-  if (name == "checksum" && is_file) co_return format_checksum(entry.checksum());
+  const bool is_open = entry.staged().is_open();
+  if (name == "sequence" && !entry.has_staged()) co_return std::to_string(entry.sequence());
+  if (name == "remote_safe")
+    co_return fmt::format("{}", !entry.has_staged() && co_await client.compute_remote_safety(entry));
+  if (name == "open" && is_file) co_return fmt::format("{}", is_open);
+  if (name == "checksum" && is_file && !is_open) co_return format_checksum(entry.checksum());
   if (name == "incomplete" && is_file) co_return fmt::format("{}", entry.is_incomplete());
   if (name == "dataset_state" && !is_file) co_return co_await fetch_dataset_state(client, entry.path());
-  co_return std::nullopt;
+  if (name != "staged") co_return std::nullopt;
+  if (!is_dataset_root(worker, entry)) co_return fmt::format("{}", entry.has_staged());
+  CO_ASSIGN_OR_RETURN(const std::optional<std::string> state, co_await fetch_dataset_state(client, entry.path()));
+  co_return fmt::format("{}", state == "staging");
 }
 
 // In user bytes.
@@ -98,17 +114,18 @@ struct statvfs compute_usage(const pb::SiteStatus& status, const pb::SiteSetting
 void FileSystem::get_attributes(Request request, NodeId id) {
   const NodeState cached = nodes_.get_node(id);
   const Duration age = get_monotonic_time() - cached.fetch_time;
-  if (cached.file || cached.is_detached) return reply_attributes(request, cached);
-  if (age < kAttributeLifetime) {
+  const bool is_readable_by_id = cached.attributes.is_staged_file() && cached.attributes.entry_key != 0;
+  if (cached.file || (cached.is_detached && !is_readable_by_id)) return reply_attributes(request, cached);
+  if (const Duration lifetime = get_attribute_lifetime(cached.attributes); age < lifetime) {
     const struct stat status = to_file_status(cached.attributes);
-    fuse_reply_attr(request.get_handle(), &status, to_seconds(kAttributeLifetime - age));
+    fuse_reply_attr(request.get_handle(), &status, to_seconds(lifetime - age));
     return;
   }
   post_node_operation(id, [this, request](Worker& worker, NodeState node) -> Task<void> {
     // A file that has lost its name keeps its attributes for those who have it open.
     if (node.id == kRootNodeId) {
       co_await refresh_root(worker);
-    } else {
+    } else if (!node.file) {
       static_cast<void>(co_await fetch_entry(worker, node));
     }
     reply_attributes(request, nodes_.get_node(node.id));
@@ -116,16 +133,16 @@ void FileSystem::get_attributes(Request request, NodeId id) {
 }
 
 Task<Status> FileSystem::change_attributes(Worker& worker, const NodeState& node, pb::Attributes change) {
-  if (node.file) co_return node.file->change_attributes(change);
-  if (change.ByteSizeLong() == 0) co_return Status{};
-  if (node.is_detached) co_return Error{ErrorCode::kExpired, "the entry no longer has this name"};
-  if (node.id == kRootNodeId) co_return Error{ErrorCode::kPermissionDenied, "the root has no stored attributes"};
   // A new owner or mode applies exactly, so the entry stops following its directory.
   if (node.attributes.inherits_any() && (change.has_mode() || change.has_user_id() || change.has_group_id())) {
     if (!change.has_mode()) change.set_mode(node.attributes.mode & ALLPERMS);
     if (!change.has_user_id()) change.set_user_id(node.attributes.owner.user_id);
     if (!change.has_group_id()) change.set_group_id(node.attributes.owner.group_id);
   }
+  if (node.file) co_return node.file->change_attributes(change);
+  if (change.ByteSizeLong() == 0) co_return Status{};
+  if (node.is_detached) co_return Error{ErrorCode::kExpired, "the entry no longer has this name"};
+  if (node.id == kRootNodeId) co_return Error{ErrorCode::kPermissionDenied, "the root has no stored attributes"};
   CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await worker.get_client().set_attributes(node.path, std::move(change)));
   nodes_.refresh_node(node.id, convert_entry(worker, entry), get_monotonic_time());
   co_return Status{};
@@ -137,12 +154,15 @@ void FileSystem::set_attributes(Request request, NodeId id, const struct stat& v
       file->change_basic_attributes(make_attribute_change(values, field_mask))) {
     return reply_attributes(request, nodes_.get_node(id));
   }
-  post_node_operation(id, [=, this](Worker& worker, NodeState node) -> Task<void> {
-    if ((field_mask & FUSE_SET_ATTR_SIZE) != 0 && !co_await resize_file(worker, request, node, values.st_size))
-      co_return;
-    const Status status = co_await change_attributes(worker, node, make_attribute_change(values, field_mask));
+  const bool changes_size = (field_mask & FUSE_SET_ATTR_SIZE) != 0;
+  NodeOperation operation = [=, this](Worker& worker, NodeState node) -> Task<void> {
+    if (changes_size && !co_await resize_file(worker, request, node, values.st_size)) co_return;
+    Status status = co_await change_attributes(worker, node, make_attribute_change(values, field_mask));
+    if (status.is_ok() && changes_size) status = co_await node.file->close_unused_file();
     status.is_ok() ? reply_attributes(request, nodes_.get_node(id)) : request.reply_status(status, node.path);
-  });
+  };
+  changes_size ? post_writing_operation(request, id, std::move(operation))
+               : post_node_operation(id, std::move(operation));
 }
 
 Task<Result<pb::Attributes>> FileSystem::fetch_extended_attributes(Worker& worker, const NodeState& node) {
@@ -153,12 +173,18 @@ Task<Result<pb::Attributes>> FileSystem::fetch_extended_attributes(Worker& worke
 
 Task<Result<std::optional<std::string>>> FileSystem::fetch_extended_value(Worker& worker, const NodeState& node,
                                                                           std::string_view name) {
-  if (node.file || !name.starts_with(kComputedPrefix)) {
+  if (!name.starts_with(kComputedPrefix)) {
     CO_ASSIGN_OR_RETURN(const pb::Attributes attributes, co_await fetch_extended_attributes(worker, node));
     co_return find_stored_value(attributes, name);
   }
+  name.remove_prefix(kComputedPrefix.size());
+  if (node.file) co_return compute_open_value(node, name);
+  // A descriptor may read an older version than the site's.
+  if (name == "checksum" && node.attributes.is_staged_file() && !node.attributes.is_live) {
+    co_return format_checksum(node.attributes.checksum);
+  }
   CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await fetch_entry(worker, node));
-  co_return co_await compute_value(worker.get_client(), entry, name.substr(kComputedPrefix.size()));
+  co_return co_await compute_value(worker, entry, name);
 }
 
 void FileSystem::get_extended_attribute(Request request, NodeId id, std::string name, std::size_t size) {

@@ -26,10 +26,13 @@ BlockCache::BlockCache(Client& client, std::uint64_t capacity_bytes)
       block_bytes_(compute_block_bytes(client.get_view().get_settings())),
       capacity_bytes_(std::max(capacity_bytes, block_bytes_)) {}
 
+void BlockCache::remove_reader(const StoredFile& file) {
+  readers_.remove_if([key = get_file_key(file)](const auto& cached) { return cached.first == key; });
+}
+
 void BlockCache::add_reader(const StoredFile& file, std::unique_ptr<FileReader> reader) {
-  FileKey key = get_file_key(file);
-  readers_.remove_if([&](const auto& cached) { return cached.first == key; });
-  readers_.emplace_front(std::move(key), std::move(reader));
+  remove_reader(file);
+  readers_.emplace_front(get_file_key(file), std::move(reader));
   if (readers_.size() > kMaxReaderCount) readers_.pop_back();
 }
 

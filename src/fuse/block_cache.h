@@ -27,6 +27,8 @@ class BlockCache {
 
   // Saves the first read of the file the request for its layout.
   void add_reader(const StoredFile& file, std::unique_ptr<FileReader> reader);
+  // Ends the lease that a cached reader has on a version of a staged file.
+  void remove_reader(const StoredFile& file);
   // Starts to fetch the block, unless it is cached or the cache is full of blocks that are still expected to be read.
   void prefetch_block(const StoredFile& file, std::uint64_t block_index);
   // The range lies within the file and one block. If the block is not cached, only the range is fetched.
@@ -35,7 +37,8 @@ class BlockCache {
   std::optional<BufferList> find_range(const StoredFile& file, std::uint64_t offset, std::uint64_t size);
 
  private:
-  using FileKey = std::tuple<std::string, std::uint64_t, std::int64_t>;  // Dataset, sequence number, creation time.
+  // Dataset, sequence number, staged id, and the creation time, which advances with each staged version.
+  using FileKey = std::tuple<std::string, std::uint64_t, std::uint64_t, std::int64_t>;
   using BlockKey = std::pair<FileKey, std::uint64_t>;
   struct Block {
     std::uint64_t size = 0;
@@ -47,7 +50,7 @@ class BlockCache {
   using BlockMap = std::map<BlockKey, std::shared_ptr<Block>>;
 
   static FileKey get_file_key(const StoredFile& file) {
-    return {file.dataset_path, file.entry.sequence(), file.entry.creation_unix_ns()};
+    return {file.dataset_path, file.entry.sequence(), file.entry.staged().staged_id(), file.entry.creation_unix_ns()};
   }
   std::shared_ptr<FileReader> get_reader(const StoredFile& file);
   // These require mutex_.

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "base/path.h"
 #include "fuse/directory_stream.h"
 #include "fuse/file_system.h"
@@ -5,13 +7,29 @@
 namespace paldera::mount {
 namespace {
 
-// Offsets 0 and 1 are "." and "..".
+// Offsets 0 and 1 are "." and "..". The unpublished files follow, and then the entries of the site.
 constexpr std::uint64_t kDotEntryCount = 2;
 
 struct DirectoryHandle {
   DirectoryStream stream;
   std::uint64_t removal_count = 0;  // Of the directory when the listing began.
+  // Sorted by name. They are collected first, so that a file which is published meanwhile cannot be missed.
+  std::vector<std::pair<std::string, struct stat>> unpublished_files;
+
+  bool has_unpublished_file(const std::string& name) const {
+    return std::ranges::binary_search(unpublished_files, name, {},
+                                      [](const auto& file) -> auto& { return file.first; });
+  }
 };
+
+DirectoryHandle begin_listing(const NodeTable& nodes, const NodeState& directory) {
+  DirectoryHandle handle{.removal_count = directory.removal_count};
+  for (const NodeState& child : nodes.list_unpublished_children(directory.id)) {
+    handle.unpublished_files.emplace_back(get_base_name(child.path), to_file_status(child.attributes));
+  }
+  std::ranges::sort(handle.unpublished_files, {}, [](const auto& file) -> auto& { return file.first; });
+  return handle;
+}
 
 DirectoryHandle& get_handle(const fuse_file_info& info) { return *reinterpret_cast<DirectoryHandle*>(info.fh); }
 
@@ -27,6 +45,7 @@ class DirectoryReply {
   void add_entry(const std::string& name, const fuse_entry_param& entry, std::uint64_t next_offset) {
     size_ += encode_entry(buffer_.data() + size_, buffer_.size() - size_, name, entry, next_offset);
   }
+  bool is_empty() const { return size_ == 0; }
   void send_reply() const { fuse_reply_buf(request_.get_handle(), buffer_.data(), size_); }
 
  private:
@@ -55,8 +74,9 @@ void FileSystem::open_directory(Request request, fuse_file_info info) {
 void FileSystem::read_directory(Request request, NodeId id, const fuse_file_info& info, std::uint64_t offset,
                                 std::size_t size, bool includes_attributes) {
   post_node_operation(id, [=, this, &handle = get_handle(info)](Worker& worker, NodeState node) mutable -> Task<void> {
-    if (offset == 0) handle = {.removal_count = node.removal_count};
-    const std::uint64_t first_index = std::max(offset, kDotEntryCount) - kDotEntryCount;
+    if (offset == 0) handle = begin_listing(nodes_, node);
+    const std::uint64_t site_offset = kDotEntryCount + handle.unpublished_files.size();
+    const std::uint64_t first_index = std::max(offset, site_offset) - site_offset;
     const Status status = co_await handle.stream.seek_entry(worker.get_client(), node.path, first_index);
     if (!status.is_ok()) co_return request.reply_status(status, node.path);
 
@@ -64,17 +84,30 @@ void FileSystem::read_directory(Request request, NodeId id, const fuse_file_info
     for (; offset < kDotEntryCount; ++offset) {
       reply.add_entry(offset == 0 ? "." : "..", {.attr = to_file_status(node.attributes)}, offset + 1);
     }
-    while (const pb::Entry* entry = handle.stream.find_entry(offset - kDotEntryCount)) {
+    for (; offset < site_offset; ++offset) {
+      const auto& [name, attributes] = handle.unpublished_files[offset - kDotEntryCount];
+      if (!reply.has_room(name)) co_return reply.send_reply();
+      reply.add_entry(name, {.attr = attributes}, offset + 1);
+    }
+    while (const pb::Entry* entry = handle.stream.find_entry(offset - site_offset)) {
       const std::string name(get_base_name(entry->path()));
+      if (handle.has_unpublished_file(name)) {
+        ++offset;
+        continue;
+      }
       if (!reply.has_room(name)) break;
       const NodeAttributes attributes = convert_entry(worker, *entry);
-      // A listing lacks the times of a dataset's root, so the kernel must look it up.
-      const std::optional<NodeState> child = includes_attributes && !is_dataset_root(worker, *entry)
-                                                 ? nodes_.bind_listed_child(id, name, attributes, handle.removal_count)
-                                                 : std::nullopt;
+      // A listing lacks the times of a dataset's root, so the kernel must look it up, as it does a staged leaf.
+      const std::optional<NodeState> child =
+          includes_attributes && !attributes.is_staged_leaf() && !is_dataset_root(worker, *entry)
+              ? nodes_.bind_listed_child(id, name, attributes, handle.removal_count)
+              : std::nullopt;
       reply.add_entry(name, child ? make_entry_reply(*child) : fuse_entry_param{.attr = to_file_status(attributes)},
                       ++offset);
     }
+    // An empty reply would end the listing.
+    if (reply.is_empty() && offset > site_offset + first_index)
+      co_return read_directory(request, id, info, offset, size, includes_attributes);
     reply.send_reply();
   });
 }

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 
+#include "fuse/draft_file.h"
 #include "fuse/file_system.h"
 #include "topology/datasets.h"
 #include "topology/map_entries.h"
@@ -14,65 +15,60 @@ constexpr Duration kFreeNameLifetime = 100ms;
 // A smaller read is cheaper through the page cache, so it counts as this many bytes.
 constexpr std::uint64_t kMinDirectReadBytes = 128 * kKiB;
 
-// One open() of a file.
-struct FileHandle {
-  std::uint64_t inode_number = 0;
-  std::shared_ptr<WritableFile> file;  // Set if it was opened for writing.
-  ReadStream stream;
-  bool reads_directly = false;
-};
-
-FileHandle& get_handle(const fuse_file_info& info) { return *reinterpret_cast<FileHandle*>(info.fh); }
-
 bool is_writing_open(int flags) { return (flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC) != 0; }
-
-// Bypassing the page cache saves a writer the allocation of pages and a copy.
-FileHandle& create_handle(fuse_file_info& info, const NodeState& node, std::shared_ptr<WritableFile> file = nullptr,
-                          bool may_bypass_cache = false) {
-  info.direct_io = may_bypass_cache && (info.flags & O_ACCMODE) != O_RDONLY;
-  info.fh = reinterpret_cast<std::uint64_t>(new FileHandle{node.attributes.inode_number, std::move(file)});
-  return get_handle(info);
-}
 
 void refuse_change(Worker& worker, const Request& request, const NodeState& node) {
   const pb::SiteRole role = worker.get_client().get_view().get_map().role();
   if (is_read_only_site(role)) {
     return request.refuse_operation(EROFS, node.path, "this site is read-only");
   }
-  request.refuse_operation(EPERM, node.path, "a closed file cannot be overwritten, appended to or truncated");
+  request.refuse_operation(
+      EPERM, node.path, fmt::format("a closed file cannot be overwritten, appended to or truncated; {}", kStagingHint));
 }
 
-std::shared_ptr<const StoredFile> make_stored_file(const Worker& worker, const NodeState& node) {
-  StoredFile file{std::string(worker.get_dataset_path(node.path))};
-  file.entry.set_path(node.path);
-  file.entry.set_sequence(node.attributes.sequence);
-  file.entry.set_creation_unix_ns(node.attributes.creation_unix_ns);
-  file.entry.set_size(node.attributes.size);
-  file.entry.set_checksum(node.attributes.checksum);
-  return std::make_shared<const StoredFile>(std::move(file));
+void refuse_foreign_writer(const Request& request, std::string_view path) {
+  request.refuse_operation(EPERM, path, "the writer is outside the mount's PID namespace");
 }
 
 }  // namespace
 
-void FileSystem::record_free_name(const std::string& path, TimePoint time) {
-  const std::lock_guard lock(mutex_);
-  free_names_[std::hash<std::string>()(path) % free_names_.size()] = {path, time};
+FileHandle& FileSystem::create_handle(Worker& worker, fuse_file_info& info, const NodeState& node) {
+  info.fh = reinterpret_cast<std::uint64_t>(new FileHandle{.inode_number = node.attributes.inode_number});
+  FileHandle& handle = get_file_handle(info);
+  if (node.attributes.is_staged()) hold_staged_file(worker, handle, node);
+  return handle;
 }
 
-Task<Status> FileSystem::check_creation(Worker& worker, std::string path) {
-  const auto take_free_name = [&] {
+// Bypassing the page cache saves a writer the allocation of pages and a copy.
+void FileSystem::create_write_handle(fuse_file_info& info, const NodeState& node, const WriteHandle& write_handle) {
+  FileHandle& handle = create_handle(node.file->get_worker(), info, node);
+  handle.file = node.file;
+  handle.write_handle = write_handle;
+  info.direct_io = has_coherent_direct_io_ && (info.flags & O_ACCMODE) != O_RDONLY;
+}
+
+void FileSystem::record_free_name(FreeName name) {
+  const std::lock_guard lock(mutex_);
+  FreeName& slot = free_names_[std::hash<std::string>()(name.path) % free_names_.size()];
+  slot = std::move(name);
+}
+
+Task<Result<bool>> FileSystem::check_creation(Worker& worker, std::string path) {
+  {
     const std::lock_guard lock(mutex_);
     FreeName& name = free_names_[std::hash<std::string>()(path) % free_names_.size()];
-    return name.path == path && get_monotonic_time() - std::exchange(name.time, {}) < kFreeNameLifetime;
-  };
-  if (take_free_name()) co_return Status{};
+    if (name.path == path && get_monotonic_time() - std::exchange(name.time, {}) < kFreeNameLifetime) {
+      co_return name.is_staging;
+    }
+  }
   Client& client = worker.get_client();
   const Deadline deadline = worker.get_clock().get_deadline(kNameWaitFactor * client.get_view().get_failure_timeout());
   while (true) {
     CO_ASSIGN_OR_RETURN(const NameState state, co_await client.look_up_name(path));
     if (state.entry) co_return Error{ErrorCode::kAlreadyExists, "the name exists"};
+    if (state.creation_status.is_ok()) co_return state.is_staging;
     const bool is_final = !state.creation_status.has_error(ErrorCode::kNameNotReleased);
-    if (is_final || get_monotonic_time() >= deadline) co_return state.creation_status;
+    if (is_final || get_monotonic_time() >= deadline) co_return state.creation_status.get_error();
     co_await worker.get_clock().sleep_for(kNamePollInterval);
   }
 }
@@ -86,64 +82,79 @@ Worker& FileSystem::choose_writing_worker(NodeId parent_id) const {
   return *chosen;
 }
 
+Task<Result<NodeState>> FileSystem::create_draft_file(Worker& worker, NodeId parent_id, std::string name,
+                                                      NodeAttributes attributes) {
+  attributes.inode_number = next_inode_number_++;
+  // DraftFile recovers the bytes after every failed close.
+  const CreateOptions options{
+      .accepts_identical = false, .recovers_after_finish = false, .inode_number = attributes.inode_number};
+  CO_ASSIGN_OR_RETURN(auto writer, co_await worker.get_client().create_file(get_child_path(parent_id, name), options));
+  std::optional<NodeState> node = nodes_.add_open_file(parent_id, name, attributes, [&](NodeId id) {
+    return std::make_shared<DraftFile>(WritableFile::Dependencies{nodes_, descriptors_, worker}, id,
+                                       FileIdentity{device_, attributes.inode_number}, std::move(writer));
+  });
+  if (!node) co_return Error{ErrorCode::kAlreadyExists, "another process is writing it"};
+  worker.add_open_file(node->file);
+  co_return *std::move(node);
+}
+
 void FileSystem::create_file(Request request, NodeId parent_id, std::string name, mode_t mode, fuse_file_info info) {
   const std::string path = get_child_path(parent_id, name);
-  if (request.get_caller().pid == 0) {
-    return request.refuse_operation(EPERM, path, "the writer is outside the mount's PID namespace");
-  }
+  if (request.get_caller().pid == 0) return refuse_foreign_writer(request, path);
   Worker& worker = choose_writing_worker(parent_id);
   worker.post_task([=, this, &worker]() mutable -> Task<void> {
-    const bool is_exclusive = (info.flags & O_EXCL) != 0;
-    const Status status = co_await check_creation(worker, path);
+    const auto create_node = [&]() -> Task<Result<NodeState>> {
+      CO_ASSIGN_OR_RETURN(const bool is_staging, co_await check_creation(worker, path));
+      const NodeAttributes attributes = make_new_attributes(request, parent_id, mode);
+      co_return co_await (is_staging ? create_staged_file(worker, parent_id, name, attributes)
+                                     : create_draft_file(worker, parent_id, name, attributes));
+    };
+    const Result<NodeState> node = co_await create_node();
     // After ESTALE the kernel looks the name up again, and opens what it finds.
-    if (status.has_error(ErrorCode::kAlreadyExists))
-      co_return request.reply_error_number(is_exclusive ? EEXIST : ESTALE);
-    if (!status.is_ok()) co_return request.reply_status(status, path);
-    const std::uint64_t inode_number = next_inode_number_++;
-    // WritableFile recovers the bytes after every failed close.
-    auto writer = co_await worker.get_client().create_file(
-        path, {.accepts_identical = false, .recovers_after_finish = false, .inode_number = inode_number});
-    if (!writer.is_ok()) co_return request.reply_status(writer.get_error(), path);
-
-    NodeAttributes attributes = make_new_attributes(request, parent_id, mode);
-    attributes.inode_number = inode_number;
-    const std::optional<NodeState> node = nodes_.add_open_file(parent_id, name, attributes, [&](NodeId id) {
-      return std::make_shared<WritableFile>(nodes_, descriptors_, worker, id,
-                                            FileIdentity{device_, attributes.inode_number}, *std::move(writer));
-    });
-    if (!node) co_return request.refuse_operation(is_exclusive ? EEXIST : EBUSY, path, "another process is writing it");
-    worker.add_open_file(node->file);
-    node->file->add_handle(request.get_caller().pid, info.flags);
-    create_handle(info, *node, node->file, has_coherent_direct_io_);
+    if (node.has_error(ErrorCode::kAlreadyExists))
+      co_return request.reply_error_number((info.flags & O_EXCL) != 0 ? EEXIST : ESTALE);
+    if (!node.is_ok()) co_return request.reply_status(node.get_error(), path);
+    create_write_handle(info, *node,
+                        node->file->add_handle(request.get_caller().pid, info.flags).value_or(WriteHandle{}));
     const fuse_entry_param entry = make_entry_reply(*node);
     fuse_reply_create(request.get_handle(), &entry, &info);
   });
 }
 
 void FileSystem::open_file(Request request, NodeId id, fuse_file_info info) {
-  const NodeState state = nodes_.get_node(id);
-  if (!state.file && !is_writing_open(info.flags)) {
-    Worker& worker = read_path_.get_block_worker(state.attributes.entry_key, 0);
-    return worker.post_task([=, this, &worker] { return open_closed_file(worker, request, state, info); });
+  const NodeState node = nodes_.get_node(id);
+  if (is_writing_open(info.flags)) {
+    return request.get_caller().pid == 0 ? refuse_foreign_writer(request, node.path)
+                                         : open_for_writing(request, id, info);
   }
-  post_node_operation(id, [=, this](Worker& worker, NodeState node) mutable -> Task<void> {
-    if (!is_writing_open(info.flags)) {
-      create_handle(info, node);
-      fuse_reply_open(request.get_handle(), &info);
-    } else if (node.file && node.file->add_handle(request.get_caller().pid, info.flags)) {
-      co_await open_writable_file(request, node, info);
-    } else if (node.attributes.entry_key == 0 || !(co_await fetch_entry(worker, node)).is_ok()) {
-      request.reply_error_number(ESTALE);
-    } else {
-      refuse_change(worker, request, node);
-    }
+  Worker& worker = read_path_.get_block_worker(node.attributes.entry_key, 0);
+  worker.post_task([=, this, &worker]() -> Task<void> {
+    if (node.file || node.attributes.is_staged()) co_return open_for_reading(worker, request, node, info);
+    co_await open_closed_file(worker, request, node, info);
   });
 }
 
-Task<void> FileSystem::open_writable_file(Request request, NodeState node, fuse_file_info info) {
-  // The writer repeats the error of a truncation in every later call.
-  if ((info.flags & O_TRUNC) != 0) static_cast<void>(co_await node.file->truncate_file(0));
-  create_handle(info, node, node.file, has_coherent_direct_io_);
+void FileSystem::open_for_writing(Request request, NodeId id, fuse_file_info info) {
+  post_writing_operation(request, id, [=, this](Worker& worker, NodeState node) mutable -> Task<void> {
+    if (!node.file) {
+      const bool is_current = node.attributes.entry_key != 0 && (co_await fetch_entry(worker, node)).is_ok();
+      co_return is_current ? refuse_change(worker, request, node) : request.reply_error_number(ESTALE);
+    }
+    const std::optional<WriteHandle> write_handle = node.file->add_handle(request.get_caller().pid, info.flags);
+    if (!write_handle) co_return open_for_writing(request, id, info);  // After the close that is waiting for the lock.
+    // The writer repeats the error of a truncation in every later call.
+    if ((info.flags & O_TRUNC) != 0) static_cast<void>(co_await node.file->truncate_file(0));
+    create_write_handle(info, node, *write_handle);
+    fuse_reply_open(request.get_handle(), &info);
+  });
+}
+
+// For a file that is open here or staged. The kernel has just looked its name up, so the node is current.
+void FileSystem::open_for_reading(Worker& worker, Request request, const NodeState& node, fuse_file_info info) {
+  create_handle(worker, info, node);
+  // Cached pages would show the writes out of order.
+  info.direct_io = node.file ? has_coherent_direct_io_.load() : node.attributes.is_live;
+  info.keep_cache = !node.file && !node.attributes.is_live && !nodes_.take_written_flag(node.id);
   fuse_reply_open(request.get_handle(), &info);
 }
 
@@ -155,7 +166,7 @@ Task<void> FileSystem::open_closed_file(Worker& worker, Request request, NodeSta
                                : reader.has_error(ErrorCode::kNotFound);
   if (is_replaced) co_return request.reply_error_number(ESTALE);
   if (!reader.is_ok()) co_return request.reply_status(reader.get_error(), node.path);
-  FileHandle& handle = create_handle(info, node);
+  FileHandle& handle = create_handle(worker, info, node);
   handle.stream.file = make_stored_file(worker, node);
   worker.get_cache().add_reader(*handle.stream.file, *std::move(reader));
   // Filling the page cache takes a reader longer than its reads, and gains only if the file is read again.
@@ -168,13 +179,19 @@ Task<void> FileSystem::open_closed_file(Worker& worker, Request request, NodeSta
 
 void FileSystem::read_data(Request request, NodeId id, const fuse_file_info& info, std::uint64_t offset,
                            std::size_t size) {
-  if (get_handle(info).reads_directly) nodes_.add_direct_read_bytes(id, std::max(size, kMinDirectReadBytes));
-  ReadStream& stream = get_handle(info).stream;
-  if (std::unique_lock lock(stream.mutex); stream.file) {
+  FileHandle& handle = get_file_handle(info);
+  if (handle.staged_worker != nullptr) return read_staged_file(request, id, handle, offset, size);
+  if (handle.reads_directly) nodes_.add_direct_read_bytes(id, std::max(size, kMinDirectReadBytes));
+  if (std::unique_lock lock(handle.stream.mutex); handle.stream.file) {
     lock.unlock();
-    return read_path_.read_data(request, stream, offset, size);
+    return read_path_.read_data(request, handle.stream, offset, size);
   }
-  post_node_operation(id, [=, this, &stream](Worker& worker, NodeState node) -> Task<void> {
+  read_open_file(request, id, handle, offset, size);
+}
+
+void FileSystem::read_open_file(Request request, NodeId id, FileHandle& handle, std::uint64_t offset,
+                                std::size_t size) {
+  post_node_operation(id, [=, this, &handle](Worker& worker, NodeState node) -> Task<void> {
     if (node.file) {
       const Result<Buffer> data = co_await node.file->read_data(offset, size);
       if (!data.is_ok()) co_return request.reply_status(data.get_error(), node.path);
@@ -182,15 +199,19 @@ void FileSystem::read_data(Request request, NodeId id, const fuse_file_info& inf
       co_return;
     }
     if (node.attributes.entry_key == 0) co_return request.refuse_operation(ESTALE, node.path, "it was not published");
+    if (handle.staged_worker != nullptr) co_return read_staged_file(request, id, handle, offset, size);
+    ReadStream& stream = handle.stream;
     if (const std::lock_guard lock(stream.mutex); !stream.file) stream.file = make_stored_file(worker, node);
     read_path_.read_data(request, stream, offset, size);
   });
 }
 
 void FileSystem::write_data(Request request, const fuse_file_info& info, std::uint64_t offset, Buffer data) {
-  const std::shared_ptr<WritableFile> file = get_handle(info).file;
+  FileHandle& handle = get_file_handle(info);
+  const std::shared_ptr<WritableFile> file = handle.file;
   if (!file) return request.reply_error_number(EBADF);
-  file->write_data(request, info.writepage ? 0 : request.get_caller().pid, offset, std::move(data));
+  file->write_data(request, handle.write_handle, info.writepage ? 0 : request.get_caller().pid, offset,
+                   std::move(data));
 }
 
 // Space cannot be reserved, so allocation only extends the file.
@@ -217,21 +238,23 @@ Task<bool> FileSystem::resize_file(Worker& worker, Request request, const NodeSt
 }
 
 void FileSystem::flush_file(Request request, const fuse_file_info& info) {
+  FileHandle& handle = get_file_handle(info);
   const DescriptorTableId table_id{info.lock_owner};
-  descriptors_.record_close(table_id, get_handle(info).inode_number);
-  const std::shared_ptr<WritableFile> file = get_handle(info).file;
-  file ? file->flush_file(request, table_id) : request.reply_error_number(0);
+  descriptors_.record_close(table_id, handle.inode_number);
+  const std::shared_ptr<WritableFile> file = handle.file;
+  file ? file->flush_file(request, handle.write_handle, table_id) : request.reply_error_number(0);
 }
 
 void FileSystem::synchronize_file(Request request, NodeId id) {
   post_node_operation(id, [request](Worker& /*worker*/, NodeState node) -> Task<void> {
-    request.reply_status(node.file ? co_await node.file->save_draft() : Status{}, node.path);
+    request.reply_status(node.file ? co_await node.file->save_changes() : Status{}, node.path);
   });
 }
 
 void FileSystem::release_file(Request request, const fuse_file_info& info) {
-  const std::unique_ptr<FileHandle> handle(&get_handle(info));
-  handle->file ? handle->file->release_handle(request) : request.reply_error_number(0);
+  const std::unique_ptr<FileHandle> handle(&get_file_handle(info));
+  if (handle->staged_worker != nullptr) release_staged_file(*handle);
+  handle->file ? handle->file->release_handle(request, handle->write_handle) : request.reply_error_number(0);
 }
 
 }  // namespace paldera::mount

@@ -8,6 +8,9 @@
 namespace paldera::mount {
 namespace {
 
+// The delay with which fstat() shows that another host has begun to append to a closed staged file.
+constexpr Duration kStagedAttributeLifetime = 100ms;
+
 NodeAttributes make_root_attributes(Ownership owner) {
   const std::uint64_t key = compute_entry_key("/", 0);
   return {.mode = S_IFDIR | 0755, .owner = owner, .inode_number = key, .entry_key = key};
@@ -21,13 +24,18 @@ std::uint64_t choose_first_inode_number() {
 
 }  // namespace
 
+Duration get_attribute_lifetime(const NodeAttributes& attributes) {
+  if (attributes.is_live) return {};
+  return attributes.is_staged_file() ? kStagedAttributeLifetime : kAttributeLifetime;
+}
+
 fuse_entry_param make_entry_reply(const NodeState& node) {
-  const double timeout_seconds = node.is_detached ? 0 : to_seconds(kAttributeLifetime);
-  // Only some processes see the name of an open file, so the kernel must ask for each of them.
+  const double timeout_seconds = node.is_detached ? 0 : to_seconds(get_attribute_lifetime(node.attributes));
+  // The name of an open file ends with a killed writer, and any host can give a staged name other bytes.
   return {.ino = node.id,
           .attr = to_file_status(node.attributes),
           .attr_timeout = timeout_seconds,
-          .entry_timeout = node.file ? 0 : timeout_seconds};
+          .entry_timeout = node.file || node.attributes.is_staged_leaf() ? 0 : timeout_seconds};
 }
 
 FileSystem::FileSystem(EventLoop& owner, std::vector<std::unique_ptr<Worker>> workers, const FileSystemOptions& options)
@@ -50,7 +58,10 @@ void FileSystem::post_node_operation(NodeId id, NodeOperation operation) {
   Worker& worker = file ? file->get_worker() : get_next_worker();
   worker.post_task([this, &worker, id, file, owned = std::move(operation)]() -> Task<void> {
     const Semaphore::Permit lock = file ? co_await file->lock_file() : Semaphore::Permit();
-    co_await owned(worker, nodes_.get_node(id));
+    NodeState node = nodes_.get_node(id);
+    if (node.file && node.file != file)
+      co_return post_node_operation(id, owned);  // A staged file was opened meanwhile.
+    co_await owned(worker, std::move(node));
   });
 }
 
@@ -58,6 +69,13 @@ void FileSystem::post_child_operation(Request request, NodeId parent_id, std::st
                                       NodeOperation operation) {
   // The kernel may hold an older node of this name, and forget this one meanwhile.
   const std::optional<NodeState> child = nodes_.retain_child(parent_id, name);
+  if (const NodeState parent = child ? NodeState{} : nodes_.get_node(parent_id); parent.has_staged_children) {
+    // The node has moved to another of its hard links.
+    Worker& worker = get_next_worker();
+    return worker.post_task([&worker, owned = std::move(operation), path = join_path(parent.path, name)] {
+      return owned(worker, {.path = path});
+    });
+  }
   if (!child) return request.reply_error_number(ESTALE);
   post_node_operation(child->id, [this, owned = std::move(operation)](Worker& worker, NodeState node) -> Task<void> {
     co_await owned(worker, node);
@@ -69,13 +87,18 @@ std::string FileSystem::get_child_path(NodeId parent_id, std::string_view name) 
   return join_path(nodes_.get_node(parent_id).path, name);
 }
 
-bool FileSystem::has_open_file(NodeId parent_id, std::string_view name) const {
+bool FileSystem::has_unpublished_file(NodeId parent_id, std::string_view name) const {
   const std::optional<NodeState> child = nodes_.find_child(parent_id, name);
-  return child && child->file;
+  return child && child->is_unpublished();
 }
 
 NodeAttributes convert_entry(const Worker& worker, const pb::Entry& entry) {
   return make_node_attributes(entry, worker.get_dataset_path(entry.path()));
+}
+
+std::shared_ptr<const StoredFile> make_stored_file(const Worker& worker, const NodeState& node) {
+  return std::make_shared<const StoredFile>(std::string(worker.get_dataset_path(node.path)),
+                                            make_file_entry(node.attributes, node.path));
 }
 
 bool is_dataset_root(Worker& worker, const pb::Entry& entry) {
@@ -122,6 +145,7 @@ NodeAttributes FileSystem::make_new_attributes(const Request& request, NodeId pa
 }
 
 Task<Result<pb::Entry>> FileSystem::fetch_entry(Worker& worker, const NodeState& node) {
+  if (node.attributes.is_staged_file()) co_return co_await fetch_staged_entry(worker, node);
   const TimePoint time = get_monotonic_time();
   CO_ASSIGN_OR_RETURN(pb::Entry entry, co_await worker.get_client().look_up_local_entry(node.path));
   if (node.id == kRootNodeId) co_return entry;

@@ -4,14 +4,15 @@
 
 #include <array>
 
-#include "fuse/read_path.h"
-#include "fuse/writable_file.h"
+#include "fuse/file_handle.h"
 #include "io/monotonic_time.h"
 
 namespace paldera::mount {
 
 // How long the kernel and the node table use an entry without asking the site. A miss is never cached.
 inline constexpr Duration kAttributeLifetime = 1s;
+// Ends the message of each refusal that a staging dataset would not make.
+inline constexpr std::string_view kStagingHint = "a dataset that is created with `paldera stage` allows that";
 
 struct FileSystemOptions {
   Ownership root_owner;
@@ -22,8 +23,8 @@ struct FileSystemOptions {
 };
 
 // The FUSE operations. They are called on any thread and never block it: each replies at once or from a worker.
-// The definitions are in name_operations.cpp, file_operations.cpp, directory_operations.cpp and
-// attribute_operations.cpp.
+// The definitions are in name_operations.cpp, file_operations.cpp, staged_operations.cpp,
+// directory_operations.cpp and attribute_operations.cpp.
 class FileSystem {
  public:
   // `owner` is the loop of the thread that destroys this object.
@@ -39,6 +40,7 @@ class FileSystem {
   void look_up_name(Request request, NodeId parent_id, std::string name);
   void make_directory(Request request, NodeId parent_id, std::string name, mode_t mode);
   void make_symlink(Request request, NodeId parent_id, std::string name, std::string target);
+  void make_hard_link(Request request, NodeId id, NodeId parent_id, std::string name);
   void read_symlink(Request request, NodeId id);
   void remove_file(Request request, NodeId parent_id, std::string name);
   void remove_directory(Request request, NodeId parent_id, std::string name);
@@ -77,16 +79,19 @@ class FileSystem {
   struct FreeName {
     std::string path;
     TimePoint time;
+    bool is_staging = false;
   };
 
   Worker& get_next_worker() { return *workers_[next_worker_index_++ % workers_.size()]; }
   void post_node_operation(NodeId id, NodeOperation operation);
-  // Replies ESTALE if the name has no node, after which the kernel looks it up again.
+  // Replies ESTALE if the name has no node, after which the kernel looks it up again. In a staging dataset the
+  // operation gets a state with only the path instead.
   void post_child_operation(Request request, NodeId parent_id, std::string_view name, NodeOperation operation);
   std::string get_child_path(NodeId parent_id, std::string_view name) const;
-  bool has_open_file(NodeId parent_id, std::string_view name) const;
+  bool has_unpublished_file(NodeId parent_id, std::string_view name) const;
   NodeAttributes make_new_attributes(const Request& request, NodeId parent_id, mode_t mode) const;
-  // The present entry of a node that is not an open file. kExpired if its name now belongs to another entry.
+  // The present entry of a node that is not an open file. kExpired if its name now belongs to another entry. A staged
+  // file is found by its id, and the result can be a newer version than the node's.
   Task<Result<pb::Entry>> fetch_entry(Worker& worker, const NodeState& node);
   Task<void> refresh_root(Worker& worker);
   Task<Status> change_attributes(Worker& worker, const NodeState& node, pb::Attributes change);
@@ -95,24 +100,50 @@ class FileSystem {
                                                                 std::string_view name);
 
   Task<void> look_up_at_site(Worker& worker, Request request, NodeId parent_id, std::string name);
+  void reply_found_entry(Request request, NodeId parent_id, std::string name, NodeAttributes attributes,
+                         TimePoint time);
   void make_entry(Request request, NodeId parent_id, std::string name,
                   std::function<Task<Result<pb::Entry>>(Client&, std::string path)> make);
   Task<Status> rename_stored_entry(Worker& worker, const NodeState& node, NodeId parent_id, NodeId new_parent_id,
-                                   std::string new_path);
+                                   std::string new_path, bool keeps_target);
   Task<Status> rename_open_file(Worker& worker, const NodeState& node, std::string new_path);
 
-  void record_free_name(const std::string& path, TimePoint time);
-  // kAlreadyExists if the name is taken.
-  Task<Status> check_creation(Worker& worker, std::string path);
+  void record_free_name(FreeName name);
+  // Returns whether the name lies in a staging dataset. kAlreadyExists if it is taken.
+  Task<Result<bool>> check_creation(Worker& worker, std::string path);
   Worker& choose_writing_worker(NodeId parent_id) const;
+  // Both count one lookup of the node.
+  Task<Result<NodeState>> create_draft_file(Worker& worker, NodeId parent_id, std::string name,
+                                            NodeAttributes attributes);
+  Task<Result<NodeState>> create_staged_file(Worker& worker, NodeId parent_id, std::string name,
+                                             NodeAttributes attributes);
   // Replies only if it fails, and returns whether it succeeded.
   Task<bool> resize_file(Worker& worker, Request request, const NodeState& node, std::uint64_t size);
-  Task<void> open_writable_file(Request request, NodeState node, fuse_file_info info);
+  void open_for_writing(Request request, NodeId id, fuse_file_info info);
+  // Fills in `info` for the reply.
+  FileHandle& create_handle(Worker& worker, fuse_file_info& info, const NodeState& node);
+  void create_write_handle(fuse_file_info& info, const NodeState& node, const WriteHandle& write_handle);
+  void open_for_reading(Worker& worker, Request request, const NodeState& node, fuse_file_info info);
   Task<void> open_closed_file(Worker& worker, Request request, NodeState node, fuse_file_info info);
+  void read_open_file(Request request, NodeId id, FileHandle& handle, std::uint64_t offset, std::size_t size);
+
+  // As post_node_operation(), but first opens a closed staged file for writing, and replies if that fails. The
+  // operation must add a handle or call close_unused_file().
+  void post_writing_operation(Request request, NodeId id, NodeOperation operation);
+  Task<void> reopen_staged_file(Worker& worker, Request request, NodeState node, NodeOperation operation);
+  NodeState add_leased_file(Worker& worker, NodeId parent_id, std::string_view name,
+                            std::unique_ptr<StagedFileWriter> writer);
+  void hold_staged_file(Worker& worker, FileHandle& handle, const NodeState& node);
+  // Sets `handle.stream` to the node's closed version.
+  void select_staged_version(FileHandle& handle, const NodeState& node);
+  void read_staged_file(Request request, NodeId id, FileHandle& handle, std::uint64_t offset, std::size_t size);
+  void release_staged_file(const FileHandle& handle);
+  Task<Result<pb::Entry>> fetch_staged_entry(Worker& worker, const NodeState& node);
 
   EventLoop& owner_;
   const std::uint64_t min_direct_file_bytes_;
   std::atomic<std::uint64_t> next_inode_number_;  // Of a file that is created here.
+  std::atomic<std::uint64_t> next_staged_readers_key_ = 0;
   dev_t device_ = 0;
   std::atomic<bool> has_coherent_direct_io_ = false;
   NodeTable nodes_;
@@ -127,8 +158,11 @@ class FileSystem {
   Deadline usage_expiry_time_;
 };
 
+// How long the node's attributes are used without asking the site.
+Duration get_attribute_lifetime(const NodeAttributes& attributes);
 fuse_entry_param make_entry_reply(const NodeState& node);
 NodeAttributes convert_entry(const Worker& worker, const pb::Entry& entry);
+std::shared_ptr<const StoredFile> make_stored_file(const Worker& worker, const NodeState& node);
 bool is_dataset_root(Worker& worker, const pb::Entry& entry);
 // The entry of a dataset's root lies in the parent dataset, which does not know when the root's names have changed.
 Task<Status> fetch_content_change_time(Worker& worker, pb::Entry& entry);

@@ -26,18 +26,31 @@ mode_t get_default_mode(pb::EntryType type) {
 
 }  // namespace
 
+bool NodeAttributes::is_same_entry(const NodeAttributes& other) const {
+  // A site that was rolled back gives sequence numbers to other entries.
+  if (!is_staged() && !other.is_staged())
+    return entry_key == other.entry_key && creation_unix_ns == other.creation_unix_ns;
+  // A directory keeps its inode number when its dataset is finished.
+  if (S_ISDIR(mode) && S_ISDIR(other.mode)) return inode_number == other.inode_number;
+  return entry_key == other.entry_key && is_live == other.is_live &&
+         (is_live || (staged_version == other.staged_version && checksum == other.checksum));
+}
+
 std::uint64_t compute_entry_key(std::string_view dataset_path, std::uint64_t sequence) {
   // Positive as a signed number too.
   return (SeededRandom(compute_checksum(as_byte_span(dataset_path))).generate_uint64() >> 2) + sequence;
 }
 
 NodeAttributes make_node_attributes(const pb::Entry& entry, std::string_view dataset_path) {
-  const std::uint64_t key = compute_entry_key(dataset_path, entry.sequence());
+  const std::uint64_t key =
+      entry.has_staged() ? entry.inode_number() : compute_entry_key(dataset_path, entry.sequence());
   NodeAttributes attributes{
       .mode = get_default_mode(entry.type()),
       .inode_number = entry.inode_number() != 0 ? entry.inode_number() : key,
       .entry_key = key,
       .sequence = entry.sequence(),
+      .staged_id = entry.staged().staged_id(),
+      .staged_version = entry.staged().version(),
       .creation_unix_ns = entry.creation_unix_ns(),
       .size = entry.type() == pb::ENTRY_TYPE_SYMLINK ? entry.symlink_target().size() : entry.size(),
       .checksum = entry.checksum(),
@@ -46,11 +59,27 @@ NodeAttributes make_node_attributes(const pb::Entry& entry, std::string_view dat
       .change_unix_ns = std::max(entry.creation_unix_ns(), entry.change_unix_ns()),
       .modification_set_unix_ns = std::max(entry.creation_unix_ns(), entry.modification_set_unix_ns()),
       .content_change_unix_ns = entry.content_change_unix_ns(),
-      .inherits_user = !entry.attributes().has_user_id(),
-      .inherits_group = !entry.attributes().has_group_id(),
-      .inherits_mode = !entry.attributes().has_mode()};
+      .link_count = entry.has_staged() ? entry.staged().link_count() : 1,
+      .is_live = entry.staged().is_open(),
+      .inherits_user = true,
+      .inherits_group = true,
+      .inherits_mode = true};
   apply_attribute_change(attributes, entry.attributes());
   return attributes;
+}
+
+pb::Entry make_file_entry(const NodeAttributes& attributes, std::string path) {
+  pb::Entry entry;
+  entry.set_path(std::move(path));
+  entry.set_sequence(attributes.sequence);
+  entry.set_creation_unix_ns(attributes.creation_unix_ns);
+  entry.set_size(attributes.size);
+  entry.set_checksum(attributes.checksum);
+  if (attributes.is_staged()) {
+    entry.mutable_staged()->set_staged_id(attributes.staged_id);
+    entry.mutable_staged()->set_version(attributes.staged_version);
+  }
+  return entry;
 }
 
 void inherit_attributes(NodeAttributes& attributes, const NodeAttributes& directory,
@@ -70,6 +99,9 @@ void apply_attribute_change(NodeAttributes& attributes, const pb::Attributes& ch
   if (change.has_mode()) attributes.mode = (attributes.mode & S_IFMT) | (change.mode() & ALLPERMS);
   if (change.has_user_id()) attributes.owner.user_id = change.user_id();
   if (change.has_group_id()) attributes.owner.group_id = change.group_id();
+  attributes.inherits_mode &= !change.has_mode();
+  attributes.inherits_user &= !change.has_user_id();
+  attributes.inherits_group &= !change.has_group_id();
   if (change.has_access_unix_ns()) attributes.access_unix_ns = change.access_unix_ns();
   if (change.has_modification_unix_ns()) attributes.modification_unix_ns = change.modification_unix_ns();
 }
@@ -88,7 +120,7 @@ struct stat to_file_status(const NodeAttributes& attributes) {
   struct stat status{};
   status.st_ino = attributes.inode_number;
   status.st_mode = attributes.mode;
-  status.st_nlink = 1;  // For a directory, 1 tells find(1) that subdirectories are not counted.
+  status.st_nlink = attributes.link_count;
   status.st_uid = attributes.owner.user_id;
   status.st_gid = attributes.owner.group_id;
   status.st_size = static_cast<off_t>(attributes.size);

@@ -30,6 +30,8 @@ struct NodeAttributes {
   std::uint64_t inode_number = 0;
   std::uint64_t entry_key = 0;  // See compute_entry_key(). 0 until a file is published.
   std::uint64_t sequence = 0;
+  std::uint64_t staged_id = 0;  // 0 outside staging datasets.
+  std::uint64_t staged_version = 0;
   std::int64_t creation_unix_ns = 0;
   std::uint64_t size = 0;
   Checksum checksum = 0;
@@ -39,21 +41,27 @@ struct NodeAttributes {
   // A directory's times are those of the last change of its names, unless they were set afterwards.
   std::int64_t modification_set_unix_ns = 0;
   std::int64_t content_change_unix_ns = 0;
+  std::uint32_t link_count = 1;  // For a directory, 1 tells find(1) that subdirectories are not counted.
+  bool is_live = false;          // Another host was writing this staged file, so its node follows every version.
   // Set for what the entry was stored without. See inherit_attributes().
   bool inherits_user = false;
   bool inherits_group = false;
   bool inherits_mode = false;
 
   bool inherits_any() const { return inherits_user || inherits_group || inherits_mode; }
-  // A site that was rolled back gives sequence numbers to other entries.
-  bool is_same_entry(const NodeAttributes& other) const {
-    return entry_key == other.entry_key && creation_unix_ns == other.creation_unix_ns;
-  }
+  bool is_staged() const { return staged_id != 0; }
+  bool is_staged_file() const { return is_staged() && S_ISREG(mode); }
+  // A file or symbolic link, which can be replaced at any time and have several names.
+  bool is_staged_leaf() const { return is_staged() && !S_ISDIR(mode); }
+  // Whether one node can have both. The kernel caches pages by node, so a closed version of a staged file has its own.
+  bool is_same_entry(const NodeAttributes& other) const;
 };
 
 // A hash that identifies an entry on every host, and is consecutive within a dataset.
 std::uint64_t compute_entry_key(std::string_view dataset_path, std::uint64_t sequence);
 NodeAttributes make_node_attributes(const pb::Entry& entry, std::string_view dataset_path);
+// The fields by which the library reads the file.
+pb::Entry make_file_entry(const NodeAttributes& attributes, std::string path);
 // Takes from `directory` what the entry was stored without.
 void inherit_attributes(NodeAttributes& attributes, const NodeAttributes& directory, const InheritanceOptions& options);
 void apply_attribute_change(NodeAttributes& attributes, const pb::Attributes& change);

@@ -33,13 +33,15 @@ NodeState NodeTable::make_state(NodeId id) const {
   std::string path = names.empty() ? "/" : "";
   for (auto name = names.rbegin(); name != names.rend(); ++name) path.append("/").append(**name);
   return {id,
+          node.parent_id,
           std::move(path),
           resolve_attributes(node),
           node.is_expired ? TimePoint{} : node.fetch_time,
           node.is_detached,
           node.file,
           node.open_child_count,
-          node.removal_count};
+          node.removal_count,
+          node.has_staged_children};
 }
 
 NodeState NodeTable::get_node(NodeId id) const {
@@ -50,6 +52,27 @@ NodeState NodeTable::get_node(NodeId id) const {
 std::shared_ptr<WritableFile> NodeTable::find_file(NodeId id) const {
   const std::lock_guard lock(mutex_);
   return nodes_.at(id).file;
+}
+
+NodeId NodeTable::find_staged_id(std::uint64_t entry_key) const {
+  const auto found = staged_ids_.find(entry_key);
+  return found == staged_ids_.end() ? 0 : found->second;
+}
+
+std::shared_ptr<WritableFile> NodeTable::find_staged_file(std::uint64_t entry_key) const {
+  const std::lock_guard lock(mutex_);
+  const NodeId id = find_staged_id(entry_key);
+  return id == 0 ? nullptr : nodes_.at(id).file;
+}
+
+std::vector<NodeState> NodeTable::list_unpublished_children(NodeId parent_id) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<NodeState> children;
+  if (nodes_.at(parent_id).open_child_count == 0) return children;
+  for (const NodeId id : unpublished_ids_) {
+    if (nodes_.at(id).parent_id == parent_id) children.push_back(make_state(id));
+  }
+  return children;
 }
 
 NodeId NodeTable::find_child_id(NodeId parent_id, std::string_view name) const {
@@ -76,7 +99,13 @@ NodeId NodeTable::add_node(NodeId parent_id, std::string_view name, const NodeAt
                 .fetch_time = time,
                 .is_detached = true};
   ++nodes_.at(parent_id).child_count;
+  if (attributes.is_staged_leaf()) staged_ids_[attributes.entry_key] = id;
   return id;
+}
+
+void NodeTable::unregister_staged_node(NodeId id) {
+  const std::uint64_t entry_key = nodes_.at(id).attributes.entry_key;
+  if (find_staged_id(entry_key) == id) staged_ids_.erase(entry_key);
 }
 
 void NodeTable::attach_node(NodeId id) {
@@ -84,14 +113,28 @@ void NodeTable::attach_node(NodeId id) {
   if (const NodeId previous_id = find_child_id(node.parent_id, node.name)) detach_node(previous_id);
   children_[{node.parent_id, node.name}] = id;
   node.is_detached = false;
-  if (node.file) ++nodes_.at(node.parent_id).open_child_count;
+  nodes_.at(node.parent_id).has_staged_children = node.attributes.is_staged();
+  if (!node.is_unpublished()) return;
+  ++nodes_.at(node.parent_id).open_child_count;
+  unpublished_ids_.insert(id);
 }
 
 void NodeTable::detach_node(NodeId id) {
   Node& node = nodes_.at(id);
   if (std::exchange(node.is_detached, true)) return;
   children_.erase({node.parent_id, node.name});
-  if (node.file) --nodes_.at(node.parent_id).open_child_count;
+  if (unpublished_ids_.erase(id) > 0) --nodes_.at(node.parent_id).open_child_count;
+}
+
+void NodeTable::rename_node(NodeId id, NodeId parent_id, std::string_view name) {
+  detach_node(id);
+  Node& node = nodes_.at(id);
+  const NodeId old_parent_id = std::exchange(node.parent_id, parent_id);
+  node.name = name;
+  ++nodes_.at(parent_id).child_count;
+  --nodes_.at(old_parent_id).child_count;
+  attach_node(id);
+  erase_if_unused(old_parent_id);
 }
 
 void NodeTable::erase_if_unused(NodeId id) {
@@ -100,6 +143,7 @@ void NodeTable::erase_if_unused(NodeId id) {
     if (node.lookup_count > 0 || node.child_count > 0 || node.file) return;
     const NodeId parent_id = node.parent_id;
     detach_node(id);
+    unregister_staged_node(id);
     nodes_.erase(std::exchange(id, parent_id));
     --nodes_.at(parent_id).child_count;
   }
@@ -118,14 +162,36 @@ void NodeTable::update_node(Node& node, const NodeAttributes& attributes, TimePo
   node.is_expired = false;
 }
 
+NodeId NodeTable::bind_staged_leaf(NodeId parent_id, std::string_view name, const NodeAttributes& attributes,
+                                   TimePoint time) {
+  NodeId id = find_staged_id(attributes.entry_key);
+  if (id != 0) {
+    Node& node = nodes_.at(id);
+    if (time < node.fetch_time && attributes.staged_version <= node.attributes.staged_version) return id;
+    if (node.file) {
+      node.attributes.link_count = attributes.link_count;
+    } else if (node.attributes.is_same_entry(attributes)) {
+      update_node(node, attributes, time);
+    } else {
+      id = 0;
+    }
+  }
+  if (id == 0) id = add_node(parent_id, name, attributes, time);
+  const NodeId named_id = find_child_id(parent_id, name);
+  if (named_id != id && (named_id == 0 || !nodes_.at(named_id).is_unpublished())) rename_node(id, parent_id, name);
+  return id;
+}
+
 NodeState NodeTable::bind_child(NodeId parent_id, std::string_view name, const NodeAttributes& attributes,
                                 TimePoint time) {
   const std::lock_guard lock(mutex_);
   NodeId id = find_child_id(parent_id, name);
-  if (id != 0 && nodes_.at(id).attributes.is_same_entry(attributes)) {
+  if (attributes.is_staged_leaf()) {
+    id = bind_staged_leaf(parent_id, name, attributes, time);
+  } else if (id != 0 && nodes_.at(id).attributes.is_same_entry(attributes)) {
     update_node(nodes_.at(id), attributes, time);
   } else {
-    const bool takes_name = id == 0 || (!nodes_.at(id).file && time >= nodes_.at(id).fetch_time);
+    const bool takes_name = id == 0 || (!nodes_.at(id).is_unpublished() && time >= nodes_.at(id).fetch_time);
     id = add_node(parent_id, name, attributes, time);
     if (takes_name) attach_node(id);
   }
@@ -152,12 +218,28 @@ std::optional<NodeState> NodeTable::add_open_file(
     const std::function<std::shared_ptr<WritableFile>(NodeId)>& create_file) {
   const std::lock_guard lock(mutex_);
   NodeId id = find_child_id(parent_id, name);
-  if (id != 0 && nodes_.at(id).file) return std::nullopt;
+  if (id != 0 && nodes_.at(id).is_unpublished() && !attributes.is_staged()) return std::nullopt;
   id = add_node(parent_id, name, attributes, TimePoint{});
   nodes_.at(id).file = create_file(id);
   attach_node(id);
   ++nodes_.at(id).lookup_count;
   return make_state(id);
+}
+
+bool NodeTable::attach_file(NodeId id, std::shared_ptr<WritableFile> file) {
+  const std::lock_guard lock(mutex_);
+  Node& node = nodes_.at(id);
+  const NodeId newest_id = find_staged_id(node.attributes.entry_key);
+  if (node.file || (newest_id != 0 && nodes_.at(newest_id).file)) return false;
+  node.file = std::move(file);
+  staged_ids_[node.attributes.entry_key] = id;
+  return true;
+}
+
+void NodeTable::detach_file(NodeId id) {
+  const std::lock_guard lock(mutex_);
+  nodes_.at(id).file = nullptr;
+  erase_if_unused(id);
 }
 
 std::optional<NodeState> NodeTable::retain_child(NodeId parent_id, std::string_view name) {
@@ -177,8 +259,17 @@ void NodeTable::forget_node(NodeId id, std::uint64_t lookup_count) {
 NodeState NodeTable::refresh_node(NodeId id, const NodeAttributes& attributes, TimePoint time) {
   const std::lock_guard lock(mutex_);
   Node& node = nodes_.at(id);
-  if (node.attributes.is_same_entry(attributes)) update_node(node, attributes, time);
+  NodeAttributes current = attributes;
+  current.is_live |= node.attributes.is_live;
+  if (!node.file && node.attributes.is_same_entry(current)) update_node(node, current, time);
   return make_state(id);
+}
+
+void NodeTable::advance_version(NodeId id, const NodeAttributes& previous, const NodeAttributes& attributes,
+                                TimePoint time) {
+  const std::lock_guard lock(mutex_);
+  Node& node = nodes_.at(id);
+  if (!node.file && node.attributes.is_same_entry(previous)) update_node(node, attributes, time);
 }
 
 NodeAttributes NodeTable::change_attributes(NodeId id, const std::function<void(NodeAttributes&)>& change) {
@@ -213,11 +304,17 @@ void NodeTable::complete_file(NodeId id, const std::optional<NodeAttributes>& pu
   const std::lock_guard lock(mutex_);
   Node& node = nodes_.at(id);
   const bool keeps_name = published && !node.is_detached;
+  if (published && node.is_unpublished())
+    advance_content_time(nodes_.at(node.parent_id).attributes, published->change_unix_ns);
   detach_node(id);
   node.file = nullptr;
   node.is_written = true;
-  if (published) update_node(node, *published, time);
-  if (published) advance_content_time(nodes_.at(node.parent_id).attributes, published->change_unix_ns);
+  if (published) {
+    update_node(node, *published, std::max(time, node.fetch_time));
+  } else {
+    unregister_staged_node(id);
+    node.attributes.entry_key = 0;
+  }
   if (keeps_name) attach_node(id);
   erase_if_unused(id);
 }
@@ -225,33 +322,35 @@ void NodeTable::complete_file(NodeId id, const std::optional<NodeAttributes>& pu
 void NodeTable::record_missing_child(NodeId parent_id, std::string_view name, TimePoint time) {
   const std::lock_guard lock(mutex_);
   const NodeId id = find_child_id(parent_id, name);
-  if (id != 0 && !nodes_.at(id).file && time >= nodes_.at(id).fetch_time) detach_node(id);
+  if (id != 0 && !nodes_.at(id).is_unpublished() && time >= nodes_.at(id).fetch_time) detach_node(id);
+}
+
+void NodeTable::unlink_child(NodeId parent_id, std::string_view name) {
+  const NodeId id = find_child_id(parent_id, name);
+  if (id == 0) return;
+  NodeAttributes& attributes = nodes_.at(id).attributes;
+  if (attributes.is_staged_leaf() && attributes.link_count > 0) --attributes.link_count;
+  detach_node(id);
 }
 
 void NodeTable::remove_child(NodeId parent_id, std::string_view name) {
   const std::lock_guard lock(mutex_);
   ++nodes_.at(parent_id).removal_count;
-  if (const NodeId id = find_child_id(parent_id, name)) detach_node(id);
+  unlink_child(parent_id, name);
 }
 
 void NodeTable::move_child(NodeId parent_id, std::string_view name, NodeId new_parent_id, std::string_view new_name) {
   const std::lock_guard lock(mutex_);
   ++nodes_.at(parent_id).removal_count;
   const NodeId id = find_child_id(parent_id, name);
+  unlink_child(new_parent_id, new_name);
   if (id == 0) return;
   // After renames on other hosts, the table's tree can differ from the kernel's, which excludes cycles.
   bool forms_cycle = false;
   for (NodeId ancestor_id = new_parent_id; ancestor_id != 0; ancestor_id = nodes_.at(ancestor_id).parent_id) {
     forms_cycle |= ancestor_id == id;
   }
-  detach_node(id);
-  if (forms_cycle) return;
-  Node& node = nodes_.at(id);
-  node.parent_id = new_parent_id;
-  node.name = new_name;
-  ++nodes_.at(new_parent_id).child_count;
-  --nodes_.at(parent_id).child_count;
-  attach_node(id);
+  forms_cycle ? detach_node(id) : rename_node(id, new_parent_id, new_name);
 }
 
 std::vector<NodeName> NodeTable::list_eviction_candidates() {

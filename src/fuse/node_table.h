@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,13 +22,18 @@ inline constexpr NodeId kRootNodeId = 1;
 // A copy of the state of one node.
 struct NodeState {
   NodeId id = 0;
+  NodeId parent_id = 0;
   std::string path;
   NodeAttributes attributes;           // With what it inherits from its directory.
   TimePoint fetch_time;                // The attributes were current at this time.
   bool is_detached = false;            // `path` no longer names this node.
-  std::shared_ptr<WritableFile> file;  // Set until the file is published or abandoned.
+  std::shared_ptr<WritableFile> file;  // Set while this mount writes the file.
   std::uint32_t open_child_count = 0;
   std::uint64_t removal_count = 0;  // Of names in this directory.
+  bool has_staged_children = false;
+
+  // An open file of an ordinary dataset, whose name exists only on this mount.
+  bool is_unpublished() const { return file && !attributes.is_staged(); }
 };
 
 struct NodeName {
@@ -41,15 +47,21 @@ struct NodeName {
 // kernel has lookups of it, it has children or it is being written; the methods require ids of existing nodes.
 //
 // Answers of the site arrive out of order, so each is passed with the time at which it was requested.
+//
+// The hard links of a staged file share one node, which has the name that was looked up last.
 class NodeTable {
  public:
   // Each node takes about this much memory.
-  static constexpr std::size_t kNodeBytes = 428;
+  static constexpr std::size_t kNodeBytes = 460;
 
   NodeTable(const NodeAttributes& root_attributes, std::size_t node_limit, const InheritanceOptions& inheritance = {});
 
   NodeState get_node(NodeId id) const;
   std::shared_ptr<WritableFile> find_file(NodeId id) const;
+  // The same by the key of a staged entry.
+  std::shared_ptr<WritableFile> find_staged_file(std::uint64_t entry_key) const;
+  // The children that the site does not list because they are not yet published.
+  std::vector<NodeState> list_unpublished_children(NodeId parent_id) const;
   std::optional<NodeState> find_child(NodeId parent_id, std::string_view name) const;
   std::size_t get_node_count() const;
 
@@ -58,15 +70,21 @@ class NodeTable {
   // For an entry of a listing that began at `removal_count`. Declines if it may be outdated or the table is full.
   std::optional<NodeState> bind_listed_child(NodeId parent_id, std::string_view name, const NodeAttributes& attributes,
                                              std::uint64_t removal_count);
-  // Declines if the name has an open file.
+  // Declines if the name has an unpublished file.
   std::optional<NodeState> add_open_file(NodeId parent_id, std::string_view name, const NodeAttributes& attributes,
                                          const std::function<std::shared_ptr<WritableFile>(NodeId)>& create_file);
+  // Begins the writing of an existing staged file. Declines if it has begun, with this node or another.
+  bool attach_file(NodeId id, std::shared_ptr<WritableFile> file);
+  // Undoes attach_file().
+  void detach_file(NodeId id);
   // Counts one lookup if the name has a node.
   std::optional<NodeState> retain_child(NodeId parent_id, std::string_view name);
   void forget_node(NodeId id, std::uint64_t lookup_count);
 
   // No effect if the attributes are those of another entry, or are outdated.
   NodeState refresh_node(NodeId id, const NodeAttributes& attributes, TimePoint time);
+  // Gives the node another version of its staged file, unless it has changed since it had `previous`.
+  void advance_version(NodeId id, const NodeAttributes& previous, const NodeAttributes& attributes, TimePoint time);
   NodeAttributes change_attributes(NodeId id, const std::function<void(NodeAttributes&)>& change);
   // This mount has changed a name in the directory: at the site's time `change_unix_ns`, or at one that is unknown.
   void record_content_change(NodeId id, std::int64_t change_unix_ns);
@@ -78,7 +96,7 @@ class NodeTable {
   // Ends the writing of a file. Without `published`, it also loses its name.
   void complete_file(NodeId id, const std::optional<NodeAttributes>& published, TimePoint time);
 
-  // The site had no such name at `time`. Does not affect an open file.
+  // The site had no such name at `time`. Does not affect an unpublished file.
   void record_missing_child(NodeId parent_id, std::string_view name, TimePoint time);
   void remove_child(NodeId parent_id, std::string_view name);
   void move_child(NodeId parent_id, std::string_view name, NodeId new_parent_id, std::string_view new_name);
@@ -95,12 +113,15 @@ class NodeTable {
     bool is_detached = false;
     bool is_written = false;
     bool is_expired = false;  // The attributes changed at fetch_time.
+    bool has_staged_children = false;
     std::shared_ptr<WritableFile> file;
     std::uint64_t lookup_count = 0;
     std::uint64_t removal_count = 0;
     std::uint64_t direct_read_bytes = 0;
     std::uint32_t child_count = 0;
-    std::uint32_t open_child_count = 0;
+    std::uint32_t open_child_count = 0;  // Of unpublished files.
+
+    bool is_unpublished() const { return file && !attributes.is_staged(); }
   };
   // The view refers to Node::name.
   using NameKey = std::pair<NodeId, std::string_view>;
@@ -109,6 +130,11 @@ class NodeTable {
   NodeState make_state(NodeId id) const;
   NodeId find_child_id(NodeId parent_id, std::string_view name) const;
   NodeId add_node(NodeId parent_id, std::string_view name, const NodeAttributes& attributes, TimePoint time);
+  NodeId find_staged_id(std::uint64_t entry_key) const;
+  NodeId bind_staged_leaf(NodeId parent_id, std::string_view name, const NodeAttributes& attributes, TimePoint time);
+  void unregister_staged_node(NodeId id);
+  void rename_node(NodeId id, NodeId parent_id, std::string_view name);
+  void unlink_child(NodeId parent_id, std::string_view name);
   void attach_node(NodeId id);
   void detach_node(NodeId id);
   void erase_if_unused(NodeId id);
@@ -119,6 +145,8 @@ class NodeTable {
   mutable std::mutex mutex_;
   std::map<NodeId, Node> nodes_;
   std::map<NameKey, NodeId> children_;
+  std::map<std::uint64_t, NodeId> staged_ids_;  // By entry key: the newest node of each staged leaf.
+  std::set<NodeId> unpublished_ids_;
   NodeId next_id_ = kRootNodeId + 1;
   NodeId eviction_cursor_ = kRootNodeId;
 };

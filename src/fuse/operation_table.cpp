@@ -18,7 +18,7 @@ FileSystem& get_file_system(fuse_req_t request) { return *static_cast<FileSystem
 
 void negotiate_features(void* user_data, fuse_conn_info* connection) {
   static_cast<FileSystem*>(user_data)->set_coherent_direct_io(connection->proto_minor >= kCoherentProtocolVersion);
-  // Without lock operations the kernel keeps flock and POSIX locks itself. Cached pages never become outdated.
+  // Without lock operations the kernel keeps flock and POSIX locks itself. Other hosts never outdate cached pages.
   const unsigned features = FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_READDIRPLUS |
                             FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_CACHE_SYMLINKS;
   connection->want = connection->capable & features;
@@ -54,8 +54,8 @@ void add_name_operations(fuse_lowlevel_ops& table) {
                     const char* new_name, unsigned flags) {
     get_file_system(request).rename_entry({request, "rename"}, parent_id, name, new_parent_id, new_name, flags);
   };
-  table.link = [](fuse_req_t request, fuse_ino_t /*id*/, fuse_ino_t parent_id, const char* name) {
-    get_file_system(request).refuse_name({request, "link"}, parent_id, name, "hard links are not supported");
+  table.link = [](fuse_req_t request, fuse_ino_t id, fuse_ino_t parent_id, const char* name) {
+    get_file_system(request).make_hard_link({request, "link"}, id, parent_id, name);
   };
   table.mknod = [](fuse_req_t request, fuse_ino_t parent_id, const char* name, mode_t /*mode*/, dev_t /*device*/) {
     get_file_system(request).refuse_name({request, "mknod"}, parent_id, name, "special files are not supported");

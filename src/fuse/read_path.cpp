@@ -34,6 +34,19 @@ ReadAheadWindow::BlockRange ReadAheadWindow::record_read(std::uint64_t offset, s
   return {begin_index, requested_end_index_};
 }
 
+void reply_buffers(const Request& request, std::span<const Result<BufferList>> parts, std::string_view path) {
+  std::vector<iovec> pieces;
+  for (const Result<BufferList>& part : parts) {
+    // Also for a purged file: only EIO is an expected result of read().
+    if (!part.is_ok()) {
+      const bool is_denied = get_error_number(part.get_error().code) == EACCES;
+      return request.refuse_operation(is_denied ? EACCES : EIO, path, part.get_error().message);
+    }
+    for (const Buffer& buffer : *part) pieces.push_back({buffer.data(), buffer.size()});
+  }
+  fuse_reply_iov(request.get_handle(), pieces.data(), static_cast<int>(pieces.size()));
+}
+
 // A request has one part for each block that it touches. The thread that completes the last part replies.
 struct ReadPath::PendingRead {
   Request request;
@@ -43,20 +56,7 @@ struct ReadPath::PendingRead {
 
   void complete_part(std::size_t part_index, Result<BufferList> part) {
     parts[part_index] = std::move(part);
-    if (--remaining_count == 0) send_reply();
-  }
-
-  void send_reply() const {
-    std::vector<iovec> pieces;
-    for (const Result<BufferList>& part : parts) {
-      // Also for a purged file: only EIO is an expected result of read().
-      if (!part.is_ok()) {
-        const bool is_denied = get_error_number(part.get_error().code) == EACCES;
-        return request.refuse_operation(is_denied ? EACCES : EIO, file->entry.path(), part.get_error().message);
-      }
-      for (const Buffer& buffer : *part) pieces.push_back({buffer.data(), buffer.size()});
-    }
-    fuse_reply_iov(request.get_handle(), pieces.data(), static_cast<int>(pieces.size()));
+    if (--remaining_count == 0) reply_buffers(request, parts, file->entry.path());
   }
 };
 
@@ -70,7 +70,16 @@ Worker& ReadPath::get_block_worker(std::uint64_t entry_key, std::uint64_t block_
 }
 
 Worker& ReadPath::get_block_worker(const StoredFile& file, std::uint64_t block_index) const {
-  return get_block_worker(compute_entry_key(file.dataset_path, file.entry.sequence()), block_index);
+  const std::uint64_t file_id = file.entry.has_staged() ? file.entry.staged().staged_id() : file.entry.sequence();
+  return get_block_worker(compute_entry_key(file.dataset_path, file_id), block_index);
+}
+
+void ReadPath::release_version(const std::shared_ptr<const StoredFile>& file) {
+  const std::uint64_t block_count = divide_rounding_up(file->entry.size(), block_bytes_);
+  for (std::uint64_t index = 0; index < std::min(block_count, workers_.size()); ++index) {
+    Worker& worker = get_block_worker(*file, index);
+    worker.post_task([&worker, file]() -> Task<void> { co_return worker.get_cache().remove_reader(*file); });
+  }
 }
 
 void ReadPath::prefetch_block(const std::shared_ptr<const StoredFile>& file, std::uint64_t block_index) {
@@ -92,7 +101,7 @@ void ReadPath::read_data(Request request, ReadStream& stream, std::uint64_t offs
   }
   lock.unlock();
   if (offset >= end_offset) return static_cast<void>(fuse_reply_buf(request.get_handle(), nullptr, 0));
-  if (offset == 0) record_file_read(file);
+  if (offset == 0 && !file->entry.has_staged()) record_file_read(file);
 
   const std::uint64_t first_index = offset / block_bytes_;
   const std::size_t part_count = divide_rounding_up(end_offset, block_bytes_) - first_index;

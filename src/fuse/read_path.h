@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <span>
 
 #include "fuse/request.h"
 #include "fuse/worker.h"
@@ -25,6 +26,9 @@ class ReadAheadWindow {
   bool is_first_run_ = true;
 };
 
+// Replies to a READ with the parts, or with the first error among them.
+void reply_buffers(const Request& request, std::span<const Result<BufferList>> parts, std::string_view path);
+
 // The state of one open() of a closed file.
 struct ReadStream {
   std::mutex mutex;
@@ -40,6 +44,8 @@ class ReadPath {
   Worker& get_block_worker(std::uint64_t entry_key, std::uint64_t block_index) const;
   // `stream.file` must be set.
   void read_data(Request request, ReadStream& stream, std::uint64_t offset, std::uint64_t size);
+  // Lets the site free a version of a staged file once it is replaced.
+  void release_version(const std::shared_ptr<const StoredFile>& file);
 
  private:
   // How a dataset is being read.

@@ -36,6 +36,7 @@ int get_error_number(ErrorCode code) {
     case ErrorCode::kPrimaryUnreachable:
       return EHOSTUNREACH;
     case ErrorCode::kNameNotReleased:
+    case ErrorCode::kConflict:
       return EBUSY;
     case ErrorCode::kExpired:
       return ESTALE;

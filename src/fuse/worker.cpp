@@ -40,6 +40,7 @@ void Worker::destroy_client() {
   // Everything that refers to the client must be destroyed on this thread, before it.
   tasks_.cancel_tasks();
   for (const std::shared_ptr<WritableFile>& file : std::exchange(open_files_, {})) file->destroy_writer();
+  staged_readers_.clear();
   if (const std::lock_guard lock(cache_mutex_); cache_) cache_.reset();
   client_.reset();
 }

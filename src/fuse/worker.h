@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <set>
 
 #include "fuse/block_cache.h"
@@ -16,6 +17,12 @@ struct WorkerBudget {
   std::uint64_t client_bytes = 0;
   std::uint64_t write_queue_bytes = 0;
   std::uint64_t cache_bytes = 0;
+};
+
+// What one open() of a staged file holds, so that the site keeps the file when it is deleted or changed.
+struct StagedReaders {
+  std::shared_ptr<LiveFileReader> live;
+  std::unique_ptr<FileReader> version;
 };
 
 // A thread with an event loop and a client. Only the methods marked thread-safe may be called from other threads.
@@ -49,6 +56,8 @@ class Worker {
   Clock& get_clock() { return get_loop().get_runtime().clock; }
   Client& get_client() { return *client_; }
   BlockCache& get_cache() { return *cache_; }
+  // By FileHandle::staged_readers_key.
+  std::map<std::uint64_t, StagedReaders>& get_staged_readers() { return staged_readers_; }
   // The dataset that holds the entry of `path`. The view points into the argument.
   std::string_view get_dataset_path(std::string_view path) const;
 
@@ -63,6 +72,7 @@ class Worker {
   std::mutex cache_mutex_;  // Held by other threads that use the cache, and for its destruction.
   std::optional<BlockCache> cache_;
   std::set<std::shared_ptr<WritableFile>> open_files_;
+  std::map<std::uint64_t, StagedReaders> staged_readers_;
   std::atomic<std::size_t> open_file_count_ = 0;
   std::atomic<std::uint64_t> queued_write_bytes_ = 0;
   TaskGroup tasks_;

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 
-#include "base/log.h"
 #include "topology/datasets.h"
 
 namespace paldera::mount {
@@ -20,21 +19,16 @@ constexpr std::size_t kMaxWriterCount = 4096;
 // The site's limit of 32 KiB, less the bytes of owner, mode and times.
 constexpr std::size_t kMaxExtendedAttributeBytes = 32 * kKiB - 64;
 
-Error make_closed_error() { return {ErrorCode::kAlreadyExists, "the file is closed, and a closed file cannot change"}; }
+Error make_closed_error() { return {ErrorCode::kAlreadyExists, "the last close of the file has been reported"}; }
 
 }  // namespace
 
-WritableFile::WritableFile(NodeTable& nodes, DescriptorCache& descriptors, Worker& worker, NodeId node_id,
-                           FileIdentity identity, std::unique_ptr<FileWriter> writer)
-    : nodes_(nodes),
-      descriptors_(descriptors),
-      worker_(worker),
+WritableFile::WritableFile(const Dependencies& dependencies, NodeId node_id, FileIdentity identity)
+    : nodes_(dependencies.nodes),
+      descriptors_(dependencies.descriptors),
+      worker_(dependencies.worker),
       node_id_(node_id),
-      shared_{.users = {.file = identity, .creation_epoch = ProcessEpoch::get_current()}},
-      writer_(std::move(writer)) {
-  // An error is that of the file, and reaches its next call.
-  writer_->keep_draft_current([this] { static_cast<void>(prepare_commit()); });
-}
+      shared_{.users = {.file = identity, .creation_epoch = ProcessEpoch::get_current()}} {}
 
 pid_t WritableFile::add_writer(pid_t thread_id) {
   if (thread_id == 0) return 0;
@@ -52,29 +46,45 @@ FileUsers WritableFile::get_users() {
   return shared_.users;
 }
 
-bool WritableFile::add_handle(pid_t thread_id, int open_flags) {
+bool WritableFile::is_closing() {
   const std::lock_guard lock(mutex_);
-  if (shared_.is_closing) return false;
-  ++shared_.handle_count;
-  ++shared_.change_count;
-  shared_.users.may_be_mapped |= (open_flags & O_ACCMODE) == O_RDWR;
-  shared_.history.record_open(add_writer(thread_id));
-  return true;
+  return shared_.is_closing;
 }
 
-void WritableFile::release_handle(Request request) {
+std::optional<WriteHandle> WritableFile::add_handle(pid_t thread_id, int open_flags) {
+  const std::lock_guard lock(mutex_);
+  if (shared_.is_closing) return std::nullopt;
+  ++shared_.handle_count;
+  ++shared_.unflushed_handle_count;
+  ++shared_.change_count;
+  shared_.users.may_be_mapped |= (open_flags & O_ACCMODE) == O_RDWR;
+  const pid_t process_id = add_writer(thread_id);
+  shared_.history.record_open(process_id);
+  return WriteHandle{.opener_id = process_id};
+}
+
+void WritableFile::release_handle(Request request, const WriteHandle& handle) {
   {
     const std::lock_guard lock(mutex_);
+    if (!handle.is_flushed) --shared_.unflushed_handle_count;
     if (--shared_.handle_count > 0 || std::exchange(shared_.is_closing, true)) return request.reply_error_number(0);
   }
   worker_.post_task([self = shared_from_this(), request]() -> Task<void> {
     const Semaphore::Permit lock = co_await self->lock_file();
-    const std::string path = self->nodes_.get_node(self->node_id_).path;
+    const std::string path = self->get_node().path;
     request.reply_status(self->is_open() ? co_await self->close_file() : Status{}, path);
   });
 }
 
-void WritableFile::write_data(Request request, pid_t thread_id, std::uint64_t offset, Buffer data) {
+Task<Status> WritableFile::close_unused_file() {
+  if (const std::lock_guard lock(mutex_); shared_.handle_count > 0 || std::exchange(shared_.is_closing, true)) {
+    co_return Status{};
+  }
+  co_return co_await close_file();
+}
+
+void WritableFile::write_data(Request request, WriteHandle& handle, pid_t thread_id, std::uint64_t offset,
+                              Buffer data) {
   if (offset + data.size() > kMaxFileBytes) {
     return request.refuse_operation(EFBIG, nodes_.get_node(node_id_).path, "a file has at most 1 TiB");
   }
@@ -83,7 +93,9 @@ void WritableFile::write_data(Request request, pid_t thread_id, std::uint64_t of
     lock.unlock();
     return refuse_write(request, thread_id, make_closed_error());
   }
-  shared_.history.record_write(add_writer(thread_id));
+  const pid_t process_id = add_writer(thread_id);
+  shared_.history.record_write(process_id);
+  handle.is_written_by_opener |= process_id == handle.opener_id;
   ++shared_.pending_write_count;
   const bool is_sequential = std::exchange(shared_.last_write_end_offset, offset + data.size()) == offset;
   const std::uint64_t charged_bytes = data.size() + (is_sequential ? kQueuedWriteOverheadBytes : kSeekOverheadBytes);
@@ -117,9 +129,13 @@ void WritableFile::refuse_write(const Request& request, pid_t thread_id, const S
 Task<Status> WritableFile::apply_write(std::uint64_t offset, Buffer data) {
   const Semaphore::Permit operation_lock = co_await lock_file();
   if (offset >= kMinStreamBytes && data.size() >= kMinStreamWriteBytes) worker_.offload_saturating_stream();
-  is_written_ = true;
-  is_saved_ = false;
-  const Status status = is_open() ? co_await writer_->write_data(offset, std::move(data)) : make_closed_error();
+  // A truncation may have overtaken the size that this write has recorded on its arrival.
+  if (is_truncated_ && is_open()) {
+    nodes_.change_attributes(node_id_, [&](NodeAttributes& attributes) {
+      attributes.size = std::max(attributes.size, offset + data.size());
+    });
+  }
+  const Status status = is_open() ? co_await store_data(offset, std::move(data)) : make_closed_error();
   if (!status.is_ok() && final_status_.is_ok()) final_status_ = status;
   const std::lock_guard lock(mutex_);
   --shared_.pending_write_count;
@@ -127,23 +143,25 @@ Task<Status> WritableFile::apply_write(std::uint64_t offset, Buffer data) {
   co_return status;
 }
 
-void WritableFile::flush_file(Request request, DescriptorTableId table_id) {
+void WritableFile::flush_file(Request request, WriteHandle& handle, DescriptorTableId table_id) {
   const pid_t thread_id = request.get_caller().pid;
   std::optional<Closer> closer;
   if (const std::optional<ThreadStatus> status = read_thread_status(thread_id)) closer = {thread_id, *status, table_id};
   std::unique_lock lock(mutex_);
   if (closer) shared_.history.record_close(closer->status.process_id);
+  if (!std::exchange(handle.is_flushed, true)) --shared_.unflushed_handle_count;
+  const bool is_writing_opener = closer && closer->status.process_id == handle.opener_id && handle.is_written_by_opener;
   const std::uint64_t change_count = ++shared_.change_count;
   lock.unlock();
   // Deciding here saves the close two thread switches.
   const bool is_evidently_last = closer && is_evident_last_close(get_users(), *closer);
   worker_.post_task([=, self = shared_from_this()]() -> Task<void> {
-    const Status status = co_await self->handle_flush(closer, is_evidently_last, change_count);
+    const Status status = co_await self->handle_flush(closer, is_evidently_last, is_writing_opener, change_count);
     request.reply_status(status, status.is_ok() ? "" : self->nodes_.get_node(self->node_id_).path);
   });
 }
 
-Task<Status> WritableFile::handle_flush(std::optional<Closer> closer, bool is_evidently_last,
+Task<Status> WritableFile::handle_flush(std::optional<Closer> closer, bool is_evidently_last, bool is_writing_opener,
                                         std::uint64_t change_count) {
   Result<CloseVerdict> verdict = CloseVerdict{.is_last = is_evidently_last};
   // Inspecting a process whose execve() is closing this descriptor would deadlock.
@@ -159,19 +177,21 @@ Task<Status> WritableFile::handle_flush(std::optional<Closer> closer, bool is_ev
   }
   const Semaphore::Permit lock = co_await lock_file();
   if (!is_open()) co_return final_status_;
-  if (closer) record_verdict(*verdict, closer->status.process_id);
+  if (closer) record_verdict(*verdict, closer->status.process_id, is_writing_opener);
   if (verdict->is_last && begin_closing(change_count)) co_return co_await close_file();
   // A shell closes a duplicate before the first write, when there is nothing to save.
-  const bool is_empty = !is_written_ && extended_attributes_.extended().empty() && can_inspect;
-  co_return is_empty ? Status{} : co_await save_draft();
+  co_return has_content() || !can_inspect ? co_await save_changes() : Status{};
 }
 
-void WritableFile::record_verdict(const CloseVerdict& verdict, pid_t closer_process_id) {
+void WritableFile::record_verdict(const CloseVerdict& verdict, pid_t closer_process_id, bool is_writing_opener) {
   for (const pid_t id : verdict.watched_ids) {
     const auto is_same = [&](const auto& watch) { return watch->get_process_id() == id; };
     if (std::ranges::none_of(watches_, is_same)) watches_.push_back(std::make_shared<ProcessWatch>(id));
   }
-  if (verdict.closer_state == ExitState::kKilled) record_kill(closer_process_id);
+  if (verdict.closer_state != ExitState::kKilled) return;
+  const std::lock_guard lock(mutex_);
+  shared_.history.record_kill(closer_process_id);
+  if (is_writing_opener) shared_.history.record_opener_kill(closer_process_id);
 }
 
 void WritableFile::record_kill(pid_t process_id) {
@@ -181,7 +201,9 @@ void WritableFile::record_kill(pid_t process_id) {
 
 bool WritableFile::begin_closing(std::uint64_t change_count) {
   const std::lock_guard lock(mutex_);
-  if (shared_.change_count != change_count || shared_.pending_write_count > 0) return false;
+  if (shared_.change_count != change_count || shared_.pending_write_count > 0 || shared_.unflushed_handle_count > 0) {
+    return false;
+  }
   shared_.is_closing = true;
   return true;
 }
@@ -200,40 +222,15 @@ Task<Status> WritableFile::close_file() {
     const std::lock_guard lock(mutex_);
     return shared_.history.find_killed_writer();
   }();
-  if (killed_id || nodes_.get_node(node_id_).is_detached) {
-    co_await recover_file(fmt::format("its writer, process {}, did not exit normally", killed_id.value_or(0)));
+  if (killed_id) {
+    co_await recover_file(fmt::format("its writer, process {}, did not exit normally", *killed_id));
     co_return final_status_;
   }
   const Status status = co_await publish_file();
-  if (status.is_ok()) co_return status;
+  if (status.is_ok()) co_return final_status_;
   co_await recover_file(status.get_error().message);
   final_status_ = status;
   co_return status;
-}
-
-Status WritableFile::prepare_commit() {
-  RETURN_IF_ERROR(final_status_);
-  const NodeState node = nodes_.get_node(node_id_);
-  pb::Attributes attributes = to_stored_attributes(node.attributes);
-  attributes.MergeFrom(extended_attributes_);
-  writer_->set_attributes(std::move(attributes));
-  return writer_->set_path(node.path);
-}
-
-Task<Status> WritableFile::save_draft() {
-  if (const std::lock_guard lock(mutex_); std::exchange(shared_.has_unsaved_attributes, false)) is_saved_ = false;
-  if (is_saved_) co_return Status{};
-  CO_RETURN_IF_ERROR(prepare_commit());
-  CO_RETURN_IF_ERROR(co_await writer_->save_draft(pb::DRAFT_KIND_ACKNOWLEDGED));
-  is_saved_ = has_draft_ = true;
-  co_return Status{};
-}
-
-Task<Status> WritableFile::publish_file() {
-  CO_RETURN_IF_ERROR(prepare_commit());
-  CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await writer_->close_file());
-  complete_file(make_node_attributes(entry, worker_.get_dataset_path(entry.path())));
-  co_return Status{};
 }
 
 Task<void> WritableFile::abandon_file(std::string reason) {
@@ -241,48 +238,19 @@ Task<void> WritableFile::abandon_file(std::string reason) {
   if (is_open()) co_await recover_file(std::move(reason));
 }
 
-// A failure leaves the last saved draft, which is recovered when its lease ends.
-Task<void> WritableFile::recover_file(std::string reason) {
-  const NodeState node = nodes_.get_node(node_id_);
-  if (!node.is_detached && is_written_) final_status_ = co_await save_draft();
-  if (node.is_detached || (!has_draft_ && !is_written_)) {
-    if (!node.is_detached) log_warning("{} is not published, and nothing of it was saved: {}", node.path, reason);
-    static_cast<void>(co_await writer_->discard_file());
-  } else {
-    log_warning("{} is not published, and what was saved goes to .recovered: {}", node.path, reason);
-    static_cast<void>(co_await writer_->end_draft_lease());
-  }
-  complete_file(std::nullopt);
-}
-
-void WritableFile::complete_file(const std::optional<NodeAttributes>& published) {
+void WritableFile::complete_file(const std::optional<pb::Entry>& published) {
   destroy_writer();
-  nodes_.complete_file(node_id_, published, worker_.get_clock().get_time());
+  std::optional<NodeAttributes> attributes;
+  if (published) attributes = make_node_attributes(*published, worker_.get_dataset_path(published->path()));
+  nodes_.complete_file(node_id_, attributes, worker_.get_clock().get_time());
   worker_.remove_open_file(shared_from_this());
   const std::lock_guard lock(mutex_);
   shared_.is_closing = true;
 }
 
-Task<bool> WritableFile::is_visible_to(pid_t thread_id) {
-  const FileUsers users = get_users();
-  const std::optional<ThreadStatus> status = read_thread_status(thread_id);
-  bool is_visible = status && users.writer_ids.contains(status->process_id);
-  if (status && !is_visible) {
-    is_visible = co_await worker_.get_loop().run_blocking(
-        [thread_id, file = users.file] { return find_writable_descriptor(thread_id, file) == Reference::kPresent; });
-  }
-  const auto is_closing = [this] {
-    const std::lock_guard lock(mutex_);
-    return shared_.is_closing;
-  };
-  if (is_closing()) co_await lock_file();
-  co_return is_visible;
-}
-
 Task<Status> WritableFile::truncate_file(std::uint64_t size) {
-  is_written_ |= size != writer_->get_size();
-  is_saved_ = false;
-  CO_RETURN_IF_ERROR(co_await writer_->truncate_file(size));
+  is_truncated_ = true;
+  CO_RETURN_IF_ERROR(co_await store_size(size));
   nodes_.change_attributes(node_id_, [&](NodeAttributes& attributes) {
     attributes.size = size;
     attributes.modification_unix_ns = attributes.change_unix_ns = get_current_unix_ns();
@@ -302,13 +270,19 @@ Status WritableFile::change_attributes(const pb::Attributes& change) {
     return make_error(ErrorCode::kLimitExceeded, "the extended attributes would have {} bytes; the limit is {}",
                       merged.ByteSizeLong(), kMaxExtendedAttributeBytes);
   }
+  RETURN_IF_ERROR(store_attributes(change));
   extended_attributes_ = std::move(merged);
   const std::lock_guard lock(mutex_);
   record_attribute_change(change);
   return {};
 }
 
-bool WritableFile::change_basic_attributes(const pb::Attributes& change) {
+bool WritableFile::take_unsaved_attributes_flag() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(shared_.has_unsaved_attributes, false);
+}
+
+bool WritableFile::change_node_attributes(const pb::Attributes& change) {
   const std::lock_guard lock(mutex_);
   if (!shared_.is_closing) record_attribute_change(change);
   return !shared_.is_closing;

@@ -11,38 +11,74 @@
 
 namespace paldera::mount {
 
-// A file from its creation until it is published, recovered or discarded. It lives on one worker, where its operations
-// run one at a time in the order of their arrival.
+// One open() of a WritableFile, which guards the fields.
+struct WriteHandle {
+  pid_t opener_id = 0;
+  bool is_written_by_opener = false;
+  bool is_flushed = false;
+};
+
+// A file from its first open for writing until its last close. It lives on one worker, where its operations run one at
+// a time in the order of their arrival. The subclasses store it: DraftFile and LeasedFile.
 class WritableFile : public std::enable_shared_from_this<WritableFile> {
  public:
-  WritableFile(NodeTable& nodes, DescriptorCache& descriptors, Worker& worker, NodeId node_id, FileIdentity identity,
-               std::unique_ptr<FileWriter> writer);
+  struct Dependencies {
+    NodeTable& nodes;
+    DescriptorCache& descriptors;
+    Worker& worker;
+  };
+
+  WritableFile(const Dependencies& dependencies, NodeId node_id, FileIdentity identity);
+  virtual ~WritableFile() = default;
 
   // These may be called from any thread. Those with a request reply to it.
   Worker& get_worker() const { return worker_; }
-  // Returns false if the file no longer accepts writes.
-  bool add_handle(pid_t thread_id, int open_flags);
-  void release_handle(Request request);
+  bool is_closing();
+  // Declines if the file no longer accepts writes.
+  std::optional<WriteHandle> add_handle(pid_t thread_id, int open_flags);
+  void release_handle(Request request, const WriteHandle& handle);
   // `thread_id` is 0 for the kernel's write-back of mapped pages.
-  void write_data(Request request, pid_t thread_id, std::uint64_t offset, Buffer data);
-  void flush_file(Request request, DescriptorTableId table_id);
-  // `change` has no extended attributes. Returns false, and changes nothing, if the file no longer accepts writes.
-  bool change_basic_attributes(const pb::Attributes& change);
+  void write_data(Request request, WriteHandle& handle, pid_t thread_id, std::uint64_t offset, Buffer data);
+  void flush_file(Request request, WriteHandle& handle, DescriptorTableId table_id);
+  // `change` has no extended attributes. Returns false, and changes nothing, if that needs change_attributes().
+  virtual bool change_basic_attributes(const pb::Attributes& /*change*/) { return false; }
+  // Whether it is not yet known that this mount may write the file. The lock is held meanwhile.
+  virtual bool is_opening() const { return false; }
 
   // The others run on the worker.
-  // Whether the thread may see the name of the file. Waits for a publication that has begun.
-  Task<bool> is_visible_to(pid_t thread_id);
   Task<void> abandon_file(std::string reason);
-  void destroy_writer() { writer_.reset(); }
+  virtual void destroy_writer() = 0;
 
   // The methods below require this lock, and those after is_open() that it is true.
   Task<Semaphore::Permit> lock_file() { return operation_mutex_.acquire_permit(); }
-  bool is_open() const { return writer_ != nullptr; }
-  Task<Result<Buffer>> read_data(std::uint64_t offset, std::size_t size) { return writer_->read_data(offset, size); }
+  virtual bool is_open() const = 0;
+  virtual Task<Result<Buffer>> read_data(std::uint64_t offset, std::size_t size) = 0;
   Task<Status> truncate_file(std::uint64_t size);
-  Task<Status> save_draft();
+  // Makes every change durable.
+  virtual Task<Status> save_changes() = 0;
   Status change_attributes(const pb::Attributes& change);
   const pb::Attributes& get_extended_attributes() const { return extended_attributes_; }
+  // No effect while the file has a handle.
+  Task<Status> close_unused_file();
+
+ protected:
+  virtual Task<Status> store_data(std::uint64_t offset, Buffer data) = 0;
+  virtual Task<Status> store_size(std::uint64_t size) = 0;
+  virtual Status store_attributes(const pb::Attributes& change) = 0;
+  // Whether a close that is not the last must call save_changes().
+  virtual bool has_content() const { return true; }
+  // Both end with complete_file(), except that a failed publication is followed by a recovery.
+  virtual Task<Status> publish_file() = 0;
+  virtual Task<void> recover_file(std::string reason) = 0;
+
+  NodeState get_node() const { return nodes_.get_node(node_id_); }
+  // Returns false, and changes nothing, if the file no longer accepts writes.
+  bool change_node_attributes(const pb::Attributes& change);
+  bool take_unsaved_attributes_flag();
+  void complete_file(const std::optional<pb::Entry>& published);
+
+  pb::Attributes extended_attributes_;
+  Status final_status_;  // What FLUSH returns once the file is no longer open.
 
  private:
   // Shared with the threads that receive requests.
@@ -52,6 +88,8 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
     pid_t last_writing_thread_id = 0;
     pid_t last_writing_process_id = 0;
     std::size_t handle_count = 0;
+    // Such a handle is open, also while its descriptor is not yet in /proc.
+    std::size_t unflushed_handle_count = 0;
     std::size_t pending_write_count = 0;
     std::uint64_t last_write_end_offset = 0;
     std::uint64_t change_count = 0;  // Of opens and closes, each of which outdates a running inspection.
@@ -67,16 +105,13 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   void refuse_write(const Request& request, pid_t thread_id, const Status& status);
   // Requires mutex_.
   void record_attribute_change(const pb::Attributes& change);
-  Task<Status> handle_flush(std::optional<Closer> closer, bool is_evidently_last, std::uint64_t change_count);
-  void record_verdict(const CloseVerdict& verdict, pid_t closer_process_id);
+  Task<Status> handle_flush(std::optional<Closer> closer, bool is_evidently_last, bool is_writing_opener,
+                            std::uint64_t change_count);
+  void record_verdict(const CloseVerdict& verdict, pid_t closer_process_id, bool is_writing_opener);
   void record_kill(pid_t process_id);
   bool begin_closing(std::uint64_t change_count);
   Task<Status> close_file();
   Task<void> check_watched_processes();
-  Status prepare_commit();
-  Task<Status> publish_file();
-  Task<void> recover_file(std::string reason);
-  void complete_file(const std::optional<NodeAttributes>& published);
 
   NodeTable& nodes_;
   DescriptorCache& descriptors_;
@@ -87,13 +122,8 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   SharedState shared_;
 
   Semaphore operation_mutex_{1};
-  std::unique_ptr<FileWriter> writer_;
-  pb::Attributes extended_attributes_;
-  bool is_written_ = false;
-  bool is_saved_ = false;  // The draft has every change of the bytes.
-  bool has_draft_ = false;
+  bool is_truncated_ = false;
   std::vector<std::shared_ptr<const ProcessWatch>> watches_;
-  Status final_status_;  // What FLUSH returns once the file is no longer open.
 };
 
 }  // namespace paldera::mount

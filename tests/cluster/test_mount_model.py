@@ -47,8 +47,9 @@ def get_outcome(function):
 class ModelRun:
     """Each step_ method returns two functions: one for the mount, and one for the model."""
 
-    def __init__(self, dataset, seed):
+    def __init__(self, dataset, seed, is_staging):
         self.dataset = dataset
+        self.is_staging = is_staging
         self.random = random.Random(seed)
         self.root = Node(stat.S_IFDIR | 0o755)
         self.open_files = []
@@ -83,7 +84,7 @@ class ModelRun:
             children = self.get_parent(names).children
             check_precondition(names[-1] not in children or not flags & os.O_EXCL, errno.EEXIST)
             if names[-1] in children:
-                check_precondition(self.get_file(names).descriptors, errno.EPERM)
+                check_precondition(self.get_file(names).descriptors or self.is_staging, errno.EPERM)
             node = children.setdefault(names[-1], Node(stat.S_IFREG | 0o600))
             if flags & os.O_TRUNC:
                 node.content.clear()
@@ -126,10 +127,34 @@ class ModelRun:
             if target := self.get_parent(new_names).children.get(new_names[-1]):
                 check_precondition(target.is_directory() or not node.is_directory(), errno.ENOTDIR)
                 check_precondition(node.is_directory() or not target.is_directory(), errno.EISDIR)
-                check_precondition(False, errno.EBUSY if target.descriptors else errno.EPERM)
+                check_precondition(self.is_staging, errno.EBUSY if target.descriptors else errno.EPERM)
+                check_precondition(not target.children, errno.ENOTEMPTY)
+                if target is node:
+                    return
             self.get_parent(new_names).children[new_names[-1]] = self.get_parent(names).children.pop(names[-1])
 
         return lambda: os.rename(path, self.dataset.joinpath(*new_names)), update_model
+
+    def step_link(self, names, path):
+        new_names = self.choose_path()
+
+        def update_model():
+            node, children = self.get_node(names), self.get_parent(new_names).children
+            check_precondition(new_names[-1] not in children, errno.EEXIST)
+            check_precondition(self.is_staging and not node.is_directory(), errno.EPERM)
+            children[new_names[-1]] = node
+
+        return lambda: os.link(path, self.dataset.joinpath(*new_names)), update_model
+
+    def step_truncate(self, names, path):
+        size = self.choose_size()
+
+        def update_model():
+            node = self.get_file(names)
+            check_precondition(node.descriptors or self.is_staging, errno.EPERM)
+            node.content[:] = node.content[:size].ljust(size, b"\0")
+
+        return lambda: os.truncate(path, size), update_model
 
     def step_change_mode(self, names, path):
         mode = 0o700 | self.random.getrandbits(6)
@@ -196,25 +221,28 @@ def describe_path(path):
 
 
 def describe_node(node):
-    """Open files are not listed."""
     if node.is_directory():
-        children = {name: describe_node(child) for name, child in node.children.items() if not child.descriptors}
+        children = {name: describe_node(child) for name, child in node.children.items()}
         return node.mode, node.attributes, children
     return node.mode, node.attributes, bytes(node.content)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_random_operations_match_the_model(shared_cluster, seed):
+@pytest.mark.parametrize("is_staging", [False, True], ids=["ordinary", "staging"])
+def test_random_operations_match_the_model(shared_cluster, seed, is_staging):
     # The small budget makes open files larger than memory.
     with open_mount(shared_cluster, "-o", "memory_budget=32MiB,threads=2") as mount:
-        run = ModelRun(mount.create_dataset(), seed)
+        run = ModelRun(mount.create_dataset(), seed, is_staging)
+        store_path = mount.get_store_path(run.dataset)
+        if is_staging:
+            shared_cluster.run_command("stage", store_path)
         try:
             for index in range(STEP_COUNT):
                 run.run_step(index)
         finally:
             while run.open_files:
                 run.close_file(*run.open_files[0])
-        store_path = mount.get_store_path(run.dataset)
+    shared_cluster.run_command("finish", store_path)
     shared_cluster.run_command("wait", store_path, "--remote-safe")
     for site in ("primary", "north"):
         with open_mount(shared_cluster, site=site) as mount:

@@ -1,7 +1,8 @@
-"""The bytes of an open file survive `finish` and signalled children."""
+"""An open file of an ordinary dataset is shared on its own mount, and survives `finish` and signalled children."""
 
 import errno
 import os
+import signal
 import subprocess
 import time
 
@@ -9,7 +10,7 @@ import pytest
 
 from local_cluster import PALDERA, make_environment
 from local_mount import open_mount
-from mount_helpers import expect_error, generate_bytes, make_python_command, requires_fuse
+from mount_helpers import expect_error, generate_bytes, make_python_command, requires_fuse, wait_for_file
 
 pytestmark = requires_fuse
 
@@ -92,3 +93,45 @@ def test_creator_publishes_what_terminated_pool_workers_wrote(mounts, worker_cou
     subprocess.run(make_python_command(POOL_WRITER.format(worker_count)), cwd=dataset, check=True)
     assert os.listdir(dataset) == ["out"]
     assert (dataset / "out").read_bytes() == b"record" * worker_count
+
+
+def test_other_processes_list_read_and_write_an_open_file_only_on_its_mount(shared_cluster, mounts):
+    dataset = mounts[0].create_dataset()
+    store_path = mounts[0].get_store_path(dataset)
+    (dataset / "closed").touch()
+    with open(dataset / "out", "ab", buffering=0) as file:
+        file.write(b"first\n")
+        script = "ls; stat -c %s out; echo second >> out; cat out"
+        assert subprocess.check_output(["sh", "-ec", script], cwd=dataset) == b"closed\nout\n6\nfirst\nsecond\n"
+        with subprocess.Popen(["tail", "-s", "0.05", "-n", "1", "-f", dataset / "out"], stdout=subprocess.PIPE) as tail:
+            assert tail.stdout.readline() == b"second\n"
+            file.write(b"third\n")
+            assert tail.stdout.readline() == b"third\n"
+            tail.terminate()
+        values = [os.getxattr(dataset / "out", f"user.paldera.{name}") for name in ("open", "staged", "remote_safe")]
+        assert values == [b"true", b"false", b"false"]
+        shared_cluster.run_command("stat", f"{store_path}/out", expected_status=3)
+    assert os.getxattr(dataset / "out", "user.paldera.open") == b"false"
+    assert shared_cluster.get_bytes(f"{store_path}/out") == b"first\nsecond\nthird\n"
+
+
+def test_file_that_is_closed_during_a_listing_appears_once(mounts):
+    dataset = mounts[0].create_dataset()
+    names = [f"{index:0200}" for index in range(300)]
+    files = [open(dataset / name, "wb") for name in names]
+    with os.scandir(dataset) as entries:
+        listed = [next(entries).name]
+        for file in files:
+            file.close()
+        listed += [entry.name for entry in entries]
+    assert sorted(listed) == names
+
+
+def test_killed_second_writer_publishes_nothing(mounts):
+    dataset = mounts[0].create_dataset()
+    with open(dataset / "out", "wb", buffering=0) as file:
+        file.write(b"first\n")
+        child = subprocess.run(["sh", "-c", "exec 3>> out; echo partial >&3; kill -9 $$"], cwd=dataset)
+        assert child.returncode == -signal.SIGKILL
+    assert wait_for_file(dataset / ".recovered/out") == b"first\npartial\n"
+    assert not (dataset / "out").exists()

@@ -49,6 +49,7 @@ def test_changes_to_a_closed_file_are_refused_and_logged(mount):
         with expect_error(errno.EPERM):
             change()
         assert mount.read_log().count(mount.get_store_path(path)) == count
+    assert mount.read_log().count("`paldera stage`") == len(changes) - 1
     assert path.read_bytes() == b"original"
     assert sorted(os.listdir(dataset)) == ["closed", "other"]
 

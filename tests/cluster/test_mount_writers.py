@@ -1,7 +1,6 @@
 """Real writers give the same bytes through a mount as on a local disk, and killed ones publish nothing."""
 
 import contextlib
-import errno
 import os
 import signal
 import subprocess
@@ -11,7 +10,7 @@ import pytest
 from cli_helpers import describe_tree, read_files, write_files
 from local_cluster import wait_until
 from local_mount import open_mount
-from mount_helpers import expect_error, generate_bytes, make_python_command, requires_fuse, wait_for_file
+from mount_helpers import generate_bytes, make_python_command, requires_fuse, wait_for_file
 
 pytestmark = requires_fuse
 
@@ -224,9 +223,8 @@ def test_killed_writers_publish_only_under_recovered(mounts):
     datasets = {name: create_dataset(mounts) for name in KILLED_WRITERS}
     for name, (written, other, _) in datasets.items():
         with run_writer(KILLED_WRITERS[name], written, signal.SIGTERM if name == "threads" else signal.SIGKILL):
-            assert not (written / "out").exists() and not (other / "out").exists()
-            with expect_error(errno.EBUSY):
-                (written / "out").write_bytes(b"second writer")
+            assert os.getxattr(written / "out", "user.paldera.open") == b"true"
+            assert not (other / "out").exists()
     for name, views in datasets.items():
         for dataset in views:
             assert wait_for_file(dataset / ".recovered/out") == b"saved", name

@@ -1,4 +1,4 @@
-"""Installs the current versions of the S3 clients from conda-forge, once for each checkout."""
+"""Installs the current versions of client programs from conda-forge, once for each checkout."""
 
 import fcntl
 import shutil
@@ -9,32 +9,36 @@ import pytest
 
 from local_cluster import REPOSITORY
 
-CLIENT_PREFIX = REPOSITORY / "build/s3-clients"
-CONDA_PACKAGES = ["awscli>=2", "boto3>=1.36", "h5py", "rclone", "s3fs>=2025", "s5cmd"]
+# By their directory in build/.
+CONDA_PACKAGES = {
+    "s3-clients": ["awscli>=2", "boto3>=1.36", "h5py", "rclone", "s3fs>=2025", "s5cmd"],
+    "analysis-clients": ["nexusformat", "xarray", "zarr>=3"],
+}
 INSTALL_TIMEOUT_S = 300
 
 
-def run_micromamba(timeout_s):
+def run_micromamba(prefix, timeout_s):
     if not shutil.which("micromamba"):
-        pytest.skip("installing the current S3 clients from conda-forge needs micromamba")
-    shutil.rmtree(CLIENT_PREFIX, ignore_errors=True)
-    command = ["micromamba", "create", "-y", "-q", "-p", CLIENT_PREFIX, "-c", "conda-forge", *CONDA_PACKAGES]
+        pytest.skip(f"installing {prefix.name} from conda-forge needs micromamba")
+    shutil.rmtree(prefix, ignore_errors=True)
+    command = ["micromamba", "create", "-y", "-q", "-p", prefix, "-c", "conda-forge", *CONDA_PACKAGES[prefix.name]]
     try:
         result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=timeout_s)
     except subprocess.TimeoutExpired:
-        pytest.skip(f"micromamba did not install the current S3 clients within {INSTALL_TIMEOUT_S} s")
+        pytest.skip(f"micromamba did not install {prefix.name} within {INSTALL_TIMEOUT_S} s")
     if result.returncode != 0:
-        pytest.skip(f"micromamba could not install the current S3 clients: {result.stderr[-300:]}")
+        pytest.skip(f"micromamba could not install {prefix.name}: {result.stderr[-300:]}")
 
 
-def install_current_clients():
+def install_current_clients(name):
     """Return the directory of the programs, or skip the test if they cannot be installed."""
     # The wait for the lock counts, so that workers do not spend one timeout after another on a stalled download.
     deadline = time.monotonic() + INSTALL_TIMEOUT_S
-    CLIENT_PREFIX.parent.mkdir(exist_ok=True)
-    with open(f"{CLIENT_PREFIX}.lock", "w") as lock:
+    prefix = REPOSITORY / "build" / name
+    prefix.parent.mkdir(exist_ok=True)
+    with open(f"{prefix}.lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        if not (CLIENT_PREFIX / "complete").exists():
-            run_micromamba(max(deadline - time.monotonic(), 0))
-            (CLIENT_PREFIX / "complete").touch()
-    return CLIENT_PREFIX / "bin"
+        if not (prefix / "complete").exists():
+            run_micromamba(prefix, max(deadline - time.monotonic(), 0))
+            (prefix / "complete").touch()
+    return prefix / "bin"

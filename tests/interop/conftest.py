@@ -19,4 +19,4 @@ def plain_gateway(create_session_cluster):
 
 @pytest.fixture(scope="session")
 def current_clients():
-    return install_current_clients()
+    return install_current_clients("s3-clients")

@@ -1,0 +1,69 @@
+#include "fuse/draft_file.h"
+
+#include "base/log.h"
+
+namespace paldera::mount {
+
+DraftFile::DraftFile(const Dependencies& dependencies, NodeId node_id, FileIdentity identity,
+                     std::unique_ptr<FileWriter> writer)
+    : WritableFile(dependencies, node_id, identity), writer_(std::move(writer)) {
+  // An error is that of the file, and reaches its next call.
+  writer_->keep_draft_current([this] { static_cast<void>(prepare_commit()); });
+}
+
+Task<Status> DraftFile::store_data(std::uint64_t offset, Buffer data) {
+  is_written_ = true;
+  is_saved_ = false;
+  return writer_->write_data(offset, std::move(data));
+}
+
+Task<Status> DraftFile::store_size(std::uint64_t size) {
+  is_written_ |= size != writer_->get_size();
+  is_saved_ = false;
+  return writer_->truncate_file(size);
+}
+
+Status DraftFile::prepare_commit() {
+  RETURN_IF_ERROR(final_status_);
+  const NodeState node = get_node();
+  pb::Attributes attributes = to_stored_attributes(node.attributes);
+  attributes.MergeFrom(extended_attributes_);
+  writer_->set_attributes(std::move(attributes));
+  return writer_->set_path(node.path);
+}
+
+Task<Status> DraftFile::save_changes() {
+  if (take_unsaved_attributes_flag()) is_saved_ = false;
+  if (is_saved_) co_return Status{};
+  CO_RETURN_IF_ERROR(prepare_commit());
+  CO_RETURN_IF_ERROR(co_await writer_->save_draft(pb::DRAFT_KIND_ACKNOWLEDGED));
+  is_saved_ = has_draft_ = true;
+  co_return Status{};
+}
+
+Task<Status> DraftFile::publish_file() {
+  if (get_node().is_detached) {
+    co_await recover_file("it was unlinked");
+    co_return Status{};
+  }
+  CO_RETURN_IF_ERROR(prepare_commit());
+  CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await writer_->close_file());
+  complete_file(entry);
+  co_return Status{};
+}
+
+// A failure leaves the last saved draft, which is recovered when its lease ends.
+Task<void> DraftFile::recover_file(std::string reason) {
+  const NodeState node = get_node();
+  if (!node.is_detached && is_written_) final_status_ = co_await save_changes();
+  if (node.is_detached || (!has_draft_ && !is_written_)) {
+    if (!node.is_detached) log_warning("{} is not published, and nothing of it was saved: {}", node.path, reason);
+    static_cast<void>(co_await writer_->discard_file());
+  } else {
+    log_warning("{} is not published, and what was saved goes to .recovered: {}", node.path, reason);
+    static_cast<void>(co_await writer_->end_draft_lease());
+  }
+  complete_file(std::nullopt);
+}
+
+}  // namespace paldera::mount

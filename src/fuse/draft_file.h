@@ -1,0 +1,37 @@
+#pragma once
+
+#include "fuse/writable_file.h"
+
+namespace paldera::mount {
+
+// A new file of an ordinary dataset. It is a draft until it is published, recovered or discarded.
+class DraftFile final : public WritableFile {
+ public:
+  DraftFile(const Dependencies& dependencies, NodeId node_id, FileIdentity identity,
+            std::unique_ptr<FileWriter> writer);
+
+  bool change_basic_attributes(const pb::Attributes& change) override { return change_node_attributes(change); }
+  void destroy_writer() override { writer_.reset(); }
+  bool is_open() const override { return writer_ != nullptr; }
+  Task<Result<Buffer>> read_data(std::uint64_t offset, std::size_t size) override {
+    return writer_->read_data(offset, size);
+  }
+  Task<Status> save_changes() override;
+
+ private:
+  Task<Status> store_data(std::uint64_t offset, Buffer data) override;
+  Task<Status> store_size(std::uint64_t size) override;
+  // Each commit takes all attributes from the node.
+  Status store_attributes(const pb::Attributes& /*change*/) override { return {}; }
+  bool has_content() const override { return is_written_ || !extended_attributes_.extended().empty(); }
+  Task<Status> publish_file() override;
+  Task<void> recover_file(std::string reason) override;
+  Status prepare_commit();
+
+  std::unique_ptr<FileWriter> writer_;
+  bool is_written_ = false;
+  bool is_saved_ = false;  // The draft has every change of the bytes.
+  bool has_draft_ = false;
+};
+
+}  // namespace paldera::mount

@@ -1,0 +1,60 @@
+#include "fuse/leased_file.h"
+
+#include "base/log.h"
+
+namespace paldera::mount {
+
+void LeasedFile::set_writer(std::unique_ptr<StagedFileWriter> writer) {
+  writer_ = std::move(writer);
+  if (writer_) *extended_attributes_.mutable_extended() = writer_->get_entry().attributes().extended();
+  is_opening_ = false;
+}
+
+Task<Status> LeasedFile::store_data(std::uint64_t offset, Buffer data) {
+  is_modified_ = true;
+  return writer_->write_data(offset, std::move(data));
+}
+
+Task<Status> LeasedFile::store_size(std::uint64_t size) {
+  is_modified_ = true;
+  return writer_->truncate_file(size);
+}
+
+Status LeasedFile::store_attributes(const pb::Attributes& change) {
+  return change.ByteSizeLong() == 0 ? Status{} : writer_->change_attributes(change);
+}
+
+// The file keeps the time that fstat() has shown, which git and make remember.
+Status LeasedFile::prepare_commit() {
+  RETURN_IF_ERROR(final_status_);
+  if (!std::exchange(is_modified_, false)) return {};
+  pb::Attributes change;
+  change.set_modification_unix_ns(get_node().attributes.modification_unix_ns);
+  // If the attributes are at their limit, the time is that of the commit, which reports any other error.
+  static_cast<void>(writer_->change_attributes(change));
+  return {};
+}
+
+Task<Status> LeasedFile::save_changes() {
+  CO_RETURN_IF_ERROR(prepare_commit());
+  co_return to_status(co_await writer_->sync_file());
+}
+
+Task<Status> LeasedFile::publish_file() {
+  CO_RETURN_IF_ERROR(prepare_commit());
+  CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await writer_->close_file());
+  complete_file(entry);
+  co_return Status{};
+}
+
+// As on a local disk, the file keeps what was written.
+Task<void> LeasedFile::recover_file(std::string reason) {
+  log_warning("{} is marked incomplete if it has changed: {}", get_node().path, reason);
+  final_status_ = co_await save_changes();
+  pb::Entry entry = writer_->get_entry();
+  entry.mutable_staged()->set_is_open(false);
+  static_cast<void>(co_await writer_->abandon_file());  // After a failure the lease expires.
+  complete_file(final_status_.is_ok() ? std::optional(entry) : std::nullopt);
+}
+
+}  // namespace paldera::mount

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <atomic>
+
+#include "fuse/writable_file.h"
+
+namespace paldera::mount {
+
+// A file of a staging dataset while this mount has its write lease. All local writers share it.
+class LeasedFile final : public WritableFile {
+ public:
+  using WritableFile::WritableFile;
+
+  // Ends the opening. Without a writer it has failed.
+  void set_writer(std::unique_ptr<StagedFileWriter> writer);
+
+  bool is_opening() const override { return is_opening_; }
+  void destroy_writer() override { writer_.reset(); }
+  bool is_open() const override { return writer_ != nullptr; }
+  Task<Result<Buffer>> read_data(std::uint64_t offset, std::size_t size) override {
+    return writer_->read_data(offset, size);
+  }
+  Task<Status> save_changes() override;
+
+ private:
+  Task<Status> store_data(std::uint64_t offset, Buffer data) override;
+  Task<Status> store_size(std::uint64_t size) override;
+  Status store_attributes(const pb::Attributes& change) override;
+  Task<Status> publish_file() override;
+  Task<void> recover_file(std::string reason) override;
+  Status prepare_commit();
+
+  std::atomic<bool> is_opening_ = true;
+  std::unique_ptr<StagedFileWriter> writer_;
+  bool is_modified_ = false;  // Since the last call of prepare_commit().
+};
+
+}  // namespace paldera::mount
