@@ -34,7 +34,9 @@ class StatusBrowser:
 
     def read_text(self, selector):
         """The visible text of the first match. One script reads it, because the page replaces its elements."""
-        script = "const match = document.querySelector(arguments[0]); return match?.checkVisibility() && match.innerText"
+        script = (
+            "const match = document.querySelector(arguments[0]); return match?.checkVisibility() && match.innerText"
+        )
         return self.driver.execute_script(script, selector) or ""
 
     def read_attribute(self, selector, name):

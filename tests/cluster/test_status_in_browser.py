@@ -32,7 +32,9 @@ def wait_for_condition(cluster, browser, server, condition, severity, site="prim
     status = cluster.wait_for_status(has_condition, f"{condition} makes the health {severity}", site=site)
     finding = next(item for item in status["findings"] if item["condition"] == condition)
     labels = f'condition="{condition}",severity="{finding["severity"]}"'
-    wait_for_document(server, "/metrics", f"{labels}}} 1\n", f'paldera_health{{site="{site}"}} {SEVERITY_VALUES[severity]}\n')
+    wait_for_document(
+        server, "/metrics", f"{labels}}} 1\n", f'paldera_health{{site="{site}"}} {SEVERITY_VALUES[severity]}\n'
+    )
     browser.wait_for_text("#health", f"Health: {severity}")
     return finding["text"]
 
@@ -41,13 +43,17 @@ def test_a_cut_wan_shows_at_both_sites_and_nothing_is_clipped_on_a_telephone(cre
     cluster = create_cluster(*SMALL_CLUSTER)
     primary, north = cluster.get_servers()[0], cluster.get_servers("north")[0]
     token = create_token(cluster)
-    cluster.wait_for_status(lambda status: status["peer"]["last_known_backlog_bytes"] == 0, "North has asked", site="north")
+    cluster.wait_for_status(
+        lambda status: status["peer"]["last_known_backlog_bytes"] == 0, "North has asked", site="north"
+    )
     browser.open_page(primary, token)
     browser.wait_for_text("#health", "Health: ok")
 
     cluster.cut_wan()
     cluster.put_bytes(f"{LONG_DATASET}/frame", os.urandom(343_000))
-    assert wait_for_condition(cluster, browser, primary, "peer_unreachable", "warning").startswith("north unreachable for")
+    assert wait_for_condition(cluster, browser, primary, "peer_unreachable", "warning").startswith(
+        "north unreachable for"
+    )
     browser.wait_for_text("#health", "north unreachable for", "last contact at 20")
     browser.wait_for_text("#lag", LONG_DATASET, "343 kB")
     browser.set_screen_width(360)
@@ -104,7 +110,9 @@ def test_failed_hardware_an_expired_token_and_a_paused_server(create_cluster, br
     browser.open_page(server, create_token(cluster))
     destroy_device(damaged.capacity_devices[1])
     kill_servers([killed])
-    browser.wait_for_text("#health", f"{damaged.name}: {damaged.capacity_devices[1]} is failed", f"{killed.name} is down")
+    browser.wait_for_text(
+        "#health", f"{damaged.name}: {damaged.capacity_devices[1]} is failed", f"{killed.name} is down"
+    )
     browser.wait_for_text("#rebuild", f"Waits for {killed.name} to return until 20", " min)")
     assert browser.count_elements(".server.critical .device.unknown") == len(killed.devices)
     browser.set_screen_width(360)
@@ -154,6 +162,8 @@ def test_one_slow_file_shows_its_rate_and_a_quota_and_throttling_are_amber(creat
     wait_for_condition(cluster, browser, server, "quota_exceeded", "warning")
     browser.wait_for_text("#health", "Beamline tomo has reached its quota of 1 MB")
 
-    cluster.start_command("bench", "ingest", "--file-size", "256KiB", "--writers", 8, "--datasets", 2, "--duration", "5m")
+    cluster.start_command(
+        "bench", "ingest", "--file-size", "256KiB", "--writers", 8, "--datasets", 2, "--duration", "5m"
+    )
     wait_for_condition(cluster, browser, server, "ingest_throttled", "warning")
     browser.wait_for_text("#health", "Ingest is throttled", "cause: flash")
