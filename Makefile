@@ -56,10 +56,12 @@ mutation-test: dependencies build/release/build.ninja
 	$(PYTHON) tools/run_mutations.py --jobs $(call limit_count,$(JOBS) / 2,$(JOBS))
 
 FUZZ_SECONDS ?= 60
+FUZZERS ?= s3 protocol device
 fuzz: dependencies build/fuzz/build.ninja
-	ninja -C build/fuzz -j$(JOBS) s3_fuzzer
-	mkdir -p build/fuzz/corpus
-	cd build/fuzz && bin/s3_fuzzer -max_total_time=$(FUZZ_SECONDS) -max_len=2048 corpus $(CURDIR)/tests/fuzz/seeds
+	ninja -C build/fuzz -j$(JOBS) $(FUZZERS:%=%_fuzzer)
+	cd build/fuzz && for name in $(FUZZERS); do mkdir -p corpus/$$name && \
+	  bin/$${name}_fuzzer -max_total_time=$(FUZZ_SECONDS) -max_len=2048 -len_control=0 -timeout=60 \
+	    corpus/$$name $(CURDIR)/tests/fuzz/seeds || exit 1; done
 
 cluster-test: build c-library
 	ninja -C build/release faulty_file
