@@ -22,8 +22,9 @@ struct SuperblockEnvelope {
 };
 
 bool has_valid_geometry(const pb::DeviceSuperblock& superblock) {
-  return superblock.device_id() != 0 && std::has_single_bit(superblock.unit_size()) &&
-         superblock.unit_size() >= kBlockSize && superblock.unit_size() <= kGiB && superblock.unit_count() > 0 &&
+  return superblock.device_id() != 0 && pb::Tier_IsValid(superblock.tier()) &&
+         std::has_single_bit(superblock.unit_size()) && superblock.unit_size() >= kBlockSize &&
+         superblock.unit_size() <= kGiB && superblock.unit_count() > 0 &&
          superblock.journal_block_count() * kBlockSize >= superblock.unit_count() * kJournalBytesPerUnit &&
          get_unit_offset(superblock, superblock.unit_count()) <= superblock.size_bytes();
 }

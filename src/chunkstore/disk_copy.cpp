@@ -173,6 +173,7 @@ Task<Status> DiskCopy::finish_appends(IoPriority priority) {
 
 Task<Result<ChunkData>> DiskCopy::read_data(std::uint64_t offset, std::uint64_t length, ReadOptions options) {
   const std::uint64_t end_offset = offset + length;
+  if (get_stored_size(end_offset) > metadata_.stored_size) co_return make_damage_error(offset);
   const std::uint64_t end_position =
       std::min(divide_rounding_up(end_offset, kPagePayloadSize) * kPageSize, metadata_.stored_size);
   const std::uint64_t begin_position = offset / kPagePayloadSize * kPageSize;
