@@ -17,8 +17,8 @@ struct DeviceOptions {
 // One command on one device.
 class DeviceChange {
  public:
-  DeviceChange(Session& session, const DeviceOptions& options)
-      : site_(session, options.timeout), options_(options), device_name_(options.device_name) {}
+  DeviceChange(SiteOperator& site, const DeviceOptions& options)
+      : site_(site), options_(options), device_name_(options.device_name) {}
 
   Task<Status> add_device() {
     CO_RETURN_IF_ERROR(co_await reload_server());
@@ -113,14 +113,15 @@ class DeviceChange {
   // After a reload, the server's next heartbeat shows whether its configuration lists the device.
   Task<Status> wait_for_report(bool expects_device) {
     constexpr int kReportTimeoutFactor = 10;  // In failure timeouts.
-    Session& session = site_.get_session();
-    SiteOperator report(session, kReportTimeoutFactor * session.get_client().get_view().get_failure_timeout());
-    co_return co_await report.wait_until("the server reports the change", [&]() -> Task<Result<std::string>> {
+    const auto describe_wait = [&]() -> Task<Result<std::string>> {
       CO_RETURN_IF_ERROR(co_await refresh_device());
       if ((device_ != nullptr) == expects_device) co_return std::string();
       co_return fmt::format("{} {} {} the configuration file on server {} first", expects_device ? "add" : "delete",
                             device_name_, expects_device ? "to" : "from", options_.server_name);
-    });
+    };
+    const Duration failure_timeout = site_.get_session().get_client().get_view().get_failure_timeout();
+    co_return co_await site_.wait_until("the server reports the change", describe_wait,
+                                        kReportTimeoutFactor * failure_timeout);
   }
 
   Task<Status> set_evacuation(bool is_evacuating) {
@@ -146,7 +147,7 @@ class DeviceChange {
     co_return Status{};
   }
 
-  SiteOperator site_;
+  SiteOperator& site_;
   const DeviceOptions& options_;
   std::string device_name_;
   pb::ServerStatus server_;
@@ -163,8 +164,8 @@ void add_device_change_commands(Command admin) {
     Command command = device.add_command(name, description);
     command.add_argument("SERVER", "Name of the server", store_text(options.server_name));
     command.add_argument("DEVICE", "Absolute path on the server's host, or device id", store_text(options.device_name));
-    command.set_client_action([&options, action](Session& session) -> Task<Status> {
-      DeviceChange change(session, options);
+    set_operator_action(command, options.timeout, [&options, action](SiteOperator& site) -> Task<Status> {
+      DeviceChange change(site, options);
       co_return co_await (change.*action)();
     });
     return command;

@@ -1,6 +1,7 @@
 #include "base/log.h"
 #include "base/path.h"
 #include "cli/commands.h"
+#include "cli/reconciliation_report.h"
 #include "cli/session.h"
 #include "replication/reconciliation_client.h"
 
@@ -21,20 +22,12 @@ Task<Status> print_diverged_datasets(Session& session) {
 }
 
 Task<Status> reconcile_dataset(Session& session, std::string dataset_path) {
-  const auto format_progress = [&](const pb::ReconcileDataset::Response& progress) {
-    return fmt::format("{}: {} entries merged, {} set aside", escape_control_characters(dataset_path),
-                       progress.merged_count(), progress.set_aside_count());
-  };
   const auto outcome = co_await run_reconciliation(session.get_client(), dataset_path, [&](const auto& progress) {
-    session.show_progress(format_progress(progress));
+    session.show_progress(format_reconciliation_counts(dataset_path, progress));
   });
   session.show_progress("");
   CO_RETURN_IF_ERROR(outcome);
-  co_await session.print_result(JsonObject()
-                                    .add_string("path", dataset_path)
-                                    .add_number("merged_count", outcome->merged_count())
-                                    .add_number("set_aside_count", outcome->set_aside_count()),
-                                format_progress(*outcome));
+  co_await print_reconciliation(session, dataset_path, *outcome);
   co_return Status{};
 }
 

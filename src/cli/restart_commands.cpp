@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/formatting.h"
 #include "cli/site_operator.h"
+#include "hardware/maintenance.h"
 #include "proto/etcd_supervisor.pb.h"
 
 namespace paldera {
@@ -13,11 +14,13 @@ namespace {
 
 // In failure timeouts: how long a refusal of maintenance is retried, in case it has a passing cause.
 constexpr int kRefusalTimeoutFactor = 20;
+// Without --timeout: how long one server may take.
+constexpr Duration kDefaultServerTimeout = 15min;
 
 struct RestartOptions {
   std::vector<std::string> server_names;
   bool only_if_changed = false;
-  Duration timeout = 15min;
+  std::optional<Duration> timeout;
 };
 
 Task<void> print_process(Session& session, std::string server_name, pb::ServerProcess process, std::string state) {
@@ -58,8 +61,8 @@ Task<Status> list_processes(Session& session) {
 
 class RollingRestart {
  public:
-  RollingRestart(Session& session, const RestartOptions& options)
-      : session_(session), site_(session, options.timeout), options_(options) {}
+  RollingRestart(SiteOperator& site, const RestartOptions& options)
+      : session_(site.get_session()), site_(site), options_(options) {}
 
   Task<Status> restart_servers() {
     std::vector<std::string> names = options_.server_names;
@@ -74,17 +77,24 @@ class RollingRestart {
 
  private:
   Task<Result<std::size_t>> count_healthy_voters() {
-    CO_ASSIGN_OR_RETURN(const auto list, co_await session_.get_client().call_site<pb::ListEtcdMembers>({}));
+    CO_ASSIGN_OR_RETURN(const auto list, co_await site_.call_site<pb::ListEtcdMembers>({}));
     co_return static_cast<std::size_t>(
         std::ranges::count_if(list.members(), &pb::ListEtcdMembers::Member::is_healthy_voter));
   }
 
+  std::optional<Duration> get_server_timeout() const {
+    return options_.timeout ? std::nullopt : std::optional(kDefaultServerTimeout);
+  }
+
+  // The maintenance expires when the command times out, so that no server restarts afterwards.
   Task<Status> enter_maintenance(const pb::ServerStatus& server) {
     Clock& clock = session_.get_clock();
     const Duration failure_timeout = session_.get_client().get_view().get_failure_timeout();
     const Deadline deadline = clock.get_deadline(kRefusalTimeoutFactor * failure_timeout);
     while (true) {
-      const Status status = co_await site_.start_maintenance(server, options_.timeout);
+      const Duration duration = site_.get_remaining_time().value_or(kDefaultServerTimeout);
+      const Status status =
+          co_await site_.start_maintenance(server, std::clamp<Duration>(duration, 1ms, kMaxMaintenanceDuration));
       if (!status.has_error(ErrorCode::kConflict) || clock.get_time() > deadline) co_return status;
       co_await clock.sleep_for(failure_timeout);
     }
@@ -94,13 +104,11 @@ class RollingRestart {
   Task<Status> request_restart(const pb::ServerStatus& server, std::uint64_t incarnation) {
     pb::RestartServer::Request request;
     request.set_incarnation(incarnation);
-    Clock& clock = session_.get_clock();
-    const Deadline deadline = clock.get_deadline(options_.timeout);
-    co_return co_await site_.wait_until(server.name() + " accepts the restart", [&]() -> Task<Result<std::string>> {
-      CO_RETURN_IF_ERROR(
-          co_await run_with_deadline(clock, deadline, site_.call_for_server<pb::RestartServer>(server, request)));
+    const auto send_request = [&]() -> Task<Result<std::string>> {
+      CO_RETURN_IF_ERROR(co_await site_.call_for_server<pb::RestartServer>(server, request));
       co_return std::string();
-    });
+    };
+    co_return co_await site_.wait_until(server.name() + " accepts the restart", send_request, get_server_timeout());
   }
 
   // Sets `process` to the new process.
@@ -137,7 +145,8 @@ class RollingRestart {
     if (status.is_ok()) {
       // If it does not return, its maintenance expires and its chunks are rebuilt.
       CO_RETURN_IF_ERROR(co_await site_.wait_until(
-          name + " is back", [&] { return describe_recovery(name, old_incarnation, voter_count, process); }));
+          name + " is back", [&] { return describe_recovery(name, old_incarnation, voter_count, process); },
+          get_server_timeout()));
     }
     CO_RETURN_IF_ERROR(co_await site_.activate_server(server, pb::SERVER_MODE_MAINTENANCE));
     CO_RETURN_IF_ERROR(status);
@@ -146,7 +155,7 @@ class RollingRestart {
   }
 
   Session& session_;
-  SiteOperator site_;
+  SiteOperator& site_;
   const RestartOptions& options_;
 };
 
@@ -162,10 +171,10 @@ void add_restart_commands(Command admin) {
   auto& options = restart.create_options<RestartOptions>();
   restart.add_repeated_argument("SERVER", "Default: all", 0, append_text(options.server_names));
   restart.add_flag("--if-changed", "Skip servers that already use the files on their hosts", options.only_if_changed);
-  restart.add_option("--timeout", "DURATION", "Time in which a server must be back (default: 15m)",
+  restart.add_option("--timeout", "DURATION", "End the command after this time (default: 15m for each server)",
                      store_parsed(options.timeout, parse_seconds_or_duration));
-  restart.set_client_action([&options](Session& session) -> Task<Status> {
-    RollingRestart rolling_restart(session, options);
+  set_operator_action(restart, options.timeout, [&options](SiteOperator& site) -> Task<Status> {
+    RollingRestart rolling_restart(site, options);
     co_return co_await rolling_restart.restart_servers();
   });
 }

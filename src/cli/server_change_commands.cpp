@@ -6,6 +6,7 @@
 #include "cli/formatting.h"
 #include "cli/site_operator.h"
 #include "hardware/change_policy.h"
+#include "topology/map_entries.h"
 
 namespace paldera {
 namespace {
@@ -51,9 +52,10 @@ Task<Status> show_server(Session& session, const ServerOptions& options) {
 }
 
 // The other site reaches this one only through the addresses in its own configuration.
-Task<Status> check_peer_knows_server(Session& session, pb::ServerStatus server) {
+Task<Status> check_peer_knows_server(SiteOperator& site, pb::ServerStatus server) {
+  Session& session = site.get_session();
   const pb::ClusterMap map = session.get_client().get_view().get_map();
-  if (map.role() != pb::SITE_ROLE_PRIMARY && map.role() != pb::SITE_ROLE_REPLICA) co_return Status{};
+  if (!is_primary_site(map.role()) && map.role() != pb::SITE_ROLE_REPLICA) co_return Status{};
   CO_ASSIGN_OR_RETURN(ClientOptions options, load_client_options(session.get_options().config_path));
   options.remote_site = map.peer();
   const auto peer = co_await Client::connect(session.get_loop().get_runtime(), std::move(options));
@@ -62,13 +64,15 @@ Task<Status> check_peer_knows_server(Session& session, pb::ServerStatus server) 
                 peer.get_error().message);
     co_return Status{};
   }
-  SiteOperator site(session, kPeerAdoptionTimeoutFactor * session.get_client().get_view().get_failure_timeout());
-  co_return co_await site.wait_until("the other site lists " + server.name(), [&]() -> Task<Result<std::string>> {
+  const auto describe_wait = [&]() -> Task<Result<std::string>> {
     const auto& servers = (*peer)->get_view().get_map().peer().servers();
     if (std::ranges::count(servers, server.server_id(), &pb::PeerServer::server_id) > 0) co_return std::string();
     co_return fmt::format("add id={} to [[peer.servers]] of site {}, run `paldera admin reload` there, and repeat",
                           server.server_id(), map.peer().site_name());
-  });
+  };
+  co_return co_await site.wait_until(
+      "the other site lists " + server.name(), describe_wait,
+      kPeerAdoptionTimeoutFactor * session.get_client().get_view().get_failure_timeout());
 }
 
 // A server joins the cluster map by itself. The others must have it in their configuration to accept it in etcd.
@@ -86,7 +90,7 @@ Task<Status> add_server(SiteOperator& site, std::string server_name) {
     co_return make_error(ErrorCode::kConflict, "the configuration on server {} lacks {}; copy it there and repeat",
                          name, server_name);
   }
-  CO_RETURN_IF_ERROR(co_await check_peer_knows_server(site.get_session(), server));
+  CO_RETURN_IF_ERROR(co_await check_peer_knows_server(site, server));
   if (server.failed_device_count() > 0) {
     co_return make_error(ErrorCode::kConflict, "{} has joined, but {} of its devices are failed; see its log",
                          server_name, server.failed_device_count());
@@ -167,13 +171,10 @@ Task<Status> set_rebalancing(Session& session, bool is_paused) {
 void add_server_change_commands(Command admin) {
   auto& options = admin.create_options<ServerOptions>();
   const auto add_command = [&options](Command parent, const std::string& name, const std::string& description,
-                                      const std::function<Task<Status>(SiteOperator&)>& action) {
+                                      const SiteOperator::Action& action) {
     Command command = parent.add_command(name, description);
     command.add_argument("SERVER", "Name of the server", store_text(options.server_name));
-    command.set_client_action([&options, action](Session& session) -> Task<Status> {
-      SiteOperator site(session, options.timeout);
-      co_return co_await action(site);
-    });
+    set_operator_action(command, options.timeout, action);
     return command;
   };
   const Command server = admin.add_command("server", "Add, evacuate, replace and remove servers");

@@ -55,7 +55,7 @@ Task<Status> declare_primary_lost(Session& session, const SiteLossOptions& optio
   }
   const bool suspends_purges = map.role() == pb::SITE_ROLE_REPLICA || !map.has_resumed_purges();
   CO_RETURN_IF_ERROR(co_await session.confirm_action(
-      fmt::format("Declare site {} lost? It is permanently fenced, and its unreplicated files never reach this site.",
+      fmt::format("Declare site {} lost? It is fenced, and its unreplicated files are missing until it rejoins.",
                   map.peer().site_name()),
       options.is_confirmed));
   CO_ASSIGN_OR_RETURN(const auto response, co_await client.call_site<pb::DeclarePrimaryLost>({}));
@@ -87,6 +87,7 @@ void add_site_loss_commands(Command admin) {
   Command resume = admin.add_command("resume-purges", "At a promoted site: let deleted files be purged again");
   resume.add_flag("-y,--yes", "Do not ask for confirmation", options.is_confirmed);
   resume.set_client_action([&options](Session& session) { return resume_purges(session, options); });
+  add_role_commands(admin);
 }
 
 }  // namespace paldera

@@ -10,6 +10,7 @@
 #include "proto/replication.pb.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
+#include "topology/map_entries.h"
 
 namespace paldera {
 namespace {
@@ -149,6 +150,7 @@ Task<Result<pb::MutationResult>> SiteClient::apply_mutation(pb::Mutation mutatio
 }
 
 Task<Result<pb::LookUp::Response>> SiteClient::look_up_path(std::string& path, pb::LookUp::Request request) {
+  request.set_expects_primary(has_replica_site(get_role()));
   CO_ASSIGN_OR_RETURN(path, normalize_path(path));
   request.set_path(path);
   request.set_hides_open_files(site_->get_options().hides_open_files);
@@ -162,6 +164,7 @@ Task<Error> SiteClient::resolve_miss(std::string path, Error local_error) {
   if (!is_miss || !has_primary) co_return local_error;
   pb::ResolveAtPrimary::Request request;
   request.set_path(path);
+  request.set_is_from_peer(site_->get_options().remote_site.has_value());
   const auto response = co_await call_site<pb::ResolveAtPrimary>(request);
   if (!response.is_ok()) co_return response.get_error();
   if (response->entry().has_staged()) {
@@ -262,6 +265,7 @@ Task<Result<pb::ListDirectory::Response>> SiteClient::list_directory(ListRequest
 Task<Result<pb::ListDirectory::Response>> SiteClient::list_entries(ListRequest request) {
   CO_ASSIGN_OR_RETURN(const std::string path, normalize_path(request.path));
   pb::ListDirectory::Request message;
+  message.set_expects_primary(has_replica_site(get_role()));
   message.set_path(path);
   message.set_start_after(std::move(request.start_after));
   message.set_name_prefix(std::move(request.name_prefix));

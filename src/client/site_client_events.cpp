@@ -68,7 +68,9 @@ Task<Result<pb::DatasetState>> SiteClient::follow_dataset(std::string dataset_pa
 }
 
 Task<Status> SiteClient::wait_until_remote_safe(std::string path, Deadline deadline) {
-  return remote_safety_.wait_for_path(std::move(path), deadline);
+  // The former primary may have rejoined since the last refresh.
+  if (get_role() == pb::SITE_ROLE_PROMOTED) co_await site_->refresh_map();
+  co_return co_await remote_safety_.wait_for_path(std::move(path), deadline);
 }
 
 }  // namespace paldera

@@ -183,7 +183,7 @@ Status SiteConnection::check_writable() const {
   const pb::SiteRole role = view_.get_map().role();
   if (options_.credentials.access_key == kServerAccessKey || !is_read_only_site(role)) return {};
   return make_error(ErrorCode::kReadOnlySite, "site {} is read-only: {}", get_settings().site_name(),
-                    role == pb::SITE_ROLE_REPLICA ? "it is a replica" : "it was declared lost");
+                    get_read_only_cause(role));
 }
 
 Status SiteConnection::check_admission(std::string_view path) const {

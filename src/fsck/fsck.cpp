@@ -4,6 +4,7 @@
 #include "base/task_group.h"
 #include "fsck/checks.h"
 #include "replication/dataset_positions.h"
+#include "topology/map_entries.h"
 
 namespace paldera {
 namespace {
@@ -62,7 +63,7 @@ class Fsck {
 
   // After a promotion the histories may differ legitimately.
   Task<Status> compare_with_peer() {
-    const bool is_primary = map_.role() == pb::SITE_ROLE_PRIMARY;
+    const bool is_primary = is_primary_site(map_.role());
     if (!is_primary && map_.role() != pb::SITE_ROLE_REPLICA) co_return Status{};
     ClientOptions options = context_.options.client_options;
     options.remote_site = map_.peer();

@@ -6,6 +6,7 @@
 #include "base/text_format.h"
 #include "hardware/chunk_mover.h"
 #include "hardware/domain_monitor.h"
+#include "hardware/maintenance.h"
 #include "manager/map_configuration.h"
 #include "rpc/audited_method.h"
 #include "topology/map_entries.h"
@@ -13,10 +14,10 @@
 namespace paldera {
 namespace {
 
-constexpr Duration kMaxMaintenanceDuration = std::chrono::days(7);
 constexpr int kExpiryTimeoutFactor = 20;  // In failure timeouts.
 
 void set_mode(pb::ServerInfo& server, pb::ServerMode mode, std::int64_t maintenance_end_unix_ns = 0) {
+  if (mode != pb::SERVER_MODE_MAINTENANCE) server.clear_restarting_incarnation();
   server.set_mode(mode);
   server.set_maintenance_end_unix_ns(mode == pb::SERVER_MODE_MAINTENANCE ? maintenance_end_unix_ns : 0);
 }
@@ -28,7 +29,7 @@ Status check_mode_change(const pb::ClusterMap& map, const SiteFacts& facts, cons
     return make_error(ErrorCode::kConflict, "server {} has mode {}", server.name(),
                       format_enum_name(pb::ServerMode_Name(server.mode()), "SERVER_MODE_"));
   }
-  if (request.mode() == pb::SERVER_MODE_ACTIVE) return {};
+  if (request.mode() == pb::SERVER_MODE_ACTIVE) return check_not_restarting(server);
   const bool is_maintenance = request.mode() == pb::SERVER_MODE_MAINTENANCE;
   const Status status =
       is_maintenance ? check_maintenance(map, facts, server) : check_server_evacuation(map, facts, server);
@@ -179,7 +180,7 @@ Task<Status> HardwareService::remove_server(pb::RemoveServer::Request request, D
 Task<void> HardwareService::end_expired_maintenance() {
   Clock& clock = dependencies_.runtime.clock;
   const auto has_expired = [this](const pb::ServerInfo& server) {
-    return server.mode() == pb::SERVER_MODE_MAINTENANCE && server.maintenance_end_unix_ns() <= get_unix_time_ns();
+    return has_maintenance_expired(server, get_unix_time_ns());
   };
   const auto change = [&](pb::ClusterMap& map) {
     for (pb::ServerInfo& server : *map.mutable_servers()) {

@@ -246,7 +246,7 @@ TEST(Configuration, AddedServerJoins) {
   EXPECT_EQ(site.get_status().servers_up(), 9);
 }
 
-TEST(Configuration, StoredRoleWinsExceptForNewPrimary) {
+TEST(Configuration, AnotherRoleIsRefusedExceptForNewPrimary) {
   ModelOptions options;
   options.map.set_role(pb::SITE_ROLE_REPLICA);
   options.map.mutable_peer()->set_site_name("old");
@@ -254,8 +254,9 @@ TEST(Configuration, StoredRoleWinsExceptForNewPrimary) {
   pb::ClusterMap primary_map = options.map;
   primary_map.set_role(pb::SITE_ROLE_PRIMARY);
   primary_map.mutable_peer()->set_site_name("new");
-  ASSERT_TRUE(is_ok(restart_server(site, 1, primary_map)));
-  EXPECT_EQ(site.get_map(1).role(), pb::SITE_ROLE_REPLICA);
+  EXPECT_TRUE(has_error(restart_server(site, 1, primary_map), ErrorCode::kInvalidArgument));
+  site.world.run_for(2s);
+  EXPECT_EQ(site.get_map(5).role(), pb::SITE_ROLE_REPLICA);
 
   const auto promote_site = [](pb::ClusterMap& map) {
     map.set_role(pb::SITE_ROLE_PROMOTED);

@@ -4,6 +4,7 @@
 
 #include "base/buffer.h"
 #include "base/checksum.h"
+#include "manager/site_roles.h"
 #include "topology/datasets.h"
 #include "topology/map_entries.h"
 
@@ -58,6 +59,7 @@ Status check_fixed_settings(const pb::SiteSettings& stored, const pb::SiteSettin
 
 Status apply_server_configuration(pb::ClusterMap& map, const pb::ClusterMap& configured_map, ServerId server_id) {
   RETURN_IF_ERROR(check_fixed_settings(map.settings(), configured_map.settings()));
+  RETURN_IF_ERROR(check_configured_role(map, configured_map.role()));
   RETURN_IF_ERROR(check_not_removed(map, server_id));
   const auto configured =
       std::ranges::find(configured_map.servers(), to_integer(server_id), &pb::ServerInfo::server_id);
@@ -73,11 +75,7 @@ Status apply_server_configuration(pb::ClusterMap& map, const pb::ClusterMap& con
   server->set_address(configured->address());
   server->set_s3_endpoint(configured->s3_endpoint());
 
-  const bool has_no_replica = map.role() == pb::SITE_ROLE_STANDALONE || map.role() == pb::SITE_ROLE_PROMOTED;
-  if (has_no_replica && configured_map.role() == pb::SITE_ROLE_PRIMARY) {
-    map.set_role(pb::SITE_ROLE_PRIMARY);
-    *map.mutable_peer() = configured_map.peer();
-  }
+  apply_configured_role(map, configured_map);
   return {};
 }
 
@@ -90,8 +88,14 @@ void apply_shared_configuration(pb::ClusterMap& map, const pb::ClusterMap& confi
     beamline.set_dataset_depth(existing.dataset_depth());
   }
   *map.mutable_settings() = std::move(settings);
-  // A configuration with another role predates a promotion, and names the previous peer.
-  if (configuration.role() == map.role()) *map.mutable_peer() = configuration.peer();
+  const bool has_current_role = configuration.role() == get_configurable_role(map.role());
+  if (has_current_role && map.has_role_state()) map.mutable_role_state()->clear_outdated_configured_role();
+  // After a promotion, a configuration with another role names either the lost peer or a future one.
+  const bool is_promoted = map.has_lost_primary() || map.role() == pb::SITE_ROLE_PROMOTED;
+  if (configuration.role() == map.role() || (!is_promoted && map.has_peer() && configuration.has_peer() &&
+                                             configuration.role() != pb::SITE_ROLE_STANDALONE)) {
+    *map.mutable_peer() = configuration.peer();
+  }
   map.set_configuration_digest(configuration.configuration_digest());
 }
 

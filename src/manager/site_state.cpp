@@ -6,6 +6,7 @@
 #include "manager/device_counters.h"
 #include "topology/connection_allowance.h"
 #include "topology/datasets.h"
+#include "topology/map_entries.h"
 #include "topology/server_loads.h"
 
 namespace paldera {
@@ -146,7 +147,7 @@ void SiteState::record_shard_summary(const pb::ShardSummary& summary, TimePoint 
   // A deposed leader can still report, and heartbeats can overtake the answers to a status request.
   if (is_older) return;
   admission_.record_published_bytes(compute_increase(known.published_bytes(), summary.published_bytes()), now);
-  if (view_.get_map().role() == pb::SITE_ROLE_PRIMARY) {
+  if (is_primary_site(view_.get_map().role())) {
     admission_.record_replicated_bytes(compute_increase(known.acknowledged_bytes(), summary.acknowledged_bytes()), now);
   }
   known = summary;
@@ -185,6 +186,7 @@ void SiteState::add_map(std::uint64_t known_version, pb::SendHeartbeat::Response
   pb::ClusterMap& partial_map = *response.mutable_map();
   partial_map.set_version(map.version());
   partial_map.set_role(map.role());
+  if (map.has_role_state()) *partial_map.mutable_role_state() = map.role_state();
   partial_map.set_has_lost_primary(map.has_lost_primary());
   partial_map.set_has_resumed_purges(map.has_resumed_purges());
   partial_map.set_configuration_digest(map.configuration_digest());

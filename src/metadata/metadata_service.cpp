@@ -61,6 +61,7 @@ class MetadataServiceImpl final : public MetadataService {
     register_method<pb::GetPendingEvents>(Access::kAnyKey,
                                           std::bind_front(&PendingEventFinder::serve_request, &pending_event_finder_));
     register_method<pb::ListDatasets>(Access::kAdmin, serve_list_datasets);
+    register_method<pb::ListReusableFiles>(Access::kServer, serve_list_reusable_files);
     register_method<pb::OpenSegment>(Access::kAnyKey, std::bind_front(&SegmentAllocator::open_segment, &allocator_));
     register_method<pb::ExtendSegment>(Access::kAnyKey,
                                        std::bind_front(&SegmentAllocator::extend_segment, &allocator_));

@@ -76,10 +76,43 @@ Task<Status> acknowledge_position(Client& primary_client, std::string dataset_pa
   co_return to_status(co_await primary_client.apply_mutation(std::move(mutation)));
 }
 
+Task<Status> mark_history(Client& client, std::string dataset_path, pb::Mutation::MarkHistory mark) {
+  pb::Mutation mutation;
+  mutation.set_dataset_path(std::move(dataset_path));
+  *mutation.mutable_mark_history() = std::move(mark);
+  co_return to_status(co_await client.apply_mutation(std::move(mutation)));
+}
+
+Task<Result<std::set<std::uint64_t>>> list_reusable_files(Client& client, std::string dataset_path,
+                                                          std::uint64_t from_sequence, std::uint32_t event_count) {
+  pb::ListReusableFiles::Request request;
+  request.set_shard_id(to_integer(get_dataset_shard(client.get_settings(), dataset_path)));
+  request.set_dataset_path(std::move(dataset_path));
+  request.set_from_sequence(from_sequence);
+  request.set_event_count(event_count);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await client.get_router().call_leader<pb::ListReusableFiles>(
+                                               request, client.get_runtime().clock.get_deadline(kRequestTimeout)));
+  co_return std::set(response.sequences().begin(), response.sequences().end());
+}
+
 Task<Result<pb::ListDatasets::Response>> list_dataset_page(Client& client, pb::ListDatasets::Request request) {
   request.set_limit(kDatasetsPerPage);
   co_return co_await client.get_router().call_leader<pb::ListDatasets>(
       request, client.get_runtime().clock.get_deadline(kRequestTimeout));
+}
+
+DatasetPairPage pair_dataset_pages(const pb::ListDatasets::Response& local_page,
+                                   const pb::ListDatasets::Response& peer_page) {
+  DatasetPairPage result;
+  std::map<std::string, DatasetPair>& pairs = result.pairs;
+  for (const pb::Dataset& dataset : peer_page.datasets()) pairs[dataset.path()].peer = dataset;
+  for (const pb::Dataset& dataset : local_page.datasets()) pairs[dataset.path()].local = dataset;
+  // Both listings are complete only up to the earlier of their ends.
+  for (const pb::ListDatasets::Response* page : {&peer_page, &local_page}) {
+    if (page->has_more()) pairs.erase(pairs.upper_bound(page->datasets().rbegin()->path()), pairs.end());
+  }
+  if (peer_page.has_more() || local_page.has_more()) result.next_start_after = pairs.rbegin()->first;
+  return result;
 }
 
 Task<Status> visit_datasets(Client& client, pb::ListDatasets::Request request,

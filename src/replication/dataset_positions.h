@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,5 +34,25 @@ Task<Status> visit_datasets(Client& client, pb::ListDatasets::Request request,
 // The same in every shard.
 Task<Status> visit_site_datasets(Client& client, pb::ListDatasets::Request request,
                                  std::function<Task<Status>(const pb::Dataset&)> visitor);
+
+Task<Status> mark_history(Client& client, std::string dataset_path, pb::Mutation::MarkHistory mark);
+// See pb::ListReusableFiles.
+Task<Result<std::set<std::uint64_t>>> list_reusable_files(Client& client, std::string dataset_path,
+                                                          std::uint64_t from_sequence, std::uint32_t event_count);
+
+// A site without a record of the dataset has a default value.
+struct DatasetPair {
+  pb::Dataset local;
+  pb::Dataset peer;
+};
+
+struct DatasetPairPage {
+  std::map<std::string, DatasetPair> pairs;
+  std::string next_start_after;  // Empty at the end.
+};
+
+// Joins the two sites' responses to one request.
+DatasetPairPage pair_dataset_pages(const pb::ListDatasets::Response& local_page,
+                                   const pb::ListDatasets::Response& peer_page);
 
 }  // namespace paldera

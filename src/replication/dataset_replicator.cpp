@@ -62,6 +62,7 @@ Task<Status> DatasetReplicator::load_published_position() {
   if (dataset.is_diverged()) co_return metadata::make_diverged_dataset_error(ErrorCode::kReadOnlySite, dataset_path_);
   published_sequence_ = dataset.last_sequence();
   published_digest_ = dataset.last_digest();
+  reusable_sequence_ = dataset.reusable_sequence();
   co_return Status{};
 }
 
@@ -99,6 +100,11 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
       co_return make_error(ErrorCode::kInternal, "the primary sent {} layouts for {} events", response.layouts_size(),
                            response.events_size());
     }
+    std::set<std::uint64_t> reusable_sequences;
+    if (request.from_sequence() <= reusable_sequence_) {
+      CO_ASSIGN_OR_RETURN(reusable_sequences, co_await list_reusable_files(resources_.local_client, dataset_path_,
+                                                                           request.from_sequence(), request.limit()));
+    }
     const auto segments = std::make_shared<SegmentLocations>();
     take_segment_locations(*response.mutable_segments(), *segments);
     for (int index = 0; index < response.events_size(); ++index) {
@@ -114,7 +120,9 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
       }
       PendingEvent& pending = pending_events_.emplace_back(PendingEvent{std::move(*response.mutable_events(index))});
       const bool skips_content = last_failure_ == ErrorCode::kFull && response.layouts(index).is_purged();
-      if (has_content(pending.event) && !skips_content) {
+      const bool reuses_content = reusable_sequences.contains(pending.event.sequence());
+      pending.copy.publication.set_reuses_content(reuses_content);
+      if (has_content(pending.event) && !skips_content && !reuses_content) {
         has_started_copy = true;
         copier_.add_copy(pending.event, std::move(*response.mutable_layouts(index)), segments,
                          std::bind_front(&DatasetReplicator::complete_copy, this, std::ref(pending)));

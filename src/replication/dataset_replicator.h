@@ -52,6 +52,7 @@ class DatasetReplicator {
   Clock& clock_;
   std::string dataset_path_;
   ShardId shard_id_;
+  std::uint64_t reusable_sequence_ = 0;
   std::uint64_t published_sequence_ = 0;
   Checksum published_digest_ = 0;
   std::uint64_t acknowledged_sequence_ = 0;

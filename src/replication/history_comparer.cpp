@@ -1,7 +1,5 @@
 #include "replication/history_comparer.h"
 
-#include <map>
-
 #include "base/log.h"
 #include "replication/dataset_positions.h"
 
@@ -10,12 +8,6 @@ namespace {
 
 constexpr Duration kMinComparisonInterval = 1s;
 constexpr std::uint32_t kMarkFormatVersion = 2;
-
-// A site without a record of the dataset has a default value.
-struct DatasetPair {
-  pb::Dataset local;
-  pb::Dataset primary;
-};
 
 // The records need not be of the same time, so false only means that they must be read again in order.
 bool is_in_agreement(const DatasetPair& pair) {
@@ -78,23 +70,22 @@ Task<Result<std::string>> HistoryComparer::compare_page(std::string start_after)
   request.set_shard_id(to_integer(shard_id_));
   request.set_start_after(start_after);
   CO_ASSIGN_OR_RETURN(const auto primary_page, co_await list_dataset_page(primary_client_, request));
+  // Until then it reports no released names.
+  if (primary_page.role() == pb::SITE_ROLE_REPLICA || primary_page.role() == pb::SITE_ROLE_PROMOTED) {
+    co_return make_error(ErrorCode::kUnavailable, "shard {} of the peer site does not have the primary role",
+                         shard_id_);
+  }
   has_reached_primary_ = true;
   if (start_after.empty()) primary_leadership_id_ = primary_page.leadership_id();
   CO_ASSIGN_OR_RETURN(const auto local_page, co_await list_dataset_page(local_client_, request));
 
-  std::map<std::string, DatasetPair> pairs;
-  for (const pb::Dataset& dataset : primary_page.datasets()) pairs[dataset.path()].primary = dataset;
-  for (const pb::Dataset& dataset : local_page.datasets()) pairs[dataset.path()].local = dataset;
-  // Both listings are complete only up to the earlier of their ends.
-  for (const pb::ListDatasets::Response* page : {&primary_page, &local_page}) {
-    if (page->has_more()) pairs.erase(pairs.upper_bound(page->datasets().rbegin()->path()), pairs.end());
-  }
+  const DatasetPairPage page = pair_dataset_pages(local_page, primary_page);
   std::vector<Task<Status>> comparisons;
-  for (const auto& [path, pair] : pairs) {
+  for (const auto& [path, pair] : page.pairs) {
     if (!is_in_agreement(pair)) comparisons.push_back(compare_dataset(path));
   }
   for (const Status& status : co_await wait_for_all(std::move(comparisons))) CO_RETURN_IF_ERROR(status);
-  co_return primary_page.has_more() || local_page.has_more() ? pairs.rbegin()->first : "";
+  co_return page.next_start_after;
 }
 
 // Replication may continue meanwhile. The acknowledgement is read before the replica's position, and that before the
@@ -127,13 +118,11 @@ Task<Status> HistoryComparer::update_mark(Client& client, std::string dataset_pa
     request_comparison();
     co_return Status{};
   }
-  pb::Mutation mutation;
-  mutation.set_dataset_path(std::move(dataset_path));
-  *mutation.mutable_mark_history() = std::move(mark);
-  co_return to_status(co_await client.apply_mutation(std::move(mutation)));
+  mark.set_is_for_primary(&client == &primary_client_);
+  co_return co_await mark_history(client, std::move(dataset_path), std::move(mark));
 }
 
-Task<Status> HistoryComparer::discard_local_history(pb::Dataset local) {
+Task<Status> HistoryComparer::discard_local_history(pb::Dataset local, std::uint64_t common_sequence) {
   const Semaphore::Permit lock = co_await mutex_.acquire_permit();
   CO_ASSIGN_OR_RETURN(const pb::Dataset primary, co_await read_dataset(primary_client_, local.path()));
   if (!primary.is_diverged()) {
@@ -143,6 +132,7 @@ Task<Status> HistoryComparer::discard_local_history(pb::Dataset local) {
   }
   pb::Mutation::MarkHistory mark = make_mark(false, primary.released_name_sequence());
   mark.set_discarded_digest(local.last_digest());
+  mark.set_reusable_sequence(common_sequence);
   Status status = co_await update_mark(local_client_, local.path(), std::move(mark));
   if (status.is_ok()) status = co_await compare_dataset(local.path());
   if (!status.is_ok()) request_comparison();

@@ -27,7 +27,8 @@ class HistoryComparer {
   bool has_reached_primary() const { return has_reached_primary_; }
 
   // Discards the replica's history of the diverged dataset `local`, which then replicates from its first event.
-  Task<Status> discard_local_history(pb::Dataset local);
+  // The files up to `common_sequence` are not copied again.
+  Task<Status> discard_local_history(pb::Dataset local, std::uint64_t common_sequence);
 
  private:
   // Returns the start_after of the next page, which is empty at the end.

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/path.h"
 #include "base/semaphore.h"
+#include "base/text_format.h"
 #include "replication/dataset_positions.h"
 #include "topology/datasets.h"
 
@@ -14,6 +15,7 @@ namespace {
 constexpr std::string_view kSetAsideRoot = "/reconciled";
 constexpr std::uint32_t kEventsPerPage = 256;
 constexpr std::uint64_t kMaxConcurrentFileCount = 16;
+constexpr int kMaxNoteCount = 256;
 
 bool is_name_conflict(ErrorCode code) {
   return code == ErrorCode::kAlreadyExists || code == ErrorCode::kNotDirectory || code == ErrorCode::kIsDirectory ||
@@ -27,16 +29,20 @@ class HistoryMerge {
       : local_(local_client), primary_(primary_client), dataset_path_(std::move(dataset_path)), progress_(progress) {}
 
   // Directories come first, so that they get their own attributes and not those of a missing parent.
-  Task<Status> run_merge() {
+  Task<Result<std::uint64_t>> run_merge(std::uint64_t min_common_sequence) {
     CO_ASSIGN_OR_RETURN(common_sequence_, co_await find_common_sequence(local_, primary_, dataset_path_));
+    common_sequence_ = std::max(common_sequence_, min_common_sequence);
     CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(local_, dataset_path_));
     if (dataset.state() != pb::DATASET_STATE_REMOVED) CO_RETURN_IF_ERROR(co_await merge_directory(dataset_path_));
     for (std::uint64_t sequence = 1;;) {
       CO_ASSIGN_OR_RETURN(const auto events, co_await read_event_page(local_, dataset_path_, sequence, kEventsPerPage));
-      if (events.empty()) co_return Status{};
+      if (events.empty()) co_return common_sequence_;
       std::vector<Task<Status>> merges;
       for (const pb::Event& event : events) {
         if (is_file_event(event)) merges.push_back(merge_file(event));
+        if (is_unrepeated_change(event)) {
+          add_unrepeated_note(event.path(), format_enum_name(pb::EventType_Name(event.type()), "EVENT_TYPE_"));
+        }
       }
       for (const Status& status : co_await wait_for_all(std::move(merges))) CO_RETURN_IF_ERROR(status);
       sequence = events.back().sequence() + 1;
@@ -45,6 +51,33 @@ class HistoryMerge {
 
  private:
   using StoreFunction = std::function<Task<Status>(std::string path)>;
+
+  // A later entry is stored as it is now, so only the changes of common entries and of the dataset are missing.
+  bool is_unrepeated_change(const pb::Event& event) const {
+    if (event.sequence() <= common_sequence_) return false;
+    switch (event.type()) {
+      case pb::EVENT_TYPE_RENAME:
+      case pb::EVENT_TYPE_DELETE:
+      case pb::EVENT_TYPE_REMOVE_DIRECTORY:
+      case pb::EVENT_TYPE_SET_ATTRIBUTES:
+        return event.file_id() <= common_sequence_ && event.name_seal() != pb::NAME_SEAL_ENDS;
+      default:
+        return event.type() == pb::EVENT_TYPE_FINISHED || event.type() == pb::EVENT_TYPE_ABORTED;
+    }
+  }
+
+  void add_note(pb::ReconciliationNote note) {
+    log_warning("reconciliation: {}", format_reconciliation_note(note));
+    if (progress_.notes_size() < kMaxNoteCount) *progress_.add_notes() = std::move(note);
+  }
+
+  void add_unrepeated_note(const std::string& path, std::string change) {
+    pb::ReconciliationNote note;
+    note.set_path(path);
+    note.set_unrepeated_change(std::move(change));
+    add_note(std::move(note));
+    progress_.set_unrepeated_count(progress_.unrepeated_count() + 1);
+  }
 
   // Everything except files, which are found by their events.
   Task<Status> merge_directory(std::string path) {
@@ -87,6 +120,7 @@ class HistoryMerge {
     // The event that created the file has the same effect.
     if (event.type() == pb::EVENT_TYPE_RESTORE && (is_common || event.file_id() > common_sequence_)) co_return Status{};
     const auto reader = co_await local_.open_file_by_id(dataset_path_, event.file_id());
+    if (reader.has_error(ErrorCode::kDataLoss) && !is_common) add_unrepeated_note(event.path(), "lost_file");
     // This site has no bytes of a purged file, of a symbolic link, or of a file that was published as lost.
     if (reader.has_error(ErrorCode::kNotFound) || reader.has_error(ErrorCode::kInvalidArgument) ||
         reader.has_error(ErrorCode::kDataLoss)) {
@@ -133,7 +167,10 @@ class HistoryMerge {
       if (!status.is_ok() && is_name_conflict(status.get_error().code)) continue;
       if (!status.is_ok()) break;
       if (path != entry.path()) {
-        log_warning("reconciliation stored this site's {} as {}", entry.path(), path);
+        pb::ReconciliationNote note;
+        note.set_path(entry.path());
+        note.set_stored_path(path);
+        add_note(std::move(note));
         progress_.set_set_aside_count(progress_.set_aside_count() + 1);
       } else {
         progress_.set_merged_count(progress_.merged_count() + 1);
@@ -153,10 +190,32 @@ class HistoryMerge {
 
 }  // namespace
 
-Task<Status> merge_history_into_primary(Client& local_client, Client& primary_client, std::string dataset_path,
-                                        pb::ReconcileDataset::Response& progress) {
+Task<Result<std::uint64_t>> merge_history_into_primary(Client& local_client, Client& primary_client,
+                                                       std::string dataset_path, std::uint64_t min_common_sequence,
+                                                       pb::ReconcileDataset::Response& progress) {
   HistoryMerge merge(local_client, primary_client, std::move(dataset_path), progress);
-  co_return co_await merge.run_merge();
+  co_return co_await merge.run_merge(min_common_sequence);
+}
+
+Task<Status> return_fenced_dataset(Client& local_client, Client& peer_client, std::string dataset_path,
+                                   pb::ReconcileDataset::Response& progress) {
+  CO_ASSIGN_OR_RETURN(const pb::Dataset local, co_await read_dataset(local_client, dataset_path));
+  CO_ASSIGN_OR_RETURN(const pb::Dataset peer, co_await read_dataset(peer_client, dataset_path));
+  // The peer has deleted the files that it had acknowledged, and has no events left to compare.
+  const bool has_trimmed_common_events = peer.trimmed_sequence() >= local.remote_safe_sequence();
+  CO_ASSIGN_OR_RETURN(
+      const std::uint64_t common_sequence,
+      co_await merge_history_into_primary(local_client, peer_client, dataset_path,
+                                          has_trimmed_common_events ? local.remote_safe_sequence() : 0, progress));
+  pb::Mutation::MarkHistory mark;
+  mark.set_discarded_digest(local.last_digest());
+  mark.set_reusable_sequence(common_sequence);
+  co_return co_await mark_history(local_client, std::move(dataset_path), std::move(mark));
+}
+
+std::string format_reconciliation_note(const pb::ReconciliationNote& note) {
+  if (!note.stored_path().empty()) return fmt::format("{} is stored as {}", note.path(), note.stored_path());
+  return fmt::format("{}: not repeated: {}", note.path(), note.unrepeated_change());
 }
 
 }  // namespace paldera

@@ -26,6 +26,9 @@ MissResolver::MissResolver(Clock& clock, ClusterView& view, RpcServer& rpc_serve
         }
         if (view_.get_map().role() != pb::SITE_ROLE_REPLICA) co_return co_await explain_after_loss(request.path());
         const std::string& path = request.path();
+        if (request.is_from_peer()) {
+          co_return make_error(ErrorCode::kPrimaryUnreachable, "{} may exist, but neither site is the primary", path);
+        }
         if (co_await is_name_excluded(path)) co_return make_error(ErrorCode::kNotFound, "'{}' does not exist", path);
         pb::ResolveAtPrimary::Response response;
         CO_ASSIGN_OR_RETURN(

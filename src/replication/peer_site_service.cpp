@@ -18,13 +18,15 @@ constexpr std::size_t kMaxAlertCount = 100;
 }  // namespace
 
 PeerSiteService::PeerSiteService(Runtime runtime, ServerId server_id, ClusterView& view, KeyRing& key_ring,
-                                 RpcServer& rpc_server, ShardRouter& router, ManagerService& manager_service,
-                                 MapBarrier map_barrier)
+                                 RpcServer& rpc_server, RpcClient& rpc_client, ShardRouter& router,
+                                 ManagerService& manager_service, MapBarrier map_barrier)
     : runtime_(runtime),
       view_(view),
       router_(router),
       manager_service_(manager_service),
-      clients_(runtime, server_id, view, key_ring) {
+      clients_(runtime, server_id, view, key_ring),
+      handover_service_(runtime, view, rpc_server, rpc_client, manager_service, clients_,
+                        [this] { return copy_keys(); }) {
   register_site_loss_methods(runtime.clock, view, rpc_server, manager_service, std::move(map_barrier));
   manager_service.set_peer_revocation([this](pb::AccessKey key, Deadline deadline) {
     return run_with_deadline(runtime_.clock, deadline, revoke_key_at_peer(std::move(key)));
@@ -33,8 +35,8 @@ PeerSiteService::PeerSiteService(Runtime runtime, ServerId server_id, ClusterVie
     return run_in_role(view_, pb::SITE_ROLE_REPLICA, [this] { return replicate_keys(); });
   });
   manager_service.add_manager_task([this](ActiveManager& /*manager*/) {
-    return run_in_role(view_, pb::SITE_ROLE_PROMOTED,
-                       [this] { return fence_former_primary(runtime_.clock, clients_); });
+    // It follows the role by itself.
+    return fence_former_primary(runtime_.clock, view_, clients_);
   });
   manager_service.add_manager_task(
       [this](ActiveManager& manager) { return monitor_peer_site(runtime_.clock, view_, clients_, manager); });
@@ -66,7 +68,7 @@ Task<Result<pb::GetReplicationStatus::Response>> PeerSiteService::read_replicati
     const ActiveManager& manager) {
   const pb::SiteRole role = view_.get_map().role();
   ShardRouter* router = &router_;
-  if (role == pb::SITE_ROLE_PRIMARY && std::ranges::any_of(manager.get_shard_summaries(), [](const auto& entry) {
+  if (is_primary_site(role) && std::ranges::any_of(manager.get_shard_summaries(), [](const auto& entry) {
         return entry.second.backlog_event_count() > 0;
       })) {
     CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());

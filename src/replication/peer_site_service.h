@@ -1,6 +1,7 @@
 #pragma once
 
 #include "io/runtime.h"
+#include "replication/handover_service.h"
 #include "replication/site_loss.h"
 #include "rpc/rpc_server.h"
 #include "security/key_ring.h"
@@ -14,7 +15,7 @@ class PeerSiteService {
  public:
   // Adds manager tasks, so it must be constructed before that service starts.
   PeerSiteService(Runtime runtime, ServerId server_id, ClusterView& view, KeyRing& key_ring, RpcServer& rpc_server,
-                  ShardRouter& router, ManagerService& manager_service, MapBarrier map_barrier);
+                  RpcClient& rpc_client, ShardRouter& router, ManagerService& manager_service, MapBarrier map_barrier);
 
  private:
   Task<void> report_held_back_datasets(ActiveManager& manager);
@@ -28,6 +29,7 @@ class PeerSiteService {
   ShardRouter& router_;
   ManagerService& manager_service_;
   SiteClients clients_;
+  HandoverService handover_service_;
 };
 
 }  // namespace paldera

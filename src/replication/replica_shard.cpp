@@ -10,33 +10,15 @@ Task<void> ReplicaShard::run_replication() {
   co_await replicator_.replicate_shard();
 }
 
-Result<pb::ReconcileDataset::Response> ReplicaShard::poll_reconciliation(const std::string& dataset_path) {
-  if (reconciliation_ && reconciliation_->dataset_path != dataset_path) {
-    if (!reconciliation_->progress.is_done()) {
-      return make_error(ErrorCode::kUnavailable, "dataset {} is being reconciled", reconciliation_->dataset_path);
-    }
-    reconciliation_.reset();
-  }
-  if (!reconciliation_) {
-    tasks_.spawn_task([this, &reconciliation = reconciliation_.emplace(dataset_path)]() -> Task<void> {
-      reconciliation.status = co_await reconcile_dataset(reconciliation);
-      reconciliation.progress.set_is_done(true);
-    });
-  }
-  if (!reconciliation_->progress.is_done()) return reconciliation_->progress;
-  const Reconciliation ended = *std::exchange(reconciliation_, std::nullopt);
-  RETURN_IF_ERROR(ended.status);
-  return ended.progress;
-}
-
 // This site discards its history only after the primary has saved everything of it.
-Task<Status> ReplicaShard::reconcile_dataset(Reconciliation& reconciliation) {
+Task<Status> ReplicaShard::reconcile_dataset(std::string dataset_path, pb::ReconcileDataset::Response& progress) {
   Client& local_client = resources_.local_client;
-  CO_ASSIGN_OR_RETURN(const pb::Dataset local, co_await read_dataset(local_client, reconciliation.dataset_path));
+  CO_ASSIGN_OR_RETURN(const pb::Dataset local, co_await read_dataset(local_client, dataset_path));
   if (!local.is_diverged()) co_return Status{};
-  CO_RETURN_IF_ERROR(
-      co_await merge_history_into_primary(local_client, resources_.peer_client, local.path(), reconciliation.progress));
-  CO_RETURN_IF_ERROR(co_await comparer_.discard_local_history(local));
+  CO_ASSIGN_OR_RETURN(
+      const std::uint64_t common_sequence,
+      co_await merge_history_into_primary(local_client, resources_.peer_client, dataset_path, 0, progress));
+  CO_RETURN_IF_ERROR(co_await comparer_.discard_local_history(local, common_sequence));
   resources_.link_shares.record_success(local.path());
   co_return Status{};
 }

@@ -1,7 +1,8 @@
 #pragma once
 
-#include <optional>
+#include <functional>
 
+#include "replication/reconciliation_runner.h"
 #include "replication/shard_replicator.h"
 
 namespace paldera {
@@ -17,26 +18,18 @@ class ReplicaShard {
 
   HistoryComparer& get_comparer() { return comparer_; }
   ShardReplicator& get_replicator() { return replicator_; }
+  ReconciliationRunner& get_reconciliation_runner() { return reconciliation_runner_; }
 
   // Requires a successful comparison. Runs until it is cancelled.
   Task<void> run_replication();
-  // Starts the reconciliation of the dataset unless it is running, and returns its progress or, once, its outcome.
-  // kUnavailable while another dataset is being reconciled.
-  Result<pb::ReconcileDataset::Response> poll_reconciliation(const std::string& dataset_path);
 
  private:
-  struct Reconciliation {
-    std::string dataset_path;
-    pb::ReconcileDataset::Response progress;
-    Status status;
-  };
-
-  Task<Status> reconcile_dataset(Reconciliation& reconciliation);
+  Task<Status> reconcile_dataset(std::string dataset_path, pb::ReconcileDataset::Response& progress);
 
   ReplicationResources resources_;
   HistoryComparer comparer_;
   ShardReplicator replicator_;
-  std::optional<Reconciliation> reconciliation_;
+  ReconciliationRunner reconciliation_runner_{std::bind_front(&ReplicaShard::reconcile_dataset, this)};
   TaskGroup tasks_;
 };
 

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/scope_exit.h"
 #include "replication/copy_check.h"
+#include "replication/history_merge.h"
 #include "replication/peer_restore.h"
 #include "replication/site_loss.h"
 #include "rpc/audited_method.h"
@@ -35,6 +36,10 @@ ReplicationService::ReplicationService(Dependencies dependencies, ShardRouter& r
     return run_in_role(dependencies_.view, pb::SITE_ROLE_REPLICA,
                        [this, shard_id = leader->get_shard_id()] { return replicate_shard(shard_id); });
   });
+  metadata_service.get_shard_host().add_leader_task([this](const std::shared_ptr<ShardLeader>& leader) {
+    return run_in_role(dependencies_.view, pb::SITE_ROLE_FENCED,
+                       [this, shard_id = leader->get_shard_id()] { return serve_fenced_shard(shard_id); });
+  });
   for (const pb::SiteRole role : {pb::SITE_ROLE_PRIMARY, pb::SITE_ROLE_REPLICA}) {
     tasks_.spawn_task(run_in_role(dependencies_.view, role, [this] { return restore_lost_segments(); }));
   }
@@ -50,8 +55,12 @@ void ReplicationService::register_shard_methods() {
       });
   const auto poll = [this](CallContext&,
                            pb::ReconcileDataset::Request request) -> Task<Result<pb::ReconcileDataset::Response>> {
-    CO_ASSIGN_OR_RETURN(ReplicaShard* const shard, find_replica_shard(ShardId{request.shard_id()}));
-    co_return shard->poll_reconciliation(request.dataset_path());
+    const ShardId shard_id{request.shard_id()};
+    if (const auto fenced = fenced_shards_.find(shard_id); fenced != fenced_shards_.end()) {
+      co_return fenced->second->poll_reconciliation(request.dataset_path());
+    }
+    CO_ASSIGN_OR_RETURN(ReplicaShard* const shard, find_replica_shard(shard_id));
+    co_return shard->get_reconciliation_runner().poll_reconciliation(request.dataset_path());
   };
   dependencies_.rpc_server.register_method<pb::ReconcileDataset>(
       Access::kAdmin, [poll, audited = make_audited_handler<pb::ReconcileDataset>(poll)](
@@ -123,6 +132,23 @@ Task<Status> ReplicationService::prepare_and_replicate_shard(ShardId shard_id) {
   admit_reads(shard_id);
   co_await shard.run_replication();
   co_return Error{ErrorCode::kInternal, "the shard replicator ended"};
+}
+
+Task<void> ReplicationService::serve_fenced_shard(ShardId shard_id) {
+  ReconciliationRunner runner(
+      [this](std::string dataset_path, pb::ReconcileDataset::Response& progress) -> Task<Status> {
+        if (dependencies_.view.get_map().role_state().handover_id() == 0) {
+          co_return Error{ErrorCode::kUnavailable,
+                          "this site was declared lost, and `paldera admin rejoin` has not started"};
+        }
+        CO_ASSIGN_OR_RETURN(Client* const local_client, co_await clients_.get_local_client());
+        CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
+        co_return co_await return_fenced_dataset(*local_client, *peer_client, std::move(dataset_path), progress);
+      });
+  fenced_shards_[shard_id] = &runner;
+  const ScopeExit unregister([&] { fenced_shards_.erase(shard_id); });
+  Condition never_notified;
+  co_await never_notified.wait();
 }
 
 Task<void> ReplicationService::restore_lost_segments() {

@@ -47,6 +47,8 @@ class ReplicationService {
   void admit_reads(ShardId shard_id);
   Task<void> replicate_shard(ShardId shard_id);
   Task<Status> prepare_and_replicate_shard(ShardId shard_id);
+  // Reconciles datasets on request, for a rejoin. Runs until it is cancelled.
+  Task<void> serve_fenced_shard(ShardId shard_id);
   Task<void> restore_lost_segments();
 
   Dependencies dependencies_;
@@ -58,6 +60,7 @@ class ReplicationService {
   ReplicationStatusService status_service_;
   MissResolver miss_resolver_;
   std::map<ShardId, ReplicaShard*> replica_shards_;
+  std::map<ShardId, ReconciliationRunner*> fenced_shards_;
   std::set<ShardId> readable_shards_;
   Condition shard_became_readable_;
   TimePoint next_mismatch_log_time_{};

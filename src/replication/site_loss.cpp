@@ -1,36 +1,18 @@
 #include "replication/site_loss.h"
 
 #include "base/log.h"
+#include "manager/map_store.h"
+#include "manager/site_roles.h"
 #include "proto/replication.pb.h"
 #include "proto/site_loss.pb.h"
 #include "rpc/audited_method.h"
+#include "topology/map_entries.h"
 
 namespace paldera {
 namespace {
 
 constexpr Duration kFenceInterval = 1s;
 constexpr Duration kFenceTimeout = 5s;
-
-Task<Status> change_role(ClusterView& view, ManagerService& manager_service, pb::SiteRole old_role,
-                         pb::SiteRole new_role, Deadline deadline) {
-  if (view.get_map().role() == new_role) co_return Status{};
-  CO_RETURN_IF_ERROR(co_await manager_service.change_map(
-      [&](pb::ClusterMap& map) -> Status {
-        if (map.role() != old_role && map.role() != new_role) {
-          return make_error(ErrorCode::kConflict, "site {} has the role {}, expected {}", map.settings().site_name(),
-                            pb::SiteRole_Name(map.role()), pb::SiteRole_Name(old_role));
-        }
-        if (map.role() == pb::SITE_ROLE_REPLICA) {
-          map.set_has_lost_primary(true);
-          map.set_has_resumed_purges(false);
-        }
-        map.set_role(new_role);
-        return {};
-      },
-      deadline));
-  log_warning("the primary site was declared lost; this site now has the role {}", pb::SiteRole_Name(new_role));
-  co_return Status{};
-}
 
 Status resume_purges(pb::ClusterMap& map) {
   if (!map.has_lost_primary()) {
@@ -41,9 +23,16 @@ Status resume_purges(pb::ClusterMap& map) {
   return {};
 }
 
-Task<Status> send_fence(SiteClients& clients) {
+Task<Status> send_fence(SiteClients& clients, std::uint64_t role_epoch) {
   CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients.get_peer_client());
-  co_return to_status(co_await peer_client->call_site<pb::FencePrimary>({}));
+  pb::FencePrimary::Request request;
+  request.set_role_epoch(role_epoch);
+  co_return to_status(co_await peer_client->call_site<pb::FencePrimary>(request));
+}
+
+// True if the peer may believe that it is the primary.
+bool has_succeeded_peer(const pb::ClusterMap& map) {
+  return map.role() == pb::SITE_ROLE_PROMOTED || (is_primary_site(map.role()) && map.role_state().epoch() != 0);
 }
 
 }  // namespace
@@ -59,14 +48,23 @@ Task<void> run_in_role(ClusterView& view, pb::SiteRole role, std::function<Task<
 
 void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_server, ManagerService& manager_service,
                                 MapBarrier map_barrier) {
-  const auto apply_role = [&clock, &view, &manager_service, barrier = std::move(map_barrier)](
-                              pb::SiteRole old_role, pb::SiteRole new_role, Deadline deadline) -> Task<Status> {
-    CO_RETURN_IF_ERROR(co_await change_role(view, manager_service, old_role, new_role, deadline));
+  const auto change_role = [&clock, &view, &manager_service, barrier = std::move(map_barrier)](
+                               MapStore::MapChange change, bool is_needed, Deadline deadline) -> Task<Status> {
+    const pb::SiteRole old_role = view.get_map().role();
+    if (is_needed) CO_RETURN_IF_ERROR(co_await manager_service.change_map(std::move(change), deadline));
+    if (const pb::SiteRole role = view.get_map().role(); role != old_role) {
+      log_warning("the primary site was replaced; this site now has the role {}", pb::SiteRole_Name(role));
+    }
     co_return co_await run_with_deadline(clock, deadline, barrier());
   };
   register_audited_method<pb::DeclarePrimaryLost>(
-      rpc_server, [&view, apply_role](CallContext& call, auto) -> Task<Result<pb::DeclarePrimaryLost::Response>> {
-        CO_RETURN_IF_ERROR(co_await apply_role(pb::SITE_ROLE_REPLICA, pb::SITE_ROLE_PROMOTED, call.deadline));
+      rpc_server,
+      [&clock, &view, change_role](CallContext& call, auto) -> Task<Result<pb::DeclarePrimaryLost::Response>> {
+        const auto promote = [&](pb::ClusterMap& map) {
+          return promote_site(map, to_unix_nanoseconds(clock.get_wall_time()));
+        };
+        CO_RETURN_IF_ERROR(
+            co_await change_role(promote, view.get_map().role() != pb::SITE_ROLE_PROMOTED, call.deadline));
         pb::DeclarePrimaryLost::Response response;
         response.set_map_version(view.get_map().version());
         co_return response;
@@ -77,15 +75,24 @@ void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_
         co_return pb::ResumePurges::Response{};
       });
   rpc_server.register_method<pb::FencePrimary>(
-      Access::kServer, [apply_role](CallContext& call, auto) -> Task<Result<pb::FencePrimary::Response>> {
-        CO_RETURN_IF_ERROR(co_await apply_role(pb::SITE_ROLE_PRIMARY, pb::SITE_ROLE_FENCED, call.deadline));
+      Access::kServer,
+      [&view, change_role](CallContext& call,
+                           pb::FencePrimary::Request request) -> Task<Result<pb::FencePrimary::Response>> {
+        const auto fence = [&](pb::ClusterMap& map) {
+          apply_peer_epoch(map, request.role_epoch());
+          return Status{};
+        };
+        CO_RETURN_IF_ERROR(
+            co_await change_role(fence, is_superseded_by_peer(view.get_map(), request.role_epoch()), call.deadline));
         co_return pb::FencePrimary::Response{};
       });
 }
 
-Task<void> fence_former_primary(Clock& clock, SiteClients& clients) {
+Task<void> fence_former_primary(Clock& clock, ClusterView& view, SiteClients& clients) {
   while (true) {
-    const Status status = co_await run_with_deadline(clock, clock.get_deadline(kFenceTimeout), send_fence(clients));
+    while (!has_succeeded_peer(view.get_map())) co_await view.get_map_change_condition().wait();
+    const Status status = co_await run_with_deadline(clock, clock.get_deadline(kFenceTimeout),
+                                                     send_fence(clients, view.get_map().role_state().epoch()));
     if (!status.is_ok()) log_debug("cannot fence the former primary site: {}", status.get_error().message);
     co_await clock.sleep_for(kFenceInterval);
   }

@@ -14,12 +14,12 @@ Task<void> run_in_role(ClusterView& view, pb::SiteRole role, std::function<Task<
 // Completes once the server's shard replicas act on its current map.
 using MapBarrier = std::function<Task<Status>()>;
 
-// Serves DeclarePrimaryLost and FencePrimary, the two changes of a site's role, and ResumePurges.
+// Serves DeclarePrimaryLost, FencePrimary and ResumePurges.
 void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_server, ManagerService& manager_service,
                                 MapBarrier map_barrier);
 
-// For the manager of a promoted site. Keeps trying to fence the former primary, which may return at any time, also from
-// a backup.
-Task<void> fence_former_primary(Clock& clock, SiteClients& clients);
+// For the manager. While this site has the primary role after a promotion or a handover, keeps trying to fence the
+// former primary, which may return at any time, also from a backup.
+Task<void> fence_former_primary(Clock& clock, ClusterView& view, SiteClients& clients);
 
 }  // namespace paldera

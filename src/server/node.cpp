@@ -50,8 +50,8 @@ class NodeImpl final : public Node {
     hardware_service_.emplace(
         HardwareService::Dependencies{runtime, server_id_, view_, *rpc_server_, *rpc_client_, coordinator}, *router_,
         *manager_service_, options.supervises_etcd);
-    peer_site_service_.emplace(runtime, server_id_, view_, key_ring_, *rpc_server_, *router_, *manager_service_,
-                               [this] { return metadata_host_->wait_for_current_map(); });
+    peer_site_service_.emplace(runtime, server_id_, view_, key_ring_, *rpc_server_, *rpc_client_, *router_,
+                               *manager_service_, [this] { return metadata_host_->wait_for_current_map(); });
 
     CO_RETURN_IF_ERROR(rpc_server_->start_listener(options.listen_address, {}));
     if (options.redirect_bytes_per_second != 0) {
@@ -89,6 +89,9 @@ class NodeImpl final : public Node {
     CO_RETURN_IF_ERROR(co_await chunk_store_->reconfigure_devices(std::move(options.chunk_store)));
     manager_service_->update_configured_map(std::move(options.configured_map));
     co_return Status{};
+  }
+  Task<Status> change_map(MapStore::MapChange change, Deadline deadline) override {
+    return manager_service_->change_map(std::move(change), deadline);
   }
   void set_state_directory_full(bool is_full) override { is_state_directory_full_ = is_full; }
   Task<Error> wait_for_fatal_error() override { return fatal_error_.take_value(); }

@@ -74,6 +74,8 @@ class Node {
   virtual Task<Result<std::vector<std::int64_t>>> read_shard_revisions() = 0;
   // Applies the devices and the configured map of `options` while the node runs. See ChunkStore::reconfigure_devices().
   virtual Task<Status> reconfigure_node(NodeOptions options) = 0;
+  // See ManagerService::change_map().
+  virtual Task<Status> change_map(std::function<Status(pb::ClusterMap&)> change, Deadline deadline) = 0;
   // The heartbeats report it to admission control.
   virtual void set_state_directory_full(bool is_full) = 0;
   // Completes if the node must not continue: its configuration contradicts the settings that the site has stored, or

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "hardware/maintenance.h"
 #include "manager/map_configuration.h"
+#include "manager/site_roles.h"
 #include "rpc/audited_method.h"
 #include "topology/map_entries.h"
 
@@ -66,7 +68,12 @@ void ProcessService::register_restart_method() {
         CO_RETURN_IF_ERROR(co_await check_request(call, request));
         if (ServerId{request.server_id()} == node_.get_server_id() &&
             request.incarnation() == node_.get_incarnation()) {
-          CO_RETURN_IF_ERROR(check_restart_is_expected(call.deadline));
+          // The maintenance can expire meanwhile. A second record then corrects the first.
+          if (const Status status = check_restart_is_expected(call.deadline); !status.is_ok()) {
+            co_await call.audit_log->append_lines(format_audit_record(
+                *call.principal, pb::RestartServer::descriptor()->name(), request.ShortDebugString(), status));
+            co_return status.get_error();
+          }
           restart_request_.set_value(true);
         }
         co_return pb::RestartServer::Response();
@@ -111,6 +118,10 @@ Task<Result<pb::ReloadConfiguration::Response>> ProcessService::reload_configura
     pb::ReloadConfiguration::Request request, Deadline) {
   const Semaphore::Permit permit = co_await change_mutex_.acquire_permit();
   CO_ASSIGN_OR_RETURN(const ServerInputs loaded, co_await load_inputs());
+  const pb::ClusterMap& map = node_.get_view().get_map();
+  CO_RETURN_IF_ERROR(check_configured_role(map, loaded.site.role));
+  // The file has been updated after a handover.
+  if (loaded.site.role == get_configurable_role(map.role())) inputs_.site.role = loaded.site.role;
   ServerInputs merged = merge_reloadable_inputs(inputs_, loaded);
   NodeOptions options = make_node_options(merged);
   options.chunk_store.replaced_path = request.replaced_device_path();
@@ -139,12 +150,8 @@ Status ProcessService::check_devices_remain(const ServerInputs& loaded) const {
 Status ProcessService::check_restart_is_expected(Deadline deadline) const {
   const Clock& clock = node_.get_runtime().clock;
   if (clock.get_time() > deadline) return Error{ErrorCode::kTimeout, "the request has expired"};
-  const pb::ServerInfo* server = node_.get_view().find_server(node_.get_server_id());
-  if (server == nullptr || server->mode() != pb::SERVER_MODE_MAINTENANCE ||
-      server->maintenance_end_unix_ns() <= to_unix_nanoseconds(clock.get_wall_time())) {
-    return Error{ErrorCode::kConflict, "its maintenance has ended"};
-  }
-  return {};
+  return check_in_maintenance(node_.get_view().find_server(node_.get_server_id()),
+                              to_unix_nanoseconds(clock.get_wall_time()));
 }
 
 // The program on the host may be another version, so it checks the files itself.
@@ -180,9 +187,15 @@ Task<Result<pb::RestartServer::Response>> ProcessService::check_restart(pb::Rest
   // A newer program may accept keys that this one rejects.
   if (const Result<ServerInputs> loaded = co_await load_inputs(); loaded.is_ok()) {
     CO_RETURN_IF_ERROR(check_fixed_settings(node_.get_view().get_settings(), loaded->site.settings));
+    CO_RETURN_IF_ERROR(check_configured_role(node_.get_view().get_map(), loaded->site.role));
     CO_RETURN_IF_ERROR(check_devices_remain(*loaded));
   }
   CO_RETURN_IF_ERROR(check_restart_is_expected(deadline));
+  const auto claim = [this](pb::ClusterMap& map) {
+    return claim_restart(map, node_.get_server_id(), node_.get_incarnation(),
+                         to_unix_nanoseconds(node_.get_runtime().clock.get_wall_time()));
+  };
+  CO_RETURN_IF_ERROR(co_await node_.change_map(claim, deadline));
   co_return pb::RestartServer::Response();
 }
 

@@ -13,12 +13,19 @@ namespace paldera {
 // The newest format of stored data and of shard commands that this program reads and writes.
 inline constexpr std::uint32_t kProgramFormatVersion = 2;
 
-// True if events wait for a peer's acknowledgement (I5, I10).
-inline bool has_replica_site(pb::SiteRole role) {
-  return role == pb::SITE_ROLE_PRIMARY || role == pb::SITE_ROLE_FENCED;
+// True if the peer pulls this site's events.
+inline bool is_primary_site(pb::SiteRole role) {
+  return role == pb::SITE_ROLE_PRIMARY || role == pb::SITE_ROLE_SWITCHING;
 }
+// True if events wait for a peer's acknowledgement (I5, I10).
+inline bool has_replica_site(pb::SiteRole role) { return is_primary_site(role) || role == pb::SITE_ROLE_FENCED; }
 inline bool is_read_only_site(pb::SiteRole role) {
-  return role == pb::SITE_ROLE_REPLICA || role == pb::SITE_ROLE_FENCED;
+  return role == pb::SITE_ROLE_REPLICA || role == pb::SITE_ROLE_FENCED || role == pb::SITE_ROLE_SWITCHING;
+}
+// Why a site for which is_read_only_site() holds refuses writes.
+inline const char* get_read_only_cause(pb::SiteRole role) {
+  if (role == pb::SITE_ROLE_SWITCHING) return "it is handing the primary role to its peer site";
+  return role == pb::SITE_ROLE_REPLICA ? "it is a replica" : "it was declared lost";
 }
 
 // Ignores the mode of `server`, unlike ClusterView::is_device_evacuating().

@@ -2,8 +2,10 @@
 
 import json
 import os
+import re
 import shutil
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -12,9 +14,9 @@ import pytest
 import local_cluster
 from cli_helpers import parse_json_lines
 from fault_helpers import assert_files_intact, wait_until_protected
-from hardware_helpers import assert_refused, list_audit_records
+from hardware_helpers import assert_refused, get_server_status, list_audit_records
 from ingest_load import run_checked_load
-from local_cluster import kill_servers, make_key_variables, run_paldera, wait_until
+from local_cluster import kill_servers, make_key_variables, pause_servers, run_paldera, wait_until
 
 SITE = ("--servers", 6, "--code", "2+3", "--disks-per-server", 1, "--shards", 4)
 
@@ -117,6 +119,44 @@ def test_a_server_does_not_restart_after_the_command_has_timed_out(create_cluste
     wait_until_protected(cluster)
     assert not any(record["succeeded"] for record in list_audit_records(cluster, "RestartServer"))
     assert " restarts from " not in server.read_log()
+
+
+def test_the_end_of_its_maintenance_cancels_a_restart(create_cluster):
+    cluster = create_cluster("--sites", 1, *SITE)
+    server = prepare_pause_during_restart(cluster)
+    restart = cluster.start_command("admin", "restart", server.name, stderr=subprocess.PIPE)
+    wait_until(lambda: get_server_status(cluster, server.name)["state"] == "down", "the server is paused")
+    cluster.run_command("admin", "maintenance", "end", server.name)
+    server.send_signal(signal.SIGCONT)
+    assert "maintenance" in restart.communicate(timeout=120)[1].decode()
+    assert restart.returncode == 1
+    audit_log = server.state_directory / "audit.log"
+    wait_until(lambda: audit_log.exists() and "RestartServer" in audit_log.read_text(), "the request has ended")
+    wait_until_protected(cluster)
+    assert not any(record["succeeded"] for record in list_audit_records(cluster, "RestartServer"))
+    assert " restarts from " not in server.read_log()
+
+
+def test_admin_commands_end_at_their_timeout_and_name_the_wait(create_cluster):
+    cluster = create_cluster("--sites", 1, *SITE)
+    name = cluster.get_servers()[0].name
+
+    def start_command(timeout_s, *arguments):
+        return cluster.start_command("admin", *arguments, "--timeout", timeout_s, stderr=subprocess.PIPE)
+
+    def read_error(command):
+        # Without a bound, one call takes 60 s.
+        error = command.communicate(timeout=45)[1].decode()
+        assert command.returncode == 1
+        return error
+
+    waiting = start_command(12, "server", "add", "absent")
+    wait_until(lambda: list_audit_records(cluster, "ReloadConfiguration"), "the command is connected")
+    with pause_servers(cluster.get_servers()):
+        for arguments in (("restart", name), ("server", "evacuate", name, "--wait"), ("device", "replace", name, "/x")):
+            assert "timed out after 1 s waiting for a connection" in read_error(start_command(1, *arguments))
+        expected_error = "timed out after 12 s waiting (until absent is up|for the response to ReloadConfiguration)"
+        assert re.search(expected_error, read_error(waiting))
 
 
 def test_a_restart_continues_when_the_server_goes_down_before_it_responds(create_cluster):

@@ -114,6 +114,7 @@ class SimulatedCluster {
 
   // The direction of link 0 or 1 that carries data to North.
   SimulatedLink& get_link_to_north(std::size_t link_index) { return links_to_north_.at(link_index); }
+  SimulatedLink& get_link_to_primary(std::size_t link_index) { return links_to_primary_.at(link_index); }
   void set_link_cut(std::size_t link_index, bool is_cut);
   void set_wan_cut(bool is_cut);
 

@@ -1,5 +1,7 @@
 #include "manager/admission/admission_controller.h"
 
+#include "topology/map_entries.h"
+
 namespace paldera {
 namespace {
 
@@ -53,7 +55,7 @@ void set_refusing(pb::SiteStatus& status, std::string_view cause, std::string me
 }  // namespace
 
 std::uint64_t get_backlog_limit(const pb::ClusterMap& map) {
-  return map.role() == pb::SITE_ROLE_PRIMARY ? map.settings().backlog_limit_bytes() : 0;
+  return is_primary_site(map.role()) ? map.settings().backlog_limit_bytes() : 0;
 }
 
 AdmissionController::AdmissionController(TimePoint now)
@@ -203,6 +205,11 @@ void AdmissionController::fill_status(pb::SiteStatus& status, TimePoint now) con
   }
   if (status.role() == pb::SITE_ROLE_FENCED) {
     set_refusing(status, "fenced", "this site was declared lost and accepts no writes; write to the promoted site");
+  }
+  if (status.role() == pb::SITE_ROLE_SWITCHING) {
+    set_refusing(status, "switching",
+                 "this site is handing the primary role to its peer; `paldera admin switch-roles` completes that, "
+                 "and `paldera admin cancel-switch` ends it");
   }
   for (pb::BeamlineStatus& beamline : *status.mutable_beamlines()) allocator_.fill_status(beamline, now);
   fill_forecasts(status, now);

@@ -28,6 +28,20 @@ Task<Checksum> compute_draft_checksum(const ShardSession& session, const pb::Dra
   co_return extend_checksum_with_zeros(checksum, draft.size() - offset);
 }
 
+// The files can no longer be closed at this site, and the handover waits for their recovery.
+bool is_handing_over(const ShardSession& session) {
+  return session.get_view().get_map().role_state().handover_id() != 0;
+}
+
+void end_acknowledged_leases(ShardSession& session) {
+  for (auto& [draft_id, renewal_time] : session.draft_renewal_times) {
+    const auto draft = read_record<pb::DraftRecord>(session.get_state(), make_key(Table::kDraft, draft_id));
+    if (draft && draft->kind() == pb::DRAFT_KIND_ACKNOWLEDGED) {
+      renewal_time = std::min(renewal_time, session.get_clock().get_time() - 2 * kDraftLease);
+    }
+  }
+}
+
 }  // namespace
 
 // Draft ids are random, so slices by their first byte bound each step, also over the keys of erased drafts.
@@ -77,6 +91,8 @@ Task<Status> DraftLeases::expire_drafts(Deadline deadline) {
     for (auto& [draft_id, renewal_time] : session_.draft_renewal_times) renewal_time = now;
   }
   if (!previous_time) co_await start_stored_leases();
+
+  if (is_handing_over(session_)) end_acknowledged_leases(session_);
 
   std::vector<std::uint64_t> due_ids;
   for (const auto& [draft_id, renewal_time] : session_.draft_renewal_times) {

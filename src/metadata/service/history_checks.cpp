@@ -4,6 +4,14 @@
 
 namespace paldera::metadata {
 
+Status check_miss_is_final(const ShardSession& session, const ReadTarget& target, bool expects_primary) {
+  const pb::SiteRole role = session.get_role();
+  const bool is_rejoining =
+      role == pb::SITE_ROLE_FENCED && session.get_view().get_map().role_state().handover_id() != 0;
+  if (!is_rejoining && !(expects_primary && role == pb::SITE_ROLE_REPLICA)) return {};
+  return make_error(ErrorCode::kNotReplicated, "'{}' is not at this site, which is no longer the primary", target.path);
+}
+
 Status check_history_marks(const ShardSession& session, const ReadTarget& target, const Status& outcome) {
   // Any other outcome says nothing about the dataset, and the path may be invalid or outside the key's grants.
   if (!outcome.is_ok() && !outcome.has_error(ErrorCode::kNotFound) && !outcome.has_error(ErrorCode::kNotDirectory)) {

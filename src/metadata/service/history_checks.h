@@ -28,6 +28,8 @@ ReadTarget get_read_target(const Request& request) {
   return {request.dataset_path(), ReadTarget::Kind::kHistory};
 }
 
+// Fails if the caller would take a name that this site lacks for absent, although the roles have changed.
+Status check_miss_is_final(const ShardSession& session, const ReadTarget& target, bool expects_primary);
 // An error that replaces the `outcome` of a user's read.
 Status check_history_marks(const ShardSession& session, const ReadTarget& target, const Status& outcome);
 
@@ -42,7 +44,12 @@ auto add_history_checks(const ReadGate& gate, Handler handler) {
       CO_RETURN_IF_ERROR(co_await gate(session.get_shard_id(), call.deadline));
     }
     const ReadTarget target = get_read_target(request);
+    bool expects_primary = false;
+    if constexpr (requires { request.expects_primary(); }) expects_primary = request.expects_primary();
     Response response = co_await handler(session, call, std::move(request));
+    bool is_miss = response.has_error(ErrorCode::kNotFound) || response.has_error(ErrorCode::kNotDirectory);
+    if constexpr (std::is_same_v<Method, pb::LookUp>) is_miss |= response.is_ok() && response->has_creation_status();
+    if (is_miss) CO_RETURN_IF_ERROR(check_miss_is_final(session, target, expects_primary));
     if constexpr (std::is_same_v<Method, pb::LookUp>) {
       // The datasets below a directory may be unaffected.
       if (response.is_ok() && response->entry().type() == pb::ENTRY_TYPE_DIRECTORY) co_return response;

@@ -29,6 +29,8 @@ pb::Dataset describe_dataset(const pb::DatasetRecord& record, pb::SiteRole role)
   dataset.clear_end_clock_ns();
   if (!serves_staged_entries(record, role)) dataset.clear_staging();
   dataset.set_is_sealed(is_dataset_sealed(record));
+  dataset.set_open_file_count(record.acknowledged_draft_count());
+  dataset.set_acknowledged_sequence(dataset.remote_safe_sequence());
   if (has_replica_site(role)) {
     const std::uint64_t announced_sequence =
         std::min(std::max(record.last_vacating_sequence(), record.unsealing_sequence()),
@@ -171,6 +173,7 @@ pb::ListDatasets::Response read_dataset_page(const ShardSession& session, const 
   const int limit = get_page_item_count(request.limit());
   pb::ListDatasets::Response response;
   response.set_leadership_id(session.get_leadership_id());
+  response.set_role(session.get_role());
   std::size_t size_bytes = 0;
   scan_prefix(session.get_state(), make_key(table), make_key(table, request.start_after(), kKeyTerminator),
               [&](std::string_view path, std::string_view) {
@@ -248,6 +251,7 @@ Task<Result<pb::ReadEvents::Response>> serve_read_events(ShardSession& session, 
     dataset.clear_last_digest();
     dataset.clear_backlog_bytes();
     dataset.clear_file_count();
+    dataset.clear_open_file_count();
     dataset.clear_size_bytes();
     if (dataset.has_staging()) {
       dataset.mutable_staging()->clear_file_count();

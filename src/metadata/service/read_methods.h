@@ -26,5 +26,7 @@ Task<Result<pb::ReadEvents::Response>> serve_read_events(ShardSession& session, 
                                                          pb::ReadEvents::Request request);
 Task<Result<pb::ListDatasets::Response>> serve_list_datasets(ShardSession& session, const CallContext& call,
                                                              pb::ListDatasets::Request request);
+Task<Result<pb::ListReusableFiles::Response>> serve_list_reusable_files(ShardSession& session, const CallContext& call,
+                                                                        pb::ListReusableFiles::Request request);
 
 }  // namespace paldera::metadata

@@ -2,6 +2,7 @@
 
 #include "base/path.h"
 #include "base/scope_exit.h"
+#include "metadata/state/dataset_origin.h"
 #include "metadata/state/limits.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
@@ -51,7 +52,12 @@ pb::ShardRecord ShardSession::read_shard() const {
 }
 
 std::optional<pb::DatasetRecord> ShardSession::read_dataset(std::string_view path) const {
-  return read_record<pb::DatasetRecord>(get_state(), make_key(Table::kDataset, path));
+  auto record = read_record<pb::DatasetRecord>(get_state(), make_key(Table::kDataset, path));
+  if (!record) return record;
+  const pb::DatasetOrigin& known = view_.get_map().role_state().dataset_origin();
+  const pb::DatasetOrigin& stored = initial_shard_.dataset_origin();
+  apply_dataset_origin(known.serial() >= stored.serial() ? known : stored, *record);
+  return record;
 }
 
 std::optional<pb::SegmentRecord> ShardSession::read_segment(std::uint64_t segment_id) const {
@@ -84,6 +90,9 @@ pb::MetadataCommand ShardSession::make_command(std::uint64_t key_id) const {
   command.set_clock_ns(get_shard_clock_ns());
   command.set_map_version(view_.get_map().version());
   command.set_role(view_.get_map().role());
+  if (const pb::RoleState& state = view_.get_map().role_state(); state.has_dataset_origin()) {
+    *command.mutable_dataset_origin() = state.dataset_origin();
+  }
   command.set_key_id(key_id);
   command.set_leadership_id(leadership_id_);
   command.set_history_retention_ns(get_settings().history_retention_ns());

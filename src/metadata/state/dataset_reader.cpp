@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/path.h"
+#include "metadata/state/dataset_origin.h"
 #include "metadata/state/directory_times.h"
 #include "metadata/state/shard_update.h"
 #include "topology/datasets.h"
@@ -269,6 +270,7 @@ pb::Entry DatasetReader::make_entry(pb::EntryRecord record, std::string_view pat
   }
   entry.set_path(std::string(path));
   entry.set_is_remote_safe(is_remote_safe);
+  entry.set_is_replicated_from_peer(is_entry_from_peer(record_, entry));
   entry.set_content_change_unix_ns(get_content_change_time(record_.dataset(), entry));
   return entry;
 }

@@ -71,7 +71,7 @@ void recover_draft(ShardUpdate& update, const pb::Operation::ExpireDraft& operat
   if (dataset == nullptr) return;
   if (dataset->dataset().has_staging()) return recover_staged_draft(update, *dataset, operation, draft);
   DatasetWriter writer(update, *dataset);
-  if (update.get_role() == pb::SITE_ROLE_PRIMARY && defer_recovery(writer, *dataset, operation)) return;
+  if (is_primary_site(update.get_role()) && defer_recovery(writer, *dataset, operation)) return;
   pb::Entry entry;
   entry.set_size(draft.size());
   entry.set_checksum(operation.checksum());

@@ -219,8 +219,12 @@ void attach_file_content(ShardUpdate& update, const pb::FileContent& content, st
   }
 }
 
-void release_file_content(ShardUpdate& update, const pb::FileContent& content, std::uint64_t file_id) {
+void release_inline_extents(ShardUpdate& update, const pb::FileContent& content, std::uint64_t file_id) {
   for (const pb::Extent& extent : content.inline_extents()) remove_reference(update, 0, file_id, extent);
+}
+
+void release_file_content(ShardUpdate& update, const pb::FileContent& content, std::uint64_t file_id) {
+  release_inline_extents(update, content, file_id);
   for (const pb::FileContent::Part& part : content.parts()) {
     pb::FileReference owners = read_list_owners(update.get_store(), part.list_id());
     auto& linked_ids = *owners.mutable_linked_file_ids();

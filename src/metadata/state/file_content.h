@@ -60,4 +60,7 @@ pb::FileReference read_list_owners(const KeyValueReader& store, std::uint64_t li
 // Discards the list if it has no owner left.
 void store_list_owners(ShardUpdate& update, std::uint64_t list_id, const pb::FileReference& owners);
 
+// Undoes attach_file_content() for content that is attached again in the same command.
+void release_inline_extents(ShardUpdate& update, const pb::FileContent& content, std::uint64_t file_id);
+
 }  // namespace paldera::metadata

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "metadata/state/dataset_origin.h"
 #include "metadata/state/dataset_trimming.h"
 #include "metadata/state/dataset_writer.h"
 #include "metadata/state/drafts.h"
@@ -32,7 +33,9 @@ Status create_dataset(ShardUpdate& update, const pb::Operation::CreateDataset& o
   pb::Dataset& dataset = *record->mutable_dataset();
   dataset.set_state(pb::DATASET_STATE_OPEN);
   dataset.set_parent_sequence(operation.parent_sequence());
-  dataset.set_is_replicated_from_peer(operation.is_replicated_from_peer());
+  // The leader of the parent's shard may not have known of the last handover.
+  dataset.set_is_replicated_from_peer(operation.is_replicated_from_peer() &&
+                                      !is_origin_local(update.get_dataset_origin()));
   record->set_has_unpublished_parent_sequence(true);
   record->clear_pending_removal_sequence();
   return operation.is_staging() && !operation.is_replicated_from_peer() ? stage_dataset(update, *record) : Status{};
@@ -69,6 +72,8 @@ void end_retention(ShardUpdate& update, std::string_view key) {
   DatasetWriter writer(update, *dataset);
   Result<LocatedFile> file = writer.find_file(reference->file_id());
   if (!file.is_ok()) return;
+  // The key may belong to a discarded history, whose file ids now name other files.
+  if (key != make_retention_key(dataset->dataset_id(), reference->file_id(), file->creation.inode().deletion())) return;
   pb::Event event = make_event(pb::EVENT_TYPE_PURGE, file->path);
   writer.purge_file(std::move(event), std::move(*file));
 }

@@ -3,6 +3,7 @@
 #include "metadata/state/dataset_trimming.h"
 #include "metadata/state/drafts.h"
 #include "metadata/state/file_content.h"
+#include "metadata/state/reusable_files.h"
 
 namespace paldera::metadata {
 namespace {
@@ -67,7 +68,12 @@ Status publish_file(const MutationContext& context, DatasetWriter& writer, const
   const pb::Event& event = request.event();
   ASSIGN_OR_RETURN(const PathLocation location, find_free_name(context, writer, event.path()));
   std::optional<pb::FileContent> content;
-  if (!request.extents().empty()) {
+  if (request.reuses_content()) {
+    ASSIGN_OR_RETURN(const pb::DatasetRecord* const record, context.find_dataset());
+    ASSIGN_OR_RETURN(content, take_reusable_content(context.get_update(), *record, event));
+    // Creating the entry adds the references again.
+    release_inline_extents(context.get_update(), *content, event.sequence());
+  } else if (!request.extents().empty()) {
     ASSIGN_OR_RETURN(content, take_extents(context, request));
   } else if (const std::vector<std::uint64_t> draft_ids = list_draft_ids(request); !draft_ids.empty()) {
     ASSIGN_OR_RETURN(content, take_drafts(context, event, draft_ids));
@@ -162,16 +168,22 @@ pb::DatasetRecord make_empty_dataset(ShardUpdate& update, std::string_view path)
 }
 
 // The keys and extents of the old dataset id are released in steps, as after a trim.
-Status discard_history(ShardUpdate& update, pb::DatasetRecord& record, std::uint64_t expected_digest) {
+Status discard_history(ShardUpdate& update, pb::DatasetRecord& record, const pb::Mutation::MarkHistory& request) {
   const pb::Dataset& dataset = record.dataset();
-  if (update.get_role() != pb::SITE_ROLE_REPLICA || !dataset.is_diverged() ||
-      dataset.last_digest() != expected_digest) {
+  const bool is_discardable = update.get_role() == pb::SITE_ROLE_FENCED
+                                  ? record.acknowledged_draft_count() == 0
+                                  : update.get_role() == pb::SITE_ROLE_REPLICA && dataset.is_diverged();
+  if (!is_discardable || dataset.last_digest() != request.discarded_digest()) {
     return make_error(ErrorCode::kConflict, "dataset '{}' is not a replica's diverged history with digest {:016x}",
-                      dataset.path(), expected_digest);
+                      dataset.path(), request.discarded_digest());
   }
-  update.put_marker(make_key(Table::kRetiredDataset, record.dataset_id()));
+  if (dataset.last_sequence() == 0 && record.reusable_dataset_id() != 0) return {};  // A repetition.
+  retire_reusable_files(update, record);
   pb::DatasetRecord empty = make_empty_dataset(update, dataset.path());
   empty.set_published_bytes(record.published_bytes());  // The shard's sum of them never falls.
+  empty.set_reusable_dataset_id(record.dataset_id());
+  empty.mutable_dataset()->set_reusable_sequence(request.reusable_sequence());
+  if (request.reusable_sequence() == 0) retire_reusable_files(update, empty);
   record = std::move(empty);
   return {};
 }
@@ -193,6 +205,7 @@ Status apply_replicated_event(const MutationContext& context, const pb::ApplyEve
   if (event.sequence() <= dataset.last_sequence()) return check_published_event(context, record, request);
   if (event.type() == pb::EVENT_TYPE_TRIMMED) {
     dataset.set_is_replicated_from_peer(true);
+    retire_reusable_files(update, record);
     replace_history(update, update.put_dataset(std::move(record)), event);
     return {};
   }
@@ -211,6 +224,7 @@ Status apply_replicated_event(const MutationContext& context, const pb::ApplyEve
   }
   DatasetWriter writer(update, record);
   RETURN_IF_ERROR(publish_event(context, writer, request));
+  if (event.sequence() >= dataset.reusable_sequence()) retire_reusable_files(update, record);
   if (copy) update.put_dataset(std::move(record));
   return {};
 }
@@ -243,12 +257,12 @@ Status mark_history(const MutationContext& context, const pb::Mutation::MarkHist
   pb::DatasetRecord* record = update.find_dataset(context.get_dataset_path());
   if (request.has_discarded_digest()) {
     RETURN_IF_ERROR(context.find_dataset());
-    RETURN_IF_ERROR(discard_history(update, *record, request.discarded_digest()));
+    RETURN_IF_ERROR(discard_history(update, *record, request));
   }
   if (record == nullptr) record = &update.put_dataset(make_empty_dataset(update, context.get_dataset_path()));
   record->mutable_dataset()->set_is_diverged(request.is_diverged());
   record->mutable_dataset()->set_catch_up_sequence(request.catch_up_sequence());
-  if (!request.is_diverged() || update.get_role() != pb::SITE_ROLE_PRIMARY) return {};
+  if (!request.is_diverged() || !is_primary_site(update.get_role())) return {};
   // The replica's other events may have renamed or purged any file.
   pb::Mutation::AcknowledgeEvents withdrawal;
   withdrawal.set_allows_rewind(true);

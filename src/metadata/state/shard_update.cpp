@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/state/dataset_origin.h"
 #include "metadata/state/limits.h"
 #include "topology/datasets.h"
 
@@ -60,6 +61,9 @@ ShardUpdate::ShardUpdate(ShardId shard_id, const pb::SiteSettings& settings, con
     shard_.set_map_version(command.map_version());
     shard_.set_role(command.role());
   }
+  if (command.dataset_origin().serial() > shard_.dataset_origin().serial()) {
+    *shard_.mutable_dataset_origin() = command.dataset_origin();
+  }
 }
 
 void ShardUpdate::put_record(std::string_view key, const google::protobuf::MessageLite& record) {
@@ -87,7 +91,9 @@ Record* ShardUpdate::load_record(std::map<std::string, CachedRecord<Record>>& ca
 }
 
 pb::DatasetRecord* ShardUpdate::find_dataset(std::string_view path) {
-  return load_record(datasets_, make_key(Table::kDataset, path));
+  pb::DatasetRecord* record = load_record(datasets_, make_key(Table::kDataset, path));
+  if (record != nullptr) apply_dataset_origin(get_dataset_origin(), *record);
+  return record;
 }
 
 pb::DatasetRecord& ShardUpdate::put_dataset(pb::DatasetRecord record) {
@@ -100,6 +106,7 @@ pb::DatasetRecord ShardUpdate::make_dataset(std::string_view path) {
   pb::DatasetRecord record;
   record.set_dataset_id(allocate_serial());
   record.mutable_dataset()->set_path(std::string(path));
+  if (shard_.has_dataset_origin()) *record.mutable_origin() = get_dataset_origin();
   return record;
 }
 

@@ -52,6 +52,7 @@ class ShardUpdate {
   // have exactly the changes and outcomes that it has there.
   std::uint32_t get_format_version() const { return shard_.format_version(); }
   pb::SiteRole get_role() const { return shard_.role(); }
+  const pb::DatasetOrigin& get_dataset_origin() const { return shard_.dataset_origin(); }
   std::int64_t get_time_unix_ns() const { return command_.time_unix_ns(); }
   std::uint64_t get_clock_ns() const { return shard_.clock_ns(); }
   Duration get_history_retention() const { return decode_history_retention(command_.history_retention_ns()); }

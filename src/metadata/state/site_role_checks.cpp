@@ -1,5 +1,7 @@
 #include "metadata/state/site_role_checks.h"
 
+#include "metadata/state/dataset_origin.h"
+
 namespace paldera::metadata {
 namespace {
 
@@ -7,8 +9,8 @@ using Mutation = pb::Mutation;
 
 Status check_site_accepts_writes(pb::SiteRole role, const pb::DatasetRecord* dataset) {
   if (role == pb::SITE_ROLE_REPLICA) return Error{ErrorCode::kReadOnlySite, "this site is a read-only replica"};
-  if (role == pb::SITE_ROLE_FENCED) {
-    return Error{ErrorCode::kReadOnlySite, "this site is read-only because it was declared lost"};
+  if (is_read_only_site(role)) {
+    return make_error(ErrorCode::kReadOnlySite, "this site is read-only because {}", get_read_only_cause(role));
   }
   // The lost primary may have acknowledged later events. Finishing the dataset gives those up.
   if (dataset != nullptr && dataset->dataset().is_replicated_from_peer() &&
@@ -19,6 +21,23 @@ Status check_site_accepts_writes(pb::SiteRole role, const pb::DatasetRecord* dat
                       dataset->dataset().path());
   }
   return {};
+}
+
+Status check_mark_role(pb::SiteRole role, const Mutation::MarkHistory& mark) {
+  if (role == pb::SITE_ROLE_FENCED && mark.has_discarded_digest()) return {};
+  if (!enforces_history_marks(role)) {
+    return Error{ErrorCode::kReadOnlySite, "this site has no peer site whose history could differ"};
+  }
+  if (mark.is_for_primary() == is_primary_site(role)) return {};
+  return Error{ErrorCode::kReadOnlySite, "the sites have switched roles since their histories were compared"};
+}
+
+// A handover gives the future primary its replica's positions in advance.
+bool accepts_acknowledgement(const ShardUpdate& update, const Mutation::AcknowledgeEvents& acknowledgement) {
+  const pb::SiteRole role = update.get_role();
+  if (is_primary_site(role)) return true;
+  return update.get_format_version() >= 2 && !acknowledgement.allows_rewind() &&
+         (role == pb::SITE_ROLE_REPLICA || role == pb::SITE_ROLE_PROMOTED);
 }
 
 }  // namespace
@@ -45,16 +64,17 @@ Status check_site_role(const MutationContext& context, const Mutation& mutation)
   if (is_diverged(role, dataset) && is_refused && !mutation.has_discard_draft()) {
     return make_diverged_dataset_error(ErrorCode::kReadOnlySite, mutation.dataset_path());
   }
+  // A rejoin returns the lost primary's files to their datasets.
+  if (context.get_operation().is_server() && update.get_format_version() >= 2) dataset = nullptr;
   switch (mutation.operation_case()) {
     case Mutation::kMarkHistory:
-      if (enforces_history_marks(role)) return {};
-      return Error{ErrorCode::kReadOnlySite, "this site has no peer site whose history could differ"};
+      return check_mark_role(role, mutation.mark_history());
     case Mutation::kApplyEvent:
     case Mutation::kReserveRows:
       if (role == pb::SITE_ROLE_REPLICA) return {};
       return Error{ErrorCode::kReadOnlySite, "this site is not a replica and accepts no replicated events"};
     case Mutation::kAcknowledgeEvents:
-      if (role == pb::SITE_ROLE_PRIMARY) return {};
+      if (accepts_acknowledgement(update, mutation.acknowledge_events())) return {};
       return Error{ErrorCode::kReadOnlySite, "this site is not a primary and accepts no acknowledgements"};
     case Mutation::kDiscardDraft:
     case Mutation::kRecordMd5:
@@ -75,7 +95,7 @@ Status check_site_role(const MutationContext& context, const Mutation& mutation)
     case Mutation::kSetAttributes:  // The root of a new dataset is an entry of its replicated parent.
       if (dataset != nullptr && dataset->dataset().is_replicated_from_peer()) {
         const auto location = DatasetReader(update.get_store(), *dataset).find_entry(mutation.set_attributes().path());
-        if (location.is_ok() && !location->record->entry().is_replicated_from_peer()) dataset = nullptr;
+        if (location.is_ok() && !is_entry_from_peer(*dataset, location->record->entry())) dataset = nullptr;
       }
       break;
     case Mutation::kRestoreFile:  // The file may be the source of a move whose target was lost with the primary.

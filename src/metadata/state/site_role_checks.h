@@ -6,9 +6,7 @@
 namespace paldera::metadata {
 
 // Without a peer, a site has the only history.
-inline bool enforces_history_marks(pb::SiteRole role) {
-  return role == pb::SITE_ROLE_PRIMARY || role == pb::SITE_ROLE_REPLICA;
-}
+inline bool enforces_history_marks(pb::SiteRole role) { return is_primary_site(role) || role == pb::SITE_ROLE_REPLICA; }
 inline bool is_diverged(pb::SiteRole role, const pb::DatasetRecord* dataset) {
   return dataset != nullptr && dataset->dataset().is_diverged() && enforces_history_marks(role);
 }

@@ -1,0 +1,32 @@
+#include "metadata/state/reusable_files.h"
+
+namespace paldera::metadata {
+
+std::optional<pb::EventRecord> find_reusable_file(const KeyValueReader& store, const pb::DatasetRecord& record,
+                                                  std::uint64_t sequence) {
+  if (sequence > record.dataset().reusable_sequence()) return std::nullopt;
+  auto creation = read_record<pb::EventRecord>(store, make_key(Table::kEvent, record.reusable_dataset_id(), sequence));
+  return creation && creation->inode().has_content() ? creation : std::nullopt;
+}
+
+Result<pb::FileContent> take_reusable_content(ShardUpdate& update, const pb::DatasetRecord& record,
+                                              const pb::Event& event) {
+  std::optional<pb::EventRecord> creation = find_reusable_file(update.get_store(), record, event.sequence());
+  if (!creation || creation->event().digest() != event.digest()) {
+    return make_error(ErrorCode::kConflict, "the discarded history of dataset '{}' has no content for event {}",
+                      record.dataset().path(), event.sequence());
+  }
+  pb::FileContent content = creation->inode().content();
+  creation->mutable_inode()->clear_content();
+  update.put_record(make_key(Table::kEvent, record.reusable_dataset_id(), event.sequence()), *creation);
+  return content;
+}
+
+void retire_reusable_files(ShardUpdate& update, pb::DatasetRecord& record) {
+  if (record.reusable_dataset_id() == 0) return;
+  update.put_marker(make_key(Table::kRetiredDataset, record.reusable_dataset_id()));
+  record.clear_reusable_dataset_id();
+  record.mutable_dataset()->clear_reusable_sequence();
+}
+
+}  // namespace paldera::metadata

@@ -1,0 +1,161 @@
+#include "replication/handover_check.h"
+
+#include <map>
+#include <optional>
+
+#include "base/path.h"
+#include "replication/dataset_positions.h"
+#include "replication/reconciliation_client.h"
+#include "replication/surviving_datasets.h"
+#include "topology/datasets.h"
+#include "topology/purge_suspension.h"
+
+namespace paldera {
+namespace {
+
+using Blocker = pb::HandoverBlocker;
+
+constexpr std::size_t kMaxBlockerCount = 1000;
+
+Task<Status> run_for_each_shard(const Client& client, std::function<Task<Status>(std::uint32_t shard_id)> function) {
+  std::vector<Task<Status>> tasks;
+  for (std::uint32_t shard_id = 0; shard_id < client.get_settings().shard_count(); ++shard_id) {
+    tasks.push_back(function(shard_id));
+  }
+  for (const Status& status : co_await wait_for_all(std::move(tasks))) CO_RETURN_IF_ERROR(status);
+  co_return Status{};
+}
+
+// What the listings show without a comparison of the digests.
+std::optional<Blocker::Cause> find_listed_cause(const DatasetPair& pair, bool is_rejoin) {
+  const auto& [local, peer] = pair;
+  if (local.open_file_count() > 0) return Blocker::CAUSE_OPEN_FILES;
+  if (!is_rejoin) {
+    if (local.is_diverged() || peer.is_diverged()) return Blocker::CAUSE_OTHER_HISTORY;
+    if (peer.last_sequence() < local.last_sequence()) return Blocker::CAUSE_BACKLOG;
+    return std::nullopt;
+  }
+  // A promoted site trims a history without an acknowledgement.
+  const bool may_differ_in_trimmed_events =
+      local.last_sequence() < peer.trimmed_sequence() && local.remote_safe_sequence() < local.last_sequence();
+  // A record without an event may refer to an event of the parent that only this site has.
+  const bool has_other_parent = local.state() != pb::DATASET_STATE_REMOVED &&
+                                local.last_sequence() == peer.last_sequence() &&
+                                local.parent_sequence() != peer.parent_sequence();
+  if (peer.last_sequence() < local.last_sequence() || may_differ_in_trimmed_events || has_other_parent) {
+    return Blocker::CAUSE_OTHER_HISTORY;
+  }
+  return std::nullopt;
+}
+
+class BlockerSearch {
+ public:
+  BlockerSearch(Client& local_client, Client& peer_client, bool is_rejoin)
+      : local_client_(local_client), peer_client_(peer_client), is_rejoin_(is_rejoin) {}
+
+  Task<Status> check_shard(std::uint32_t shard_id) {
+    pb::ListDatasets::Request request;
+    request.set_shard_id(shard_id);
+    do {
+      CO_ASSIGN_OR_RETURN(const auto local_page, co_await list_dataset_page(local_client_, request));
+      CO_ASSIGN_OR_RETURN(const auto peer_page, co_await list_dataset_page(peer_client_, request));
+      const DatasetPairPage page = pair_dataset_pages(local_page, peer_page);
+      std::vector<Task<Status>> checks;
+      for (const auto& [path, pair] : page.pairs) {
+        if (!pair.local.path().empty()) checks.push_back(check_dataset(pair));
+      }
+      for (const Status& status : co_await wait_for_all(std::move(checks))) CO_RETURN_IF_ERROR(status);
+      request.set_start_after(page.next_start_after);
+    } while (!request.start_after().empty());
+    co_return Status{};
+  }
+
+  pb::AdvanceHandover::Response make_response() const {
+    pb::AdvanceHandover::Response response;
+    response.set_blocker_count(blocker_count_);
+    for (const auto& [path, cause] : causes_) {
+      Blocker& blocker = *response.add_blockers();
+      blocker.set_dataset_path(path);
+      blocker.set_cause(cause);
+    }
+    return response;
+  }
+
+ private:
+  Task<Status> check_dataset(const DatasetPair& pair) {
+    const auto& [local, peer] = pair;
+    std::optional<Blocker::Cause> cause = find_listed_cause(pair, is_rejoin_);
+    const bool is_acknowledged =
+        peer.acknowledged_sequence() == local.last_sequence() && peer.last_digest() == local.last_digest();
+    if (!cause && local.last_sequence() != 0 && !is_acknowledged) {
+      // The peer compares the digest.
+      const Status status =
+          co_await acknowledge_position(peer_client_, local.path(), local.last_sequence(), local.last_digest(), false);
+      if (!status.has_error(ErrorCode::kConflict)) co_return status;
+      cause = Blocker::CAUSE_OTHER_HISTORY;
+    }
+    if (!cause) co_return Status{};
+    ++blocker_count_;
+    causes_[local.path()] = *cause;
+    if (causes_.size() > kMaxBlockerCount) causes_.erase(std::prev(causes_.end()));
+    co_return Status{};
+  }
+
+  Client& local_client_;
+  Client& peer_client_;
+  bool is_rejoin_;
+  std::map<std::string, Blocker::Cause> causes_;
+  std::uint64_t blocker_count_ = 0;
+};
+
+// A switch makes every dataset writable, so a name that the lost primary has acknowledged could get other bytes.
+Task<Status> check_interrupted_datasets(Client& client) {
+  CO_ASSIGN_OR_RETURN(auto datasets, co_await list_surviving_datasets(client, 0));
+  std::erase_if(datasets, [&](const auto& entry) {
+    const auto& [path, dataset] = entry;
+    return dataset.state() != pb::DATASET_STATE_OPEN ||
+           get_path_depth(path) < get_dataset_depth(client.get_settings(), path);
+  });
+  if (datasets.empty()) co_return Status{};
+  co_return make_error(ErrorCode::kConflict,
+                       "{} datasets may lack files of the lost primary, first {}; end each with `paldera finish "
+                       "DATASET [--aborted]`",
+                       datasets.size(), datasets.begin()->first);
+}
+
+}  // namespace
+
+Task<Status> commit_role_at_shards(Client& client, std::uint64_t map_version) {
+  return run_for_each_shard(client, [&client, map_version](std::uint32_t shard_id) -> Task<Status> {
+    pb::ListDatasets::Request request;
+    request.set_shard_id(shard_id);
+    request.set_is_backlogged_only(true);
+    request.set_min_map_version(map_version);
+    co_return to_status(co_await list_dataset_page(client, request));
+  });
+}
+
+Task<Result<pb::AdvanceHandover::Response>> find_handover_blockers(Client& local_client, Client& peer_client,
+                                                                   std::uint64_t map_version, bool is_rejoin) {
+  CO_RETURN_IF_ERROR(co_await commit_role_at_shards(local_client, map_version));
+  BlockerSearch search(local_client, peer_client, is_rejoin);
+  CO_RETURN_IF_ERROR(co_await run_for_each_shard(local_client, std::bind_front(&BlockerSearch::check_shard, &search)));
+  co_return search.make_response();
+}
+
+Task<Status> check_switch_preconditions(Client& local_client, pb::ClusterMap map) {
+  CO_ASSIGN_OR_RETURN(const auto diverged_paths, co_await list_diverged_datasets(local_client));
+  if (!diverged_paths.empty()) {
+    co_return make_error(ErrorCode::kConflict,
+                         "{} datasets have diverged, first {}; run `paldera admin reconcile /` at site {}",
+                         diverged_paths.size(), *diverged_paths.begin(), map.peer().site_name());
+  }
+  if (are_purges_suspended(map)) {
+    co_return Error{ErrorCode::kConflict,
+                    "purges are suspended since the loss of the primary; run `paldera admin resume-purges`"};
+  }
+  if (!map.has_lost_primary()) co_return Status{};
+  co_return co_await check_interrupted_datasets(local_client);
+}
+
+}  // namespace paldera

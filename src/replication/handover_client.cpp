@@ -1,0 +1,40 @@
+#include "replication/handover_client.h"
+
+#include "proto/handover.pb.h"
+#include "replication/reconciliation_client.h"
+
+namespace paldera {
+namespace {
+
+using Blocker = pb::HandoverBlocker;
+
+std::string describe_blockers(const pb::AdvanceHandover::Response& response) {
+  const Blocker& first = response.blockers(0);
+  std::string_view cause = "has another history at the peer site";
+  if (first.cause() == Blocker::CAUSE_BACKLOG) cause = "has unreplicated events";
+  if (first.cause() == Blocker::CAUSE_OPEN_FILES) cause = "has open files that are being recovered";
+  return fmt::format("{} datasets remain; {} {}", response.blocker_count(), first.dataset_path(), cause);
+}
+
+}  // namespace
+
+Task<Result<std::string>> HandoverClient::advance_handover() {
+  if (!handover_id_) {
+    pb::StartHandover::Request start;
+    start.set_is_rejoin(is_rejoin_);
+    CO_ASSIGN_OR_RETURN(const auto started, co_await client_.call_site<pb::StartHandover>(start));
+    handover_id_ = started.handover_id();
+  }
+  pb::AdvanceHandover::Request request;
+  request.set_handover_id(*handover_id_);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await client_.call_site<pb::AdvanceHandover>(request));
+  if (response.blockers().empty()) co_return response.peer_error();
+  for (const Blocker& blocker : response.blockers()) {
+    if (!is_rejoin_ || blocker.cause() != Blocker::CAUSE_OTHER_HISTORY) continue;
+    CO_ASSIGN_OR_RETURN(auto outcome, co_await run_reconciliation(client_, blocker.dataset_path(), [](const auto&) {}));
+    if (observe_merge_) co_await observe_merge_(blocker.dataset_path(), std::move(outcome));
+  }
+  co_return describe_blockers(response);
+}
+
+}  // namespace paldera
