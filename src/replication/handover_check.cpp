@@ -30,6 +30,8 @@ Task<Status> run_for_each_shard(const Client& client, std::function<Task<Status>
 std::optional<Blocker::Cause> find_listed_cause(const DatasetPair& pair, bool is_rejoin) {
   const auto& [local, peer] = pair;
   if (local.open_file_count() > 0) return Blocker::CAUSE_OPEN_FILES;
+  // Staged entries have no events. A rejoin copies them, and a switch that met one after its start must be cancelled.
+  if (local.has_staging()) return Blocker::CAUSE_OTHER_HISTORY;
   if (!is_rejoin) {
     if (local.is_diverged() || peer.is_diverged()) return Blocker::CAUSE_OTHER_HISTORY;
     if (peer.last_sequence() < local.last_sequence()) return Blocker::CAUSE_BACKLOG;
@@ -123,6 +125,22 @@ Task<Status> check_interrupted_datasets(Client& client) {
                        datasets.size(), datasets.begin()->first);
 }
 
+Task<Status> check_staging_datasets(Client& client) {
+  constexpr std::size_t kMaxNamedCount = 20;
+  std::size_t dataset_count = 0;
+  std::string names;
+  CO_RETURN_IF_ERROR(co_await visit_site_datasets(client, {}, [&](const pb::Dataset& dataset) -> Task<Status> {
+    if (dataset.has_staging() && ++dataset_count <= kMaxNamedCount) {
+      names += fmt::format(" {} ({} files)", dataset.path(), dataset.staging().file_count());
+    }
+    co_return Status{};
+  }));
+  if (dataset_count == 0) co_return Status{};
+  co_return make_error(ErrorCode::kConflict,
+                       "{} staging datasets exist only at this site; `paldera finish` or remove them first:{}",
+                       dataset_count, names);
+}
+
 }  // namespace
 
 Task<Status> commit_role_at_shards(Client& client, std::uint64_t map_version) {
@@ -150,6 +168,7 @@ Task<Status> check_switch_preconditions(Client& local_client, pb::ClusterMap map
                          "{} datasets have diverged, first {}; run `paldera admin reconcile /` at site {}",
                          diverged_paths.size(), *diverged_paths.begin(), map.peer().site_name());
   }
+  CO_RETURN_IF_ERROR(co_await check_staging_datasets(local_client));
   if (are_purges_suspended(map)) {
     co_return Error{ErrorCode::kConflict,
                     "purges are suspended since the loss of the primary; run `paldera admin resume-purges`"};

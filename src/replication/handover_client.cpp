@@ -30,7 +30,13 @@ Task<Result<std::string>> HandoverClient::advance_handover() {
   CO_ASSIGN_OR_RETURN(const auto response, co_await client_.call_site<pb::AdvanceHandover>(request));
   if (response.blockers().empty()) co_return response.peer_error();
   for (const Blocker& blocker : response.blockers()) {
-    if (!is_rejoin_ || blocker.cause() != Blocker::CAUSE_OTHER_HISTORY) continue;
+    if (blocker.cause() != Blocker::CAUSE_OTHER_HISTORY) continue;
+    if (!is_rejoin_) {
+      co_return make_error(ErrorCode::kConflict,
+                           "dataset {} has been staged or has diverged; run `paldera admin cancel-switch`, finish or "
+                           "reconcile it, and switch again",
+                           blocker.dataset_path());
+    }
     CO_ASSIGN_OR_RETURN(auto outcome, co_await run_reconciliation(client_, blocker.dataset_path(), [](const auto&) {}));
     if (observe_merge_) co_await observe_merge_(blocker.dataset_path(), std::move(outcome));
   }

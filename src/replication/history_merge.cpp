@@ -82,7 +82,9 @@ class HistoryMerge {
   // Everything except files, which are found by their events.
   Task<Status> merge_directory(std::string path) {
     return local_.visit_directory(std::move(path), [this](pb::Entry entry) -> Task<Status> {
-      if (entry.type() != pb::ENTRY_TYPE_FILE && entry.sequence() > common_sequence_) {
+      if (entry.has_staged()) {
+        CO_RETURN_IF_ERROR(co_await merge_staged_entry(entry));
+      } else if (entry.type() != pb::ENTRY_TYPE_FILE && entry.sequence() > common_sequence_) {
         CO_RETURN_IF_ERROR(co_await store_entry(entry, true, std::bind_front(&HistoryMerge::make_entry, this, entry)));
       }
       if (entry.type() == pb::ENTRY_TYPE_DIRECTORY &&
@@ -91,6 +93,19 @@ class HistoryMerge {
       }
       co_return Status{};
     });
+  }
+
+  // Its writer has not finished it, so it does not become immutable under its own path.
+  Task<Status> merge_staged_entry(pb::Entry entry) {
+    if (entry.type() != pb::ENTRY_TYPE_FILE) {
+      co_return co_await store_entry(entry, false, std::bind_front(&HistoryMerge::make_entry, this, entry));
+    }
+    if (entry.staged().is_open()) {
+      co_return make_error(ErrorCode::kUnavailable, "the write lease of the staged file {} has not ended",
+                           entry.path());
+    }
+    CO_ASSIGN_OR_RETURN(const auto reader, co_await local_.open_file(entry.path(), RedirectPolicy::kRefuse));
+    co_return co_await store_entry(entry, false, std::bind_front(&HistoryMerge::copy_file, this, std::ref(*reader)));
   }
 
   Task<Status> make_entry(pb::Entry entry, std::string path) {

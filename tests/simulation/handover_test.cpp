@@ -341,6 +341,30 @@ TEST_F(HandoverTest, RejoinKeepsTheUnreplicatedFileOfADatasetWhoseHistoryNorthHa
   EXPECT_TRUE(has_error(run_task(north_->look_up_entry("/b/p/d/deleted")), ErrorCode::kNotFound));
 }
 
+TEST_F(HandoverTest, SwitchIsRefusedWhileFilesAreStaged) {
+  ASSERT_TRUE(is_ok(run_task(primary_->stage_dataset("/b/p/staged"))));
+  put_file("/b/p/staged/file", 1000);
+  const Status refusal = hand_over(*primary_);
+  ASSERT_TRUE(has_error(refusal, ErrorCode::kConflict));
+  EXPECT_THAT(refusal.get_error().message, HasSubstr("/b/p/staged (1 files)"));
+  ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/b/p/staged", false))));
+  switch_roles(*primary_);
+  expect_files_at_both_sites({"/b/p/staged/file"});
+}
+
+TEST_F(HandoverTest, RejoinSetsStagedFilesAside) {
+  ASSERT_TRUE(is_ok(run_task(primary_->stage_dataset("/b/p/staged"))));
+  ASSERT_TRUE(is_ok(put_text(*primary_, "/b/p/staged/sub/file", "staged")));
+  world_.run_for(5s);
+  cluster_.set_wan_cut(true);
+  promote_site(*north_);
+  rejoin_primary();
+  EXPECT_THAT(notes_, testing::Contains("/b/p/staged/sub/file /reconciled/b/p/staged/sub/file"));
+  world_.run_for(3min);
+  expect_text_at_both_sites("/reconciled/b/p/staged/sub/file", "staged");
+  switch_roles(*north_);
+}
+
 class HandoverUnderFaultsTest : public HandoverTest, public testing::WithParamInterface<std::uint64_t> {
  protected:
   struct Write {

@@ -33,10 +33,10 @@ bool is_handing_over(const ShardSession& session) {
   return session.get_view().get_map().role_state().handover_id() != 0;
 }
 
-void end_acknowledged_leases(ShardSession& session) {
+void end_open_file_leases(ShardSession& session) {
   for (auto& [draft_id, renewal_time] : session.draft_renewal_times) {
     const auto draft = read_record<pb::DraftRecord>(session.get_state(), make_key(Table::kDraft, draft_id));
-    if (draft && draft->kind() == pb::DRAFT_KIND_ACKNOWLEDGED) {
+    if (draft && (draft->kind() == pb::DRAFT_KIND_ACKNOWLEDGED || draft->kind() == pb::DRAFT_KIND_STAGED)) {
       renewal_time = std::min(renewal_time, session.get_clock().get_time() - 2 * kDraftLease);
     }
   }
@@ -92,7 +92,7 @@ Task<Status> DraftLeases::expire_drafts(Deadline deadline) {
   }
   if (!previous_time) co_await start_stored_leases();
 
-  if (is_handing_over(session_)) end_acknowledged_leases(session_);
+  if (is_handing_over(session_)) end_open_file_leases(session_);
 
   std::vector<std::uint64_t> due_ids;
   for (const auto& [draft_id, renewal_time] : session_.draft_renewal_times) {

@@ -4,6 +4,7 @@
 #include "metadata/state/drafts.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/reusable_files.h"
+#include "metadata/state/staging_lifecycle.h"
 
 namespace paldera::metadata {
 namespace {
@@ -179,6 +180,7 @@ Status discard_history(ShardUpdate& update, pb::DatasetRecord& record, const pb:
   }
   if (dataset.last_sequence() == 0 && record.reusable_dataset_id() != 0) return {};  // A repetition.
   retire_reusable_files(update, record);
+  end_staging(update, record);
   pb::DatasetRecord empty = make_empty_dataset(update, dataset.path());
   empty.set_published_bytes(record.published_bytes());  // The shard's sum of them never falls.
   empty.set_reusable_dataset_id(record.dataset_id());
