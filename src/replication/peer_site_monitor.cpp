@@ -1,5 +1,7 @@
 #include "replication/peer_site_monitor.h"
 
+#include "topology/map_entries.h"
+
 namespace paldera {
 namespace {
 
@@ -27,7 +29,7 @@ Task<Result<pb::PeerContact>> contact_peer(Clock& clock, SiteClients& clients, b
 }
 
 bool has_peer_site(const pb::ClusterMap& map) {
-  return map.role() == pb::SITE_ROLE_PRIMARY || map.role() == pb::SITE_ROLE_REPLICA;
+  return is_primary_site(map.role()) || map.role() == pb::SITE_ROLE_REPLICA;
 }
 
 }  // namespace
