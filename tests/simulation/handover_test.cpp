@@ -217,18 +217,16 @@ TEST_F(HandoverTest, ClientWithAnOutdatedMapDoesNotCallTheNewPrimarysFileAbsent)
   switch_roles(*primary_);
   cluster_.set_wan_cut(true);
   put_file("/b/p/d/second", 1000, north_.get());
-  // Only the leader answers the client, which asks another server for the map.
-  SimulatedSite& site = cluster_.get_primary();
-  const ShardId shard_id = get_dataset_shard(primary_->get_settings(), "/b/p/d");
-  for (std::size_t index = 0; index < site.get_server_count(); ++index) {
-    SimulatedServer& server = site.get_server(index);
-    if (to_integer(server.get_id()) == site.get_shard_record(shard_id).leader_id()) continue;
-    world_.get_network().set_blocked("outdated-client", server.get_host().get_name(), true);
-  }
   world_.get_host("outdated-client").get_clock().set_paused(false);
+  // The client's refresh of its map may or may not precede the response.
   const Result<pb::Entry> entry = run_task(outdated_client->look_up_entry("/b/p/d/second"));
-  ASSERT_EQ(outdated_client->get_view().get_map().role(), pb::SITE_ROLE_PRIMARY);
-  EXPECT_TRUE(has_error(entry, ErrorCode::kNotReplicated));
+  EXPECT_TRUE(has_error(entry, ErrorCode::kNotReplicated) || has_error(entry, ErrorCode::kPrimaryUnreachable));
+  pb::LookUp::Request request;
+  request.set_shard_id(to_integer(get_dataset_shard(primary_->get_settings(), "/b/p/d")));
+  request.set_path("/b/p/d/second");
+  request.set_expects_primary(true);
+  EXPECT_TRUE(has_error(run_task(primary_->get_router().call_leader<pb::LookUp>(request, get_deadline())),
+                        ErrorCode::kNotReplicated));
 }
 
 TEST_F(HandoverTest, FormerPrimaryThatIsPromotedKnowsThatItsOwnDatasetsMayLackFiles) {
