@@ -86,7 +86,31 @@ The remaining budget did not pay for 500 machines. 260 were enough for the netwo
 two servers shared each core. So the servers had half the CPU time of the failed starts, but a quarter as many paths to set up, and the old
 code was not run on this layout. One start, for 22 core-hours: [ready after 38 s](../docs/performance.md#growth) under one manager,
 where the model had 23 to 26 s. Unlike in the model, 120 servers were marked down at once, 20 s after the manager took office, and came
-back within 12 s. They were probably those that had not reported by the end of the connection allowance; that was not traced.
+back within 12 s. [Below](#running-servers-were-marked-down) is the cause.
+
+### Running servers were marked down
+
+The start was repeated at `dbb6ef0` with a log line for each decision: 250 one-core machines with two servers each, now in 25 racks.
+It was worse. 395 servers were marked down at once, 11.8 s after the second manager took office, which is the allowance plus the limit
+for mass silence. None had ever reported, none was accused by a peer, and all answered the manager's probes. They were still waiting for the
+map from etcd, without which a server sends no heartbeat. After 70 s, 151 had it. The first run's logs are gone, but its symptom was the same.
+
+| Cause | Change |
+|---|---|
+| Each server read the map, of up to 274 kB, through etcd's JSON gateway. A read that timed out closed its TLS connection and was repeated, so etcd served 13 servers a second at first, and then 2 in 35 s | Every 16th server relays the read, and its client merges concurrent ones. The read is still linearizable |
+| The client probes the first 24 addresses repeatedly, because members used to have the lowest ids. With racks of 20, two of the seven were among them. One had 2,500 connections | The initial members come first |
+| The allowance was a fixed time from the manager's start | It starts again with each first report. For servers that are stored as up, it also shrinks with the number that are missing |
+
+With all three, on the same layout: no running server was marked down, all had reported after 21 s, and all were up after 36 s. The first manager was
+replaced once, after 9 s. The separate gains are unknown, at 30 core-hours a start. [The rack loss](racks-on-separate-hosts.md#500-servers) followed on that site.
+
+| Not built | Why |
+|---|---|
+| Heartbeats before the map is read | A server with wrong fixed settings would be counted |
+| The manager's map in place of a read | A deposed manager could give a restarted server an older role than it had known |
+| A random delay before the first read | It slows every single restart, and leaves etcd 500 copies to send |
+
+The wrong guess was that the manager had been too slow to accept the connections. It took 105 first heartbeats in 2 s whenever they came.
 
 ### Also found
 

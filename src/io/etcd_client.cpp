@@ -16,7 +16,7 @@ constexpr std::int64_t kGrpcOutOfRange = 11;
 constexpr Duration kProbeTimeout = 10s;
 constexpr Duration kAttemptTimeout = 3s;
 constexpr std::size_t kMaxAttemptsPerMember = 4;
-// Members are on the servers with the lowest ids. If every server kept probing all others, a site of 500 without a
+// The initial members have the first addresses. If every server kept probing all others, a site of 500 without a
 // quorum would attempt a million connections a second.
 constexpr std::size_t kMaxRepeatedProbeCount = 24;
 // In suspicion delays.

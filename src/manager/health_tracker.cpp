@@ -1,6 +1,7 @@
 #include "manager/health_tracker.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "topology/connection_allowance.h"
 
@@ -28,7 +29,7 @@ void HealthTracker::add_server(ServerId server_id, pb::ServerState stored_state,
 void HealthTracker::record_heartbeat(ServerId server_id, HealthReport report, TimePoint now) {
   Server& server = servers_.at(server_id);
   if (report.incarnation != server.report.incarnation) server.flap_count = 0;
-  server.has_reported = true;
+  has_new_reporter_ |= !std::exchange(server.has_reported, true);
   server.report = std::move(report);
   server.last_heartbeat = now;
 }
@@ -41,6 +42,7 @@ void HealthTracker::update_states(TimePoint now, Duration failure_timeout) {
     }
   }
   last_update_ = now;
+  renew_connection_allowances(now, failure_timeout);
 
   std::size_t live_count = 0;
   std::size_t late_count = 0;
@@ -58,6 +60,24 @@ void HealthTracker::update_states(TimePoint now, Duration failure_timeout) {
     const bool is_heard = is_down ? server.has_reported && now - server.last_heartbeat <= failure_timeout
                                   : now - server.last_heartbeat <= silence_limit;
     update_state(server, is_heard && report_counts[server_id] < kUnreachableReportQuorum, now, failure_timeout);
+  }
+}
+
+// While servers keep arriving, the others are probably queued behind them or still starting. Once few are missing, the
+// manager's backlog of connections no longer explains their silence.
+void HealthTracker::renew_connection_allowances(TimePoint now, Duration failure_timeout) {
+  int connecting_count = 0;
+  for (auto& [server_id, server] : servers_) {
+    server.may_be_connecting =
+        !server.has_decided_state && !server.has_reported && (server.may_be_connecting || server.last_heartbeat > now);
+    if (server.may_be_connecting) ++connecting_count;
+  }
+  if (!std::exchange(has_new_reporter_, false)) return;
+  for (auto& [server_id, server] : servers_) {
+    if (!server.may_be_connecting) continue;
+    // A server that is not stored as up does not count as protection, so waiting for it costs little.
+    const int count = server.state == pb::SERVER_STATE_UP ? connecting_count : static_cast<int>(servers_.size());
+    server.last_heartbeat = now + compute_connection_duration(count, failure_timeout);
   }
 }
 

@@ -22,7 +22,8 @@ struct HealthReport {
 class HealthTracker {
  public:
   // A server has the latest `stored_state` until it reports or its silence is long enough. Only the first call sets
-  // `silent_since`, which may be in the future.
+  // `silent_since`. If that is in the future, it is a connection allowance, which then follows the first reports of
+  // the other servers.
   void add_server(ServerId server_id, pb::ServerState stored_state, TimePoint silent_since);
   void remove_server(ServerId server_id) { servers_.erase(server_id); }
   void record_heartbeat(ServerId server_id, HealthReport report, TimePoint now);
@@ -43,6 +44,7 @@ class HealthTracker {
     pb::ServerState state = pb::SERVER_STATE_DOWN;
     bool has_decided_state = false;
     bool has_reported = false;
+    bool may_be_connecting = false;  // It has not reported, and is within its connection allowance.
     HealthReport report;
     TimePoint last_heartbeat{};
     TimePoint last_unhealthy{};
@@ -50,12 +52,14 @@ class HealthTracker {
     int flap_count = 0;  // Recent transitions to the down state of this incarnation.
   };
 
+  void renew_connection_allowances(TimePoint now, Duration failure_timeout);
   std::map<ServerId, std::size_t> count_unreachable_reports(TimePoint now, Duration failure_timeout) const;
   static void update_state(Server& server, bool is_healthy, TimePoint now, Duration failure_timeout);
 
   std::map<ServerId, Server> servers_;
   TimePoint last_update_ = TimePoint::max();
   bool has_mass_silence_ = false;
+  bool has_new_reporter_ = false;  // Since the last update.
 };
 
 }  // namespace paldera

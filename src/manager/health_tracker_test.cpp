@@ -78,5 +78,24 @@ TEST_F(HealthTrackerTest, ThreeUnreachableReportsMarkServerDown) {
   EXPECT_TRUE(is_down(8));
 }
 
+TEST(HealthTrackerOfLargeSite, WaitsForServersWhileOthersKeepArriving) {
+  constexpr std::uint32_t kServerCount = 500;
+  HealthTracker tracker;
+  TimePoint now{};
+  for (std::uint32_t id = 1; id <= kServerCount; ++id) {
+    tracker.add_server(ServerId{id}, pb::SERVER_STATE_RECONCILING, now + 6800ms);
+  }
+  // One server joins every 100 ms. The last one never does.
+  for (std::uint32_t step = 1; step < kServerCount + 100; ++step) {
+    now += 100ms;
+    for (std::uint32_t id = 1; id <= std::min(step, kServerCount - 1); ++id) {
+      tracker.record_heartbeat(ServerId{id}, {id, true}, now);
+    }
+    tracker.update_states(now, 500ms);
+    ASSERT_NE(tracker.get_state(ServerId{kServerCount - 1}), pb::SERVER_STATE_DOWN) << "step=" << step;
+  }
+  EXPECT_EQ(tracker.get_state(ServerId{kServerCount}), pb::SERVER_STATE_DOWN);
+}
+
 }  // namespace
 }  // namespace paldera

@@ -50,6 +50,36 @@ TEST(LargeSite, ServerThatDiesWithManagerIsDownAfterConnectionAllowance) {
   EXPECT_EQ(count_stored_servers(site, pb::SERVER_STATE_DOWN), 2);
 }
 
+TEST(LargeSite, RackThatDiesWithManagerIsDownSoonAfterOtherServersHaveReported) {
+  constexpr std::size_t kRackSize = 10;
+  ModelSite site(make_options());
+  for (std::size_t index = 1; index < kRackSize; ++index) {
+    site.kill_server((site.get_manager_index() + kServerCount / 2 + index) % kServerCount);
+  }
+  replace_manager(site, 1500ms);
+  site.world.run_for(1800ms);
+  EXPECT_EQ(count_stored_servers(site, pb::SERVER_STATE_DOWN), kRackSize);
+}
+
+TEST(LargeSite, StartingServerGetsMapFromRelayOrElseFromEtcd) {
+  ModelSite site(make_options());
+  const auto count_relayed_reads = [&] {
+    std::uint64_t count = 0;
+    for (const ModelSite::Server& server : site.servers) {
+      if (!server.fixture) continue;
+      for (const auto& [name, call_count] : server.fixture->get_rpc_server().get_call_counts()) {
+        if (name.ends_with("ReadStoredMap")) count += call_count;
+      }
+    }
+    return count;
+  };
+  EXPECT_GE(count_relayed_reads(), kServerCount - kServerCount / 16);
+
+  for (std::size_t index = 15; index < kServerCount; index += 16) site.kill_server(index);
+  site.start_server(0, site.options.map);
+  EXPECT_TRUE(site.world.run_until([&] { return site.get_map(0).version() > 0; }, 4s));
+}
+
 TEST(LargeSite, MinorityThatCannotReachManagerDoesNotDeposeIt) {
   constexpr std::size_t kBlockedCount = kServerCount * 3 / 10;
   ModelSite site(make_options());

@@ -9,7 +9,6 @@
 namespace paldera {
 namespace {
 
-constexpr char kMapKey[] = "site/map";
 constexpr Duration kInitialBackoff = 10ms;
 constexpr Duration kMaxBackoff = 400ms;
 constexpr Duration kJoinWarningInterval = 10s;
@@ -60,7 +59,8 @@ Task<Status> MapStore::change_map(MapChange change, Deadline deadline) {
 }
 
 Task<Status> MapStore::try_change_map(const MapChange& change, Deadline deadline) {
-  CO_ASSIGN_OR_RETURN(const CoordinatorEntry entry, co_await coordinator_.get_entry(kMapKey, deadline));
+  CO_ASSIGN_OR_RETURN(const CoordinatorEntry entry, co_await (join_outcome_ ? coordinator_.get_entry(kMapKey, deadline)
+                                                                            : relay_.read_map_entry(deadline)));
   CO_ASSIGN_OR_RETURN(pb::SiteRecord record, decode_site_record(entry));
   pb::ClusterMap& map = *record.mutable_map();
   const std::string stored_bytes = map.SerializeAsString();

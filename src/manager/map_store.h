@@ -6,6 +6,7 @@
 #include "base/semaphore.h"
 #include "io/coordinator.h"
 #include "io/runtime.h"
+#include "manager/map_relay.h"
 #include "manager/site_record.h"
 #include "topology/cluster_view.h"
 #include "topology/coordinator_timeout.h"
@@ -18,11 +19,13 @@ class MapStore {
   using MapChange = std::function<Status(pb::ClusterMap&)>;
 
   // The view must still hold the configured map.
-  explicit MapStore(Runtime runtime, ServerId server_id, ClusterView& view, Coordinator& coordinator)
+  MapStore(Runtime runtime, ServerId server_id, ClusterView& view, RpcServer& rpc_server, RpcClient& rpc_client,
+           Coordinator& coordinator)
       : runtime_(runtime),
         server_id_(server_id),
         view_(view),
         coordinator_(coordinator),
+        relay_(runtime, server_id, view, rpc_server, rpc_client, coordinator),
         configured_map_(view.get_map()) {}
 
   const pb::ClusterMap& get_configured_map() const { return configured_map_; }
@@ -46,6 +49,7 @@ class MapStore {
   ServerId server_id_;
   ClusterView& view_;
   Coordinator& coordinator_;
+  MapRelay relay_;
   pb::ClusterMap configured_map_;
   std::uint64_t configuration_serial_ = 1;
   CoordinatorTimeout coordinator_timeout_{2};

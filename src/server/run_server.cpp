@@ -13,6 +13,7 @@
 #include "io/tcp_sockets.h"
 #include "s3/gateway.h"
 #include "security/audit_log.h"
+#include "server/etcd_policy.h"
 #include "server/etcd_recovery.h"
 #include "server/loop_count.h"
 #include "server/process_service.h"
@@ -38,7 +39,16 @@ struct ServerSetup {
 EtcdClientOptions make_etcd_client_options(const ServerSetup& setup) {
   EtcdClientOptions options{.tls = setup.secrets.cluster_tls,
                             .suspicion_delay = Duration(setup.site.settings.failure_timeout_ns()) / 5};
-  for (const ServerConfig& server : setup.site.servers) options.addresses.push_back(server.etcd_client_address);
+  // The client searches in this order until it knows the members, which racks spread over the whole list.
+  const std::vector<ServerId> member_ids = choose_initial_etcd_members(
+      make_configured_map(setup.site, ""),
+      get_etcd_member_count(setup.site.settings.parity_chunk_count(), setup.site.servers.size()));
+  for (const bool is_member : {true, false}) {
+    for (const ServerConfig& server : setup.site.servers) {
+      if ((std::ranges::count(member_ids, server.id) > 0) != is_member) continue;
+      options.addresses.push_back(server.etcd_client_address);
+    }
+  }
   return options;
 }
 
