@@ -49,7 +49,9 @@ Task<Result<std::vector<T>>> run_hedged(HostContext& host, std::size_t needed_co
     if (co_await host.clock.wait_for_notification(finished, hedge_time)) continue;
     // After a split of the site, half of the further attempts go unanswered too.
     for (std::size_t count = ++hedge_count * (needed_count - values.size()); count > 0; --count) add_attempt();
-    hedge_time = host.clock.get_deadline(hedge_delay *= 2);
+    // The delay spares an overloaded site. If another server has answered, the missing ones are probably unreachable.
+    if (values.size() < 2) hedge_delay *= 2;
+    hedge_time = host.clock.get_deadline(hedge_delay);
   }
   co_return values;
 }

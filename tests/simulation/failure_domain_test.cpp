@@ -147,6 +147,26 @@ class RackLossTest : public FailureDomainTest, public testing::WithParamInterfac
  protected:
   static constexpr int kBeamlineCount = 8;
 
+  void start_campus(std::uint32_t shard_count) {
+    start_cluster({.server_count = 40,
+                   .data_chunk_count = 10,
+                   .parity_chunk_count = 4,
+                   .adjust_settings = [=](pb::SiteSettings& settings) {
+                     settings.set_shard_count(shard_count);
+                     settings.set_repair_grace_ns(Duration(10s).count());
+                     assign_server_groups(*settings.mutable_racks(), 40, 5);
+                   }});
+  }
+
+  void start_workloads(TaskGroup& workloads) {
+    for (int index = 0; index < kBeamlineCount; ++index) {
+      clients_.push_back(cluster_->connect_client(get_site(), fmt::format("detector-{}", index)));
+      workloads.spawn_task(run_beamline(*clients_.back(), index));
+    }
+    workloads.spawn_task(run_reader(*client_));
+    get_world().run_for(2s);
+  }
+
   // Writes a file and reads an older one, until `is_stopped_`.
   Task<void> run_beamline(Client& client, int beamline_index) {
     Clock& clock = get_world().get_clock();
@@ -183,30 +203,18 @@ class RackLossTest : public FailureDomainTest, public testing::WithParamInterfac
     }
   }
 
+  std::vector<std::unique_ptr<Client>> clients_;
   bool is_stopped_ = false;
   Duration max_stall_{};
 };
 INSTANTIATE_TEST_SUITE_P(Racks, RackLossTest, testing::Range(0U, 8U));
 
 TEST_P(RackLossTest, LosesNothingAndStallsNoBeamlineWithTwoMoreDisks) {
-  start_cluster({.server_count = 40,
-                 .data_chunk_count = 10,
-                 .parity_chunk_count = 4,
-                 .adjust_settings = [](pb::SiteSettings& settings) {
-                   settings.set_shard_count(40);
-                   settings.set_repair_grace_ns(Duration(10s).count());
-                   assign_server_groups(*settings.mutable_racks(), 40, 5);
-                 }});
+  start_campus(40);
   write_drained_files(20);
   EXPECT_EQ(get_status().domains().disks_after_rack_loss(), 2);
-  std::vector<std::unique_ptr<Client>> clients;
   TaskGroup workloads;
-  for (int index = 0; index < kBeamlineCount; ++index) {
-    clients.push_back(cluster_->connect_client(get_site(), fmt::format("detector-{}", index)));
-    workloads.spawn_task(run_beamline(*clients.back(), index));
-  }
-  workloads.spawn_task(run_reader(*client_));
-  get_world().run_for(2s);
+  start_workloads(workloads);
 
   const ServerId rack_server_id{5 * GetParam() + 1};
   const std::vector<ServerId> further_servers = choose_further_servers(rack_server_id);
@@ -229,6 +237,25 @@ TEST_P(RackLossTest, LosesNothingAndStallsNoBeamlineWithTwoMoreDisks) {
   get_world().run_for(5s);
   expect_spread_chunks(2);
   expect_intact_files();
+}
+
+// The parameter is the first of four neighbouring racks that are cut off, so some leaders lose all their followers.
+using RackSplitTest = RackLossTest;
+INSTANTIATE_TEST_SUITE_P(Racks, RackSplitTest, testing::Values(0U, 2U, 4U));
+
+TEST_P(RackSplitTest, TheHalfWithEtcdContinues) {
+  start_campus(80);
+  TaskGroup workloads;
+  for (int index = 0; index < 3 * kBeamlineCount; ++index) workloads.spawn_task(run_beamline(*client_, index));
+  get_world().run_for(2s);
+  for (std::uint32_t rack = GetParam(); rack < GetParam() + 4; ++rack) {
+    destroy_rack(get_world(), get_site(), ServerId{5 * rack + 1});
+  }
+  get_world().run_for(4s);
+  is_stopped_ = true;
+  get_world().run_task(workloads.join_tasks());
+  EXPECT_LT(max_stall_, 2s) << to_seconds(max_stall_);
+  RecordProperty("max_stall_ms", static_cast<int>(max_stall_ / 1ms));
 }
 
 }  // namespace
