@@ -42,7 +42,7 @@ One file in each of 1.29 million datasets, on 15 servers, gives a server as many
 | Finding | State |
 |---|---|
 | The first two attempts ended with "the flash tier is full and is not draining", while it was draining | 1,500 tiny segments a second outran the drain. Admission counts user bytes, and flash fills by allocation units, so it refused where it should have delayed. The third attempt waited by itself. Commit `d6c4920` then changed admission to count allocated space; this load was not repeated with it |
-| The manager needs 7 to 8 s to learn the segments of a failed server, 6 µs each | Partly improved, [below](#learning-a-dead-servers-segments). Sorting takes 0.4 s for 3.3 million, so only three servers that fail within those seconds would have urgent segments found late. |
+| The manager needs 7 to 8 s to learn the segments of a failed server, 6 µs each | Now 1.3 s, [below](#learning-a-dead-servers-segments) |
 | Reading the journals takes 9 s, and the comparison 14 s | Left. At 400,000 chunks, a quarter of the time went into inserting chunks in random order into two ordered maps |
 
 The reconciler needed no change: it kept the server responsive, and status calls took at most 0.5 s meanwhile.
@@ -59,4 +59,25 @@ The guess was that parsing 14 messages for each segment dominates, and that a pa
 
 So the lookup of each chunk's device cost more than parsing, and the packed reply was not built. From reading the code: the periodic
 refresh was scheduled while no segment was tracked, so within 5 s it began to read every listed segment a second time. Its period now
-follows the present count. That gain is unmeasured, and the run on real machines, three times slower than this program, was not repeated.
+follows the present count. That gain is unmeasured.
+
+A target of 1 s leaves 0.8 µs for each segment, so the packed reply was built after all. `segment_listing_benchmark` has 8 racks of 5 servers and
+1.31 million segments. CPU seconds of the manager, at a load average of 100:
+
+| Step | Nested messages | Packed arrays |
+|---|---|---|
+| The scheduler as it was | 2.27 | 1.22, 1.31 |
+| An insertion hint, a cheaper device hash, and a linear count of the largest rack; profile shares before: 16, 9 and 8 parts of 42 | 1.32, 1.32 | 0.59, 0.65, 1.09 |
+
+A leader scans its segment table between the indexed ids instead of looking each up, and needs 0.18 to 0.23 s for its 32,000 with an empty
+bucket cache. Verified lookups cost [12 µs](verifying-metadata-stores.md), which would be 0.4 s. Pages have 256 segments instead of 64.
+
+On 15 eight-core machines with devices in memory and 1.34 million segments, the manager's server was killed while a client polled the status:
+
+| State of the site | From the server being marked down until the new manager had all its segments |
+|---|---|
+| Idle | **1.28 s** for 1.24 million; 99% after 1.05 s. One run, so the target is missed narrowly |
+| 9 s after the fill, with undrained flash and busy metadata threads | 17.5 s. 22 shards gave no answer for 15 s, until after that server had restarted. Not traced; probably their followers had a long log to apply before a takeover |
+
+Counting the segments that miss only this server, and listing them later, would not depend on the processor. It was not built: after the loss
+of a rack, two thirds of the segments miss two chunks and must be listed anyway.

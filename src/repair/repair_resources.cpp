@@ -49,14 +49,11 @@ bool RepairResources::update_domains(const FailureDomains& domains) {
   return true;
 }
 
-std::uint32_t RepairResources::get_device_index(ServerId server_id, DeviceId device_id, pb::Tier tier) {
-  const auto [position, is_new] = device_indexes_.try_emplace({server_id, device_id}, devices_.size());
-  if (is_new) {
-    devices_.push_back({.health = {.device_id = device_id, .tier = tier},
-                        .server_index = get_server_index(server_id),
-                        .load = RepairLoad(priority_count_)});
-  }
-  return position->second;
+std::uint32_t RepairResources::add_device(ServerId server_id, DeviceId device_id, pb::Tier tier) {
+  devices_.push_back({.health = {.device_id = device_id, .tier = tier},
+                      .server_index = get_server_index(server_id),
+                      .load = RepairLoad(priority_count_)});
+  return device_indexes_[{server_id, device_id}] = devices_.size() - 1;
 }
 
 void RepairResources::reset_assigned_bytes() {

@@ -73,7 +73,10 @@ class RepairResources {
   // Returns true if they have changed.
   bool update_domains(const FailureDomains& domains);
   // Adds the device, and its server as down, if they are unknown.
-  std::uint32_t get_device_index(ServerId server_id, DeviceId device_id, pb::Tier tier);
+  std::uint32_t get_device_index(ServerId server_id, DeviceId device_id, pb::Tier tier) {
+    const auto position = device_indexes_.find({server_id, device_id});
+    return position != device_indexes_.end() ? position->second : add_device(server_id, device_id, tier);
+  }
   void reset_assigned_bytes();
 
   Device& get_device(std::uint32_t device_index) { return devices_[device_index]; }
@@ -87,6 +90,12 @@ class RepairResources {
   std::size_t get_destination_count() const { return destination_count_; }
 
  private:
+  using DeviceKey = std::pair<ServerId, DeviceId>;
+  struct DeviceKeyHash {
+    std::size_t operator()(const DeviceKey& key) const { return to_integer(key.second) + to_integer(key.first); }
+  };
+
+  std::uint32_t add_device(ServerId server_id, DeviceId device_id, pb::Tier tier);
   std::uint32_t get_server_index(ServerId server_id);
 
   std::size_t priority_count_;
@@ -95,7 +104,7 @@ class RepairResources {
   std::vector<Device> devices_;
   std::map<ServerId, std::uint32_t> server_indexes_;
   // Searched for every chunk of a listed segment.
-  boost::unordered_flat_map<std::pair<ServerId, DeviceId>, std::uint32_t> device_indexes_;
+  boost::unordered_flat_map<DeviceKey, std::uint32_t, DeviceKeyHash> device_indexes_;
   std::size_t destination_count_ = 0;
 };
 

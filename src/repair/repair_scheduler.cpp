@@ -48,7 +48,10 @@ void RepairScheduler::update_segment(const pb::Segment& segment, TimePoint now) 
     remove_segment(segment_id);
     return;
   }
-  const auto [position, is_new] = entries_.try_emplace(segment_id);
+  const std::size_t previous_count = entries_.size();
+  const auto position = entries_.try_emplace(insertion_hint_, segment_id);
+  const bool is_new = entries_.size() != previous_count;
+  insertion_hint_ = std::next(position);
   Entry& entry = position->second;
   if (is_new) {
     entry.segment_id = segment_id;
@@ -159,7 +162,7 @@ void RepairScheduler::erase_entry(EntryMap::iterator position) {
   add_to_counters(position->second, -1);
   --shard_segment_counts_[get_segment_shard(position->first)];
   const bool was_repaired = position->second.segment.preferred_index.has_value();
-  entries_.erase(position);
+  insertion_hint_ = entries_.erase(position);
   if (was_repaired && entries_.empty()) resources_.reset_assigned_bytes();
 }
 

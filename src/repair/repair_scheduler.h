@@ -44,6 +44,7 @@ struct RepairCounters {
 class RepairScheduler {
  public:
   explicit RepairScheduler(const RepairOptions& options);
+  RepairScheduler(RepairScheduler&&) = delete;
 
   void update_health(const std::vector<ServerHealth>& servers);
   void update_domains(const FailureDomains& domains);
@@ -114,6 +115,7 @@ class RepairScheduler {
   // The repairable segments that are waiting: by priority, which is the margin, and then by rack margin.
   std::vector<Queue> queues_;
   EntryMap entries_;
+  EntryMap::iterator insertion_hint_ = entries_.end();  // Listings are in the order of the ids.
   std::map<std::uint64_t, RunningTask> tasks_;
   // By priority and task id: until when a running task suspends less urgent ones. The times ascend with the ids.
   std::vector<std::map<std::uint64_t, TimePoint>> precedence_ends_;

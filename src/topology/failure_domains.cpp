@@ -1,6 +1,7 @@
 #include "topology/failure_domains.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <map>
 
@@ -159,11 +160,20 @@ std::size_t FailureDomains::count_chunk_slots(std::span<const ServerId> server_i
 }
 
 int count_largest_domain(std::span<const DomainLocation> locations, std::uint32_t DomainLocation::* domain_index) {
-  std::ptrdiff_t largest_count = 0;
-  for (; std::ssize(locations) > largest_count; locations = locations.subspan(1)) {
-    largest_count = std::max(largest_count, std::ranges::count(locations, locations[0].*domain_index, domain_index));
+  // A hash table on the stack, because the manager calls this for a million segments when a server fails.
+  constexpr std::size_t kSlotCount = 64;
+  CHECK(locations.size() <= kSlotCount);
+  std::array<std::uint32_t, kSlotCount> indexes{};
+  std::array<std::uint8_t, kSlotCount> counts{};
+  int largest_count = 0;
+  for (const DomainLocation& location : locations) {
+    std::size_t slot = location.*domain_index % kSlotCount;
+    // One test, which the processor predicts: the slot is free or has this index.
+    while ((indexes[slot] ^ location.*domain_index) * std::uint64_t{counts[slot]} != 0) slot = (slot + 1) % kSlotCount;
+    indexes[slot] = location.*domain_index;
+    largest_count = std::max<int>(largest_count, ++counts[slot]);
   }
-  return static_cast<int>(largest_count);
+  return largest_count;
 }
 
 void Spread::add_member(ServerId server_id) {
