@@ -5,6 +5,7 @@
 #include "metadata/service/draft_leases.h"
 #include "metadata/service/history_checks.h"
 #include "metadata/service/list_deleted_files.h"
+#include "metadata/service/list_packed_segments.h"
 #include "metadata/service/mutate_method.h"
 #include "metadata/service/pending_events.h"
 #include "metadata/service/read_methods.h"
@@ -70,6 +71,7 @@ class MetadataServiceImpl final : public MetadataService {
     register_method<pb::GetSegments>(Access::kAdmin, serve_get_segments);
     register_method<pb::ListSegments>(Access::kAdmin, serve_list_segments);
     register_method<pb::ListServerSegments>(Access::kAdmin, serve_list_server_segments);
+    register_method<pb::ListPackedSegments>(Access::kAdmin, serve_list_packed_segments);
     register_method<pb::ListCrowdedSegments>(Access::kServer, serve_list_crowded_segments);
     register_method<pb::ReportChunks>(Access::kServer, serve_report_chunks);
     register_method<pb::BeginRepair>(Access::kServer, serve_begin_repair);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "topology/packed_segments.h"
 
 namespace paldera {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 constexpr Duration kMinRefreshPeriod = 5s;
 constexpr Duration kRefreshPeriodPerSegment = 100us;
 constexpr int kMaxCursorCount = 128;
+// A packed segment costs the leader and the manager a fraction of another.
+constexpr std::size_t kPackedPageSizeFactor = 4;
 
 }  // namespace
 
@@ -82,7 +85,10 @@ Task<void> ShardScanner::run_loop() {
 Task<Status> ShardScanner::run_step() {
   if (needs_damage_listing()) CO_RETURN_IF_ERROR(co_await list_damaged_segments());
   if (!stale_segments_.empty()) CO_RETURN_IF_ERROR(co_await refresh_segments());
-  if (!unlisted_servers_.empty()) co_return co_await list_server_page();
+  if (!unlisted_servers_.empty()) {
+    const bool is_packed = view_.get_format_version() >= 2 && (unlisted_servers_.size() == 1 || was_page_full_);
+    co_return co_await (is_packed ? list_packed_page() : list_server_page());
+  }
   examined_change_count_ = listed_change_count_;
   co_return Status{};
 }
@@ -119,16 +125,40 @@ Task<Status> ShardScanner::list_server_page() {
   update_scheduler(page.segments());
   const int cursor_count = std::min(request.cursors_size(), page.next_start_afters_size());
   for (int index = 0; index < cursor_count; ++index) {
-    const ServerId server_id{request.cursors(index).server_id()};
-    // The server may have come up, and gone down again, during the call.
-    const auto position = server_cursors_.find(server_id);
-    if (position == server_cursors_.end() || position->second != SegmentId{request.cursors(index).start_after()})
-      continue;
-    position->second = SegmentId{page.next_start_afters(index)};
     const bool is_complete = !page.has_more() || index + 1 < cursor_count;
-    if (is_complete && change_count == change_count_) unlisted_servers_.erase(server_id);
+    advance_cursor(ServerId{request.cursors(index).server_id()}, SegmentId{request.cursors(index).start_after()},
+                   SegmentId{page.next_start_afters(index)}, is_complete && change_count == change_count_);
   }
+  was_page_full_ = page.has_more();
   co_return Status{};
+}
+
+Task<Status> ShardScanner::list_packed_page() {
+  const ServerId server_id = *unlisted_servers_.begin();
+  pb::ListPackedSegments::Request request;
+  request.set_server_id(to_integer(server_id));
+  request.set_start_after(to_integer(server_cursors_.at(server_id)));
+  request.set_limit(kPackedPageSizeFactor * queries_.get_page_size());
+  const std::uint64_t change_count = change_count_;
+  CO_ASSIGN_OR_RETURN(const auto page, co_await queries_.call_leader<pb::ListPackedSegments>(request));
+  const TimePoint now = clock_.get_time();
+  const pb::SiteSettings& settings = view_.get_settings();
+  CO_RETURN_IF_ERROR(visit_packed_segments(
+      page.segments(), static_cast<int>(settings.data_chunk_count() + settings.parity_chunk_count()),
+      [&](const pb::Segment& segment) { scheduler_.update_segment(segment, now); }));
+  advance_cursor(server_id, SegmentId{request.start_after()}, SegmentId{page.next_start_after()},
+                 !page.has_more() && change_count == change_count_);
+  was_page_full_ = page.has_more();
+  co_return Status{};
+}
+
+void ShardScanner::advance_cursor(ServerId server_id, SegmentId start_after, SegmentId next_start_after,
+                                  bool is_complete) {
+  // The server may have come up, and gone down again, during the call.
+  const auto position = server_cursors_.find(server_id);
+  if (position == server_cursors_.end() || position->second != start_after) return;
+  position->second = next_start_after;
+  if (is_complete) unlisted_servers_.erase(server_id);
 }
 
 Task<Status> ShardScanner::refresh_segments() {

@@ -35,6 +35,8 @@ class ShardScanner {
   Task<Status> run_step();
   Task<Status> list_damaged_segments();
   Task<Status> list_server_page();
+  Task<Status> list_packed_page();
+  void advance_cursor(ServerId server_id, SegmentId start_after, SegmentId next_start_after, bool is_complete);
   Task<Status> refresh_segments();
   void update_scheduler(const google::protobuf::RepeatedPtrField<pb::Segment>& segments);
 
@@ -52,6 +54,7 @@ class ShardScanner {
   std::uint64_t examined_change_count_ = 0;
   std::map<ServerId, SegmentId> server_cursors_;  // For each server that is not up: the last segment listed.
   std::set<ServerId> unlisted_servers_;           // Those with segments past their cursor, perhaps.
+  bool was_page_full_ = false;
   std::set<SegmentId> stale_segments_;
   TimePoint last_refresh_time_;
   Condition work_available_;
