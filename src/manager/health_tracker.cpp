@@ -28,7 +28,10 @@ void HealthTracker::add_server(ServerId server_id, pb::ServerState stored_state,
 
 void HealthTracker::record_heartbeat(ServerId server_id, HealthReport report, TimePoint now) {
   Server& server = servers_.at(server_id);
-  if (report.incarnation != server.report.incarnation) server.flap_count = 0;
+  if (report.incarnation != server.report.incarnation) {
+    server.flap_count = 0;
+    if (server.has_reported || server.state == pb::SERVER_STATE_DOWN) server.restart_time = now;
+  }
   has_new_reporter_ |= !std::exchange(server.has_reported, true);
   server.report = std::move(report);
   server.last_heartbeat = now;
@@ -59,6 +62,9 @@ void HealthTracker::update_states(TimePoint now, Duration failure_timeout) {
     const bool is_down = server.state == pb::SERVER_STATE_DOWN;
     const bool is_heard = is_down ? server.has_reported && now - server.last_heartbeat <= failure_timeout
                                   : now - server.last_heartbeat <= silence_limit;
+    // Until its peers have the map with the new incarnation, their reports are about the old process.
+    if (server.restart_time && now - *server.restart_time <= kSilenceFactor * failure_timeout)
+      report_counts[server_id] = 0;
     update_state(server, is_heard && report_counts[server_id] < kUnreachableReportQuorum, now, failure_timeout);
   }
 }

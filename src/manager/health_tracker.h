@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -48,6 +49,7 @@ class HealthTracker {
     HealthReport report;
     TimePoint last_heartbeat{};
     TimePoint last_unhealthy{};
+    std::optional<TimePoint> restart_time;
     TimePoint down_since{};
     int flap_count = 0;  // Recent transitions to the down state of this incarnation.
   };

@@ -69,6 +69,16 @@ TEST_F(HealthTrackerTest, FlappingServerStaysDownUntilStable) {
   EXPECT_FALSE(is_down(3));
 }
 
+TEST_F(HealthTrackerTest, ReportsFromBeforeARestartDoNotMarkServerDown) {
+  tracker_.record_heartbeat(ServerId{8}, {100, true}, now_);
+  unreachable_reports_[1] = unreachable_reports_[2] = unreachable_reports_[3] = {ServerId{8}};
+  advance_time(2s, {8});
+  advance_time(800ms);
+  EXPECT_FALSE(is_down(8));
+  advance_time(500ms);
+  EXPECT_TRUE(is_down(8));
+}
+
 TEST_F(HealthTrackerTest, ThreeUnreachableReportsMarkServerDown) {
   unreachable_reports_[1] = unreachable_reports_[2] = {ServerId{8}};
   advance_time(1s);
