@@ -214,6 +214,36 @@ def test_reports_stale_answer_for_name_that_was_bound_again(exit_status, digest,
     )
 
 
+STAGED_WRITES = [
+    Operation("staged_put", PRIMARY, "/s/p/d/f", start, start + 1, exit_status, digest, may_fail=True)
+    for start, exit_status, digest in [
+        (0, 0, "old"),
+        (2, 1, "failed"),
+        (4, 0, "last"),
+        (6, 0, "concurrent"),
+        (9, 0, "later"),
+    ]
+]
+
+
+@pytest.mark.parametrize(
+    "kind, site, exit_status, fields, promises",
+    [
+        *[("staged_get", NORTH, 0, {"digest": digest}, set()) for digest in ("failed", "last", "concurrent")],
+        *[("staged_get", PRIMARY, 0, {"digest": digest}, {2}) for digest in ("old", "later", "mixed")],
+        ("staged_get", NORTH, 4, {}, set()),
+        ("staged_get", NORTH, 3, {}, {5}),
+        ("staged_get", PRIMARY, 3, {}, {1}),
+        ("staged_get", PRIMARY, 1, {}, {1}),
+        ("staged_stat", PRIMARY, 0, {"records": [{"remote_safe": True}]}, {3}),
+        ("staged_wait", PRIMARY, 0, {}, {3}),
+    ],
+)
+def test_reports_wrong_answer_for_staged_file(kind, site, exit_status, fields, promises):
+    read = Operation(kind, site, "/s/p/d/f", 6.5, 8, exit_status, **fields)
+    assert find_broken_promises([*STAGED_WRITES, read]) == promises
+
+
 def test_reads_fault_times_of_an_operator(tmp_path):
     path = tmp_path / "faults.txt"
     path.write_text("\ufeff# Comment\r\n\r\n1 2.5 none two disks\r\n 3 inf primary,wan site loss\r\n")
@@ -232,6 +262,8 @@ def test_cluster_keeps_promises_under_faults(tmp_path):
     assert reads == set(itertools.product((PRIMARY, NORTH), interfaces))
     probes = {(item.expected_error, item.interface) for item in history.operations if item.expected_error}
     assert probes == set(itertools.product(ERROR_TABLE, interfaces))
+    staged_reads = {(read.site, read.exit_status) for read in history.select_operations("staged_get")}
+    assert staged_reads >= {(PRIMARY, 0), (NORTH, 0), (NORTH, 4)}
     claimed_reads = [read for read in history.operations if read.claim]
     assert {read.kind for read in claimed_reads} == {"read_back", "read_back_tree"}
     assert {read.interface for read in claimed_reads} == set(interfaces)

@@ -24,6 +24,7 @@ from .history import (
 
 READ_KINDS = ("get", "get_redirected", "stat")
 TREE_CHANGE_KINDS = ("tree_put", "tree_mv", "tree_rm", "tree_restore", "tree_finish")
+STAGED_WRITE_KINDS = ("staged_put", "staged_new")
 EVENT_TYPES = {"put": "file", "mv": "rename", "rm": "delete"}
 REFUSAL_CAUSES = ("flash", "capacity", "backlog")
 EVENT_FIELDS = ("sequence", "type", "path", "old_path", "size", "checksum", "file_id", "time_unix_ns")
@@ -114,7 +115,9 @@ def check_error_table(history: History) -> Iterator[Violation]:
 
 
 def check_writes(history: History) -> Iterator[Violation]:
-    for write in history.select_operations("put", "overwrite", "mv", "rm", "finish", *TREE_CHANGE_KINDS):
+    for write in history.select_operations(
+        "put", "overwrite", "mv", "rm", "finish", *TREE_CHANGE_KINDS, *STAGED_WRITE_KINDS
+    ):
         if write.kind == "tree_restore" and write.exit_status == EXIT_NOT_FOUND:  # The retention may have ended.
             continue
         if write.exit_status == EXIT_FULL:
@@ -144,6 +147,43 @@ def check_rebinding(history: History) -> Iterator[Violation]:
             yield Violation(5, "a name that was bound again is reported as not found", operation)
         elif operation.exit_status != EXIT_NOT_REPLICATED and not history.overlaps_outage(operation, *SITES, WAN):
             yield Violation(1, "a read failed within the tolerated failures", operation)
+
+
+def list_possible_digests(writes: list[Operation], read: Operation) -> set[str | None]:
+    """A write is ruled out by a later one that was acknowledged before the read. A failed one never is."""
+    newest_start = max(
+        (write.start_time for write in writes if write.exit_status == 0 and write.end_time < read.start_time),
+        default=-math.inf,
+    )
+    return {
+        write.digest
+        for write in writes
+        if write.start_time < read.end_time
+        and (write.exit_status != 0 or write.has_abandoned_request or write.end_time >= newest_start)
+    }
+
+
+def check_staged_files(history: History) -> Iterator[Violation]:
+    """A read returns one whole version that is recent enough, and nothing is remote-safe or absent."""
+    writes = defaultdict(list)
+    for write in history.select_operations("staged_put"):
+        writes[write.path].append(write)
+    for read in history.select_operations("staged_get", "staged_stat", "staged_wait"):
+        if read.kind == "staged_wait":
+            if read.exit_status == 0:
+                yield Violation(3, "a wait for a staging dataset succeeded", read)
+        elif read.exit_status == EXIT_NOT_FOUND:
+            yield Violation(1 if read.site == PRIMARY else 5, "a staged file is reported as not found", read)
+        elif read.exit_status != 0:
+            is_refusal = read.site == NORTH and (read.exit_status == EXIT_NOT_REPLICATED or read.answer == "503")
+            if not is_refusal and not history.overlaps_outage(
+                read, *([*SITES, WAN] if read.site == NORTH else SITES[:1])
+            ):
+                yield Violation(1, "a read of a staged file failed within the tolerated failures", read)
+        elif any(record.get("remote_safe") for record in read.records if read.kind == "staged_stat"):
+            yield Violation(3, "a staged file is called remote-safe", read)
+        elif read.kind == "staged_get" and read.digest not in list_possible_digests(writes[read.path], read):
+            yield Violation(2, "a staged file has bytes that are stale, or of no single version", read)
 
 
 def check_read_backs(history: History) -> Iterator[Violation]:
@@ -311,6 +351,7 @@ def check_history(history: History) -> list[Violation]:
         *check_error_table(history),
         *check_listing_errors(history, lifetimes),
         *check_rebinding(history),
+        *check_staged_files(history),
         *check_read_backs(history),
         *check_revocations(history),
     ]

@@ -18,6 +18,7 @@ from .protection import wait_until_protected
 from .recorder import Recorder
 from .revocation import create_read_key, revoke_key
 from .stages import audit_both_sites, audit_north
+from .staging import STAGING_BEAMLINE, StagedFiles
 from .tree_cases import TreeCases
 from .tree_walk import TREE_BEAMLINE, TreeWalk
 from .upgrade import Installation
@@ -130,7 +131,14 @@ def record_history(
         final_workload = Workload(recorder, seed, "final")
         walks = [TreeWalk(seed, proposal) for proposal in ("walk", "final-walk")]
         cut_cases, loss_cases = TreeCases(recorder, "cut"), TreeCases(recorder, "loss")
-        beamlines = [*workload.list_beamlines(), *final_workload.list_beamlines(), TREE_BEAMLINE, BEAMLINE]
+        staged_files, lost_staged_files = StagedFiles(seed, "faults"), StagedFiles(seed, "loss")
+        beamlines = [
+            *workload.list_beamlines(),
+            *final_workload.list_beamlines(),
+            TREE_BEAMLINE,
+            STAGING_BEAMLINE,
+            BEAMLINE,
+        ]
         with recorder.open_user_clients(beamlines):
             try:
                 cut_cases.create_trees()
@@ -140,7 +148,12 @@ def record_history(
                 if is_recovered:
                     # An older mount that an upgrade has left running does not keep the promises about trees.
                     with recorder.open_new_clients(*SITES) as walker, walks[0].run_in_background(walker):
-                        is_recovered = inject_faults(injector, duration_s)
+                        for files in (staged_files, lost_staged_files):
+                            files.create_files(walker)
+                        with staged_files.run_in_background(walker):
+                            is_recovered = inject_faults(injector, duration_s)
+                        if is_recovered:
+                            staged_files.finish_dataset(walker)
                 workload.join_clients()
                 if is_recovered:
                     probe_healthy_sites(recorder)
@@ -150,6 +163,8 @@ def record_history(
                     audit_both_sites(recorder)
                     workload.join_followers(OPERATION_TIMEOUT_S)
                     lose_primary(recorder, injector, final_workload, walks, loss_cases)
+                    with recorder.open_new_clients(NORTH) as visitor:
+                        lost_staged_files.read_after_promotion(visitor)
                     probe_damaged_file(recorder)
             finally:
                 for stopped_workload in (workload, final_workload):
