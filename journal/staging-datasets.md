@@ -70,3 +70,28 @@ node, and one file for each of its links.
 
 A finish turns staged bytes into backlog at once, and a full backlog refuses the detectors' writes. The steps therefore
 wait while the dataset holds a quarter of the backlog limit.
+
+## Figures
+
+The C library on a local site of 16 servers with 10+4 in memory, three alternating runs at a load average of 76:
+
+| Workload | Ordinary | Staged, opened in place |
+|---|---|---|
+| A stream of 400 MB in writes of 4 MiB | 899, 782, 698 MB/s | 521, 737, 725 MB/s |
+| Create, write 2 kB and close | 3.6, 2.3, 1.9 ms | 4.0, 3.6, 4.1 ms: two commits instead of one |
+| Open, append 100 bytes and close | | 8.6 ms, with the layout and the read of the last row |
+| From a write to another client's read, of 100 | | 55 ms median, 86 ms at most |
+
+Making writes wait for each version was expected to cost a stream more than it does, so a pipeline that commits later
+rows while a version is pending was not built.
+
+## What was missed at first
+
+- A reconciliation copied North's finished files into a primary that had been rolled back to the staged state. They
+  would have replaced staged files silently and then had no second site. It now moves those aside and finishes.
+- s3fs-fuse failed in `touch` of a directory, which it does by copying the marker onto itself.
+
+## Not solved
+
+Admission control paces a beamline, not a dataset, so a full backlog delays and refuses staged writes too although they
+add nothing to it. An exemption needs a second set of shares for the tiers without the backlog.

@@ -36,7 +36,7 @@ class HistoryMerge {
     if (dataset.state() != pb::DATASET_STATE_REMOVED) CO_RETURN_IF_ERROR(co_await merge_directory(dataset_path_));
     for (std::uint64_t sequence = 1;;) {
       CO_ASSIGN_OR_RETURN(const auto events, co_await read_event_page(local_, dataset_path_, sequence, kEventsPerPage));
-      if (events.empty()) co_return common_sequence_;
+      if (events.empty()) break;
       std::vector<Task<Status>> merges;
       for (const pb::Event& event : events) {
         if (is_file_event(event)) merges.push_back(merge_file(event));
@@ -47,6 +47,8 @@ class HistoryMerge {
       for (const Status& status : co_await wait_for_all(std::move(merges))) CO_RETURN_IF_ERROR(status);
       sequence = events.back().sequence() + 1;
     }
+    CO_RETURN_IF_ERROR(co_await finish_staging_at_primary(dataset.state() == pb::DATASET_STATE_ABORTED));
+    co_return common_sequence_;
   }
 
  private:
@@ -159,8 +161,34 @@ class HistoryMerge {
     co_return current->sequence() == entry.sequence();
   }
 
+  // Files that were immutable here must not end as staged ones, which would have no second site.
+  Task<Status> finish_staging_at_primary(bool is_aborted) {
+    if (!has_merged_entry_) co_return Status{};
+    CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(primary_, dataset_path_));
+    if (!dataset.has_staging() || dataset.staging().final_state() != pb::DATASET_STATE_OPEN) co_return Status{};
+    co_return co_await primary_.finish_dataset(dataset_path_, is_aborted);
+  }
+
+  // A copy would replace a staged file without a trace.
+  Task<Status> move_staged_file_aside(const pb::Entry& copy, std::string path) {
+    const Result<pb::Entry> entry = co_await primary_.look_up_local_entry(path);
+    if (entry.has_error(ErrorCode::kNotFound)) co_return Status{};
+    CO_RETURN_IF_ERROR(entry);
+    const bool is_same =
+        entry->type() == copy.type() && entry->size() == copy.size() && entry->checksum() == copy.checksum();
+    if (!entry->has_staged() || entry->type() == pb::ENTRY_TYPE_DIRECTORY || is_same) co_return Status{};
+    pb::ReconciliationNote note;
+    note.set_path(path);
+    note.set_stored_path(fmt::format("{}/replaced-by-reconcile.{}", get_entry_dataset(primary_.get_settings(), path),
+                                     entry->staged().staged_id()));
+    CO_RETURN_IF_ERROR(co_await primary_.rename_entry(path, note.stored_path()));
+    add_note(std::move(note));
+    co_return Status{};
+  }
+
   // Succeeds if `path` already has the same bytes.
   Task<Status> copy_file(FileReader& reader, std::string path) {
+    CO_RETURN_IF_ERROR(co_await move_staged_file_aside(reader.get_entry(), path));
     CO_ASSIGN_OR_RETURN(const auto writer,
                         co_await primary_.create_file(path, {.attributes = reader.get_entry().attributes()}));
     CO_RETURN_IF_ERROR(co_await reader.stream_range(0, reader.get_entry().size(),
@@ -189,6 +217,7 @@ class HistoryMerge {
         progress_.set_set_aside_count(progress_.set_aside_count() + 1);
       } else {
         progress_.set_merged_count(progress_.merged_count() + 1);
+        has_merged_entry_ = true;
       }
       co_return Status{};
     }
@@ -200,6 +229,7 @@ class HistoryMerge {
   std::string dataset_path_;
   pb::ReconcileDataset::Response& progress_;
   std::uint64_t common_sequence_ = 0;
+  bool has_merged_entry_ = false;
   Semaphore file_slots_{kMaxConcurrentFileCount};
 };
 

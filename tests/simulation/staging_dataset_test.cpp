@@ -1,5 +1,6 @@
 // The names of a staging dataset, its finish, and what the replica site says about it.
 #include "client/dataset_copy.h"
+#include "replication/reconciliation_client.h"
 #include "rpc/conversions.h"
 #include "simulation/staging_fixture.h"
 
@@ -159,6 +160,41 @@ TEST_F(StagingDataset, NameOfAnEarlierDatasetWaitsForItsAcknowledgement) {
   EXPECT_TRUE(has_error(run_task(north_->look_up_entry("/b/p/old/f")), ErrorCode::kNotReplicated));
 }
 
+TEST_F(StagingDataset, RemovedDatasetReturnsAsAnOrdinaryOneWithoutTheWan) {
+  put_random_file("/b/p/d/f", 10);
+  cluster_.set_wan_cut(true);
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/d/f"))));
+  ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/b/p/d"))));
+  const std::string bytes = put_random_file("/b/p/d/f", 20);
+  EXPECT_FALSE(look_up_entry("/b/p/d/f").has_staged());
+  cluster_.set_wan_cut(false);
+  wait_until_remote_safe("/b");
+  EXPECT_TRUE(has_contents(*north_, "/b/p/d/f", bytes));
+}
+
+TEST_F(StagingDataset, AcknowledgedDraftIsRecoveredAsAStagedFile) {
+  const auto writer = require_value(run_task(primary_->create_file("/b/p/d/f", {})));
+  ASSERT_TRUE(is_ok(run_task(writer->append_data(Buffer::copy_from("saved")))));
+  ASSERT_TRUE(is_ok(run_task(writer->save_draft(pb::DRAFT_KIND_ACKNOWLEDGED))));
+  EXPECT_TRUE(has_error(run_task(primary_->finish_dataset("/b/p/d", false)), ErrorCode::kNotEmpty));
+  ASSERT_TRUE(is_ok(run_task(writer->end_draft_lease())));
+  EXPECT_TRUE(look_up_entry("/b/p/d/.recovered/f").has_staged());
+  EXPECT_TRUE(has_contents(*other_, "/b/p/d/.recovered/f", "saved"));
+}
+
+TEST_F(StagingDataset, FileBeyondRepairIsListedAsLostAndCanBeReplaced) {
+  put_random_file("/b/p/d/s/f", 1000);
+  destroy_stored_data(cluster_.get_primary());
+  world_.run_for(30s);
+  const auto lost = require_value(run_task(primary_->call_site<pb::ListLostFiles>({})));
+  ASSERT_EQ(lost.files_size(), 1);
+  EXPECT_EQ(lost.files(0).path(), "/b/p/d/s/f");
+  EXPECT_TRUE(has_error(run_task(open_reader(*other_, "/b/p/d/s/f")->read_range(0, 1000)), ErrorCode::kDataLoss));
+  put_random_file("/b/p/d/s/f", 1000);
+  EXPECT_TRUE(cluster_.wait_for_status(cluster_.get_primary(),
+                                       [](const auto& status) { return status.degraded_segment_count() == 0; }));
+}
+
 class ConfiguredStaging : public StagingDataset {
  protected:
   ConfiguredStaging()
@@ -183,6 +219,28 @@ TEST_F(ConfiguredStaging, PrefixMakesNewDatasetsStagingDatasets) {
   }
   put_random_file("/b/processed/f", 10);
   EXPECT_FALSE(look_up_entry("/b/processed/f").has_staged());
+}
+
+// One dataset is a staging dataset again after the rollback, and the other would become one by its prefix.
+TEST_F(ConfiguredStaging, FinishedFilesKeepTheirPathsAndBothSitesAfterARollbackOfThePrimary) {
+  const std::string staged_bytes = put_random_file("/b/p/d/changed", 100);
+  std::map<std::string, std::string> contents{{"/b/p/d/same", put_random_file("/b/p/d/same", 100)}};
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  for (const char* path : {"/b/p/d/changed", "/b/p/d/s/new", "/b/processed/e/f"}) {
+    contents[path] = put_random_file(path, 200);
+  }
+  for (const char* path : {"/b/p/d", "/b/processed/e"})
+    ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset(path, false))));
+  wait_until_remote_safe("/b");
+  roll_back_primary();
+  ASSERT_TRUE(cluster_.wait_for_status(cluster_.get_north(),
+                                       [](const auto& status) { return status.diverged_dataset_count() == 4; }));
+  ASSERT_TRUE(is_ok(run_task(reconcile_site(*north_))));
+  wait_until_remote_safe("/");
+  for (const auto& [path, expected] : contents) EXPECT_TRUE(has_contents(*north_, path, expected));
+  const std::vector<std::string> paths = list_paths(*north_, "/b/p/d");
+  ASSERT_THAT(paths, ElementsAre("changed", testing::StartsWith("replaced-by-reconcile."), "s", "s/new", "same"));
+  EXPECT_TRUE(has_contents(*north_, "/b/p/d/" + paths[1], staged_bytes));
 }
 
 TEST_F(ConfiguredStaging, LongFinishIsPacedByItsBacklogAndSurvivesARestart) {

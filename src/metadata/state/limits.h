@@ -14,7 +14,7 @@ inline constexpr int kMaxInlineExtentCount = 32;
 // The extents, files or names that one operation removes, which bounds its time on the event loop.
 inline constexpr std::size_t kMaxStepItemCount = 256;
 inline constexpr int kMaxHardLinkCount = 1000;
-// The extents that one version of a staged file adds.
+// The extents that one version of a staged file adds, and those that it replaces.
 inline constexpr std::size_t kMaxVersionExtentCount = 8192;
 // A reader of a staged file falls behind by at most this many closes.
 inline constexpr std::size_t kMaxOldVersionCount = 256;

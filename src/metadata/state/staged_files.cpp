@@ -58,8 +58,12 @@ class VersionChange {
       scan_extent_list(store_, list_id_, offset, [&, end_offset = get_extent_end(extent)](pb::Extent stored) {
         if (stored.file_offset() >= end_offset) return false;
         displaced_.emplace(stored.file_offset(), std::move(stored));
-        return true;
+        return displaced_.size() <= kMaxVersionExtentCount;
       });
+      if (displaced_.size() > kMaxVersionExtentCount) {
+        return make_error(ErrorCode::kLimitExceeded, "one version replaces more than {} extents",
+                          kMaxVersionExtentCount);
+      }
     }
     for (const auto& [offset, extent] : displaced_) {
       if (is_covered(offset, std::min(size_, get_extent_end(extent)))) continue;
