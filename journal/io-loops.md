@@ -81,7 +81,7 @@ Before and after, in alternation. The first pair had a load average of 20, and t
 | 4 | Before | 1.54, 1.48, 1.32 | 1.88, 1.82, 1.95 | 0.32, 0.32, 0.35 | 0.77, 0.64, 0.87 |
 | | After | 1.55, 1.38, 1.43 | 1.80, 1.91, 1.97 | 0.30, 0.33, 0.34 | 0.75, 0.78, 0.87 |
 
-Four cores gained nothing. Their loops are nearly always awake, so there were few wake-ups to save. One I/O loop carried 0.47, 0.64 and 0.68 GB/s, and four 1.66, 1.71 and 1.50. One loop now also encodes the drain, which flatters that ratio.
+One later run of 8 s, at a load average of 35, carried 2.49 GB/s at 2.08 s/GB. Four cores gained nothing. Their loops are nearly always awake, so there were few wake-ups to save. One I/O loop carried 0.47, 0.64 and 0.68 GB/s, and four 1.66, 1.71 and 1.50. One loop now also encodes the drain, which flatters that ratio.
 
 **These rates are lower bounds.** No thread of the server was saturated with four loops or more. The loop driver's threads waited for a core twice as long as they ran, and 22 of the 24 writers were waiting for an append. The tool now reports that wait as `device_emulation_waiting_threads`.
 
@@ -103,7 +103,7 @@ The roofline above is therefore too low for these virtual cores. It assumed 5 GB
 | Tried, or not built | Why |
 |---|---|
 | `IORING_SETUP_COOP_TASKRUN`, to save the interrupt for each completion | 1.96 against 1.95 s/GB |
-| Pinning each loop to a core | One run reached 3.44 GB/s beside 2.91, the only one above the target. A second pair gave 2.12 and 2.13, and pinning only the I/O loops 2.14 and 2.58. It needs a quiet machine to decide |
+| Pinning each loop to a core | One run reached 3.44 GB/s beside 2.91, the only one above the target of 3.2. A second pair gave 2.12 and 2.13, and pinning only the I/O loops 2.14 and 2.58. It needs a quiet machine to decide |
 | Four I/O loops on four cores | 1.46 GB/s in all three runs, against 1.38 to 1.55 with three |
 | Flash units of 4 MiB, as real devices have | The benchmark's small devices have units of 512 KiB, which split most reads and add a journal write to most commits. With 4 MiB, one run took 1.89 s/GB against 2.00, so the benchmark understates real devices |
 | Drain without repacking, or with one checksum pass | The copy and the second pass are 3% of the samples. The first needs a new disk format |

@@ -52,6 +52,19 @@ times in alternation with an earlier build that also lacked some unrelated chang
 
 The rebuild was shorter in every pair. The load hides any effect on the p99, so the pacing's constants were left alone.
 
+## Three slices at a time
+
+A flash slice waited for the slowest of its ten sources before the next was requested. A rebuild of 0.39 GB on an idle site of 16 servers, in
+alternation, at a load average of 27 to 82 on 32 cores:
+
+| Slices in progress | Seconds |
+|---|---|
+| 1 | 2.19, 0.82, 1.80, 2.15, 1.73 |
+| 3 | 1.55, 1.54, 1.80, 1.10, 1.35 |
+
+The median fell by 14%, which is within the range of the runs. Slices from disks stay serial, because each takes 80 MiB.
+[Pacing the drain](drain-pacing.md) has the p99 under ingest.
+
 ## What remains
 
 Decoding reads ten bytes for each one rebuilt, so the copy runs at a tenth of [the read rate](read-path-tuning.md). Damage reaches
