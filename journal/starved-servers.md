@@ -36,6 +36,9 @@ Longest stall in the first 3 s, in virtual time, over seeds 1 to 8:
 Pauses of 180 ms started no takeover until the last change, so such a leader kept its shards until the manager marked it. Taking over at the
 late heartbeat itself was rejected: it skips the probe of the other replicas, and a follower with a slow link would take every shard.
 
+An unrelated change then gave 1.15 s at 0.5 s: a new leader's copy of the tail waited for a server that had run only during the creation. It now
+abandons that copy once too (1.02 s), and keeps new chunks off the leader that timed out (0.68 s). One of eight seeds still takes 1.02 s.
+
 ## What failed
 
 | Attempt | Result |

@@ -49,7 +49,12 @@ void LeaderRole::end_role(Error cause) {
 }
 
 Task<void> LeaderRole::run_role() {
-  if (const Status status = co_await complete_takeover(); !status.is_ok()) co_return end_role(status.get_error());
+  Status takeover = co_await complete_takeover();
+  if (!takeover.is_ok() && has_abandoned_copy_) {
+    takeover = co_await raise_own_epoch();
+    if (takeover.is_ok()) takeover = co_await complete_takeover();
+  }
+  if (!takeover.is_ok()) co_return end_role(takeover.get_error());
   log_debug("server {} leads shard {} in epoch {}", host_.server_id, state_.get_shard_id(), record_.epoch());
   for (const auto& function : host_.leader_functions) tasks_.spawn_task(function(writer_));
   while (!end_cause_) {
@@ -101,6 +106,12 @@ Task<Status> LeaderRole::update_record(pb::ShardLogRecord record) {
   co_return Status{};
 }
 
+Task<Status> LeaderRole::raise_own_epoch() {
+  pb::ShardLogRecord record = record_;
+  record.set_epoch(record.epoch() + 1);
+  return update_record(std::move(record));
+}
+
 // The chunks are created before the fence, so a server that cannot reach enough peers never stops a working leader.
 Task<Result<LogChunks>> LeaderRole::create_segment_chunks(Deadline deadline) {
   ChunkCreation creation{.segment_id = make_log_segment_id(state_.get_shard_id(), record_.epoch()),
@@ -109,7 +120,7 @@ Task<Result<LogChunks>> LeaderRole::create_segment_chunks(Deadline deadline) {
   return create_log_chunks(host_, std::move(creation), deadline);
 }
 
-// A leader gives up a copy to a server that has begun to lag, since it repeats its own takeover at once.
+// Abandons a copy to a server that has begun to lag. The takeover is then repeated in a new epoch; a first one, once.
 Task<Status> LeaderRole::copy_tail(LogChunks chunks, Buffer tail) {
   std::optional<Status> status;
   Condition finished;
@@ -121,7 +132,8 @@ Task<Status> LeaderRole::copy_tail(LogChunks chunks, Buffer tail) {
   while (!status) {
     co_await host_.clock.wait_for_notification(finished, host_.clock.get_deadline(host_.peers.get_tick_interval() / 2));
     for (const pb::LogChunk& chunk : chunks) {
-      if (status || !writer_ || !host_.peers.is_lagging(ServerId{chunk.server_id()})) continue;
+      if (status || (!writer_ && has_abandoned_copy_) || !host_.peers.is_lagging(ServerId{chunk.server_id()})) continue;
+      has_abandoned_copy_ = true;
       co_return make_error(ErrorCode::kTimeout, "copying the log to server {}: it does not answer", chunk.server_id());
     }
   }
@@ -200,9 +212,7 @@ Task<Status> LeaderRole::replace_open_segment() {
     }
     log_debug("shard {} replaces its open log segment: {}", state_.get_shard_id(), failure->message);
   }
-  pb::ShardLogRecord record = record_;
-  record.set_epoch(record.epoch() + 1);
-  CO_RETURN_IF_ERROR(co_await update_record(std::move(record)));
+  CO_RETURN_IF_ERROR(co_await raise_own_epoch());
   const Deadline deadline = host_.clock.get_deadline(stall_timeout_ * 3 / 4);
   CO_ASSIGN_OR_RETURN(LogChunks chunks, co_await create_segment_chunks(deadline));
 

@@ -39,6 +39,7 @@ class LeaderRole {
   Task<Status> update_record(pb::ShardLogRecord record);
 
   Task<Result<LogChunks>> create_segment_chunks(Deadline deadline);
+  Task<Status> raise_own_epoch();
   Task<Status> copy_tail(LogChunks chunks, Buffer tail);
   Task<Status> publish_segment(LogChunks chunks, Buffer tail, std::uint64_t closed_flash_bytes);
   Task<Status> complete_takeover();
@@ -66,6 +67,7 @@ class LeaderRole {
   TimePoint next_repair_time_{};
   TimePoint next_log_move_time_{};
   TimePoint next_lag_move_time_{};
+  bool has_abandoned_copy_ = false;
   std::uint64_t map_version_ = 0;
   std::set<ChunkId> damaged_chunks_;
   std::uint32_t last_generation_ = 0;

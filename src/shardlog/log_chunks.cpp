@@ -76,7 +76,10 @@ std::optional<ServerId> choose_next_server(HostContext& host, const ChunkCreatio
   const ClusterView& view = host.view;
   std::vector<ServerId> candidates = creation.preferred_servers;
   std::erase_if(candidates, [&](ServerId server_id) {
-    return host.peers.is_avoided(server_id) || !view.is_server_preferred(server_id) ||
+    // A server that gets its shards back can still be slow in its own copy of the map.
+    const bool is_slow_leader = server_id == host.server_id && view.is_server_slow(server_id) &&
+                                view.find_server(server_id)->mode() == pb::SERVER_MODE_ACTIVE;
+    return host.peers.is_avoided(server_id) || !(view.is_server_preferred(server_id) || is_slow_leader) ||
            tried_servers.contains(server_id);
   });
   Spread spread(view.get_domains(), view.get_domains().get_copy_limits(), creation.member_servers);

@@ -294,6 +294,8 @@ Task<bool> Replica::confirm_leader_loss() {
   }
   if (!accepts_minority && 2 * (statuses.size() + 1) < replica_count) co_return false;
   if (leader_id != host_.server_id) host_.peers.record_failure(leader_id);
+  // A leader that has timed out may answer again only briefly.
+  if (leader_id != host_.server_id && has_known_leader_ && !disconnection_time_) host_.peers.avoid_server(leader_id);
   co_return true;
 }
 
