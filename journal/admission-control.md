@@ -187,7 +187,25 @@ stalled for 1.3 s. `SuddenFillTest` had missed it, because its drain is 5 MB/s; 
 stayed full, so what a beamline had spent during the fill was forgiven. Keeping the deficit instead gives 87 to 89%, and 86 to 88% with the same rule for the reserve.
 
 Doing that at every size was wrong: the share fluctuates, and the beamline at 94% of its share in
-`BeamlinesUnderTheirShareAreNotDelayedAcrossManagerChanges` was paced. It applies only while 7 s of the sustained rate exceed half of the free space.
+`BeamlinesUnderTheirShareAreNotDelayedAcrossManagerChanges` was paced. It applied only while 7 s of the sustained rate exceeded half of the free space.
+
+That still reached 89% in some seeds. A trace showed that no beamline was paced before 79% was committed: each had a bucket of its own, and
+nothing bounded their sum. One rule now replaces both: once the unpaced beamlines together are ahead of their shares by half of the space below
+the refusal level, those with more than an equal part are paced. With 56 writers, the gates' windows then admitted another 200 MB within 4 ms,
+because they were sized from the space up to 100%.
+
+| Highest sample (every 250 ms), virtual time | 16 writers | 56 writers | Longest stall |
+|---|---|---|---|
+| Buckets keep their deficit; seeds 1 to 8 | 81 to 87% | 84 to 89% | 0.90 s |
+| The sum of the bursts is bounded; seeds 1 to 4 | 78 to 79% | 83 to 86% | 0.60 s |
+| Also windows from the space below the refusal level; seeds 1 to 8 | 77 to 80% | 78 to 83% | 0.70 s |
+
+| Attempt | Result |
+|---|---|
+| The largest burst counts in full | It had also shrunk the free space, so a quiet beamline's file of 48 MB took 2.6 s. It counts half |
+| Every beamline keeps a burst of 1 s of its share | That is more than a tier of 1 GB at 4 GB/s holds: a stall of 103 ms in the model, and 89 ms with a cap of 8 MB |
+| Windows from the space below the setpoint | 77 to 82%, no better, and at the setpoint a large site's gates would wait for the manager after every few grants |
+| Grants from the space that is not yet promised | No change |
 
 ## Refusals
 

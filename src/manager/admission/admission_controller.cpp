@@ -122,7 +122,7 @@ void AdmissionController::update_decisions(const SiteUsage& usage, const pb::Clu
     }
     if (tier.size_bytes == 0) continue;
     headroom_bytes = std::min(headroom_bytes, (1 - tier.level) * tier.size_bytes);
-    window_bytes = std::min(window_bytes, std::max(0.0, governor->get_headroom_bytes()) / kWindowsPerHeadroom +
+    window_bytes = std::min(window_bytes, governor->get_headroom_bytes() / kWindowsPerHeadroom +
                                               governor->get_freeing_rate(now) * kWindowSeconds);
   }
   // The primary has enforced the quotas for the data that a replica receives.

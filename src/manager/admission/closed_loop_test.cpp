@@ -86,7 +86,7 @@ class AdmissionLoopTest : public testing::Test {
   }
 
   template <typename Value>
-  Value sum_records(Value BeamlineRecord::*field) const {
+  Value sum_records(Value BeamlineRecord::* field) const {
     Value sum{};
     for (const auto& [name, record] : records_) sum += record.*field;
     return sum;
@@ -235,6 +235,7 @@ TEST_F(AdmissionLoopTest, FlashThatFillsBetweenHeartbeatsKeepsDrainBusy) {
   RecordProperty("max_flash_level", fmt::format("{:.2f}", max_level));
   EXPECT_LT(max_level, 1.05);
   expect_steady_rate(4e9, 0.1, 1s, 5);
+  RecordProperty("max_stall_ms", static_cast<int>(records_["bench"].max_stall / 1ms));
   EXPECT_LT(records_["bench"].max_stall, 100ms);
 }
 

@@ -12,6 +12,9 @@ constexpr Duration kIdleBeamlineLifetime = 60s;
 // rate is corrected by its credit over the same time, which makes up for share that was left unused at some gates.
 constexpr double kBurstSeconds = 7;
 constexpr double kCorrectionSeconds = 3;
+// The burst that a beamline keeps however little space is free: this much of its share, but at most a few rows.
+constexpr double kKeptBurstSeconds = 1;
+constexpr double kMaxKeptBurstBytes = 8e6;
 constexpr double kMinCorrectionFactor = 0.5;
 constexpr double kMaxCorrectionFactor = 2;
 // The size of a beamline's reserve, in seconds of its sustained share. Only one that stays under its share saves more
@@ -81,11 +84,7 @@ double FairAllocator::get_fill_seconds(double max_seconds, TimePoint now) const 
 
 void FairAllocator::adopt_pacing(const pb::BeamlineDemand& demand, TimePoint now) {
   has_adopted_pacing_ = true;
-  if (!demand.is_paced()) return;
-  Beamline& beamline = get_beamline(demand.name(), now);
-  beamline.is_paced = true;
-  beamline.credit_bytes = 0;
-  beamline.reserve_bytes = 0;
+  if (demand.is_paced()) get_beamline(demand.name(), now).begin_pacing();
 }
 
 void FairAllocator::record_demands(ServerId server_id,
@@ -121,33 +120,53 @@ void FairAllocator::update_shares(const IngestLimit& limit, const pb::SiteSettin
   division_ = divide_rate(limit.permitted_rate, limit.freeing_rate, demands);
   const RateDivision sustained_division =
       is_limited ? divide_rate(limit.sustained_rate, limit.freeing_rate, demands) : RateDivision{};
-  const bool do_buckets_exceed_space = limit.sustained_rate * kBurstSeconds > limit.burst_bytes;
+  limit_total_burst(demands, limit.burst_bytes, now);
   for (auto demand = demands.begin(); auto& [name, beamline] : beamlines_) {
-    update_reserve(beamline, sustained_division.compute_share(*demand), limit.burst_bytes, do_buckets_exceed_space,
-                   now);
-    update_pacing(beamline, division_.compute_share(*demand), do_buckets_exceed_space, now);
+    update_reserve(beamline, sustained_division.compute_share(*demand), limit.burst_bytes, now);
+    update_pacing(beamline, division_.compute_share(*demand), now);
     ++demand;
   }
   last_update_ = now;
 }
 
-void FairAllocator::update_reserve(Beamline& beamline, double sustained_share, double max_bytes,
-                                   bool do_buckets_exceed_space, TimePoint now) const {
+// The buckets of all beamlines can exceed the free space of a small tier many times. Once the unpaced beamlines
+// together are `max_bytes` ahead of their shares, those with more than an equal part of that lose their allowances.
+void FairAllocator::limit_total_burst(std::span<const WeightedDemand> demands, double max_bytes, TimePoint now) {
+  double total_bytes = 0;
+  double largest_bytes = 0;
+  int burst_count = 0;
+  for (auto demand = demands.begin(); auto& [name, beamline] : beamlines_) {
+    const double share = division_.compute_share(*demand++);
+    if (share == kUnlimitedRate || beamline.is_paced) {
+      beamline.burst_bytes = 0;
+      continue;
+    }
+    const double repaid_bytes = share * to_seconds(now - last_update_);
+    beamline.burst_bytes = std::max(0.0, beamline.burst_bytes + beamline.unaccounted_bytes - repaid_bytes);
+    total_bytes += beamline.burst_bytes;
+    largest_bytes = std::max(largest_bytes, beamline.burst_bytes);
+    if (beamline.burst_bytes > 0) ++burst_count;
+  }
+  // Half of a burst has come out of `max_bytes`, and must not count twice against a beamline that is alone.
+  if (total_bytes - largest_bytes / 2 <= max_bytes) return;
+  for (auto demand = demands.begin(); auto& [name, beamline] : beamlines_) {
+    const double kept_bytes = std::min(division_.compute_share(*demand++) * kKeptBurstSeconds, kMaxKeptBurstBytes);
+    if (beamline.burst_bytes > std::max(kept_bytes, max_bytes / burst_count)) beamline.begin_pacing();
+  }
+}
+
+void FairAllocator::update_reserve(Beamline& beamline, double sustained_share, double max_bytes, TimePoint now) const {
   if (sustained_share == kUnlimitedRate) {
     beamline.reserve_bytes = kUnlimitedRate;
     return;
   }
   const double seconds = beamline.reserve_bytes == kUnlimitedRate ? kInitialReserveSeconds : kMaxReserveSeconds;
   const double size_bytes = std::min(max_bytes, sustained_share * get_fill_seconds(seconds, now));
-  // As for the credit in update_pacing(). Half of its own bytes have shrunk the size, and must not count twice.
-  const double old_size_bytes = std::exchange(beamline.max_reserve_bytes, size_bytes);
-  if (do_buckets_exceed_space && !beamline.is_paced)
-    beamline.reserve_bytes += size_bytes - old_size_bytes + beamline.unaccounted_bytes / 2;
   const double refilled_bytes = beamline.reserve_bytes + sustained_share * to_seconds(now - last_update_);
   beamline.reserve_bytes = std::max(0.0, std::min(refilled_bytes, size_bytes) - beamline.unaccounted_bytes);
 }
 
-void FairAllocator::update_pacing(Beamline& beamline, double share, bool do_buckets_exceed_space, TimePoint now) const {
+void FairAllocator::update_pacing(Beamline& beamline, double share, TimePoint now) const {
   const double admitted_bytes = std::exchange(beamline.unaccounted_bytes, 0);
   if (share == kUnlimitedRate) {
     beamline.credit_bytes = kUnlimitedRate;
@@ -155,12 +174,6 @@ void FairAllocator::update_pacing(Beamline& beamline, double share, bool do_buck
     return;
   }
   const double max_credit_bytes = share * get_fill_seconds(kBurstSeconds, now);
-  // What a beamline has spent then stays spent when its share falls. Otherwise each would still have a full bucket at
-  // the end of a sudden fill.
-  const double old_max_bytes = std::exchange(beamline.max_credit_bytes, max_credit_bytes);
-  if (do_buckets_exceed_space && !beamline.is_paced && beamline.credit_bytes != kUnlimitedRate) {
-    beamline.credit_bytes = std::max(0.0, beamline.credit_bytes + max_credit_bytes - old_max_bytes);
-  }
   beamline.credit_bytes =
       std::min(beamline.credit_bytes + share * to_seconds(now - last_update_), max_credit_bytes) - admitted_bytes;
   beamline.credit_bytes = std::max(beamline.credit_bytes, -share * kCorrectionSeconds - kMaxExtraDebtBytes);

@@ -77,22 +77,28 @@ class FairAllocator {
     TimePoint last_active{};
     TimePoint last_delayed = TimePoint::min();
     double credit_bytes = kUnlimitedRate;
-    double max_credit_bytes = 0;
     double reserve_bytes = kUnlimitedRate;
-    double max_reserve_bytes = 0;
+    double burst_bytes = 0;        // By how much it is ahead of its share while it is not paced.
     double unaccounted_bytes = 0;  // Admitted since the last update.
     bool is_paced = false;
     double paced_rate = 0;
     std::map<ServerId, GateDemand> gates;
     double idle_gate_rate = 0;
+
+    void begin_pacing() {
+      is_paced = true;
+      credit_bytes = 0;
+      reserve_bytes = 0;
+    }
   };
 
   Beamline& get_beamline(const std::string& name, TimePoint now);
   // For how long the buckets have been filling, up to `max_seconds`.
   double get_fill_seconds(double max_seconds, TimePoint now) const;
-  void update_reserve(Beamline& beamline, double sustained_share, double max_bytes, bool do_buckets_exceed_space,
-                      TimePoint now) const;
-  void update_pacing(Beamline& beamline, double share, bool do_buckets_exceed_space, TimePoint now) const;
+  // `demands` are in the order of beamlines_.
+  void limit_total_burst(std::span<const WeightedDemand> demands, double max_bytes, TimePoint now);
+  void update_reserve(Beamline& beamline, double sustained_share, double max_bytes, TimePoint now) const;
+  void update_pacing(Beamline& beamline, double share, TimePoint now) const;
   static void split_share(Beamline& beamline);
 
   TimePoint start_time_;

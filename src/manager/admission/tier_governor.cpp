@@ -77,7 +77,7 @@ IngestLimit TierGovernor::get_limit(TimePoint now) const {
   return {.permitted_rate = permitted_rate_,
           .sustained_rate = std::min(permitted_rate_, get_freeing_rate(now)),
           .freeing_rate = get_freeing_rate(now),
-          .burst_bytes = usage_.size_bytes * std::max(0.0, policy_.refusal_level - committed_level_) / 2};
+          .burst_bytes = get_headroom_bytes() / 2};
 }
 
 double TierGovernor::compute_permitted_rate(double level, bool is_stalled, TimePoint now) const {

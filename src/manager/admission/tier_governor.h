@@ -39,7 +39,7 @@ struct IngestLimit {
   double permitted_rate = kUnlimitedRate;
   double sustained_rate = 0;  // The part of permitted_rate that does not raise the level.
   double freeing_rate = 0;
-  double burst_bytes = 0;  // The most by which one beamline may run ahead of its sustained share.
+  double burst_bytes = 0;  // The most by which the beamlines may run ahead of their shares.
 };
 
 // Turns the level of one tier, and the rate at which it is freed, into a permitted ingest rate or a refusal.
@@ -60,8 +60,10 @@ class TierGovernor {
   double get_freeing_rate(TimePoint now) const { return freeing_rate_.get_bytes_per_second(now); }
   double get_permitted_rate() const { return permitted_rate_; }
   IngestLimit get_limit(TimePoint now) const;
-  // The space that is neither used nor promised to writers.
-  double get_headroom_bytes() const { return (1 - committed_level_) * usage_.size_bytes; }
+  // The space below the refusal level that is neither used nor promised to writers.
+  double get_headroom_bytes() const {
+    return std::max(0.0, policy_.refusal_level - committed_level_) * usage_.size_bytes;
+  }
   bool is_refusing() const { return is_refusing_; }
 
  private:
