@@ -28,7 +28,9 @@ class Connection {
   virtual Task<Result<Request>> read_request(Deadline deadline) = 0;
   virtual Task<Result<Response>> read_response(bool is_head_response) = 0;
   // The next piece of the body of the message that was read last; empty at its end.
-  virtual Task<Result<Buffer>> read_body() = 0;
+  Task<Result<Buffer>> read_body() { return read_body_piece(0); }
+  // The same. Unless `size_bytes` is 0 or the body is chunked, every piece but the last has that size.
+  virtual Task<Result<Buffer>> read_body_piece(std::size_t size_bytes) = 0;
   // kLimitExceeded if the rest of the body is longer than `max_bytes`.
   Task<Result<std::string>> read_whole_body(std::size_t max_bytes);
   virtual bool is_body_complete() const = 0;

@@ -37,10 +37,10 @@ class OffloadingConnection final : public Connection {
     return run_read([=](Connection& target) { return target.read_response(is_head_response); });
   }
 
-  Task<Result<Buffer>> read_body() override {
+  Task<Result<Buffer>> read_body_piece(std::size_t size_bytes) override {
     if (is_body_complete_) co_return Buffer{};
     if (has_large_body_) move_to_io_loop();
-    Result<Buffer> piece = co_await run_read([](Connection& target) { return target.read_body(); });
+    Result<Buffer> piece = co_await run_read([=](Connection& target) { return target.read_body_piece(size_bytes); });
     if (piece.is_ok() && !channel_.is_direct()) piece->set_loop_tag(static_cast<LoopTag>(loop_index_ + 1));
     co_return piece;
   }

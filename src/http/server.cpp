@@ -90,11 +90,11 @@ class SocketServer final : public Server {
 
 }  // namespace
 
-Task<Result<Buffer>> Exchange::read_body() {
+Task<Result<Buffer>> Exchange::read_body_piece(std::size_t size_bytes) {
   if (!std::exchange(has_read_body_, true) && boost::iequals(request_.fields.get_value("expect"), "100-continue")) {
     CO_RETURN_IF_ERROR(co_await connection_.write_buffers(BufferList(1, format_header("HTTP/1.1 100 Continue", {}))));
   }
-  co_return co_await connection_.read_body();
+  co_return co_await connection_.read_body_piece(size_bytes);
 }
 
 Task<Status> Exchange::send_response(Response response, std::string_view body) {

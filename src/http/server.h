@@ -23,7 +23,8 @@ class Exchange {
   const Request& get_request() const { return request_; }
   const std::string& get_peer_address() const { return connection_.get_peer_address(); }
   // The next piece of the request's body; empty at its end. The first call answers "Expect: 100-continue".
-  Task<Result<Buffer>> read_body();
+  // `size_bytes` is that of Connection::read_body_piece().
+  Task<Result<Buffer>> read_body_piece(std::size_t size_bytes);
 
   // Adds a field to whichever response is sent.
   void add_response_field(std::string name, std::string value) {

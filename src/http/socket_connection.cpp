@@ -77,7 +77,12 @@ class SocketConnection final : public MovableConnection {
     co_return Response{parser.get().result_int(), std::move(fields)};
   }
 
-  Task<Result<Buffer>> read_body() override {
+  Task<Result<Buffer>> read_body_piece(std::size_t size_bytes) override {
+    if (size_bytes > 0 && !chunk_decoder_) {
+      CO_ASSIGN_OR_RETURN(Buffer piece, co_await read_exactly(std::min(size_bytes, remaining_body_bytes_)));
+      remaining_body_bytes_ -= piece.size();
+      co_return piece;
+    }
     while (!is_body_complete()) {
       if (input_.empty()) {
         const std::size_t size = chunk_decoder_ ? chunked_read_bytes_ : std::min(kBodyReadBytes, remaining_body_bytes_);
@@ -174,14 +179,31 @@ class SocketConnection final : public MovableConnection {
     co_return make_error(ErrorCode::kUnavailable, "{} {} failed: {}", name, peer_address_, outcome.error.message());
   }
 
+  // Returns the number of bytes that it has stored at the start of `buffer`.
+  Task<Result<std::size_t>> read_into(const Buffer& buffer, Deadline deadline) {
+    const asio::mutable_buffer view(buffer.data(), buffer.size());
+    return run_operation("read from", BufferList(1, buffer), deadline, [this, view](auto handler) {
+      if (tls_) return tls_->async_read_some(std::array{view}, std::move(handler));
+      socket_->async_read_some(view, std::move(handler));
+    });
+  }
+
+  Task<Result<Buffer>> read_exactly(std::size_t size_bytes) {
+    const Buffer buffer = Buffer::allocate(size_bytes);
+    std::size_t filled_size = std::min(input_.size(), size_bytes);
+    std::copy_n(input_.data(), filled_size, buffer.data());
+    consume_input(filled_size);
+    while (filled_size < size_bytes) {
+      const Buffer rest = buffer.get_slice(filled_size, size_bytes - filled_size);
+      CO_ASSIGN_OR_RETURN(const std::size_t size, co_await read_into(rest, clock_->get_deadline(io_timeout_)));
+      filled_size += size;
+    }
+    co_return buffer;
+  }
+
   Task<Result<Buffer>> read_some(std::size_t max_bytes, Deadline deadline) {
     const Buffer buffer = Buffer::allocate(max_bytes);
-    const asio::mutable_buffer view(buffer.data(), buffer.size());
-    CO_ASSIGN_OR_RETURN(const std::size_t size,
-                        co_await run_operation("read from", BufferList(1, buffer), deadline, [&](auto handler) {
-                          if (tls_) return tls_->async_read_some(std::array{view}, std::move(handler));
-                          socket_->async_read_some(view, std::move(handler));
-                        }));
+    CO_ASSIGN_OR_RETURN(const std::size_t size, co_await read_into(buffer, deadline));
     // A short slice would keep the whole allocation alive in its consumer.
     const Buffer data = buffer.get_slice(0, size);
     co_return size < buffer.size() / 2 ? Buffer::copy_from(ByteSpan(data)) : data;

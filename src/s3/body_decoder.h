@@ -18,6 +18,8 @@ class BodyDecoder {
                                     const Signer& signer, bool verifies_checksum_fields);
 
   std::optional<std::uint64_t> get_declared_size() const { return declared_size_; }
+  // The same if the body is the payload itself.
+  std::optional<std::uint64_t> get_unframed_size() const { return chunk_decoder_ ? std::nullopt : declared_size_; }
   // Whether decode_bytes() reads every byte.
   bool reads_payload() const { return chunk_decoder_ || !checks_.empty(); }
   Result<BufferList> decode_bytes(Buffer input);

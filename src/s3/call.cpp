@@ -1,6 +1,7 @@
 #include "s3/call.h"
 
 #include "base/path.h"
+#include "client/row_size.h"
 #include "io/io_loops.h"
 #include "topology/datasets.h"
 
@@ -13,6 +14,14 @@ constexpr std::uint64_t kMaxDocumentBytes = 3 * kMiB;
 Error translate_read_error(const Error& error) {
   if (error.code == ErrorCode::kTimeout) return {kRequestTimeout, "the body stalled: " + error.message};
   return {error.code == ErrorCode::kUnavailable ? kIncompleteBody : kInvalidRequest, error.message};
+}
+
+// The size of the cell at `offset`, because the encoder copies no piece that is exactly one cell. 0 for a small cell.
+std::size_t choose_piece_size(const pb::SiteSettings& settings, std::uint64_t body_size, std::uint64_t offset) {
+  const std::uint64_t full_row_size = get_full_row_size(settings);
+  const std::uint64_t row_size = std::min(full_row_size, body_size - round_down(offset, full_row_size));
+  const std::uint64_t cell_size = divide_rounding_up(row_size, settings.data_chunk_count());
+  return cell_size >= kLargeFrameBytes ? cell_size : 0;
 }
 
 }  // namespace
@@ -47,7 +56,9 @@ Task<Result<http::Fields>> Call::receive_payload(std::uint64_t max_bytes, Payloa
   // An I/O loop may still use it after this task was cancelled.
   const auto decoder = std::make_shared<BodyDecoder>(std::move(created));
   for (std::uint64_t size = 0; std::max(size, decoder->get_declared_size().value_or(0)) <= max_bytes;) {
-    Result<Buffer> input = co_await exchange.read_body();
+    const std::optional<std::uint64_t> body_size = decoder->get_unframed_size();
+    const std::size_t piece_size = body_size ? choose_piece_size(get_client().get_settings(), *body_size, size) : 0;
+    Result<Buffer> input = co_await exchange.read_body_piece(piece_size);
     if (!input.is_ok()) co_return translate_read_error(input.get_error());
     if (input->empty()) co_return decoder->finish_body();
     const IoWork work = decoder->reads_payload() ? describe_io_work(*input) : IoWork{};
