@@ -55,6 +55,24 @@ The rest is TCP, coroutines and RPC, with no function above 2%. About 22 of the 
 Splicing a server's responses would remove 10 to 12% of the samples of reads, and was not built. The kernel refers to the buffer until a
 local peer has read it, and only that peer could say when. One that lied would receive whatever the buffer held next.
 
+## Result
+
+`tools/benchmark.py` and one load generator for S3, in two alternating rounds, with other tenants on the host. The current code includes
+other changes of the same day. Rates are in GB/s.
+
+| Work | 0.1.0 | Current | Peer |
+|---|---|---|---|
+| Ingest | 7.05, 6.68 | 6.43, 6.86 | Bare pipeline 7.59, 7.48 |
+| Reading it | 4.80, 7.51 | 7.89, 7.44 | MinIO 7.55, 6.81 |
+| Sustained | 4.69, 4.13 | 4.25, 4.35 | MinIO 3.53, 3.20 |
+| Five servers | 2.06, 1.69 | 2.17, 2.35 | |
+| Beamtime mix | 3.97, 3.66 | 4.08, 4.58 | |
+| S3 PUT | 4.29, 3.84 | 4.46, 5.35 | |
+| S3 GET | 5.77, 4.85 | 5.42, 6.40 | |
+| `bench file`: write; read | | 5.57, 6.72; 5.24, 5.86 | |
+
+The changes are smaller than the differences between rounds. `bench file` had read 8.22 GB/s on a quieter host before them; that gap is not traced.
+
 ## Wrong guesses
 
 - Sending each cell right after its read was expected to repeat the gain of depth-first receiving. One early run showed it, and three later ones did not.
