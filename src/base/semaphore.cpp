@@ -15,7 +15,7 @@ Task<Semaphore::Permit> Semaphore::acquire_permit(std::uint64_t count) {
     request.unlink();
     notify_first_request();
   });
-  while (&requests_.front() != &request || available_count_ < count) co_await request.turn.wait();
+  while (&requests_.front() != &request || available_count_ < count) co_await request.became_first.wait();
   co_return take_units(count);
 }
 
@@ -35,7 +35,7 @@ void Semaphore::release_units(std::uint64_t count) {
 }
 
 void Semaphore::notify_first_request() {
-  if (!requests_.empty()) requests_.front().turn.notify_all();
+  if (!requests_.empty()) requests_.front().became_first.notify_all();
 }
 
 }  // namespace paldera

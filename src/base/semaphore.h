@@ -34,7 +34,7 @@ class Semaphore {
 
  private:
   struct Request : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-    Condition turn;
+    Condition became_first;
   };
 
   Permit take_units(std::uint64_t count);

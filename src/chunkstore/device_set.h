@@ -22,7 +22,7 @@ class DeviceSet {
   // See ChunkStore::reconfigure_devices().
   Task<Status> reconfigure_devices(ChunkStoreOptions options);
 
-  // The attached volumes, including any that has failed in the current turn of the event loop.
+  // The attached volumes, including any that has failed in the current iteration of the event loop.
   const std::vector<VolumePointer>& get_volumes(pb::Tier tier) const { return volumes_[tier]; }
   std::size_t get_configured_count(pb::Tier tier) const;
   // Null unless the device is attached and works.

@@ -20,8 +20,8 @@ Task<Status> DiskQueue::run_request(IoPriority priority, Task<Status> transfer, 
     co_return make_error(ErrorCode::kUnavailable, "the disk has {} waiting requests", waiting_requests_.size());
   }
   const DiskScheduler::RequestId request_id = next_request_id_++;
-  Condition turn;
-  waiting_requests_[request_id] = &turn;
+  Condition became_first;
+  waiting_requests_[request_id] = &became_first;
   scheduler_.add_request(request_id, priority);
   const ScopeExit leave_queue([&] {
     scheduler_.remove_request(request_id, priority);
@@ -29,7 +29,7 @@ Task<Status> DiskQueue::run_request(IoPriority priority, Task<Status> transfer, 
     start_requests();
   });
   start_requests();
-  if (waiting_requests_.contains(request_id)) co_await turn.wait();
+  if (waiting_requests_.contains(request_id)) co_await became_first.wait();
 
   const TimePoint start_time = clock_.get_time();
   Status status = co_await transfer;

@@ -15,7 +15,8 @@ class DiskQueue {
  public:
   DiskQueue(Clock& clock, std::uint32_t queue_depth) : clock_(clock), queue_depth_(queue_depth) {}
 
-  // Queues `transfer` at `ready_time`, or now, and runs it in its turn. kUnavailable if the queue is full.
+  // Queues `transfer` at `ready_time`, or now, and runs it when the scheduler selects it. kUnavailable if the queue is
+  // full.
   Task<Status> run_request(IoPriority priority, Task<Status> transfer, std::optional<TimePoint> ready_time = {});
   // The recent fraction of time that the disk spent on anything but scrub.
   double get_busy_fraction() const;

@@ -9,10 +9,10 @@ namespace {
 // The credit, in seconds, at which a class goes ahead of client reads.
 constexpr double kPreemptionCredit = 0.05;
 constexpr double kMaxCredit = 1;
-// Repair, drain and replication alternate in turns, because each switch costs a seek.
-constexpr double kTurnSeconds = 0.1;
-// Longer turns of repair would outlast the allowance that a capped drain can keep.
-constexpr double kRepairTurnSeconds = 0.15;
+// Repair, drain and replication alternate in quanta, because each switch costs a seek.
+constexpr double kQuantumSeconds = 0.1;
+// Longer quanta of repair would outlast the allowance that a capped drain can keep.
+constexpr double kRepairQuantumSeconds = 0.15;
 constexpr double kBackgroundFloor = 0.2;
 
 double get_repair_floor(std::uint32_t margin) { return margin <= 1 ? 0.5 : 0.2; }
@@ -43,7 +43,7 @@ bool DiskScheduler::has_background_requests() const {
 }
 
 pb::IoClass DiskScheduler::choose_background_class() const {
-  const bool prefers_drain = background_turn_seconds_ < kTurnSeconds ? is_drain_turn_ : drain_credit_ >= 0;
+  const bool prefers_drain = background_quantum_seconds_ < kQuantumSeconds ? is_drain_quantum_ : drain_credit_ >= 0;
   const bool is_drain_next =
       has_requests(pb::IO_CLASS_DRAIN) && (prefers_drain || !has_requests(pb::IO_CLASS_REPLICATION));
   return is_drain_next ? pb::IO_CLASS_DRAIN : pb::IO_CLASS_REPLICATION;
@@ -57,7 +57,7 @@ pb::IoClass DiskScheduler::choose_class() const {
     if (has_repair && repair_floor_credit_ >= kPreemptionCredit) return pb::IO_CLASS_REPAIR;
     return has_background && background_floor_credit_ >= kPreemptionCredit ? background_class : pb::IO_CLASS_CLIENT;
   }
-  const bool prefers_repair = turn_seconds_ < kRepairTurnSeconds ? is_repair_turn_ : repair_credit_ >= 0;
+  const bool prefers_repair = quantum_seconds_ < kRepairQuantumSeconds ? is_repair_quantum_ : repair_credit_ >= 0;
   if (has_repair && (prefers_repair || !has_background)) return pb::IO_CLASS_REPAIR;
   return has_background ? background_class : pb::IO_CLASS_SCRUB;
 }
@@ -96,13 +96,13 @@ void DiskScheduler::charge_shares(IoPriority priority, double seconds) {
     add_credit(repair_credit_, get_repair_share(get_lowest_margin()) * seconds);
   }
   if (is_repair || is_background_class(priority.io_class)) {
-    if (std::exchange(is_repair_turn_, is_repair) != is_repair) turn_seconds_ = 0;
-    turn_seconds_ += seconds;
+    if (std::exchange(is_repair_quantum_, is_repair) != is_repair) quantum_seconds_ = 0;
+    quantum_seconds_ += seconds;
   }
   if (is_background_class(priority.io_class)) {
     const bool is_drain = priority.io_class == pb::IO_CLASS_DRAIN;
-    if (std::exchange(is_drain_turn_, is_drain) != is_drain) background_turn_seconds_ = 0;
-    background_turn_seconds_ += seconds;
+    if (std::exchange(is_drain_quantum_, is_drain) != is_drain) background_quantum_seconds_ = 0;
+    background_quantum_seconds_ += seconds;
   }
   if (priority.io_class == pb::IO_CLASS_DRAIN && has_requests(pb::IO_CLASS_REPLICATION)) {
     add_credit(drain_credit_, -seconds);

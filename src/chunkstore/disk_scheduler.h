@@ -50,11 +50,11 @@ class DiskScheduler {
   double repair_credit_ = 0;            // Against the background classes.
   double drain_credit_ = 0;             // Against replication.
   // Whether repair or a background class was served last, and for how long without the other.
-  bool is_repair_turn_ = false;
-  double turn_seconds_ = 0;
+  bool is_repair_quantum_ = false;
+  double quantum_seconds_ = 0;
   // The same between drain and replication.
-  bool is_drain_turn_ = false;
-  double background_turn_seconds_ = 0;
+  bool is_drain_quantum_ = false;
+  double background_quantum_seconds_ = 0;
 };
 
 }  // namespace paldera

@@ -81,7 +81,7 @@ TEST(DiskSchedulerTest, OccasionalClientReadGoesNext) {
   EXPECT_EQ(scheduler.take_next_request(), 100);
 }
 
-TEST(DiskSchedulerTest, RepairAndDrainAlternateInLongTurns) {
+TEST(DiskSchedulerTest, RepairAndDrainAlternateInLongQuanta) {
   DiskScheduler scheduler;
   const std::array sources{kDrain, make_repair_priority(2)};
   for (const std::size_t index : {0, 1}) scheduler.add_request(index, sources[index]);

@@ -172,7 +172,7 @@ Task<void> BufferedFileWriter::flush_row(std::uint64_t row_index) {
   co_await committer_.wait_for_window();
   const bool is_large = get_row_length(row_index) >= kMaxCellBytes;
   submit_row(row_index, co_await acquire_row_memory(row_index));
-  // The cells are sent while they are in the cache, and other files get their turn.
+  // The cells are sent while they are in the cache, and other files can run.
   if (is_large) co_await yield_execution();
 }
 

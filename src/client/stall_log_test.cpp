@@ -28,7 +28,7 @@ TEST(StallLog, ProgressRestartsTheWaitOfOlderRows) {
   EXPECT_EQ(log.get_report_time(), kNoDeadline);
 }
 
-TEST(StallLog, WaitingForTheTurnOfAnotherDatasetIsNoStall) {
+TEST(StallLog, WaitingForAnotherDatasetOfTheBeamlineIsNoStall) {
   StallLog log;
   log.begin_wait(kStartTime);
   log.record_shard_request(kStartTime, Duration::max(), kStartTime + 1700ms, kStartTime + 2s);

@@ -18,7 +18,7 @@ class WanWindow {
 
   // In order of arrival. One read is always admitted, whatever its size.
   Task<void> acquire_bytes(std::uint64_t size_bytes) {
-    const Semaphore::Permit turn = co_await mutex_.acquire_permit();
+    const Semaphore::Permit permit = co_await mutex_.acquire_permit();
     while (used_bytes_ > 0 && used_bytes_ + size_bytes > limit_bytes_) co_await released_.wait();
     used_bytes_ += size_bytes;
   }

@@ -131,7 +131,7 @@ class Tunnel {
     for (bool is_open = true; is_open;) {
       while (link_.is_cut) co_await wait_for_timer(worker_.link_changed);
       while (direction.in_flight_bytes >= kMaxInFlightBytes && !has_failed_) co_await wait_for_timer(direction.changed);
-      // Reading one byte ahead waits without a buffer, and gives the other connections their turn.
+      // Reading one byte ahead waits without a buffer, and lets the other connections run.
       error_code error;
       char first_byte = 0;
       co_await sockets_[side].async_receive(asio::buffer(&first_byte, 1), tcp::socket::message_peek,

@@ -26,7 +26,7 @@ struct WanOptions {
   std::vector<bool> cut_links;  // The initial state of each link.
 };
 
-// Forwards on its own threads until it is destroyed. The connections of a link share its rate in equal turns.
+// Forwards on its own threads until it is destroyed. The connections of a link share its rate by round robin.
 class WanEmulator {
  public:
   static Result<std::unique_ptr<WanEmulator>> start(const WanOptions& options);

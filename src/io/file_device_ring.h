@@ -12,8 +12,8 @@
 
 namespace paldera {
 
-// One io_uring whose completions are handled by an Asio loop. Operations that start in the same turn of the loop are
-// submitted with one system call.
+// One io_uring whose completions are handled by an Asio loop. Operations that start in the same iteration of the loop
+// are submitted with one system call.
 class FileDeviceRing : public std::enable_shared_from_this<FileDeviceRing> {
  public:
   // Fills in a submission entry. It must own the descriptor and memory that the entry refers to: the ring keeps it

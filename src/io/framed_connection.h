@@ -70,7 +70,7 @@ class FramedConnection final : public AsioConnection {
     if (!next_sizes_) CO_RETURN_IF_ERROR(co_await peek_frame_sizes());
     CO_RETURN_IF_ERROR(check_frame_sizes(*next_sizes_, max_frame_bytes, peer_address_));
     const auto [header_size, payload_size] = *std::exchange(next_sizes_, std::nullopt);
-    if (kIsPlainTcp<Stream> && payload_size >= kLargeFrameBytes) co_await wait_for_exclusive_turn();
+    if (kIsPlainTcp<Stream> && payload_size >= kLargeFrameBytes) co_await wait_for_exclusive_iteration();
     Frame frame{Buffer::allocate(header_size), Buffer::allocate(payload_size)};
     CO_RETURN_IF_ERROR(co_await fill_buffer(frame.header));
     if (payload_size > 0) CO_RETURN_IF_ERROR(co_await fill_buffer(frame.payload));
@@ -84,14 +84,14 @@ class FramedConnection final : public AsioConnection {
 
   // Resumes the caller, and the tasks that it wakes, before the next socket is served. A payload is then read, verified
   // and written while it is in the cache, and the next payload reuses its memory.
-  Task<void> wait_for_exclusive_turn() {
-    const Promise<bool> turn;
-    boost::asio::post(sender_->get_stream().get_executor(), [turn] {
-      turn.set_value(true);
+  Task<void> wait_for_exclusive_iteration() {
+    const Promise<bool> resumption;
+    boost::asio::post(sender_->get_stream().get_executor(), [resumption] {
+      resumption.set_value(true);
       for (int count = 0; count < kMaxTaskRoundCount && run_ready_tasks(); ++count) {
       }
     });
-    co_await turn.take_value();
+    co_await resumption.take_value();
   }
 
   Task<Status> fill_buffer(const Buffer& destination) {

@@ -22,7 +22,7 @@ IoLoops::Member* IoLoops::choose_member(IoWork work) {
   if (!offloads_work(work.size_bytes)) return nullptr;
   const auto tagged_number = static_cast<std::size_t>(work.loop_tag);
   if (work.loop_tag != kNoLoopTag && tagged_number <= members_.size()) return members_[tagged_number - 1].get();
-  // Equally loaded loops take turns.
+  // Equally loaded loops are chosen by round robin.
   Member* best = nullptr;
   for (std::size_t offset = 0; offset < members_.size(); ++offset) {
     Member* const member = members_[(next_index_ + offset) % members_.size()].get();

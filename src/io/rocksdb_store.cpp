@@ -29,7 +29,7 @@ namespace {
 constexpr std::uint64_t kUserCacheDivisor = 8;
 // A smaller batch takes about as long as the handover to a worker thread.
 constexpr std::size_t kMinBackgroundKeyCount = 256;
-// One turn of the loop can commit several batches. A read searches each of them.
+// One iteration of the loop can commit several batches. A read searches each of them.
 constexpr std::size_t kMaxPendingWriteCount = 4;
 
 // Only damage permits replacing a store. A full file system, a wrong owner or an exhausted limit can affect all

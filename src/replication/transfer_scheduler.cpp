@@ -10,20 +10,20 @@ namespace {
 
 constexpr Duration kClaimInterval = 500ms;
 constexpr std::uint64_t kMinLookaheadCount = 256;
-// Each turn extends the lookahead by this many files or segments, whichever is less. The first one adds twice as many
+// Each permit extends the lookahead by this many files or segments, whichever is less. The first one adds twice as many
 // files, which gives each of 16 interleaved segments several blocks.
-constexpr std::uint64_t kLookaheadCountPerTurn = 2048;
-constexpr std::uint64_t kLookaheadSegmentsPerTurn = 4;
-// A dataset that waits for a turn holds no more files than this.
+constexpr std::uint64_t kLookaheadCountPerPermit = 2048;
+constexpr std::uint64_t kLookaheadSegmentsPerPermit = 4;
+// A dataset that waits for a permit holds no more files than this.
 constexpr std::uint64_t kMaxWaitingSpanCount = 1024;
-// A dataset keeps its turns for at least this many segments' bytes, so that little of its read-ahead is left unused.
-constexpr std::uint64_t kMinSegmentsPerTurn = 2;
-constexpr std::size_t kMaxDatasetTurnCount = 100;
+// A dataset keeps its permits for at least this many segments' bytes, so that little of its read-ahead is left unused.
+constexpr std::uint64_t kMinSegmentsPerPermit = 2;
+constexpr std::size_t kMaxDatasetPermitCount = 100;
 constexpr std::uint64_t kMaxPieceBytes = 32 * kMiB;
 // A segment with this much in flight is waiting for its disks.
 constexpr std::uint64_t kSegmentWindowBytes = 24 * kMiB;
-// A dataset with a smaller share of the turns pays for delegated reads from disk with the memory of its own server.
-constexpr std::size_t kMinUnchargedTurnCount = 10;
+// A dataset with a smaller share of the permits pays for delegated reads from disk with the memory of its own server.
+constexpr std::size_t kMinUnchargedPermitCount = 10;
 
 }  // namespace
 
@@ -46,13 +46,13 @@ std::uint64_t TransferScheduler::get_span_count() const {
 }
 
 bool TransferScheduler::is_yielding() const {
-  return limits_.waiting_dataset_count > 0 && turn_bytes_ >= kMinSegmentsPerTurn * options_.segment_bytes;
+  return limits_.waiting_dataset_count > 0 && permit_bytes_ >= kMinSegmentsPerPermit * options_.segment_bytes;
 }
 
 std::uint64_t TransferScheduler::get_lookahead_count() const {
   const bool is_extended =
-      !is_yielding() && queued_bytes_ < turns_.size() * kLookaheadSegmentsPerTurn * options_.segment_bytes;
-  return kMinLookaheadCount + (is_extended ? (turns_.size() + 1) * kLookaheadCountPerTurn : 0);
+      !is_yielding() && queued_bytes_ < permits_.size() * kLookaheadSegmentsPerPermit * options_.segment_bytes;
+  return kMinLookaheadCount + (is_extended ? (permits_.size() + 1) * kLookaheadCountPerPermit : 0);
 }
 
 Task<void> TransferScheduler::wait_for_demand() {
@@ -64,40 +64,40 @@ void TransferScheduler::deactivate_segments() {
   active_segments_.clear();
 }
 
-Task<void> TransferScheduler::update_turns() {
+Task<void> TransferScheduler::update_permits() {
   const bool is_reading_from_disk = window_.is_reading_from_disk();
   if (!is_reading_from_disk || (is_yielding() && get_span_count() <= kMaxWaitingSpanCount)) {
-    turns_.clear();
-    turn_bytes_ = 0;
+    permits_.clear();
+    permit_bytes_ = 0;
   }
   if (!is_reading_from_disk) deactivate_segments();
-  if (!is_reading_from_disk || !turns_.empty() || options_.has_priority()) co_return;
+  if (!is_reading_from_disk || !permits_.empty() || options_.has_priority()) co_return;
   deactivate_segments();
   ++limits_.waiting_dataset_count;
   const ScopeExit end_wait([this] { --limits_.waiting_dataset_count; });
-  turns_.push_back(co_await limits_.disk_turns.acquire_permit());
-  turn_bytes_ = 0;
+  permits_.push_back(co_await limits_.disk_permits.acquire_permit());
+  permit_bytes_ = 0;
 }
 
 void TransferScheduler::update_share() {
   const double allowance_bytes = options_.claim_allowance_bytes();
   window_.set_allowance(allowance_bytes);
-  const auto site_turn_count = static_cast<double>(kDiskTurnCount * options_.peer_server_count);
-  const auto turn_count = static_cast<std::size_t>(site_turn_count * allowance_bytes / kSiteAllowanceBytes);
-  max_turn_count_ = std::clamp<std::size_t>(turn_count, 1, kMaxDatasetTurnCount);
+  const auto site_permit_count = static_cast<double>(kDiskPermitCount * options_.peer_server_count);
+  const auto permit_count = static_cast<std::size_t>(site_permit_count * allowance_bytes / kSiteAllowanceBytes);
+  max_permit_count_ = std::clamp<std::size_t>(permit_count, 1, kMaxDatasetPermitCount);
   // Datasets that began later have reduced the share.
-  if (turns_.size() > max_turn_count_ && active_segments_.size() < turns_.size()) turns_.pop_back();
+  if (permits_.size() > max_permit_count_ && active_segments_.size() < permits_.size()) permits_.pop_back();
 }
 
-// Returns null if every queued segment is active, or if no turn is free.
+// Returns null if every queued segment is active, or if no permit is free.
 TransferScheduler::Segment* TransferScheduler::activate_segment() {
   const auto oldest = std::ranges::find_if(queue_, [](const auto& entry) { return !entry.second->is_active; });
   if (oldest == queue_.end()) return nullptr;
-  if (active_segments_.size() >= std::max<std::size_t>(turns_.size(), 1)) {
-    if (turns_.size() >= max_turn_count_ || limits_.waiting_dataset_count > 0) return nullptr;
-    Semaphore::Permit turn = limits_.extra_disk_turns.try_acquire_permit();
-    if (!turn) return nullptr;
-    turns_.push_back(std::move(turn));
+  if (active_segments_.size() >= std::max<std::size_t>(permits_.size(), 1)) {
+    if (permits_.size() >= max_permit_count_ || limits_.waiting_dataset_count > 0) return nullptr;
+    Semaphore::Permit permit = limits_.extra_disk_permits.try_acquire_permit();
+    if (!permit) return nullptr;
+    permits_.push_back(std::move(permit));
   }
   oldest->second->is_active = true;
   return active_segments_.emplace_back(oldest->second);
@@ -116,7 +116,7 @@ TransferScheduler::Segment& TransferScheduler::choose_segment() {
 Task<void> TransferScheduler::run_transfers() {
   while (true) {
     while (queue_.empty()) co_await work_changed_.wait();
-    co_await update_turns();
+    co_await update_permits();
     update_share();
     Segment& segment = choose_segment();
     const File& file = segment.files.front();
@@ -138,7 +138,7 @@ Task<void> TransferScheduler::start_transfer(Segment& segment, std::uint64_t siz
   Semaphore::Permit memory;
   // Bytes in flight occupy read-ahead blocks at the peer. A dataset's share of them may exceed this server's memory,
   // but many datasets with small shares would together overflow the peer's caches.
-  if (window_.is_reading_from_disk() && max_turn_count_ < kMinUnchargedTurnCount) {
+  if (window_.is_reading_from_disk() && max_permit_count_ < kMinUnchargedPermitCount) {
     memory = co_await limits_.memory.acquire_permit(size);
   }
   Transfer transfer{segment.segment_id, file.started_bytes, size, clock_.get_time()};
@@ -151,7 +151,7 @@ Task<void> TransferScheduler::start_transfer(Segment& segment, std::uint64_t siz
   if (is_started) {
     window_.start_transfer(size);
     segment.in_flight_bytes += size;
-    turn_bytes_ += size;
+    permit_bytes_ += size;
   } else {
     size = file.size - file.started_bytes;
   }

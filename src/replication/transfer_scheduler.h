@@ -21,22 +21,22 @@ inline std::uint64_t get_min_part_bytes(std::uint64_t file_size) {
 }
 // The segments that the datasets of one replica server may read from the peer's disks at a time. Each occupies
 // read-ahead blocks on k servers, and all of those must fit into the peer's ReadAheadCaches.
-inline constexpr std::uint64_t kDiskTurnCount = 10;
+inline constexpr std::uint64_t kDiskPermitCount = 10;
 // For the further segments of a dataset. Its share of the links bounds them, and so their sum over the site.
-inline constexpr std::uint64_t kExtraDiskTurnCount = 100;
+inline constexpr std::uint64_t kExtraDiskPermitCount = 100;
 
 // What the TransferSchedulers of one server share.
 struct TransferLimits {
   Semaphore memory{kTransferBudgetBytes};  // Bytes that are requested from the peer and not yet durable here.
-  Semaphore disk_turns{kDiskTurnCount};
-  Semaphore extra_disk_turns{kExtraDiskTurnCount};
-  std::size_t waiting_dataset_count = 0;  // For their first turn.
+  Semaphore disk_permits{kDiskPermitCount};
+  Semaphore extra_disk_permits{kExtraDiskPermitCount};
+  std::size_t waiting_dataset_count = 0;  // For their first permit.
 };
 
 // Decides which piece of which file of one dataset crosses the WAN next, and when.
 //
 // Files start in event order while they come from flash. Once they come from disks, they start segment by segment, so
-// that the peer reads whole blocks even if several writers interleaved their files. Each such segment needs a turn. A
+// that the peer reads whole blocks even if several writers interleaved their files. Each such segment needs a permit. A
 // further one starts only while the earlier ones wait for their disks, so a slow link still gets the oldest files
 // first. The pieces of one file always start in order.
 class TransferScheduler {
@@ -46,7 +46,7 @@ class TransferScheduler {
     std::uint64_t segment_bytes = 0;
     std::size_t peer_server_count = 0;
     std::function<double()> claim_allowance_bytes;
-    std::function<bool()> has_priority;  // Then the dataset reads one segment without a turn.
+    std::function<bool()> has_priority;  // Then the dataset reads one segment without a permit.
   };
   struct Transfer {
     std::uint64_t segment_id = 0;
@@ -91,7 +91,7 @@ class TransferScheduler {
   // The files from the oldest one that has not started to the newest one.
   std::uint64_t get_span_count() const;
   bool is_yielding() const;
-  Task<void> update_turns();
+  Task<void> update_permits();
   void update_share();
   Segment& choose_segment();
   Segment* activate_segment();
@@ -109,9 +109,9 @@ class TransferScheduler {
   std::vector<Segment*> active_segments_;    // Those of them that are being read from disk, in order of activation.
   std::uint64_t next_serial_ = 0;
   std::uint64_t queued_bytes_ = 0;
-  std::vector<Semaphore::Permit> turns_;
-  std::uint64_t turn_bytes_ = 0;  // Started since the first of turns_ was acquired.
-  std::size_t max_turn_count_ = 1;
+  std::vector<Semaphore::Permit> permits_;
+  std::uint64_t permit_bytes_ = 0;  // Started since the first of permits_ was acquired.
+  std::size_t max_permit_count_ = 1;
   Condition work_changed_;
   Condition demand_changed_;
   TaskGroup tasks_;

@@ -57,12 +57,12 @@ class TransferSchedulerTest : public testing::Test {
   TransferLimits limits_;
 };
 
-TEST_F(TransferSchedulerTest, FilesOnFlashStartInEventOrderWithoutATurn) {
+TEST_F(TransferSchedulerTest, FilesOnFlashStartInEventOrderWithoutAPermit) {
   TestDataset dataset(world_, limits_, kMiB, std::nullopt);
   dataset.add_files(6, 2);
   world_.run_for(1s);
   EXPECT_THAT(dataset.started_indexes, ElementsAre(0, 1, 2, 3, 4, 5));
-  EXPECT_EQ(limits_.disk_turns.get_available_count(), kDiskTurnCount);
+  EXPECT_EQ(limits_.disk_permits.get_available_count(), kDiskPermitCount);
 }
 
 TEST_F(TransferSchedulerTest, InterleavedFilesOnDiskStartSegmentBySegment) {
@@ -70,7 +70,7 @@ TEST_F(TransferSchedulerTest, InterleavedFilesOnDiskStartSegmentBySegment) {
   dataset.add_files(7, 2);
   world_.run_for(1s);
   EXPECT_THAT(dataset.started_indexes, ElementsAre(0, 1, 3, 5, 2, 4, 6));
-  EXPECT_EQ(limits_.disk_turns.get_available_count(), kDiskTurnCount - 1);
+  EXPECT_EQ(limits_.disk_permits.get_available_count(), kDiskPermitCount - 1);
 }
 
 TEST_F(TransferSchedulerTest, WideWindowReadsSeveralSegmentsAtOnce) {
@@ -78,12 +78,12 @@ TEST_F(TransferSchedulerTest, WideWindowReadsSeveralSegmentsAtOnce) {
   dataset.add_files(1000, 3);
   world_.run_for(1s);
   EXPECT_EQ(dataset.started_indexes.size(), 1000);
-  EXPECT_EQ(limits_.extra_disk_turns.get_available_count(), kExtraDiskTurnCount - 2);
+  EXPECT_EQ(limits_.extra_disk_permits.get_available_count(), kExtraDiskPermitCount - 2);
   EXPECT_EQ(limits_.memory.get_available_count(), kTransferBudgetBytes);
 }
 
-TEST_F(TransferSchedulerTest, DatasetsAlternateOnTheLastTurnAndPriorityNeedsNone) {
-  const Semaphore::Permit other_turns = limits_.disk_turns.try_acquire_permit(kDiskTurnCount - 1);
+TEST_F(TransferSchedulerTest, DatasetsAlternateOnTheLastPermitAndPriorityNeedsNone) {
+  const Semaphore::Permit other_permits = limits_.disk_permits.try_acquire_permit(kDiskPermitCount - 1);
   TestDataset first(world_, limits_, kMiB, 5ms);
   TestDataset second(world_, limits_, kMiB, 5ms);
   TestDataset urgent(world_, limits_, kMiB, 5ms);

@@ -95,7 +95,7 @@ class Follower {
 
   Task<Result<std::shared_ptr<FeedBatch>>> read_past_batch() {
     KeySession& session = *call_.session;
-    const Semaphore::Permit turn = co_await session.listings.acquire_permit();
+    const Semaphore::Permit permit = co_await session.listings.acquire_permit();
     FairBudget::Permit memory =
         co_await call_.gateway.budgets.transfers.reads.acquire_permit(session.credentials.access_key, kMaxBatchBytes);
     CO_ASSIGN_OR_RETURN(auto batch, co_await read_feed_batch(*session.client, call_.get_path(), next_sequence_, 0s));

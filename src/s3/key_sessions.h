@@ -42,8 +42,8 @@ struct KeySession {
   Semaphore requests{kMaxRequestCount};
   Semaphore listings{kMaxListingCount};
   Semaphore streams{kMaxStreamCount};  // Feeds and waits.
-  // Only one download of the key at a time queues for the gateway's read rate, so the keys take turns.
-  Semaphore pacing_turn{1};
+  // Only one download of the key at a time queues for the gateway's read rate, so the keys alternate.
+  Semaphore pacing_mutex{1};
 
   Semaphore setup_mutex{1};
   std::optional<TimePoint> validation_time;

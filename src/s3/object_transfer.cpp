@@ -8,7 +8,7 @@
 namespace paldera::s3 {
 namespace {
 
-constexpr std::size_t kTurnBytes = 256 * kKiB;
+constexpr std::size_t kQuantumBytes = 256 * kKiB;
 
 Task<Result<std::unique_ptr<FileReader>>> open_file(Call& call, std::string path) {
   const Principal& principal = *call.session->principal;
@@ -60,10 +60,10 @@ Task<Status> stream_object(GatewayContext& gateway, KeySession& session, FileRea
   if (range.size == 0) co_return Status{};
   co_return co_await reader.stream_range(range.offset, range.size, [&](Buffer data) -> Task<Status> {
     CO_RETURN_IF_ERROR(co_await gateway.sessions.validate_session(session));
-    for (std::size_t offset = 0; offset < data.size(); offset += kTurnBytes) {
-      const Buffer piece = data.get_slice(offset, std::min(kTurnBytes, data.size() - offset));
+    for (std::size_t offset = 0; offset < data.size(); offset += kQuantumBytes) {
+      const Buffer piece = data.get_slice(offset, std::min(kQuantumBytes, data.size() - offset));
       if (gateway.read_pacer != nullptr) {
-        const Semaphore::Permit turn = co_await session.pacing_turn.acquire_permit();
+        const Semaphore::Permit permit = co_await session.pacing_mutex.acquire_permit();
         co_await gateway.read_pacer->pace_bytes(piece.size(), !session.is_admin());
       }
       CO_RETURN_IF_ERROR(co_await consumer(piece));

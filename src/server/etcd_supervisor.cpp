@@ -149,7 +149,7 @@ Task<Status> EtcdSupervisor::start_without_quorum(const EtcdHostStates& host_sta
     for (const ServerConfig& server : site_.servers) {
       if (std::ranges::count(initial_members_, server.id) > 0) members.push_back(&server);
     }
-    co_await wait_for_bootstrap_turn();
+    co_await wait_for_bootstrap_delay();
     log_info("bootstrapping etcd with {} members", members.size());
     co_return co_await member_.bootstrap_cluster(std::move(members), *token);
   }
@@ -165,7 +165,7 @@ Task<Status> EtcdSupervisor::start_without_quorum(const EtcdHostStates& host_sta
 }
 
 // A new member waits 1 s for each peer that has opened its port but is still starting, so they start in turn.
-Task<void> EtcdSupervisor::wait_for_bootstrap_turn() {
+Task<void> EtcdSupervisor::wait_for_bootstrap_delay() {
   const auto index = std::ranges::find(initial_members_, server_.id) - initial_members_.begin();
   const Deadline deadline = clock_.get_deadline(index * 2 * failure_timeout_);
   while (index > 0 && clock_.get_time() < deadline) {

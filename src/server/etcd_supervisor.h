@@ -36,7 +36,7 @@ class EtcdSupervisor {
   Task<void> run_supervision();
   // Bootstraps or cold-starts the member if `host_states` permit it.
   Task<Status> start_without_quorum(const EtcdHostStates& host_states);
-  Task<void> wait_for_bootstrap_turn();
+  Task<void> wait_for_bootstrap_delay();
   // Returns the delay before the next step.
   Task<Duration> supervise_with_quorum(EtcdMemberList list);
   Task<void> watch_healthy_member();

@@ -64,7 +64,7 @@ struct HostContext {
   Trigger heartbeat_trigger;
   Trigger flush_trigger;
   Semaphore seed_permits{kMaxConcurrentSeedCount};
-  Semaphore follower_turn{1};
+  Semaphore follower_mutex{1};
   CoordinatorTimeout etcd_timeout{0.25};
   Semaphore optional_read_permits{2};  // For reads of etcd that no takeover depends on.
   bool is_store_recovering = false;

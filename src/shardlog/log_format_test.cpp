@@ -125,13 +125,13 @@ TEST(ReplicaStoreTest, BoundsBatchesByWrittenKeysAndNotByBytes) {
   for (const char* command : {"a", "b", "c", "d", "e"}) bytes += encode_entry(bytes.size(), {command});
   const std::size_t entry_size = bytes.size() / 5;
 
-  std::vector<LogPosition> turn_positions;
-  const auto record_turn = [&]() -> Task<void> {
-    turn_positions.push_back(replica.get_applied_position());
+  std::vector<LogPosition> batch_positions;
+  const auto record_batch = [&]() -> Task<void> {
+    batch_positions.push_back(replica.get_applied_position());
     co_return;
   };
-  EXPECT_TRUE(is_ok(world.run_task(replica.apply_in_turns(Buffer::copy_from(bytes), 150, record_turn))));
-  EXPECT_THAT(turn_positions, ElementsAre(0, 2 * entry_size, 4 * entry_size));
+  EXPECT_TRUE(is_ok(world.run_task(replica.apply_in_batches(Buffer::copy_from(bytes), 150, record_batch))));
+  EXPECT_THAT(batch_positions, ElementsAre(0, 2 * entry_size, 4 * entry_size));
   EXPECT_EQ(replica.get_applied_position(), bytes.size());
 }
 

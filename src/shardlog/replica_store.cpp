@@ -79,13 +79,13 @@ Result<std::size_t> ReplicaStore::apply_batch(std::string_view bytes, std::size_
 }
 
 Task<Status> ReplicaStore::apply_entries(Buffer bytes) {
-  return apply_in_turns(std::move(bytes), kBatchKeyCount, []() -> Task<void> { co_await yield_execution(); });
+  return apply_in_batches(std::move(bytes), kBatchKeyCount, []() -> Task<void> { co_await yield_execution(); });
 }
 
-Task<Status> ReplicaStore::apply_in_turns(Buffer bytes, std::size_t batch_key_count,
-                                          std::function<Task<void>()> wait_for_turn) {
+Task<Status> ReplicaStore::apply_in_batches(Buffer bytes, std::size_t batch_key_count,
+                                            std::function<Task<void>()> wait_before_batch) {
   for (std::string_view rest = bytes.as_string_view(); !rest.empty();) {
-    co_await wait_for_turn();
+    co_await wait_before_batch();
     CO_ASSIGN_OR_RETURN(const std::size_t size, apply_batch(rest, batch_key_count));
     if (size == 0 && rest.size() < bytes.size()) break;
     if (size == 0) {

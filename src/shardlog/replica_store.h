@@ -32,9 +32,10 @@ class ReplicaStore {
   Result<std::vector<std::string>> apply_commands(std::span<const std::string_view> commands, LogPosition end_position);
   // Applies the complete entries of `bytes`, which begin at the applied position, and yields between batches.
   Task<Status> apply_entries(Buffer bytes);
-  // As apply_entries(), and awaits `wait_for_turn` before each batch. A batch ends with the entry at which it has
+  // As apply_entries(), and awaits `wait_before_batch` before each batch. A batch ends with the entry at which it has
   // changed `batch_key_count` keys. Its size in bytes would not bound its time: a short command can erase many keys.
-  Task<Status> apply_in_turns(Buffer bytes, std::size_t batch_key_count, std::function<Task<void>()> wait_for_turn);
+  Task<Status> apply_in_batches(Buffer bytes, std::size_t batch_key_count,
+                                std::function<Task<void>()> wait_before_batch);
   void write_buffered_changes();
   // Writes them if no command was applied since the previous call. A busy replica writes when its buffer is full.
   void write_changes_if_idle();

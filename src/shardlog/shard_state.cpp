@@ -10,16 +10,16 @@ namespace paldera::shardlog {
 
 namespace {
 
-// A follower's server also holds chunks and sends heartbeats, and an append needs several turns of the event loop. So
-// all followers of a server together apply one batch in each turn. One that is far behind applies larger batches,
-// because its lag would delay a takeover.
+// A follower's server also holds chunks and sends heartbeats, and an append needs several iterations of the event loop.
+// So all followers of a server together apply one batch in each iteration. One that is far behind applies larger
+// batches, because its lag would delay a takeover.
 constexpr std::size_t kFollowerBatchKeyCount = 128;
 constexpr std::size_t kLaggingBatchKeyCount = 2048;
 constexpr std::uint64_t kMaxNormalLagBytes = 2 * kMiB;
 constexpr Duration kFollowerPause = 50us;
 
-Task<void> wait_for_follower_turn(HostContext& host) {
-  const Semaphore::Permit permit = co_await host.follower_turn.acquire_permit();
+Task<void> wait_for_follower_permit(HostContext& host) {
+  const Semaphore::Permit permit = co_await host.follower_mutex.acquire_permit();
   co_await host.clock.sleep_for(kFollowerPause);
 }
 
@@ -107,8 +107,9 @@ Task<Status> ShardState::apply_next_entries() {
                       co_await read_from_chunks(host_, segment.chunks(), position - segment.begin_position(),
                                                 std::min<std::uint64_t>(end_position - position, kMaxLogEntryBytes)));
   const bool is_lagging = get_commit_position() - position > kMaxNormalLagBytes;
-  CO_RETURN_IF_ERROR(co_await store_.apply_in_turns(bytes, is_lagging ? kLaggingBatchKeyCount : kFollowerBatchKeyCount,
-                                                    [this] { return wait_for_follower_turn(host_); }));
+  CO_RETURN_IF_ERROR(co_await store_.apply_in_batches(bytes,
+                                                      is_lagging ? kLaggingBatchKeyCount : kFollowerBatchKeyCount,
+                                                      [this] { return wait_for_follower_permit(host_); }));
   if (needs_flush()) host_.flush_trigger.request_work();
   co_return Status{};
 }

@@ -79,7 +79,7 @@ class BacklogModel {
     for (std::uint32_t index = 0; index < options.dataset_count; ++index) {
       TransferScheduler::Options scheduler_options{kRowBytes, kModelDataCount * kModelChunkBytes, kModelServerCount,
                                                    [this, index] { return claim_allowance_bytes(index); },
-                                                   [this] { return !options_.uses_disk_turns; }};
+                                                   [this] { return !options_.uses_disk_permits; }};
       const auto leader_index = static_cast<std::uint32_t>(random_.generate_below(kModelServerCount));
       ModelDataset& dataset =
           datasets_.emplace_back(clock_, random_, north_servers_[leader_index], std::move(scheduler_options));

@@ -14,7 +14,7 @@ struct BacklogOptions {
   std::uint64_t file_bytes = 2'000'000;
   std::uint32_t writer_count = 1;  // Of each dataset. Their files alternate, and each writer has its own segments.
   bool uses_read_ahead = true;
-  bool uses_disk_turns = true;
+  bool uses_disk_permits = true;
   bool has_drain = true;              // Every disk writes 41 MB/s.
   double client_time_fraction = 0.1;  // Of each disk's time, in random 1 MiB reads.
   Duration duration = 60s;            // After a warm-up.

@@ -17,7 +17,7 @@ int run_benchmark(int argument_count, char** arguments) {
   app.add_option("--file-bytes", options.file_bytes)->check(CLI::Range(1, 2'000'000'000));
   app.add_option("--writers", options.writer_count, "Interleaved segments in each dataset")->check(CLI::PositiveNumber);
   app.add_flag("!--no-read-ahead", options.uses_read_ahead, "Read file by file");
-  app.add_flag("!--no-turns", options.uses_disk_turns, "All datasets read at once");
+  app.add_flag("!--no-permits", options.uses_disk_permits, "All datasets read at once");
   app.add_flag("!--no-drain", options.has_drain, "No ingest");
   app.add_option("--client-load", options.client_time_fraction, "Fraction of each disk's time")
       ->check(CLI::Range(0.0, 0.9));

@@ -24,16 +24,16 @@ Task<Result<std::uint64_t>> ServerGate::wait_for_grant(const GrantRequest& reque
   std::list<Waiter>& queue = queue_entry->second;
   // Partial rows finish first, so that their number stays small and none outlasts its segment.
   const bool continues_row = request.kind == GrantKind::kRestOfRow;
-  const auto turn = queue.emplace(continues_row ? std::ranges::find(queue, false, &Waiter::continues_row) : queue.end(),
-                                  continues_row);
+  const auto position = queue.emplace(
+      continues_row ? std::ranges::find(queue, false, &Waiter::continues_row) : queue.end(), continues_row);
   const auto waiting_bytes = static_cast<std::int64_t>(std::max<std::uint64_t>(request.minimum_bytes, 1));
   pacer_.add_waiting_bytes(request.beamline_name, waiting_bytes);
   ++waiter_count_;
   const ScopeExit leave_queue([&] {
     --waiter_count_;
     pacer_.add_waiting_bytes(request.beamline_name, -waiting_bytes);
-    const bool was_first = turn == queue.begin();
-    queue.erase(turn);
+    const bool was_first = position == queue.begin();
+    queue.erase(position);
     if (queue.empty()) {
       queues_.erase(queue_entry);
     } else if (was_first) {
@@ -42,8 +42,8 @@ Task<Result<std::uint64_t>> ServerGate::wait_for_grant(const GrantRequest& reque
   });
 
   for (;;) {
-    while (turn != queue.begin()) {
-      if (!co_await clock_.wait_for_notification(turn->became_first, deadline)) co_return timeout;
+    while (position != queue.begin()) {
+      if (!co_await clock_.wait_for_notification(position->became_first, deadline)) co_return timeout;
     }
     CO_ASSIGN_OR_RETURN(const GrantDecision decision, decide_grant(request));
     if (decision.granted_bytes) co_return *decision.granted_bytes;
