@@ -6,16 +6,19 @@ import os
 
 import pytest
 
-from promise_check.checks import check_history
+from promise_check.checks import SWITCH_DESCRIPTION, check_history
 from promise_check.error_table import ERROR_TABLE
+from promise_check.failback import list_permitted_paths
 from promise_check.history import (
     COMMAND_LINE,
     INTERFACES,
+    LIBRARY,
     MOUNT,
     NORTH,
     PRIMARY,
     S3,
     WAN,
+    WRITES,
     Fault,
     History,
     Operation,
@@ -244,6 +247,45 @@ def test_reports_wrong_answer_for_staged_file(kind, site, exit_status, fields, p
     assert find_broken_promises([*STAGED_WRITES, read]) == promises
 
 
+@pytest.mark.parametrize(
+    "exit_status, size, matching_size, promises",
+    [(0, 10, 10, set()), (0, 30, 10, set()), (0, 9, 9, {1}), (0, 10, 9, {1}), (0, 31, 30, {2}), (1, 0, 0, {1})],
+)
+def test_draft_has_every_acknowledged_byte(exit_status, size, matching_size, promises):
+    operations = [
+        Operation("draft_sync", PRIMARY, "/d/p/d/f", 1, 2, 0, records=[{"size": 10}]),
+        Operation("draft_sync", PRIMARY, "/d/p/d/f", 3, 4, 1, records=[{"size": 30}], may_fail=True),
+        Operation(
+            "draft_read", NORTH, "/d/p/d/f", 5, 6, exit_status, records=[{"size": size, "matching_size": matching_size}]
+        ),
+    ]
+    assert find_broken_promises(operations) == promises
+
+
+@pytest.mark.parametrize(
+    "operation, promises",
+    [
+        (Operation("role_probe", PRIMARY, "/r/p/d/b", 21.5, 23, 0), set()),
+        (Operation("role_probe", PRIMARY, "/r/p/d/b", 23, 24, 1), set()),
+        (Operation("role_probe", PRIMARY, "/r/p/d/b", 23, 24, 0), {4}),
+        (Operation("put", PRIMARY, f"{DATASET}/refused", 23, 24, 1, digest="c"), set()),
+        (Operation("get", PRIMARY, FIRST, 23, 24, 1), {1}),
+        (Operation("get", PRIMARY, FIRST, 23, 24, 4), {1}),
+        (Operation("get", PRIMARY, SECOND, 23, 24, 4), set()),
+    ],
+)
+def test_switch_excuses_only_writes_and_has_one_writable_site(operation, promises):
+    takeover = Operation("role_probe", NORTH, "/r/p/d/a", 21, 22, 0)
+    assert find_broken_promises([takeover, operation], [Fault(SWITCH_DESCRIPTION, [WRITES, WAN], 20, 30)]) == promises
+
+
+def test_rejoin_may_move_only_files_that_north_lacked():
+    assert list_permitted_paths(History([*MUTATIONS, Operation("get", NORTH, FIRST, 9, 10, 0, digest="a")])) == {
+        FIRST: ("a", [FIRST]),
+        RENAMED: ("b", [RENAMED, SECOND, f"/reconciled{RENAMED}", f"/reconciled{SECOND}"]),
+    }
+
+
 def test_reads_fault_times_of_an_operator(tmp_path):
     path = tmp_path / "faults.txt"
     path.write_text("\ufeff# Comment\r\n\r\n1 2.5 none two disks\r\n 3 inf primary,wan site loss\r\n")
@@ -256,12 +298,13 @@ def test_reads_fault_times_of_an_operator(tmp_path):
 
 def test_cluster_keeps_promises_under_faults(tmp_path):
     interfaces = INTERFACES if os.access("/dev/fuse", os.R_OK | os.W_OK) else (COMMAND_LINE, S3)
-    history = record_history(tmp_path, seed=1, duration_s=20, interfaces=interfaces)
+    history = record_history(tmp_path, seed=1, duration_s=20, interfaces=(*interfaces, LIBRARY))
     assert list(map(str, check_history(history))) == []
     reads = {(read.site, read.interface) for read in history.select_operations("get") if read.exit_status == 0}
     assert reads == set(itertools.product((PRIMARY, NORTH), interfaces))
     probes = {(item.expected_error, item.interface) for item in history.operations if item.expected_error}
-    assert probes == set(itertools.product(ERROR_TABLE, interfaces))
+    assert probes == set(itertools.product(ERROR_TABLE, (*interfaces, LIBRARY)))
+    assert bool(history.select_operations("draft_read")) == (MOUNT in interfaces)
     staged_reads = {(read.site, read.exit_status) for read in history.select_operations("staged_get")}
     assert staged_reads >= {(PRIMARY, 0), (NORTH, 0), (NORTH, 4)}
     claimed_reads = [read for read in history.operations if read.claim]

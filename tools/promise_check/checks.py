@@ -17,6 +17,7 @@ from .history import (
     PRIMARY,
     SITES,
     WAN,
+    WRITES,
     History,
     Operation,
     get_dataset,
@@ -29,6 +30,7 @@ EVENT_TYPES = {"put": "file", "mv": "rename", "rm": "delete"}
 REFUSAL_CAUSES = ("flash", "capacity", "backlog")
 EVENT_FIELDS = ("sequence", "type", "path", "old_path", "size", "checksum", "file_id", "time_unix_ns")
 MOUNT_CACHE_S = 1
+SWITCH_DESCRIPTION = "switch roles"
 RECOVERED_COMPONENT = "/.recovered/"
 
 
@@ -99,6 +101,10 @@ def check_read(history: History, read: Operation, name: NameLifetime) -> Iterato
             yield Violation(5, "a redirect failed although the primary was reachable", read)
         elif read.answer == "EHOSTUNREACH" and not history.overlaps_outage(read, PRIMARY, NORTH, WAN):
             yield Violation(5, "North calls the primary unreachable although it was reachable", read)
+    elif read.exit_status == EXIT_NOT_REPLICATED and history.overlaps_outage(read, WRITES):
+        # The former primary has become the replica, and no longer knows that a name is absent.
+        if is_kept and name.creation_end < read.start_time and not history.overlaps_outage(read, PRIMARY):
+            yield Violation(1, "the former primary lacks a file that it has acknowledged", read)
     elif not read.may_fail and not history.overlaps_outage(read, read.site):
         may_need_primary = read.site == NORTH and not is_remote_safe
         if not (may_need_primary and history.overlaps_outage(read, PRIMARY, WAN)):
@@ -116,7 +122,7 @@ def check_error_table(history: History) -> Iterator[Violation]:
 
 def check_writes(history: History) -> Iterator[Violation]:
     for write in history.select_operations(
-        "put", "overwrite", "mv", "rm", "finish", *TREE_CHANGE_KINDS, *STAGED_WRITE_KINDS
+        "put", "overwrite", "mv", "rm", "finish", "draft_sync", *TREE_CHANGE_KINDS, *STAGED_WRITE_KINDS
     ):
         if write.kind == "tree_restore" and write.exit_status == EXIT_NOT_FOUND:  # The retention may have ended.
             continue
@@ -128,9 +134,9 @@ def check_writes(history: History) -> Iterator[Violation]:
             is_expected_answer = write.answer in ERROR_TABLE["other_bytes"].answers[write.interface]
             if write.exit_status == 0:
                 yield Violation(2, "other bytes for a closed file were accepted", write)
-            elif not is_expected_answer and not history.overlaps_outage(write, PRIMARY):
+            elif not is_expected_answer and not history.overlaps_outage(write, PRIMARY, WRITES):
                 yield Violation(2, "other bytes for a closed file were refused with the wrong error", write)
-        elif not write.is_acknowledged() and not write.may_fail and not history.overlaps_outage(write, PRIMARY):
+        elif not write.is_acknowledged() and not write.may_fail and not history.overlaps_outage(write, PRIMARY, WRITES):
             yield Violation(6, "a write failed within the tolerated failures", write)
 
 
@@ -184,6 +190,41 @@ def check_staged_files(history: History) -> Iterator[Violation]:
             yield Violation(3, "a staged file is called remote-safe", read)
         elif read.kind == "staged_get" and read.digest not in list_possible_digests(writes[read.path], read):
             yield Violation(2, "a staged file has bytes that are stale, or of no single version", read)
+
+
+def check_drafts(history: History) -> Iterator[Violation]:
+    """A read has every byte that `fsync` had acknowledged. The writer appends nothing else unless a call fails."""
+    steps = defaultdict(list)
+    for step in history.select_operations("draft_sync"):
+        steps[step.path].append(step)
+    for read in history.select_operations("draft_read"):
+        if read.exit_status != 0:
+            if not history.overlaps_outage(read, read.site):
+                yield Violation(1, "a file with an acknowledged fsync is unreadable", read)
+            continue
+        sizes = [
+            step.records[0]["size"]
+            for step in steps[read.path]
+            if step.exit_status == 0 and step.end_time < read.start_time
+        ]
+        size, matching_size = read.records[0]["size"], read.records[0]["matching_size"]
+        if matching_size < max(sizes, default=0):
+            yield Violation(1, f"fsync had acknowledged {max(sizes)} bytes", read)
+        elif size > max(step.records[0]["size"] for step in steps[read.path]):
+            yield Violation(2, "a file is longer than what was written", read)
+
+
+def check_roles(history: History) -> Iterator[Violation]:
+    """During a switch, `primary` is the former primary. It must accept no write after the new one has accepted one."""
+    probes = [probe for probe in history.select_operations("role_probe") if probe.exit_status == 0]
+    for fault in history.faults:
+        if not fault.description.startswith(SWITCH_DESCRIPTION):
+            continue
+        writes = [probe for probe in probes if fault.start_time <= probe.start_time <= fault.end_time]
+        takeover_time = min((write.end_time for write in writes if write.site == NORTH), default=math.inf)
+        for write in writes:
+            if write.site == PRIMARY and write.start_time > takeover_time:
+                yield Violation(4, "both sites accept writes", write)
 
 
 def check_read_backs(history: History) -> Iterator[Violation]:
@@ -352,6 +393,8 @@ def check_history(history: History) -> list[Violation]:
         *check_listing_errors(history, lifetimes),
         *check_rebinding(history),
         *check_staged_files(history),
+        *check_drafts(history),
+        *check_roles(history),
         *check_read_backs(history),
         *check_revocations(history),
     ]

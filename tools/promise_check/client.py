@@ -1,4 +1,4 @@
-"""What the three interfaces have in common."""
+"""What the interfaces have in common."""
 
 from __future__ import annotations
 
@@ -24,7 +24,7 @@ class Reply:
     has_abandoned_request: bool = False
 
 
-class Client(Protocol):
+class TransferClient(Protocol):
     """One interface of one site, with one key. Methods are thread-safe, and report failures in their reply."""
 
     def put_file(self, path: str, content: bytes) -> Reply:
@@ -33,6 +33,11 @@ class Client(Protocol):
     def get_file(self, path: str, follows_redirect: bool) -> Reply:
         """The reply has the digest of the bytes that the interface delivered as a whole file."""
 
+    def interrupt_operations(self) -> None:
+        """End the operations in progress, whose replies then have no exit status."""
+
+
+class Client(TransferClient, Protocol):
     def stat_file(self, path: str) -> Reply:
         """The reply has one record, with `path` and `remote_safe`."""
 
@@ -41,9 +46,6 @@ class Client(Protocol):
 
     def remove_file(self, path: str) -> Reply:
         """Delete the file."""
-
-    def interrupt_operations(self) -> None:
-        """End the operations in progress, whose replies then have no exit status."""
 
 
 def compute_digest(content: bytes) -> str:

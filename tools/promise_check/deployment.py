@@ -9,8 +9,11 @@ from typing import Iterator, Sequence
 
 from local_cluster import LocalCluster
 
-from .history import History
+from .drafts import Drafts
+from .history import SITES, History
 from .recorder import Recorder
+from .staging import StagedFiles
+from .tree_walk import TreeWalk
 from .workload import Workload
 
 FOLLOWER_TIMEOUT_S = 3
@@ -30,11 +33,20 @@ def open_recorder(deployment_directory: Path, history_path: Path, interfaces: Se
 
 def record_load(recorder: Recorder, seed: int, duration_s: float, deleted_fraction: float) -> None:
     """SIGINT ends the load early. The beamlines are named after the time, so that no name is bound twice."""
-    workload = Workload(recorder, seed, f"check{int(time.time())}-", deleted_fraction)
-    with recorder.open_user_clients(workload.list_beamlines()):
+    name = f"check{int(time.time())}-"
+    workload, staged_files = Workload(recorder, seed, name, deleted_fraction), StagedFiles(seed, name)
+    with recorder.open_user_clients(workload.list_beamlines()), recorder.open_new_clients(*SITES) as administrator:
+        staged_files.create_files(administrator)
         workload.start_clients()
-        with contextlib.suppress(KeyboardInterrupt):
-            time.sleep(duration_s)
+        with contextlib.ExitStack() as stack:
+            loads: list[TreeWalk | StagedFiles | Drafts] = [TreeWalk(seed, name), staged_files, Drafts(seed, name)]
+            for load in loads:
+                stack.enter_context(load.run_in_background(administrator))
+            with contextlib.suppress(KeyboardInterrupt):
+                time.sleep(duration_s)
+            workload.request_stop()
+            for load in loads:
+                load.request_stop()
         try:
             workload.join_clients()
         finally:

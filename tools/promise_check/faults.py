@@ -52,6 +52,7 @@ class FaultInjector:
         self._history = history
         self._generator = random.Random(f"{seed} faults")
         self._scratch_directory = scratch_directory
+        self._fault = Fault("", [], 0)  # The current one. A switch of roles may append others to the history meanwhile.
         self._pending_rounds: list[Callable[[str], None]] = []
         self._damaged_devices: list[tuple[Server, Path, int]] = []
 
@@ -80,7 +81,7 @@ class FaultInjector:
         return self._run_round(upgrade_from_site, self._generator.choice(SITES))
 
     def _run_round(self, inject_fault: Callable[[str], None], site: str) -> bool:
-        fault = Fault(site, [], get_time())
+        fault = self._fault = Fault(site, [], get_time())
         self._history.faults.append(fault)
         try:
             inject_fault(site)
@@ -93,8 +94,8 @@ class FaultInjector:
         return fault.error is None
 
     def _describe_fault(self, description: str, *outages: str) -> None:
-        self._history.faults[-1].description += f"; {description}"
-        self._history.faults[-1].outages.extend(outages)
+        self._fault.description += f"; {description}"
+        self._fault.outages.extend(outages)
 
     def _hold_fault(self) -> None:
         time.sleep(self._generator.uniform(*HOLD_RANGE_S))
@@ -279,9 +280,11 @@ class FaultInjector:
         for device in devices:
             device.with_suffix(".removed").rename(device)
 
-    def destroy_primary(self) -> None:
-        self._history.faults.append(Fault("destroy the primary", [PRIMARY], get_time()))
+    def destroy_primary(self) -> Fault:
+        self._fault = Fault("destroy the primary", [PRIMARY], get_time())
+        self._history.faults.append(self._fault)
         kill_servers(self._cluster.get_servers(PRIMARY))
+        return self._fault
 
     def damage_north(self) -> None:
         first, second, third = self._generator.sample(self._cluster.get_servers(NORTH), 3)

@@ -13,11 +13,15 @@ PRIMARY = "primary"
 NORTH = "north"
 SITES = (PRIMARY, NORTH)
 WAN = "wan"
+WRITES = "writes"  # An outage during which the primary still answers reads.
 
 COMMAND_LINE = "command_line"
 S3 = "s3"
 MOUNT = "mount"
 INTERFACES = (COMMAND_LINE, S3, MOUNT)
+LIBRARY = "library"  # It only puts and gets files.
+
+RECONCILED = "/reconciled"
 
 EXIT_FAILURE = 1
 EXIT_NOT_FOUND = 3

@@ -9,6 +9,7 @@ from __future__ import annotations
 import hashlib
 import json
 import os
+import pickle
 import sys
 
 
@@ -26,10 +27,25 @@ def write_file(local_path: str, content: bytes) -> None:
             file.write(content[:middle])
 
 
+def append_blocks(local_path: str) -> None:
+    """Append and sync each pickled block of standard input, and print a line for it. An empty one closes the file."""
+    block = pickle.load(sys.stdin.buffer)
+    with open(local_path, "xb") as file:
+        while block:
+            file.write(block)
+            file.flush()
+            os.fsync(file.fileno())
+            print(flush=True)
+            block = pickle.load(sys.stdin.buffer)
+    print(flush=True)
+
+
 def perform_operation(kind: str, mount_point: str, path: str, target: str = "") -> None:
     local_path = mount_point + path
     if kind == "put":
         write_file(local_path, sys.stdin.buffer.read())
+    elif kind == "append":
+        append_blocks(local_path)
     elif kind == "get":
         with open(local_path, "rb") as file:
             print(json.dumps(hashlib.sha256(file.read()).hexdigest()))

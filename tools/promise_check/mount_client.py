@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import contextlib
 import errno
+import pickle
 import subprocess
 import sys
 from pathlib import Path
 from typing import Iterator, Mapping
 
-from local_cluster import LocalCluster, make_environment
+from local_cluster import PALDERA, LocalCluster, make_environment
 from local_mount import open_mount
 
 from .client import ChildProcesses, Reply
@@ -26,22 +27,52 @@ EXIT_STATUSES = {
 }
 
 
+def translate_errno(reply: Reply) -> Reply:
+    if "Traceback" in reply.message:
+        raise RuntimeError(f"{MOUNT_CALL.name} failed: {reply.message}")
+    if reply.exit_status is not None:
+        reply.answer = errno.errorcode.get(reply.exit_status, reply.answer)
+        reply.exit_status = EXIT_STATUSES.get(reply.exit_status, EXIT_FAILURE)
+    return reply
+
+
+class Appender:
+    """A process that creates a file with its first bytes, and keeps it open."""
+
+    def __init__(self, process: subprocess.Popen[bytes]) -> None:
+        self._process = process
+
+    def sync_bytes(self, content: bytes) -> Reply:
+        """Append `content` and call `fsync`, or close the file if `content` is empty."""
+        assert self._process.stdin and self._process.stdout
+        pickle.dump(content, self._process.stdin)
+        self._process.stdin.flush()
+        if self._process.stdout.readline():
+            return Reply(0, "0")
+        return translate_errno(ChildProcesses().collect_reply(self._process))
+
+
 class MountClient:
     def __init__(self, mount_point: Path, process: subprocess.Popen[bytes]) -> None:
         self.process = process
-        self._mount_point = mount_point
+        self.mount_point = mount_point
         self._callers = ChildProcesses()
 
+    def _start_caller(self, kind: str, *paths: str) -> subprocess.Popen[bytes]:
+        command = [sys.executable, "-IS", str(MOUNT_CALL), kind, str(self.mount_point), *paths]
+        return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+
     def _call_mount(self, kind: str, *paths: str, stdin: bytes = b"") -> Reply:
-        command = [sys.executable, "-IS", str(MOUNT_CALL), kind, str(self._mount_point), *paths]
-        caller = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
-        reply = self._callers.collect_reply(caller, stdin)
-        if reply.exit_status is not None:
-            reply.answer = errno.errorcode.get(reply.exit_status, reply.answer)
-            reply.exit_status = EXIT_STATUSES.get(reply.exit_status, EXIT_FAILURE)
-        if "Traceback" in reply.message:
-            raise RuntimeError(f"{command} failed: {reply.message}")
-        return reply
+        return translate_errno(self._callers.collect_reply(self._start_caller(kind, *paths), stdin))
+
+    @contextlib.contextmanager
+    def open_appender(self, path: str) -> Iterator[Appender]:
+        """At the end of the context, SIGKILL ends the process."""
+        with self._start_caller("append", path) as process:
+            try:
+                yield Appender(process)
+            finally:
+                process.kill()
 
     def put_file(self, path: str, content: bytes) -> Reply:
         return self._call_mount("put", path, stdin=content)
@@ -72,7 +103,7 @@ class MountClient:
 
 @contextlib.contextmanager
 def open_mount_client(
-    cluster: LocalCluster, site: str, key_environment: Mapping[str, str], log_path: Path, program: Path
+    cluster: LocalCluster, site: str, key_environment: Mapping[str, str], log_path: Path, program: Path = PALDERA
 ) -> Iterator[MountClient]:
     """Append the mount's log to `log_path` at the end."""
     environment = make_environment(key_environment)

@@ -36,7 +36,7 @@ def record_outage(history: History, description: str, *outages: str) -> Iterator
 
 
 def probe_read(recorder: Recorder, expected_error: str, site: str, path: str, skips_mount: bool = False) -> None:
-    for interface in recorder.interfaces:
+    for interface in recorder.transfer_interfaces:
         if skips_mount and interface == MOUNT:
             continue
         operation = recorder.record_get(interface, site, path)
@@ -44,7 +44,7 @@ def probe_read(recorder: Recorder, expected_error: str, site: str, path: str, sk
 
 
 def probe_write(recorder: Recorder, expected_error: str, site: str, path: str) -> None:
-    for interface in recorder.interfaces:
+    for interface in recorder.transfer_interfaces:
         recorder.record_put(interface, path, b"probe", kind="probe", site=site, expected_error=expected_error)
 
 
@@ -65,7 +65,7 @@ def probe_healthy_sites(recorder: Recorder) -> None:
 
 
 def probe_full_backlog(recorder: Recorder) -> None:
-    for interface in recorder.interfaces:
+    for interface in recorder.transfer_interfaces:
         for index in range(WRITES_BEFORE_REFUSAL):
             operation = recorder.record_put(interface, f"{DATASET}/refused-{interface}-{index}", b"probe")
             if operation.exit_status != 0:

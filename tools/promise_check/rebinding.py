@@ -33,7 +33,7 @@ def rebind_name(
             if is_stopping.wait(1):
                 return
         # North comes first, because it is the site that may lag.
-        for site, interface in itertools.product(reversed(SITES), recorder.interfaces):
+        for site, interface in itertools.product(reversed(SITES), recorder.transfer_interfaces):
             recorder.record_get(interface, site, path).kind = "reread"
         while recorder.record_command("unbind", PRIMARY, path, "rm", path).exit_status not in (0, EXIT_NOT_FOUND):
             if is_stopping.wait(1):

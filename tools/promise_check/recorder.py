@@ -10,26 +10,33 @@ from typing import Any, Callable, Iterator, Mapping, Sequence
 
 from local_cluster import PALDERA, LocalCluster, make_key_variables, wait_until
 
-from .client import OPERATION_TIMEOUT_S, Client, Reply, compute_digest
+from .client import OPERATION_TIMEOUT_S, Client, Reply, TransferClient, compute_digest
 from .command_client import CommandClient
 from .gateway_pool import GatewayPool
-from .history import COMMAND_LINE, MOUNT, NORTH, PRIMARY, S3, SITES, History, Operation, get_time
+from .history import COMMAND_LINE, LIBRARY, MOUNT, NORTH, PRIMARY, S3, SITES, History, Operation, get_time
+from .library_client import LibraryClient
 from .mount_client import MountClient, open_mount_client
 from .s3_client import S3Client
 
 
 class Recorder:
-    """`interfaces` are those that the load uses. The command line also serves what the others cannot do."""
+    """`interfaces` are those that the load uses. The command line also serves what the others cannot do.
+
+    A `site` is a role: `site_names` maps it to the cluster's site, which differs after `exchange_roles`.
+    """
 
     def __init__(self, cluster: LocalCluster, history: History, interfaces: Sequence[str], log_directory: Path) -> None:
         self.cluster = cluster
         self.history = history
-        self.interfaces = interfaces
+        self.transfer_interfaces = interfaces
+        self.interfaces = [interface for interface in interfaces if interface != LIBRARY]
+        self.site_names = {site: site for site in SITES}
         self.log_directory = log_directory
         self.client_programs = dict.fromkeys(SITES, PALDERA)
         self.commands: dict[str, CommandClient] = {}
         self.gateways: dict[str, S3Client] = {}
         self.mounts: dict[str, MountClient] = {}
+        self.libraries: dict[str, LibraryClient] = {}
 
     @contextlib.contextmanager
     def open_clients(self, key: Any = None, sites: Sequence[str] = SITES) -> Iterator[Recorder]:
@@ -40,6 +47,8 @@ class Recorder:
             for site in sites:
                 program = self.client_programs[site]
                 self.commands[site] = CommandClient(self.cluster.get_client_config(site), environment, program)
+                if LIBRARY in self.transfer_interfaces:
+                    self.libraries[site] = LibraryClient(self.cluster.get_client_config(site), environment)
                 if S3 in self.interfaces:
                     self.gateways[site] = S3Client(GatewayPool(self.cluster, self.cluster.get_servers(site), key))
                 if MOUNT in self.interfaces:
@@ -61,17 +70,29 @@ class Recorder:
 
     def open_new_clients(self, *sites: str, key: Any = None) -> contextlib.AbstractContextManager[Recorder]:
         """Return a second recorder of the same history. Its mount has nothing in the kernel's page cache."""
-        return Recorder(self.cluster, self.history, self.interfaces, self.log_directory).open_clients(key, sites)
+        recorder = Recorder(self.cluster, self.history, self.transfer_interfaces, self.log_directory)
+        return recorder.open_clients(key, sites)
+
+    def exchange_roles(self) -> None:
+        """An operation selects its client after its start time, so a later one never goes to the former site."""
+        mappings: list[dict[str, Any]] = [self.commands, self.gateways, self.mounts, self.libraries, self.site_names]
+        for mapping in filter(None, mappings):
+            mapping.update({PRIMARY: mapping[NORTH], NORTH: mapping[PRIMARY]})
 
     def interrupt_operations(self, sites: Sequence[str] = SITES) -> None:
-        clients_by_site: list[Mapping[str, Client]] = [self.commands, self.gateways, self.mounts]
-        for clients, site in itertools.product(clients_by_site, sites):
+        mappings: list[Mapping[str, TransferClient]] = [self.commands, self.gateways, self.mounts, self.libraries]
+        for clients, site in itertools.product(mappings, sites):
             if site in clients:
                 clients[site].interrupt_operations()
 
     def _get_client(self, interface: str, site: str) -> Client:
         clients: dict[str, Mapping[str, Client]] = {COMMAND_LINE: self.commands, S3: self.gateways, MOUNT: self.mounts}
         return clients[interface][site]
+
+    def _get_transfer_client(self, interface: str, site: str) -> TransferClient:
+        if interface == LIBRARY:
+            return self.libraries[site]
+        return self._get_client(interface, site)
 
     def _get_follower(self, interface: str, site: str) -> tuple[str, CommandClient | S3Client]:
         if interface == S3:
@@ -91,9 +112,10 @@ class Recorder:
     def record_put(
         self, interface: str, path: str, content: bytes, kind: str = "put", site: str = PRIMARY, **fields: Any
     ) -> Operation:
-        client = self._get_client(interface, site)
         fields.update(interface=interface, digest=compute_digest(content))
-        return self.record_call(kind, site, path, lambda: client.put_file(path, content), **fields)
+        return self.record_call(
+            kind, site, path, lambda: self._get_transfer_client(interface, site).put_file(path, content), **fields
+        )
 
     def record_copy(self, source: str, path: str, content: bytes) -> Operation:
         """`content` is that of `source`. The copy is recorded as a put through S3."""
@@ -111,28 +133,37 @@ class Recorder:
         return operation
 
     def record_get(self, interface: str, site: str, path: str, follows_redirect: bool = False) -> Operation:
-        client = self._get_client(interface, site)
-        follows_redirect &= interface != MOUNT
-        kind = "get_redirected" if follows_redirect else "get"
-        return self.record_call(kind, site, path, lambda: client.get_file(path, follows_redirect), interface=interface)
+        follows_redirect = interface == LIBRARY or (follows_redirect and interface != MOUNT)
+
+        def get_file() -> Reply:
+            return self._get_transfer_client(interface, site).get_file(path, follows_redirect)
+
+        return self.record_call(
+            "get_redirected" if follows_redirect else "get", site, path, get_file, interface=interface
+        )
 
     def record_stat(self, interface: str, site: str, path: str) -> Operation:
-        client = self._get_client(interface, site)
-        return self.record_call("stat", site, path, lambda: client.stat_file(path), interface=interface)
+        return self.record_call(
+            "stat", site, path, lambda: self._get_client(interface, site).stat_file(path), interface=interface
+        )
 
     def record_listing(self, interface: str, site: str, dataset: str) -> Operation:
-        client = self._get_client(interface, site)
-        return self.record_call("ls", site, dataset, lambda: client.list_dataset(dataset), interface=interface)
+        return self.record_call(
+            "ls", site, dataset, lambda: self._get_client(interface, site).list_dataset(dataset), interface=interface
+        )
 
     def record_removal(self, interface: str, path: str, is_retry: bool = False) -> Operation:
-        client = self._get_client(interface, PRIMARY)
         fields = {"interface": interface, "is_retry": is_retry}
-        return self.record_call("rm", PRIMARY, path, lambda: client.remove_file(path), **fields)
+        return self.record_call(
+            "rm", PRIMARY, path, lambda: self._get_client(interface, PRIMARY).remove_file(path), **fields
+        )
 
     def record_rename(self, interface: str, path: str, target: str, is_retry: bool = False) -> Operation:
-        client: MountClient | CommandClient = self.mounts[PRIMARY] if interface == MOUNT else self.commands[PRIMARY]
+        clients: Mapping[str, MountClient | CommandClient] = self.commands
+        if interface == MOUNT:
+            clients = self.mounts
         fields = {"interface": MOUNT if interface == MOUNT else COMMAND_LINE, "is_retry": is_retry, "target": target}
-        return self.record_call("mv", PRIMARY, path, lambda: client.rename_file(path, target), **fields)
+        return self.record_call("mv", PRIMARY, path, lambda: clients[PRIMARY].rename_file(path, target), **fields)
 
     def record_wait(self, interface: str, site: str, path: str) -> Operation:
         interface, client = self._get_follower(interface, site)

@@ -11,6 +11,8 @@ from local_cluster import LocalCluster
 
 from .client import OPERATION_TIMEOUT_S
 from .contention import record_contention
+from .drafts import Drafts, audit_drafts
+from .failback import record_rejoin, record_switches
 from .faults import FaultInjector
 from .history import INTERFACES, NORTH, PRIMARY, SITES, WAN, Fault, History, get_time
 from .probes import BEAMLINE, probe_damaged_file, probe_healthy_sites, probe_stopped_replication, record_outage
@@ -70,6 +72,15 @@ def change_trees_during_cut(recorder: Recorder, cases: TreeCases) -> None:
         cases.check_after_cut()
 
 
+def interrupt_primary_clients(*recorders: Recorder) -> None:
+    """North's operations must end by themselves, because the loss of the primary excuses few of them."""
+    time.sleep(INTERRUPTION_DELAY_S)
+    for recorder in recorders:
+        if PRIMARY in recorder.mounts:
+            recorder.mounts[PRIMARY].process.kill()
+        recorder.interrupt_operations([PRIMARY])
+
+
 def lose_primary(
     recorder: Recorder, injector: FaultInjector, workload: Workload, walks: Sequence[TreeWalk], cases: TreeCases
 ) -> None:
@@ -87,12 +98,7 @@ def lose_primary(
             walks[-1].request_stop()
             injector.destroy_primary()
             recorder.cluster.heal_wan()
-            time.sleep(INTERRUPTION_DELAY_S)
-            for clients in (recorder, administrator):
-                if PRIMARY in clients.mounts:
-                    clients.mounts[PRIMARY].process.kill()
-                # North's operations must end by themselves, because the loss of the primary excuses few of them.
-                clients.interrupt_operations([PRIMARY])
+            interrupt_primary_clients(recorder, administrator)
     workload.join_clients()
     workload.join_followers(0)
     recorder.cluster.run_command("admin", "declare-primary-lost", "--yes", site=NORTH)
@@ -150,7 +156,7 @@ def record_history(
                     with recorder.open_new_clients(*SITES) as walker, walks[0].run_in_background(walker):
                         for files in (staged_files, lost_staged_files):
                             files.create_files(walker)
-                        with staged_files.run_in_background(walker):
+                        with staged_files.run_in_background(walker), Drafts(seed, "faults").run_in_background(walker):
                             is_recovered = inject_faults(injector, duration_s)
                         if is_recovered:
                             staged_files.finish_dataset(walker)
@@ -161,6 +167,8 @@ def record_history(
                     record_contention(recorder)
                     probe_stopped_replication(recorder)
                     audit_both_sites(recorder)
+                    with recorder.open_new_clients(*SITES) as administrator:
+                        audit_drafts(administrator)
                     workload.join_followers(OPERATION_TIMEOUT_S)
                     lose_primary(recorder, injector, final_workload, walks, loss_cases)
                     with recorder.open_new_clients(NORTH) as visitor:
@@ -171,4 +179,49 @@ def record_history(
                     stopped_workload.request_stop()
                     stopped_workload.join_followers(0)
                 history.write_file(directory / "history.json")
+    return history
+
+
+def lose_connected_primary(recorder: Recorder, injector: FaultInjector, seed: int) -> Fault:
+    """The primary fails with the WAN up, so acknowledgements and transfers are in flight."""
+    workload, staged_files, drafts = Workload(recorder, seed, "final"), StagedFiles(seed, "loss"), Drafts(seed, "loss")
+    recorder.cluster.run_command("mkdir", *workload.list_beamlines())
+    staged_files.create_files(recorder)
+    workload.start_clients()
+    with staged_files.run_in_background(recorder), drafts.run_in_background(recorder):
+        time.sleep(2 * LOAD_BEFORE_SITE_LOSS_S)
+        workload.request_stop()
+        staged_files.request_stop()
+        drafts.request_stop()
+        fault = injector.destroy_primary()
+        drafts.kill_mounts()
+        interrupt_primary_clients(recorder)
+    workload.join_clients()
+    workload.join_followers(0)
+    return fault
+
+
+def record_failback_history(
+    directory: Path, seed: int, duration_s: float, interfaces: Sequence[str], cluster_options: Sequence[str] = ()
+) -> History:
+    """Switch the roles under faults for at least `duration_s`. Then lose the primary, and let it rejoin."""
+    history = History()
+    with LocalCluster(directory / "cluster") as cluster:
+        cluster.start_cluster(*CLUSTER_OPTIONS, *cluster_options)
+        recorder = Recorder(cluster, history, interfaces, directory)
+        injector = FaultInjector(cluster, history, seed, directory)
+        try:
+            with recorder.open_clients():
+                with record_switches(recorder, seed):
+                    if not inject_faults(injector, duration_s):
+                        raise RuntimeError(f"a fault has left {directory} without full protection: {history.faults}")
+                fault = lose_connected_primary(recorder, injector, seed)
+            cluster.run_command("admin", "declare-primary-lost", "--yes", site=NORTH)
+            with recorder.open_new_clients(NORTH) as uncached:
+                audit_north(uncached, precedes_rejoin=True)
+            cluster.start_cluster()
+            fault.end_time = get_time()
+            record_rejoin(recorder, seed)
+        finally:
+            history.write_file(directory / "history.json")
     return history

@@ -47,8 +47,11 @@ def audit_both_sites(recorder: Recorder) -> None:
         read_every_name(recorder, site)
 
 
-def audit_north(recorder: Recorder) -> None:
-    """The primary must have been declared lost. This finishes the datasets that it left open."""
+def audit_north(recorder: Recorder, precedes_rejoin: bool = False) -> None:
+    """The primary must have been declared lost. This finishes the datasets that it left open.
+
+    With `precedes_rejoin`, every second one stays open, so that its unreplicated files can return to it.
+    """
     unknown_datasets = {
         dataset
         for dataset in recorder.history.list_datasets()
@@ -56,8 +59,8 @@ def audit_north(recorder: Recorder) -> None:
     }
     read_every_name(recorder, NORTH, unknown_datasets)
     finished_datasets = {item.path for item in recorder.history.select_operations("audit")}
-    for dataset in recorder.history.list_datasets():
-        if dataset in finished_datasets:
+    for index, dataset in enumerate(recorder.history.list_datasets()):
+        if dataset in finished_datasets or (precedes_rejoin and index % 2):
             continue
         probe_read(recorder, "primary_unreachable", NORTH, f"{dataset}/absent", skips_mount=dataset in unknown_datasets)
         if recorder.record_command("finish_at_north", NORTH, dataset, "finish", dataset).exit_status == 0:

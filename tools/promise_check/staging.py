@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Iterator
 
 from .client import compute_digest
-from .history import COMMAND_LINE, NORTH, PRIMARY, S3, SITES
+from .history import COMMAND_LINE, LIBRARY, NORTH, PRIMARY, RECONCILED, S3, SITES, History
 from .recorder import Recorder
 
 STAGING_BEAMLINE = "/staging"
@@ -34,6 +34,9 @@ class StagedFiles:
         for path in self._paths:
             recorder.record_put(COMMAND_LINE, path, path.encode(), kind="staged_put", must_succeed=True)
 
+    def request_stop(self) -> None:
+        self._is_stopping.set()
+
     @contextlib.contextmanager
     def run_in_background(self, recorder: Recorder) -> Iterator[None]:
         with ThreadPoolExecutor(2) as executor:
@@ -51,9 +54,9 @@ class StagedFiles:
             if self._is_stopping.wait(STEP_INTERVAL_S):
                 return
             path, content = generator.choice(self._paths), generator.randbytes(generator.choice(FILE_SIZES))
-            interface = generator.choice(recorder.interfaces)
+            interface = generator.choice(recorder.transfer_interfaces)
             # A mount writes in place, which its readers may see, so its programs rename a new file instead.
-            if interface == S3 or (interface == COMMAND_LINE and generator.random() < 0.5):
+            if interface in (S3, LIBRARY) or (interface == COMMAND_LINE and generator.random() < 0.5):
                 recorder.record_put(interface, path, content, kind="staged_put")
                 continue
             new_path = f"{path}.{step_index}"
@@ -65,10 +68,10 @@ class StagedFiles:
     def _read_files(self, recorder: Recorder) -> None:
         generator = random.Random(f"{self._seed} reader")
         while not self._is_stopping.wait(STEP_INTERVAL_S / 2):
-            path, interface = generator.choice(self._paths), generator.choice(recorder.interfaces)
+            path, interface = generator.choice(self._paths), generator.choice(recorder.transfer_interfaces)
             site = generator.choice([PRIMARY, *SITES])
             recorder.record_get(interface, site, path, follows_redirect=True).kind = "staged_get"
-            if generator.random() < 0.2:
+            if generator.random() < 0.2 and interface in recorder.interfaces:
                 recorder.record_stat(interface, site, path).kind = "staged_stat"
                 recorder.record_wait(interface, PRIMARY, self._dataset).kind = "staged_wait"
 
@@ -84,3 +87,15 @@ class StagedFiles:
     def read_after_promotion(self, recorder: Recorder) -> None:
         for interface, path in itertools.product(recorder.interfaces, self._paths):
             recorder.record_get(interface, NORTH, path).kind = "staged_get"
+
+    def read_after_rejoin(self, recorder: Recorder) -> None:
+        for site, interface, path in itertools.product(SITES, recorder.interfaces, self._paths):
+            read = recorder.record_get(interface, site, RECONCILED + path)
+            read.kind, read.path, read.must_succeed = "staged_get", path, True
+
+
+def list_unfinished_staged_files(history: History) -> list[StagedFiles]:
+    """Return the staging datasets of an earlier stage, for reading only."""
+    finished_datasets = {operation.path for operation in history.select_operations("staged_finish")}
+    datasets = [operation.path for operation in history.select_operations("stage")]
+    return [StagedFiles(0, path.split("/")[2]) for path in datasets if path not in finished_datasets]

@@ -8,7 +8,7 @@ import threading
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Callable
 
-from .history import COMMAND_LINE, MOUNT, NORTH, PRIMARY, S3, SITES, Operation, get_dataset
+from .history import COMMAND_LINE, LIBRARY, MOUNT, NORTH, PRIMARY, S3, SITES, Operation, get_dataset
 from .rebinding import rebind_name
 from .recorder import Recorder
 
@@ -77,7 +77,7 @@ class DatasetWriter:
     def remove_file(self, interface: str, path: str) -> bool:
         del self.stored_files[path]
         # S3 would also remove a dataset that this empties, which ends its feeds.
-        if interface == S3 and not self.stored_files:
+        if interface == LIBRARY or (interface == S3 and not self.stored_files):
             interface = COMMAND_LINE
         return self.retry_until_acknowledged(
             interface, lambda name, is_retry: self._recorder.record_removal(name, path, is_retry)
@@ -100,7 +100,7 @@ class DatasetWriter:
             return self._create_files(generator, interface, name, is_batch=action == "batch")
         path = generator.choice(list(self.stored_files))
         if action == "repeat":
-            return self._put_file(S3 if interface == S3 else COMMAND_LINE, path, self.stored_files[path])
+            return self._put_file(COMMAND_LINE if interface == MOUNT else interface, path, self.stored_files[path])
         if action == "overwrite":
             self._record_put(interface, path, b"other" + self.stored_files[path][5:], kind="overwrite")
             return True
@@ -171,7 +171,7 @@ class Workload:
     def _write_datasets(self, writer_index: int) -> None:
         generator = self._create_generator(f"writer {writer_index}")
         interface_generator = self._create_generator(f"interfaces of writer {writer_index}")
-        interfaces = self._recorder.interfaces
+        interfaces = self._recorder.transfer_interfaces
         for dataset_index in itertools.count():
             dataset = f"/{self._beamline}{writer_index}/proposal/scan{dataset_index}"
             for site, interface in itertools.product(SITES, {COMMAND_LINE} | ({S3} & set(interfaces))):
@@ -198,9 +198,12 @@ class Workload:
             if not self._paths:
                 continue
             path = self._choose_path(generator)
-            interface = interface_generator.choice(self._recorder.interfaces)
             action = generator.choices(["get", "absent", "ls", "stat", "wait"], [8, 1, 4, 2, 1])[0]
-            if action in ("get", "absent"):
+            is_transfer = action in ("get", "absent")
+            interface = interface_generator.choice(
+                self._recorder.transfer_interfaces if is_transfer else self._recorder.interfaces
+            )
+            if is_transfer:
                 follows_redirect = site == NORTH and generator.random() < 0.5
                 self._recorder.record_get(
                     interface, site, path if action == "get" else f"{path}-absent", follows_redirect

@@ -313,6 +313,29 @@ TEST_F(AdmissionLoopTest, BeamlinesUnderTheirShareAreNotDelayedAcrossManagerChan
   EXPECT_LT(site_->get_status(shard_id).flash_used_fraction(), 0.815) << "a change of manager caused a burst";
 }
 
+TEST_F(AdmissionLoopTest, ForecastsDivideFreeUserBytesByNetRate) {
+  ModelOptions options = make_primary_options(4'000'000'000);
+  options.drain_rate = 30e6;
+  site_.emplace(options);
+  Duration file_interval = from_seconds(kFileBytes / 40e6);
+  writers_.spawn_task([&]() -> Task<void> {
+    for (;; co_await get_clock().sleep_for(file_interval)) writers_.spawn_task(write_file("steady", 0));
+  });
+  site_->world.run_for(90s);
+  pb::SiteStatus status = site_->get_status();
+  const double flash_seconds = options.flash_bytes * (1 - status.flash_used_fraction()) / (40e6 - options.drain_rate);
+  const double backlog_seconds = (4e9 - static_cast<double>(status.backlog_bytes())) / (40e6 - options.wan_rate);
+  EXPECT_NEAR(status.seconds_until_flash_full(), flash_seconds, 0.05 * flash_seconds);
+  EXPECT_NEAR(status.seconds_until_backlog_full(), backlog_seconds, 0.05 * backlog_seconds);
+
+  file_interval = from_seconds(kFileBytes / 10e6);
+  site_->world.run_for(30s);
+  status = site_->get_status();
+  EXPECT_FALSE(status.has_seconds_until_flash_full());
+  EXPECT_FALSE(status.has_seconds_until_backlog_full());
+  writers_.cancel_tasks();
+}
+
 TEST_F(AdmissionLoopTest, BacklogSettlesAtWanRate) {
   site_.emplace(make_primary_options(1'000'000'000));
   start_writers("greedy", 8, 0, 4);
