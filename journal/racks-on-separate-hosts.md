@@ -42,10 +42,13 @@ admitted, drained and replicated 0.98 GB/s for 25 s. Replication set that limit.
 
 One such site of 40 servers at 200 MB/s. Four racks are cut off for 8 s, three times, each time other ones. The target is 2 s, and is missed.
 
-| Commit | Longest stalls, s |
-|---|---|
-| `dbb6ef0` | 3.05, 2.59, 3.28 |
-| `07ae5b2` and the changes up to `1164760` | 2.30, 2.75, 1.87 |
+| Commit | Longest stalls at the cut, s | After it healed |
+|---|---|---|
+| `dbb6ef0` | 3.05, 2.59, 3.28 | 0.83, 1.01, 1.62 |
+| `07ae5b2` and the changes up to `1164760` | 2.30, 2.75, 1.87 | 0.95, 1.73, 1.10 |
+| `d37d343` and a leader that counts all its peers, below | 2.06, 2.23, 1.91 | 0.94, 1.42, **4.12** |
+
+The last stall had a close of 6.7 s, and was not traced. That split took every second rack, so every leader kept followers.
 
 The debug log of a stall of 2.7 s at the first commit:
 
@@ -53,7 +56,7 @@ The debug log of a stall of 2.7 s at the first commit:
 |---|---|---|
 | 0 to 0.5 | The failure timeout | [Shorter now](starved-servers.md) |
 | To 1.1 | etcd elects a leader | |
-| To 1.55 | A leader whose four followers are all cut off gives up, and retakes its shard only 2 T later. Home servers are in neighbouring racks, so this is common | Open |
+| To 1.55 | A leader whose four followers are all cut off gives up, and retakes its shard only 2 T later. Home servers are in neighbouring racks, so this is common | It now continues while a peer of any of its shards answers. `RackSplitTest` fell from 1.92, 2.00 and 1.56 s to 1.44, 1.47 and 1.17 |
 | To 2.45 | The new log chunks. Half of the attempts go unanswered, and rounds began after 0.1, 0.3 and 0.7 s | The delay no longer doubles once another server has answered. Its own gain was not measured |
 | To 2.7 | A data segment meets further silent servers, because the map lists them only after 2.35 s | Open |
 

@@ -203,10 +203,8 @@ bool LeaderRole::needs_new_segment() const {
 Task<Status> LeaderRole::replace_open_segment() {
   next_log_move_time_ = host_.clock.get_deadline(kLogMoveInterval * host_.get_failure_timeout());
   if (const std::optional<Error>& failure = writer_->get_segment_failure()) {
-    const bool is_cut_off = std::ranges::none_of(peers_, [&](ServerId server_id) {
-      return server_id != host_.server_id && host_.peers.has_recent_reply(server_id);
-    });
-    if (is_cut_off) {
+    // The peers of its other shards count too, because a split of the site can take all those of one shard.
+    if (!host_.peers.has_responsive_peer(host_.server_id)) {
       end_role(add_context(*failure, "no peer answers"));
       co_return *end_cause_;
     }

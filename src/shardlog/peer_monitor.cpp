@@ -136,6 +136,11 @@ bool PeerMonitor::has_recent_reply(ServerId server_id) const {
   return found != peers_.end() && measure_silence(found->second.last_reply_time) < 3 * get_tick_interval();
 }
 
+bool PeerMonitor::has_responsive_peer(ServerId own_id) const {
+  return std::ranges::any_of(peers_,
+                             [&](const auto& entry) { return entry.first != own_id && has_recent_reply(entry.first); });
+}
+
 Duration PeerMonitor::get_failure_duration(ServerId server_id) const {
   return is_suspected(server_id) ? clock_.get_time() - *peers_.at(server_id).unanswered_since : Duration{};
 }

@@ -44,6 +44,7 @@ class PeerMonitor {
   // then this server or the load of the site.
   std::vector<ServerId> list_slow_peers(ServerId own_id) const;
   bool has_recent_reply(ServerId server_id) const;
+  bool has_responsive_peer(ServerId own_id) const;
   // Zero unless the server is suspected.
   Duration get_failure_duration(ServerId server_id) const;
 
