@@ -45,6 +45,16 @@ and the heartbeats to the manager would see one lost packet in 5 to 10 s at a lo
 
 A flash device whose fastest operation takes under 25 ms is not found.
 
+Marking took seconds, and two changes shorten that. Figures are the time until the mark, in virtual time:
+
+| Case | Change | Before | After |
+|---|---|---|---|
+| Slow flash | 16 consecutive slow transfers over 1 s suffice, instead of two checks 2 s apart | 5.2 s | 1.4 to 1.5 s |
+| 5% packet loss | A server that is on time and has had late replies from four peers reports itself. That counts if no other server does so | 3.4 to 6.6 s (6 seeds) | 1.2 to 2.1 s (8 seeds) |
+
+Under packet loss, the lossy leader's own beamlines still stall for 0.4 to 1.5 s before the mark (0.6 to 1.7 s before the change). Their segments are abandoned
+at once, and a new one needs 14 creations, of which at least one loses a packet in three attempts of four. The leader blames that server, and starts again.
+
 ## Three servers that run a tenth of the time
 
 Every segment needs one of them, so a writer cannot do better than wait for one period. Timeouts only make that worse.
@@ -78,6 +88,9 @@ been measured up to the segment's latest acknowledgement, which later appends ke
 With 256 writers on all 16 gateways, a killed leader cost one close 0.26 s and left the rate unchanged. A paused one halved the rate of one second,
 with a stall of 0.53 s. Its own gateway's writers would wait for their timeout of 10 s, so `bench` now probes a silent gateway, as a load balancer
 does; their longest close was 1.9 s. An earlier run on four gateways had a close of 3.1 s and a quarter of the rate after a kill, which was not traced.
+
+In `HotDatasetTest` a paused leader cost 465 ms, although its successor led after 320 ms: clients still looked for it on the schedule of a takeover after a whole
+failure timeout. They now look once a ping has been unanswered for T/10, and the longest close is 351 to 439 ms over eight seeds.
 
 ## Paced ingest: not fixed
 

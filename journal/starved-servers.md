@@ -37,7 +37,8 @@ Pauses of 180 ms started no takeover until the last change, so such a leader kep
 late heartbeat itself was rejected: it skips the probe of the other replicas, and a follower with a slow link would take every shard.
 
 An unrelated change then gave 1.15 s at 0.5 s: a new leader's copy of the tail waited for a server that had run only during the creation. It now
-abandons that copy once too (1.02 s), and keeps new chunks off the leader that timed out (0.68 s). One of eight seeds still takes 1.02 s.
+abandons that copy once too (1.02 s), and keeps new chunks off the leader that timed out (0.68 s). One of eight seeds still took 1.02 s.
+After later changes of hedging and of the search for a leader, which were not separated, seeds 1 to 8 give at most 0.83, 0.69 and 0.95 s.
 
 ## What failed
 

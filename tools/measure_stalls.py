@@ -203,6 +203,8 @@ def run_case(cluster: LocalCluster, case: Case, top_rate: float, front_end_optio
             loss_percent = compute_rate_loss_percent(cluster.directory / "ingest.csv", fault_time, fault_duration_s)
             result |= {"files_per_s": ingest_report["files_per_s"], "rate_loss_percent": loss_percent}
     if case.burst_dataset_count:
+        # The closes of the burst's writers wait for their share by design, so the beamtime has its own figures.
+        result |= {f"beamtime_{name}": beamtime_report[name] for name in ("max_stall_ms", "max_close_wait_ms")}
         result |= {name: beamtime_report[name] for name in ("throttled_p99_ms", "unthrottled_p99_ms")}
         result["throttled_p99_ratio"] = round(result["throttled_p99_ms"] / result["unthrottled_p99_ms"], 2)
     return {

@@ -1,3 +1,5 @@
+#include "chunkstore/device_set.h"
+
 #include <gmock/gmock.h>
 
 #include "chunkstore/device_format.h"
@@ -214,6 +216,20 @@ TEST_F(DeviceSetTest, AvoidsSlowDeviceUntilItRecovers) {
   }
   devices.get_medium("flash0").latency = 100us;
   EXPECT_TRUE(world.run_until([&] { return !get_flash_info().is_slow(); }, 5s));
+}
+
+TEST_F(DeviceSetTest, BusyFlashDeviceIsSlowBeforeTwoChecksHavePassed) {
+  ASSERT_TRUE(is_ok(start_server()));
+  world.run_for(DeviceSet::kCheckInterval + 100ms);
+  devices.get_medium("flash0").latency = 26ms;
+  const TimePoint start_time = world.get_clock().get_time();
+  for (std::uint64_t serial = 1; !get_flash_info().is_slow(); ++serial) {
+    ASSERT_LT(world.get_clock().get_time() - start_time, DeviceSet::kCheckInterval);
+    ASSERT_TRUE(is_ok(create_chunk(make_data_chunk_id(serial))));
+  }
+  EXPECT_GT(world.get_clock().get_time() - start_time, 1s);
+  world.run_for(DeviceSet::kCheckInterval);
+  EXPECT_TRUE(get_flash_info().is_slow());
 }
 
 TEST_F(DeviceSetTest, PauseOfTheProcessFailsNoDevice) {

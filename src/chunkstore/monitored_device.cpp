@@ -10,6 +10,9 @@ namespace {
 constexpr int kMinRollbackByteCount = 4;
 constexpr std::uint64_t kFullSampleCount = 2;
 constexpr std::uint64_t kSingleReadTimeoutFactor = 12;
+// A busy device is slow after this many consecutive slow transfers that span this many times the slow latency.
+constexpr std::uint64_t kSlowStreakLength = 16;
+constexpr int kSlowStreakDurationFactor = 40;
 
 }  // namespace
 
@@ -32,9 +35,7 @@ Task<Result<T>> MonitoredDevice::run_operation(Function start_function, Operatio
   const auto run_function = [&]() -> Task<void> {
     const TimePoint start_time = clock_.get_time();
     result.emplace(co_await start_function());
-    if (kind != OperationKind::kOther) {
-      min_latency_ = std::min(min_latency_.value_or(Duration::max()), clock_.get_time() - start_time);
-    }
+    if (kind != OperationKind::kOther) record_transfer(start_time);
     operation.finished.notify_all();
   };
   operation.group.spawn_task(run_function());
@@ -181,7 +182,25 @@ bool MonitoredDevice::has_timed_out(std::uint64_t timeout_sample_count) const {
   });
 }
 
+void MonitoredDevice::record_transfer(TimePoint start_time) {
+  const Duration latency = clock_.get_time() - start_time;
+  min_latency_ = std::min(min_latency_.value_or(Duration::max()), latency);
+  if (!slow_latency_ || latency <= *slow_latency_) {
+    slow_streak_length_ = 0;
+    return;
+  }
+  // The span runs from the first completion to the last start, so one pause of the process does not count.
+  if (slow_streak_length_++ == 0) slow_streak_start_time_ = clock_.get_time();
+  if (slow_streak_length_ < kSlowStreakLength ||
+      start_time - slow_streak_start_time_ < kSlowStreakDurationFactor * *slow_latency_) {
+    return;
+  }
+  slow_sample_count_ = std::max(slow_sample_count_, kMinSlowSampleCount);
+  min_latency_ = latency;  // Transfers from before the streak must not clear the state at the next sample.
+}
+
 void MonitoredDevice::sample_latency(Duration slow_latency, std::uint64_t timeout_sample_count) {
+  slow_latency_ = slow_latency;
   const std::uint64_t pending_sample_count =
       operations_.empty() ? 0 : sample_index_ - operations_.front().first_sample_index;
   if (has_timed_out(timeout_sample_count)) mark_failed({ErrorCode::kIoError, "an operation timed out"});

@@ -44,7 +44,8 @@ class MonitoredDevice final : public Device {
   // calls keeps a pause of the process from looking like a hung device. A read gets longer while other transfers
   // complete, because a drive may retry one sector for a minute.
   void sample_latency(Duration slow_latency, std::uint64_t timeout_sample_count);
-  // True if even the fastest operation was slow in two consecutive samples, or if one has been pending for that long.
+  // True if even the fastest operation was slow in two consecutive samples, if one has been pending for that long,
+  // or after a long streak of slow transfers.
   bool is_slow() const { return slow_sample_count_ >= kMinSlowSampleCount; }
 
  private:
@@ -67,6 +68,7 @@ class MonitoredDevice final : public Device {
   Task<Result<T>> run_operation(Function start_function, OperationKind kind);
   Status fail_on_error(Status status);
   Task<Status> handle_write_error(Error error, DeviceRange range);
+  void record_transfer(TimePoint start_time);
   bool has_timed_out(std::uint64_t timeout_sample_count) const;
   void remember_written_block(WrittenBlock block);
   void forget_written_blocks(std::uint64_t offset, std::uint64_t size);
@@ -89,6 +91,9 @@ class MonitoredDevice final : public Device {
   std::uint64_t sample_index_ = 0;
   std::optional<Duration> min_latency_;  // Of reads and writes since the previous sample.
   std::uint64_t slow_sample_count_ = 0;
+  std::optional<Duration> slow_latency_;  // Of the last sample.
+  std::uint64_t slow_streak_length_ = 0;
+  TimePoint slow_streak_start_time_{};
 };
 
 }  // namespace paldera

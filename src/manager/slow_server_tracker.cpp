@@ -13,14 +13,32 @@ constexpr std::size_t kServersPerSlowServer = 5;
 
 }  // namespace
 
+std::optional<ServerId> SlowServerTracker::find_isolated_self_report(TimePoint now, Duration failure_timeout) const {
+  if (self_reports_.size() != 1) return std::nullopt;
+  const auto& [server_id, report] = *self_reports_.begin();
+  if (report.last_time != now || now - report.first_time < failure_timeout) return std::nullopt;
+  return server_id;
+}
+
 void SlowServerTracker::update_servers(const std::vector<SlownessReport>& reports, TimePoint now,
                                        Duration failure_timeout) {
   std::map<ServerId, int> report_counts;
   for (const SlownessReport& report : reports) {
     if (report.has_slow_flash) report_counts[report.server_id] += kReportQuorum;
     if (is_slow(report.server_id)) continue;
-    for (const ServerId peer_id : report.slow_peers) ++report_counts[peer_id];
+    for (const ServerId peer_id : report.slow_peers) {
+      if (peer_id == report.server_id) {
+        self_reports_.try_emplace(peer_id, now).first->second.last_time = now;
+      } else {
+        ++report_counts[peer_id];
+      }
+    }
   }
+  std::erase_if(self_reports_, [&](const auto& entry) {
+    return is_slow(entry.first) || now - entry.second.last_time > kHoldDuration * failure_timeout;
+  });
+  if (const auto server_id = find_isolated_self_report(now, failure_timeout))
+    report_counts[*server_id] += kReportQuorum;
   std::vector<std::pair<int, ServerId>> candidates;
   for (const auto& [server_id, count] : report_counts) {
     if (is_slow(server_id)) {

@@ -47,6 +47,16 @@ TEST_F(SlowServerTrackerTest, ReportsOfSlowServersDoNotCount) {
   EXPECT_THAT(list_slow_servers_after(1s), ElementsAre(1, 2));
 }
 
+TEST_F(SlowServerTrackerTest, ASelfReportMarksAServerOnlyIfNoOtherServerHasOne) {
+  reports_[1].slow_peers = {ServerId{1}};
+  EXPECT_THAT(list_slow_servers_after(1s), IsEmpty());
+  reports_[2].slow_peers = {ServerId{2}};
+  EXPECT_THAT(list_slow_servers_after(250ms), IsEmpty());
+  reports_[2].slow_peers.clear();
+  EXPECT_THAT(list_slow_servers_after(5s), IsEmpty());
+  EXPECT_THAT(list_slow_servers_after(1s), ElementsAre(1));
+}
+
 TEST_F(SlowServerTrackerTest, AtMostAFifthIsSlowAndNoneInAnOverload) {
   for (std::size_t index = 0; index < 7; ++index) reports_[index].has_slow_flash = true;
   EXPECT_THAT(list_slow_servers_after(1s), IsEmpty());

@@ -22,7 +22,7 @@ void PeerMonitor::record_tick() {
   const Duration lifetime = kObservationLifetime * view_.get_failure_timeout();
   const auto late_peer_count = std::ranges::count_if(
       late_reply_times_, [&](const auto& entry) { return has_late_reply(entry.first, lifetime); });
-  if (now - last_tick_time_ > get_tick_interval() * 3 / 2) overload_end_time_ = now + lifetime;
+  if (now - last_tick_time_ > get_tick_interval() * 3 / 2) own_delay_end_time_ = overload_end_time_ = now + lifetime;
   if (std::cmp_greater(late_peer_count, kMaxOutlierCount)) {
     overload_end_time_ = std::max(overload_end_time_, now + 2 * get_tick_interval());
   }
@@ -128,6 +128,13 @@ std::vector<ServerId> PeerMonitor::list_slow_peers(ServerId own_id) const {
     if (!view_.is_server_slow(server_id)) ++(was_late ? late_count : punctual_count);
   }
   if (punctual_count == 0 || late_count > std::max(punctual_count, kMaxOutlierCount)) slow_peers.clear();
+  const auto lagging_count = std::ranges::count_if(late_reply_times_, [&](const auto& entry) {
+    return !view_.is_server_slow(entry.first) &&
+           has_late_reply(entry.first, kLagLifetime * view_.get_failure_timeout());
+  });
+  if (std::cmp_greater(lagging_count, kMaxOutlierCount) && clock_.get_time() >= own_delay_end_time_) {
+    slow_peers.push_back(own_id);
+  }
   return slow_peers;
 }
 

@@ -40,8 +40,9 @@ class PeerMonitor {
   bool is_lagging(ServerId server_id) const;
   bool is_avoided(ServerId server_id) const;
   std::set<ServerId> get_avoided_servers() const;
-  // The peers that have repeatedly taken a tick or more to reply. Empty if most have been late, because the cause is
-  // then this server or the load of the site.
+  // The peers that have repeatedly taken a tick or more to reply. None if most have been late, because the cause is
+  // then this server or the load of the site. Includes `own_id` if several peers have just been late although this
+  // process was on time, which suggests a fault of its own link.
   std::vector<ServerId> list_slow_peers(ServerId own_id) const;
   bool has_recent_reply(ServerId server_id) const;
   bool has_responsive_peer(ServerId own_id) const;
@@ -66,7 +67,8 @@ class PeerMonitor {
   const ClusterView& view_;
   TimePoint last_tick_time_;
   TimePoint resume_time_{};
-  TimePoint overload_end_time_{};  // Until then, a delay of this process or of many peers is too recent.
+  TimePoint overload_end_time_{};   // Until then, a delay of this process or of many peers is too recent.
+  TimePoint own_delay_end_time_{};  // The same, of this process alone.
   std::map<ServerId, Peer> peers_;
   std::map<ServerId, std::array<std::optional<TimePoint>, 3>> late_reply_times_;  // The newest first.
 };

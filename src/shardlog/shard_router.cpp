@@ -189,7 +189,8 @@ class LeaderRouter final : public ShardRouter {
     contacts_[server_id].has_outstanding_ping = false;
   }
 
-  // Pings the server if it has been silent, and returns whether a ping is overdue.
+  // Pings the server if it has been silent, and returns whether a ping is overdue. Together the two waits are the 0.6
+  // failure timeouts after which a follower takes over.
   bool check_server(ServerId server_id, const pb::FindShardLeaders::Request& shards) {
     const TimePoint now = clock_.get_time();
     const Duration timeout = get_failure_timeout();
@@ -203,13 +204,13 @@ class LeaderRouter final : public ShardRouter {
       if (!contact.unanswered_since) contact.unanswered_since = now;
       tasks_.spawn_task(ping_server(server_id, shards));
     }
-    return contact.unanswered_since && now - *contact.unanswered_since >= timeout / 5;
+    return contact.unanswered_since && now - *contact.unanswered_since >= timeout / 10;
   }
 
   // Runs while any call is outstanding.
   Task<void> monitor_leaders() {
-    for (bool is_searching = false; is_monitoring_;) {
-      co_await clock_.sleep_for(get_failure_timeout() / (is_searching ? 16 : 5));
+    for (Duration interval = get_failure_timeout() / 5; is_monitoring_;) {
+      co_await clock_.sleep_for(interval);
       std::map<ServerId, pb::FindShardLeaders::Request> shards_by_leader;
       failing_route_count_ = 0;
       for (const auto& [shard_id, route] : routes_) {
@@ -217,10 +218,13 @@ class LeaderRouter final : public ShardRouter {
         shards_by_leader[route.leader_id].add_shard_ids(to_integer(shard_id));
         if (route.is_failing) ++failing_route_count_;
       }
-      is_searching = false;
+      interval = get_failure_timeout() / 5;
       for (const auto& [server_id, shards] : shards_by_leader) {
-        if (!check_server(server_id, shards)) continue;
-        is_searching = true;
+        const bool is_overdue = check_server(server_id, shards);
+        if (contacts_[server_id].unanswered_since) {
+          interval = std::min(interval, get_failure_timeout() / (is_overdue ? 16 : 10));
+        }
+        if (!is_overdue) continue;
         for (const std::uint32_t index : shards.shard_ids()) start_lookup(ShardId{index}, routes_[ShardId{index}]);
       }
       is_monitoring_ = !shards_by_leader.empty();

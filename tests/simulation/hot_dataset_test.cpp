@@ -58,7 +58,8 @@ TEST_P(HotDatasetTest, KeepsItsRateAcrossTheLossOfItsLeader) {
     if (index == 4) leader.set_paused(false);
     EXPECT_GT(count_acknowledged_files(500ms), 0.95 * healthy_count) << "interval " << index;
   }
-  EXPECT_LT(max_close_wait_, client_->get_view().get_failure_timeout()) << to_seconds(max_close_wait_);
+  RecordProperty("max_close_wait_ms", static_cast<int>(max_close_wait_ / 1ms));
+  EXPECT_LT(max_close_wait_, 450ms) << to_seconds(max_close_wait_);
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, HotDatasetTest, testing::Values(LeaderFault::kKill, LeaderFault::kPause));
