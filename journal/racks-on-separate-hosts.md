@@ -47,8 +47,10 @@ One such site of 40 servers at 200 MB/s. Four racks are cut off for 8 s, three t
 | `dbb6ef0` | 3.05, 2.59, 3.28 | 0.83, 1.01, 1.62 |
 | `07ae5b2` and the changes up to `1164760` | 2.30, 2.75, 1.87 | 0.95, 1.73, 1.10 |
 | `d37d343` and a leader that counts all its peers, below | 2.06, 2.23, 1.91 | 0.94, 1.42, **4.12** |
+| The same on other machines, with debug logs | 2.23, 2.12, 2.11 | 2.11, 1.17, 1.49 |
 
-The last stall had a close of 6.7 s, and was not traced. That split took every second rack, so every leader kept followers.
+The stall of 4.12 s had a close of 6.7 s, and did not recur. In the 2 s after a split heals, about 200 replicas are seeded, 400 replica sets change and
+300 calls to etcd time out. Which of these delays the writers was not traced.
 
 The debug log of a stall of 2.7 s at the first commit:
 
