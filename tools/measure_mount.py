@@ -8,6 +8,7 @@ from __future__ import annotations
 import argparse
 import contextlib
 import io
+import mmap
 import os
 import random
 import resource
@@ -20,6 +21,7 @@ from pathlib import Path
 from typing import Callable, Iterator
 
 import h5py  # type: ignore[import]
+import numpy
 
 from benchmark import Figures, measure_seconds, open_site, print_figures
 from local_cluster import LocalCluster
@@ -84,6 +86,64 @@ def measure_hdf5(_cluster: LocalCluster, mount: Mount, scale: float) -> Figures:
         if any(file["data"].id.read_direct_chunk((index, 0, 0))[1] != frame for index, frame in enumerate(frames)):
             raise RuntimeError(f"a frame of {path} differs")
     return figures
+
+
+def measure_small_reads(cluster: LocalCluster, mount: Mount, scale: float) -> Figures:
+    """The first pass over an HDF5 file of 320 MiB with chunks of 16 KiB. Each reader has a copy that is not cached."""
+    dataset = mount.create_dataset()
+    frames = numpy.random.default_rng().integers(1 << 16, size=(int(20480 * scale), 8192), dtype="uint16")
+    with io.BytesIO() as image:
+        with h5py.File(image, "w") as file:
+            file.create_dataset("data", data=frames, chunks=(1, 8192))
+        content = image.getvalue()
+
+    def read_blocks(path: Path, block_bytes: int) -> bool:
+        with path.open("rb", buffering=0) as file:
+            offsets = range(0, len(content), block_bytes)
+            return all(content.startswith(file.read(block_bytes), offset) for offset in offsets) and not file.read(1)
+
+    def read_chunks(path: Path) -> bool:
+        with h5py.File(path) as file:
+            data = file["data"]
+            batches = (slice(index, index + 64) for index in range(0, len(frames), 64))
+            return all(numpy.array_equal(data[batch], frames[batch]) for batch in batches)
+
+    def read_mapping(path: Path) -> bool:
+        with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+            return len(mapping) == len(content) and content.startswith(mapping)
+
+    readers: dict[str, Callable[[Path], bool]] = {
+        "4_kib": lambda path: read_blocks(path, 4096),
+        "1_mib": lambda path: read_blocks(path, 1 << 20),
+        "hdf5": read_chunks,
+        "mmap": read_mapping,
+    }
+    figures = {}
+    for name, read_file in readers.items():
+        cluster.put_bytes(mount.get_store_path(dataset / name), content)
+        start_time = time.monotonic()
+        if not read_file(dataset / name):
+            raise RuntimeError(f"{dataset / name} differs")
+        figures[f"{name}_gb_per_s"] = len(content) / 1e9 / (time.monotonic() - start_time)
+    return figures
+
+
+def measure_live_reads(cluster: LocalCluster, mount: Mount, scale: float) -> Figures:
+    """From a write of 1 MiB to a staged file until a second mount has read it."""
+    path = mount.create_dataset() / "live"
+    cluster.run_command("stage", mount.get_store_path(path.parent))
+    latencies = []
+    with open_mount(cluster) as other, path.open("wb", buffering=0) as writer:
+        with other.get_path(mount.get_store_path(path)).open("rb", buffering=0) as reader:
+            for block in generate_blocks(1 << 20, int(100 * scale) << 20):
+                start_time, received = time.monotonic(), b""
+                writer.write(block)
+                while len(received) < len(block):
+                    received += reader.read(len(block))
+                latencies.append(time.monotonic() - start_time)
+                if received != block:
+                    raise RuntimeError(f"block {len(latencies)} of {path} differs")
+    return {"median_ms": statistics.median(latencies) * 1000, "max_ms": max(latencies) * 1000}
 
 
 def measure_tar(_cluster: LocalCluster, mount: Mount, scale: float) -> Figures:
@@ -167,6 +227,8 @@ def measure_close(_cluster: LocalCluster, mount: Mount, scale: float) -> Figures
 WORKLOADS = {
     "stream": measure_stream,
     "hdf5": measure_hdf5,
+    "small-reads": measure_small_reads,
+    "live-reads": measure_live_reads,
     "tar": measure_tar,
     "close": measure_close,
     "overwrites": measure_overwrites,

@@ -90,6 +90,9 @@ class BufferedFileWriter final : public FileWriter {
   bool is_staged() const { return committer_.get_draft_kind() == pb::DRAFT_KIND_STAGED; }
   // Enters the extents of a staged file into the summaries.
   Task<Status> adopt_layout(const pb::Entry& entry);
+  // The same from the client's cache. The last row becomes dirty, without a change to save.
+  Task<Status> adopt_closed_file(ClosedFile file);
+  void cache_closed_file(const pb::Entry& entry, Buffer last_row);
   Task<void> store_unsaved_changes(bool closes_file);
 
   WriteContext& context_;
@@ -106,6 +109,7 @@ class BufferedFileWriter final : public FileWriter {
   TileWriteHistory tile_history_;
   std::unique_ptr<FileReader> draft_reader_;
   std::uint64_t draft_reader_commit_count_ = 0;
+  bool is_reopened_ = false;  // It is a staged file that had bytes.
   bool keeps_draft_current_ = false;
   Deadline size_save_time_ = kNoDeadline;  // Set by a truncation.
   TaskGroup save_tasks_;

@@ -20,9 +20,34 @@ Task<Result<pb::Entry>> BufferedFileWriter::open_staged_file(pb::Mutation::OpenS
   co_return std::move(*result.mutable_entry());
 }
 
+Task<Status> BufferedFileWriter::adopt_closed_file(ClosedFile file) {
+  for (const ClosedFile::Row& row : file.rows) summaries_[row.index] = {.length = row.length, .checksum = row.checksum};
+  for (const std::uint64_t offset : file.fragment_offsets) committer_.adopt_fragment(offset);
+  const std::uint64_t row_index = file.rows.back().index;
+  CO_ASSIGN_OR_RETURN(DirtyRow* const row, co_await load_row(row_index, 0));
+  row->buffer.write_data(0, file.last_row);
+  context_.dirty_bytes += row->buffer.get_memory_bytes();
+  row->fragments = RowFragments(file.last_row.size(),
+                                committer_.list_fragment_offsets(row_index * context_.row_bytes, file.last_row.size()));
+  co_return Status{};
+}
+
+void BufferedFileWriter::cache_closed_file(const pb::Entry& entry, Buffer last_row) {
+  const std::set<std::uint64_t>& offsets = committer_.get_fragment_offsets();
+  ClosedFile file{.inode_number = entry.inode_number(),
+                  .version = entry.staged().version(),
+                  .checksum = entry.checksum(),
+                  .fragment_offsets = {offsets.begin(), offsets.end()},
+                  .last_row = std::move(last_row)};
+  for (const auto& [index, summary] : summaries_) file.rows.push_back({index, summary.length, summary.checksum});
+  context_.closed_files.add_file(std::move(file));
+}
+
 Task<Status> BufferedFileWriter::adopt_layout(const pb::Entry& entry) {
   size_ = entry.size();
   committer_.adopt_size(size_);
+  is_reopened_ = size_ > 0;
+  if (auto file = context_.closed_files.take_file(entry)) co_return co_await adopt_closed_file(*std::move(file));
   pb::GetLayout::Request request;
   request.set_dataset_path(committer_.get_dataset_path());
   request.mutable_staged()->set_staged_id(entry.staged().staged_id());
@@ -41,6 +66,9 @@ Task<Status> BufferedFileWriter::adopt_layout(const pb::Entry& entry) {
       summary.checksum = combine_checksums(summary.checksum, extent.data_checksum(), extent.length());
       summary.length += extent.length();
     }
+    // Until the first commit, the draft has the bytes of this version. An append reads its last row.
+    draft_reader_ =
+        StoredFileReader::open_file(read_context_, request.dataset_path(), entry, page.layout(), request.offset());
     request.set_offset(std::max(page.layout().end_offset(), request.offset() + 1));
   }
   if (compute_file_checksum() == entry.checksum()) co_return Status{};
@@ -48,7 +76,6 @@ Task<Status> BufferedFileWriter::adopt_layout(const pb::Entry& entry) {
                        format_checksum(compute_file_checksum()), format_checksum(entry.checksum()));
 }
 
-// A whole row can share the closing mutation, which fragments cannot.
 Task<void> BufferedFileWriter::store_unsaved_changes(bool closes_file) {
   std::vector<std::uint64_t> row_indexes;
   for (const auto& [row_index, row] : dirty_rows_) {
@@ -65,8 +92,13 @@ Task<void> BufferedFileWriter::store_unsaved_changes(bool closes_file) {
 
 Task<Result<pb::Entry>> BufferedFileWriter::commit_version(bool closes_file) {
   CO_RETURN_IF_ERROR(check_open());
+  // A file that has been reopened is likely to be again. The copy does not keep the caller's larger buffers.
+  std::optional<Buffer> last_row;
+  if (const auto row = dirty_rows_.find((size_ - 1) / context_.row_bytes);
+      closes_file && is_reopened_ && row != dirty_rows_.end()) {
+    last_row = Buffer::copy_from(concatenate_buffers(row->second.buffer.get_pieces()));
+  }
   co_await store_unsaved_changes(closes_file);
-  CO_RETURN_IF_ERROR(co_await committer_.wait_for_fragments(0, kMaxFileBytes));
   pb::WriteFile write;
   write.set_size(size_);
   write.set_draft_kind(pb::DRAFT_KIND_STAGED);
@@ -83,6 +115,8 @@ Task<Result<pb::Entry>> BufferedFileWriter::commit_version(bool closes_file) {
     write.set_checksum(compute_file_checksum());
   }
   Result<pb::Entry> entry = co_await committer_.commit_rows(std::move(write));
+  draft_reader_.reset();  // Its lease may keep a replaced version.
+  if (entry.is_ok() && last_row) cache_closed_file(*entry, *std::move(last_row));
   if (entry.has_error(ErrorCode::kExpired)) {
     co_return make_error(ErrorCode::kExpired,
                          "{} can no longer be written: its lease has ended, or its dataset was aborted",

@@ -161,13 +161,22 @@ RowList RowCommitter::list_stored_rows() const {
   RowList rows;
   for (const auto& [row_offset, fragments] : fragments_) {
     // The fragments of one row are not divided, and are fewer in a wide code (row_tiles.h).
-    if (request_ || (!rows.empty() && rows.size() + fragments.size() > kMaxCommitRowCount)) break;
+    if ((request_ && !commits_fragments_with_request()) ||
+        (!rows.empty() && rows.size() + fragments.size() > kMaxCommitRowCount))
+      break;
     if (std::ranges::all_of(fragments, &PendingRow::is_stored)) std::ranges::copy(fragments, std::back_inserter(rows));
   }
   for (const auto& [file_offset, row] : rows_) {
     if (row->is_stored() && rows.size() < kMaxCommitRowCount) rows.push_back(row);
   }
   return rows;
+}
+
+std::size_t RowCommitter::count_request_rows() const {
+  std::size_t row_count = rows_.size();
+  if (!commits_fragments_with_request()) return row_count;
+  for (const auto& [row_offset, fragments] : fragments_) row_count += fragments.size();
+  return row_count;
 }
 
 Deadline RowCommitter::get_commit_time(const RowList& stored_rows) const {
@@ -187,7 +196,7 @@ Task<void> RowCommitter::run_commits() {
   while (status_.is_ok() &&
          (request_ || needs_draft_ || requested_size_ > draft_size_ || !rows_.empty() || !fragments_.empty())) {
     RowList rows = list_stored_rows();
-    if (request_ && rows.size() == rows_.size()) {
+    if (request_ && rows.size() == count_request_rows()) {
       if (auto result = co_await send_commit(request_->write, std::move(rows))) {
         std::exchange(request_, std::nullopt)->result.set_value(std::move(*result));
       }

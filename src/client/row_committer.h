@@ -76,6 +76,7 @@ class RowCommitter {
   }
   void adopt_size(std::uint64_t size) { draft_size_ = size; }
   void adopt_fragment(std::uint64_t file_offset) { fragment_offsets_.insert(file_offset); }
+  const std::set<std::uint64_t>& get_fragment_offsets() const { return fragment_offsets_; }
   // Where the extents after the first one begin in the first `size` bytes of a row, relative to the row.
   std::vector<std::size_t> list_fragment_offsets(std::uint64_t row_offset, std::size_t size) const {
     std::vector<std::size_t> offsets;
@@ -95,7 +96,10 @@ class RowCommitter {
   void handle_row_change(PendingRow& row);
   void start_commits();
   Task<void> run_commits();
+  // The fragments of a staged file are part of its version. Those of other files are superseded by rows.
+  bool commits_fragments_with_request() const { return draft_kind_ == pb::DRAFT_KIND_STAGED; }
   RowList list_stored_rows() const;
+  std::size_t count_request_rows() const;
   Deadline get_commit_time(const RowList& stored_rows) const;
   // Returns nothing if rows had to be rewritten, so that the commit must be repeated.
   Task<std::optional<Result<pb::Entry>>> send_commit(pb::WriteFile write, RowList rows);

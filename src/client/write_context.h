@@ -5,6 +5,7 @@
 #include <set>
 
 #include "client/activity_reporter.h"
+#include "client/closed_file_cache.h"
 #include "client/mutation_batcher.h"
 #include "client/row_store.h"
 
@@ -47,6 +48,7 @@ struct WriteContext {
   Semaphore borrowable_memory{max_dirty_bytes / 2};
   std::map<std::uint32_t, std::set<std::uint64_t>> leased_drafts;  // By shard.
   std::list<RowCommitter*> open_files;
+  ClosedFileCache closed_files{max_dirty_bytes / 16};
   ActivityReporter activity_reporter{site};
   MutationBatcher mutations;
   RowStore row_store;

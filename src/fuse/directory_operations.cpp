@@ -1,14 +1,18 @@
 #include <algorithm>
 
 #include "base/path.h"
+#include "client/dataset_copy.h"
 #include "fuse/directory_stream.h"
 #include "fuse/file_system.h"
+#include "topology/datasets.h"
 
 namespace paldera::mount {
 namespace {
 
 // Offsets 0 and 1 are "." and "..". The unpublished files follow, and then the entries of the site.
 constexpr std::uint64_t kDotEntryCount = 2;
+// Without the primary's answer, a listing is the replicated prefix.
+constexpr Duration kPrimaryTimeout = 3s;
 
 struct DirectoryHandle {
   DirectoryStream stream;
@@ -32,6 +36,18 @@ DirectoryHandle begin_listing(const NodeTable& nodes, const NodeState& directory
 }
 
 DirectoryHandle& get_handle(const fuse_file_info& info) { return *reinterpret_cast<DirectoryHandle*>(info.fh); }
+
+// A replica site has no entry of a staging dataset, which `cp -r` would take for an empty one.
+Task<Status> check_not_staged_at_primary(Client& client, std::string path) {
+  const bool is_dataset = get_path_depth(path) == get_dataset_depth(client.get_settings(), path);
+  if (!is_dataset || client.get_view().get_map().role() != pb::SITE_ROLE_REPLICA) co_return Status{};
+  pb::CheckDatasetCopy::Request request;
+  request.set_dataset_path(path);
+  Clock& clock = client.get_runtime().clock;
+  const auto copy =
+      co_await run_with_deadline(clock, clock.get_deadline(kPrimaryTimeout), check_dataset_copy(client, request));
+  co_return copy.is_ok() && copy->state() == pb::DATASET_STATE_STAGING ? Status(make_staging_error(path)) : Status{};
+}
 
 class DirectoryReply {
  public:
@@ -77,7 +93,10 @@ void FileSystem::read_directory(Request request, NodeId id, const fuse_file_info
     if (offset == 0) handle = begin_listing(nodes_, node);
     const std::uint64_t site_offset = kDotEntryCount + handle.unpublished_files.size();
     const std::uint64_t first_index = std::max(offset, site_offset) - site_offset;
-    const Status status = co_await handle.stream.seek_entry(worker.get_client(), node.path, first_index);
+    Status status = co_await handle.stream.seek_entry(worker.get_client(), node.path, first_index);
+    if (status.is_ok() && offset == 0 && handle.stream.find_entry(0) == nullptr) {
+      status = co_await check_not_staged_at_primary(worker.get_client(), node.path);
+    }
     if (!status.is_ok()) co_return request.reply_status(status, node.path);
 
     DirectoryReply reply(request, size, includes_attributes);

@@ -6,8 +6,7 @@ namespace paldera::mount {
 
 void LeasedFile::set_writer(std::unique_ptr<StagedFileWriter> writer) {
   writer_ = std::move(writer);
-  if (writer_) *extended_attributes_.mutable_extended() = writer_->get_entry().attributes().extended();
-  is_opening_ = false;
+  *extended_attributes_.mutable_extended() = writer_->get_entry().attributes().extended();
 }
 
 Task<Status> LeasedFile::store_data(std::uint64_t offset, Buffer data) {
@@ -38,6 +37,15 @@ Status LeasedFile::prepare_commit() {
 Task<Status> LeasedFile::save_changes() {
   CO_RETURN_IF_ERROR(prepare_commit());
   co_return to_status(co_await writer_->sync_file());
+}
+
+Task<void> LeasedFile::check_lease(std::uint64_t version) {
+  const auto is_foreign = [&] { return version > writer_->get_entry().staged().version(); };
+  if (!is_foreign()) co_return;
+  static_cast<void>(co_await writer_->sync_file());  // The version may be one whose reply is on its way.
+  if (!is_foreign()) co_return;
+  final_status_ = make_error(ErrorCode::kExpired, "the write lease has ended, and the site has version {}", version);
+  co_await recover_file(final_status_.get_error().message);
 }
 
 Task<Status> LeasedFile::publish_file() {

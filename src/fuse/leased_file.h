@@ -1,7 +1,5 @@
 #pragma once
 
-#include <atomic>
-
 #include "fuse/writable_file.h"
 
 namespace paldera::mount {
@@ -11,16 +9,16 @@ class LeasedFile final : public WritableFile {
  public:
   using WritableFile::WritableFile;
 
-  // Ends the opening. Without a writer it has failed.
+  // The lock is held from the construction until this call, or until it is known that there is no lease.
   void set_writer(std::unique_ptr<StagedFileWriter> writer);
 
-  bool is_opening() const override { return is_opening_; }
   void destroy_writer() override { writer_.reset(); }
   bool is_open() const override { return writer_ != nullptr; }
   Task<Result<Buffer>> read_data(std::uint64_t offset, std::size_t size) override {
     return writer_->read_data(offset, size);
   }
   Task<Status> save_changes() override;
+  Task<void> check_lease(std::uint64_t version) override;
 
  private:
   Task<Status> store_data(std::uint64_t offset, Buffer data) override;
@@ -30,7 +28,6 @@ class LeasedFile final : public WritableFile {
   Task<void> recover_file(std::string reason) override;
   Status prepare_commit();
 
-  std::atomic<bool> is_opening_ = true;
   std::unique_ptr<StagedFileWriter> writer_;
   bool is_modified_ = false;  // Since the last call of prepare_commit().
 };

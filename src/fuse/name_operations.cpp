@@ -27,15 +27,17 @@ void FileSystem::look_up_name(Request request, NodeId parent_id, std::string nam
   });
 }
 
-// A staged file that this mount is opening appears to be written by another host.
+// The entry of an open staged file does not say who has the lease, so this waits for a local open that is in progress.
 void FileSystem::reply_found_entry(Request request, NodeId parent_id, std::string name, NodeAttributes attributes,
                                    TimePoint time) {
   const std::shared_ptr<WritableFile> file =
       attributes.is_staged() ? nodes_.find_staged_file(attributes.entry_key) : nullptr;
-  if (!file || !file->is_opening()) return reply_entry(request, nodes_.bind_child(parent_id, name, attributes, time));
+  if (!file) return reply_entry(request, nodes_.bind_child(parent_id, name, attributes, time));
   file->get_worker().post_task([=, this]() -> Task<void> {
-    co_await file->lock_file();
-    reply_found_entry(request, parent_id, name, attributes, time);
+    const Semaphore::Permit lock = co_await file->lock_file();
+    if (file->is_open()) co_await file->check_lease(attributes.staged_version);
+    if (!file->is_open()) co_return reply_found_entry(request, parent_id, name, attributes, time);
+    reply_entry(request, nodes_.bind_child(parent_id, name, attributes, time));
   });
 }
 

@@ -11,7 +11,9 @@ struct MountOptions {
   std::string source_name = "paldera";        // The first column of /proc/mounts.
   std::optional<std::uint64_t> memory_bytes;  // Default: the client's memory budget.
   std::optional<std::size_t> thread_count;    // Default: from the memory and the number of cores.
-  std::uint64_t min_direct_file_bytes = 256 * kMiB;
+  // Off by default: it reads up to 1.7 times as fast in calls of 1 MiB, and a tenth as fast in calls of 4 KiB. For
+  // hosts whose programs make large calls. See journal/mount-speed.md.
+  std::uint64_t min_direct_file_bytes = UINT64_MAX;
   // The owner of the root and of entries that were stored without one. Default: see docs/mount.md.
   std::optional<std::uint32_t> user_id;
   std::optional<std::uint32_t> group_id;

@@ -68,10 +68,11 @@ Task<Result<NodeState>> FileSystem::create_staged_file(Worker& worker, NodeId pa
 }
 
 void FileSystem::post_writing_operation(Request request, NodeId id, NodeOperation operation) {
-  post_node_operation(id, [=, this](Worker& worker, NodeState node) {
-    const bool needs_lease = !node.file && node.attributes.is_staged_file();
-    return needs_lease ? reopen_staged_file(worker, request, std::move(node), operation)
-                       : operation(worker, std::move(node));
+  post_node_operation(id, [=, this](Worker& worker, NodeState node) -> Task<void> {
+    if (node.file || !node.attributes.is_staged_file()) co_return co_await operation(worker, std::move(node));
+    // Its client may remember the file from the last close.
+    Worker& owner = *workers_[node.attributes.entry_key % workers_.size()];
+    owner.post_task([=, this, &owner] { return reopen_staged_file(owner, request, node, operation); });
   });
 }
 
@@ -103,7 +104,6 @@ Task<void> FileSystem::reopen_staged_file(Worker& worker, Request request, NodeS
   std::optional<NodeState> successor;
   if (writer.is_ok()) successor = add_leased_file(worker, node.parent_id, get_base_name(node.path), *std::move(writer));
   nodes_.detach_file(node.id);
-  file->set_writer(nullptr);
   lock.reset();
   if (!successor && !status.has_error(ErrorCode::kNotFound)) co_return request.reply_status(status, node.path);
   request.reply_error_number(ESTALE);

@@ -42,8 +42,6 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   void flush_file(Request request, WriteHandle& handle, DescriptorTableId table_id);
   // `change` has no extended attributes. Returns false, and changes nothing, if that needs change_attributes().
   virtual bool change_basic_attributes(const pb::Attributes& /*change*/) { return false; }
-  // Whether it is not yet known that this mount may write the file. The lock is held meanwhile.
-  virtual bool is_opening() const { return false; }
 
   // The others run on the worker.
   Task<void> abandon_file(std::string reason);
@@ -58,6 +56,8 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   virtual Task<Status> save_changes() = 0;
   Status change_attributes(const pb::Attributes& change);
   const pb::Attributes& get_extended_attributes() const { return extended_attributes_; }
+  // Ends the writing if the site's `version` of this staged file shows that another writer has taken it over.
+  virtual Task<void> check_lease(std::uint64_t /*version*/) { co_return; }
   // No effect while the file has a handle.
   Task<Status> close_unused_file();
 

@@ -216,8 +216,9 @@ def test_north_refuses_until_the_finish_and_the_primary_afterwards(shared_cluste
     views.first.write_bytes(b"content")
     (views.first.parent / "directory").mkdir()
     wait_until(lambda: os.path.isdir(views.north.parent), "North has the dataset's directory")
-    with expect_error(errno.EREMOTE):
-        views.north.read_bytes()
+    for read in (views.north.read_bytes, lambda: os.listdir(views.north.parent)):
+        with expect_error(errno.EREMOTE):
+            read()
     assert get_computed_values(views.first.parent, "dataset_state", "staged") == ["staging", "true"]
     status = views.first.stat()
     with open(views.second, "rb") as reader:

@@ -1,16 +1,10 @@
 """Staging datasets through the command line and S3, at both sites."""
 
-import contextlib
-import os
-import shutil
-import subprocess
-
 import boto3.s3.transfer
-import pytest
 
-from cli_helpers import describe_tree, list_paths, make_dataset_path, read_files, write_files
-from local_cluster import run_paldera, wait_until
-from mount_helpers import generate_bytes, requires_fuse
+from cli_helpers import describe_tree, list_paths, make_dataset_path, write_files
+from local_cluster import run_paldera
+from mount_helpers import generate_bytes
 from s3_helpers import BUCKET, get_error, get_object_key, list_items
 
 
@@ -92,62 +86,6 @@ def test_s3_replaces_copies_and_deletes_staged_objects(gateway, tmp_path):
     client.delete_object(Bucket=BUCKET, Key=copy_key)
     assert cluster.run_json_command("stat", dataset)["dataset_state"] == "staging"
     assert list_paths(cluster, dataset) == []
-
-
-@contextlib.contextmanager
-def mount_with_s3fs(gateway, directory):
-    """Yield the mount point of BUCKET."""
-    mount_point = directory / "s3fs"
-    mount_point.mkdir()
-    environment = gateway.get_client_environment(directory)
-    environment.update(AWSACCESSKEYID=gateway.access_key, AWSSECRETACCESSKEY=gateway.secret_key)
-    options = f"url={gateway.endpoint},use_path_request_style,sigv4"
-    with subprocess.Popen(["s3fs", BUCKET, mount_point, "-f", "-o", options], env=environment) as process:
-        try:
-            wait_until(lambda: os.path.ismount(mount_point) or process.poll() is not None, "s3fs has mounted")
-            assert process.poll() is None
-            yield mount_point
-        finally:
-            subprocess.run(["fusermount3", "-uz", mount_point], check=False)
-            process.terminate()
-
-
-SHELL_SESSION = """
-set -e
-mkdir -p a/b
-echo hello > a/text
-echo again >> a/text
-head -c 30000000 "$1" > a/b/large
-printf patch | dd of=a/b/large bs=1 seek=12000000 conv=notrunc status=none
-truncate -s 25000000 a/b/large
-echo new > text.tmp
-cp a/text target
-mv text.tmp target
-chmod 600 target
-touch -d 2020-01-01 target a/b
-chmod 750 a/b
-mv a renamed
-echo gone > removed
-rm removed
-"""
-
-
-@requires_fuse
-@pytest.mark.skipif(shutil.which("s3fs") is None, reason="s3fs-fuse is not installed")
-def test_s3fs_fuse_gives_the_same_bytes_as_a_local_disk(plain_gateway, tmp_path):
-    cluster = plain_gateway.cluster
-    dataset = stage_new_dataset(cluster)
-    (tmp_path / "input").write_bytes(generate_bytes(30_000_000))
-    (tmp_path / "local").mkdir()
-    with mount_with_s3fs(plain_gateway, tmp_path) as mount_point:
-        for directory in (tmp_path / "local", mount_point / get_object_key(dataset)):
-            subprocess.run(
-                ["sh", "-c", SHELL_SESSION, "sh", tmp_path / "input"], cwd=directory, check=True, timeout=120
-            )
-        assert (directory / "renamed/b").stat().st_mode & 0o777 == 0o750
-    cluster.run_command("finish", dataset)
-    cluster.run_command("get", "-r", dataset, tmp_path / "copy")
-    assert read_files(tmp_path / "copy") == read_files(tmp_path / "local")
 
 
 def test_beamline_setting_stages_new_datasets_below_its_prefixes(create_cluster):

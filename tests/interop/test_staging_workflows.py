@@ -9,9 +9,9 @@ import pytest
 from cli_helpers import make_dataset_path, read_files
 from client_installation import install_current_clients
 from local_cluster import wait_until
-from local_mount import create_mount_point, is_mounted, open_mount
+from local_mount import open_mount
 from mount_helpers import make_python_command, requires_fuse
-from s3_helpers import Gateway
+from s3_helpers import BUCKET, Gateway, get_object_key
 from workflows import WORKFLOWS, Workflow, create_source_tree, run_workflow
 
 pytestmark = requires_fuse
@@ -58,8 +58,22 @@ with h5py.File("master.h5", "r", libver="latest", swmr=True) as master:
         check_frame(master["data"], index)
 """
 S3FS_SCRIPT = """
-echo hello > greeting; echo again >> greeting; mkdir frames; cp "$SOURCE"/frames/0/1?.raw "$SOURCE/large.raw" frames
-echo new > temporary; mv temporary frames/10.raw; rm frames/11.raw; echo again > frames/11.raw; truncate -s 9 greeting
+mkdir -p a/b
+echo hello > a/text
+echo again >> a/text
+cat "$SOURCE/large.raw" "$SOURCE/large.raw" > a/b/large
+printf patch | dd of=a/b/large bs=1 seek=12000000 conv=notrunc status=none
+truncate -s 25000000 a/b/large
+echo new > text.tmp
+cp a/text target
+mv text.tmp target
+chmod 600 target
+touch -d 2020-01-01 target a/b
+chmod 750 a/b
+mv a renamed
+echo gone > removed
+rm removed
+stat -c %a renamed/b
 """
 LOCK_SCRIPT = """
 for index in 1 2 3 4 5; do
@@ -147,21 +161,30 @@ def test_swmr_reader_on_the_same_host_needs_no_staging_dataset(shared_cluster, m
     check_files(shared_cluster, mounts, mounts[0].get_store_path(dataset), tmp_path)
 
 
+@contextlib.contextmanager
+def mount_with_s3fs(gateway, directory):
+    """Yield the mount point of BUCKET."""
+    mount_point = directory / "s3fs"
+    mount_point.mkdir()
+    environment = gateway.get_client_environment(directory)
+    environment.update(AWSACCESSKEYID=gateway.access_key, AWSSECRETACCESSKEY=gateway.secret_key)
+    options = f"url={gateway.endpoint},use_path_request_style,sigv4"
+    with subprocess.Popen(["s3fs", BUCKET, mount_point, "-f", "-o", options], env=environment) as process:
+        try:
+            wait_until(lambda: os.path.ismount(mount_point) or process.poll() is not None, "s3fs has mounted")
+            assert process.poll() is None
+            yield mount_point
+        finally:
+            subprocess.run(["fusermount3", "-uz", mount_point], check=False)
+            process.terminate()
+
+
 def test_s3fs_fuse_gives_the_bytes_of_a_local_disk(shared_cluster, mounts, dataset_path, source, tmp_path):
-    gateway = Gateway.create_for_admin(shared_cluster)
-    environment = gateway.get_client_environment(source.parent)
-    environment |= {"AWSACCESSKEYID": gateway.access_key, "AWSSECRETACCESSKEY": gateway.secret_key}
-    _, bucket, prefix = dataset_path.split("/", 2)
-    run_workflow(Workflow(S3FS_SCRIPT), tmp_path, source)
-    with create_mount_point() as root:
-        command = ["s3fs", bucket, root, "-f", "-o", f"url={gateway.endpoint},use_path_request_style,sigv4"]
-        with subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL) as process:
-            try:
-                wait_until(lambda: is_mounted(root) or process.poll() is not None, "s3fs has mounted the bucket")
-                run_workflow(Workflow(S3FS_SCRIPT), root / prefix, source)
-            finally:
-                process.terminate()
-    check_files(shared_cluster, mounts, dataset_path, tmp_path)
+    (tmp_path / "local").mkdir()
+    with mount_with_s3fs(Gateway.create_for_admin(shared_cluster), tmp_path) as mount_point:
+        for directory in (tmp_path / "local", mount_point / get_object_key(dataset_path)):
+            assert run_workflow(Workflow(S3FS_SCRIPT), directory, source) == b"750\n"
+    check_files(shared_cluster, mounts, dataset_path, tmp_path / "local")
 
 
 def test_lock_files_are_reused_during_a_wan_cut(shared_cluster, mounts, dataset_path, source, tmp_path):

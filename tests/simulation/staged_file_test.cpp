@@ -152,6 +152,23 @@ TEST_F(StagedFile, ReplacedVersionsAreFreedOnceTheirLastReaderIsGone) {
   EXPECT_EQ(get_stored_bytes(), 0);
 }
 
+// The hosts alternate in runs, so that each reopens both its own last version and a newer one.
+TEST_F(StagedFile, RepeatedReopensOfTwoHostsKeepEveryChange) {
+  std::string model = put_random_file(path_, kRowBytes - 40'000);
+  for (int index = 0; index < 120; ++index) {
+    Client& client = index % 10 < 7 ? *primary_ : *other_;
+    const auto writer = require_value(run_task(client.open_staged_file(path_, {})));
+    if (index % 7 == 3) write_random_bytes(*writer, model, model.size() - 5000, 100);
+    if (index % 11 == 5) {
+      model.resize(model.size() - 700);
+      ASSERT_TRUE(is_ok(run_task(writer->truncate_file(model.size()))));
+    }
+    write_random_bytes(*writer, model, model.size(), 1000 - index);
+    ASSERT_TRUE(is_ok(run_task(writer->close_file())));
+    ASSERT_TRUE(has_contents(*other_, path_, model)) << index;
+  }
+}
+
 TEST_F(StagedFile, WriterAndLiveReaderFollowARenameAndADeletion) {
   std::string model;
   const auto writer = open_writer(path_);
