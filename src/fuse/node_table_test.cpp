@@ -12,6 +12,10 @@ NodeAttributes make_attributes(std::uint64_t entry_key, mode_t mode = S_IFREG | 
   return {.mode = mode, .entry_key = entry_key};
 }
 
+NodeAttributes make_staged_attributes(std::uint64_t version, bool is_live = false) {
+  return {.mode = S_IFREG | 0644, .entry_key = 7, .staged_id = 3, .staged_version = version, .is_live = is_live};
+}
+
 class NodeTableTest : public testing::Test {
  protected:
   NodeTable table_{make_attributes(1, S_IFDIR), 8};
@@ -32,6 +36,34 @@ TEST_F(NodeTableTest, AnotherEntryOfTheSameNameGetsAnotherNode) {
   EXPECT_EQ(table_.bind_child(kRootNodeId, "f", make_attributes(2), kEarlier).id, first);
   EXPECT_NE(table_.bind_child(kRootNodeId, "f", make_attributes(3), kLater).id, first);
   EXPECT_TRUE(table_.get_node(first).is_detached);
+}
+
+TEST_F(NodeTableTest, ClosedVersionsOfAStagedFileShareNoNode) {
+  const NodeId first = table_.bind_child(kRootNodeId, "f", make_staged_attributes(1), kEarlier).id;
+  const NodeId second = table_.bind_child(kRootNodeId, "f", make_staged_attributes(2), kLater).id;
+  EXPECT_NE(second, first);
+  EXPECT_EQ(table_.refresh_node(first, make_staged_attributes(2), kLater).attributes.staged_version, 1);
+  EXPECT_EQ(table_.bind_child(kRootNodeId, "f", make_staged_attributes(1), kEarlier).id, second);
+}
+
+TEST_F(NodeTableTest, LiveNodeFollowsEveryVersionButServesNoReaderOfAClosedOne) {
+  const NodeId live = table_.bind_child(kRootNodeId, "f", make_staged_attributes(1, true), kEarlier).id;
+  EXPECT_EQ(table_.bind_child(kRootNodeId, "f", make_staged_attributes(2, true), kEarlier).id, live);
+  EXPECT_NE(table_.bind_child(kRootNodeId, "f", make_staged_attributes(3), kLater).id, live);
+  const NodeAttributes attributes = table_.refresh_node(live, make_staged_attributes(3), kLater).attributes;
+  EXPECT_TRUE(attributes.is_live);
+  EXPECT_EQ(attributes.staged_version, 3);
+}
+
+TEST_F(NodeTableTest, HardLinksShareANodeThatReleasesItsFormerDirectory) {
+  const NodeId directory = table_.bind_child(kRootNodeId, "a", make_attributes(2, S_IFDIR), kEarlier).id;
+  const NodeId id = table_.bind_child(directory, "f", make_staged_attributes(1), kEarlier).id;
+  table_.forget_node(directory, 1);
+  EXPECT_EQ(table_.bind_child(kRootNodeId, "g", make_staged_attributes(1), kLater).id, id);
+  EXPECT_EQ(table_.get_node(id).path, "/g");
+  table_.forget_node(id, 2);
+  EXPECT_EQ(table_.get_node_count(), 1);
+  EXPECT_EQ(table_.find_staged_file(7), nullptr);
 }
 
 TEST_F(NodeTableTest, OutdatedAnswersChangeNothing) {
