@@ -254,6 +254,8 @@ TEST_F(HandoverTest, FormerPrimaryThatIsRolledBackIsFencedAndRejoins) {
   roll_back_primary();
   world_.run_for(20s);
   ASSERT_TRUE(has_error(put_text(*primary_, "/b/p/d/second"), ErrorCode::kReadOnlySite));
+  EXPECT_TRUE(has_error(run_task(primary_->look_up_entry("/b/p/d/second")), ErrorCode::kNotReplicated));
+  EXPECT_TRUE(has_error(run_task(primary_->list_directory({.path = "/b/p/new"})), ErrorCode::kNotReplicated));
   rejoin_primary();
   expect_files_at_both_sites({"/b/p/d/first", "/b/p/d/second"});
 }

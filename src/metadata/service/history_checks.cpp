@@ -6,9 +6,11 @@ namespace paldera::metadata {
 
 Status check_miss_is_final(const ShardSession& session, const ReadTarget& target, bool expects_primary) {
   const pb::SiteRole role = session.get_role();
-  const bool is_rejoining =
-      role == pb::SITE_ROLE_FENCED && session.get_view().get_map().role_state().handover_id() != 0;
-  if (!is_rejoining && !(expects_primary && role == pb::SITE_ROLE_REPLICA)) return {};
+  // The promoted site may have any name. A file id or an event is missing for good until a rejoin discards histories.
+  const bool is_superseded =
+      role == pb::SITE_ROLE_FENCED &&
+      (target.kind != ReadTarget::Kind::kHistory || session.get_view().get_map().role_state().handover_id() != 0);
+  if (!is_superseded && !(expects_primary && role == pb::SITE_ROLE_REPLICA)) return {};
   return make_error(ErrorCode::kNotReplicated, "'{}' is not at this site, which is no longer the primary", target.path);
 }
 
