@@ -207,6 +207,12 @@ because they were sized from the space up to 100%.
 | Windows from the space below the setpoint | 77 to 82%, no better, and at the setpoint a large site's gates would wait for the manager after every few grants |
 | Grants from the space that is not yet promised | No change |
 
+## A new gate without a manager
+
+On real processes, a throttled beamline stalled for 0.73 and 1.12 s when the manager was killed. The probable cause is that the same server led its shard: the
+next leader's gate has almost no share, and used a quarter of the site's only after 1 s. A model test reproduced that wait. A gate that has missed
+two heartbeats now grants a part every 500 ms, sized so that its rate stays at that quarter.
+
 ## Refusals
 
 | Finding | Decision |

@@ -265,6 +265,27 @@ TEST_F(AdmissionLoopTest, SharesHoldWithoutManagerAndCoordinator) {
   EXPECT_EQ(records_["greedy"].error_count, 0);
 }
 
+// As after the loss of a server that was both the manager and the beamline's shard leader.
+TEST_F(AdmissionLoopTest, PacedBeamlineProgressesAtNewGateWithoutManager) {
+  site_.emplace(make_options(16));
+  const std::size_t manager_index = site_->get_manager_index();
+  start_writers("greedy", 32, (manager_index + 1) % 16, 1);
+  site_->world.run_for(60s);
+  const double share = site_->get_status().permitted_bytes_per_second();
+  writers_.cancel_tasks();
+  site_->etcd.has_quorum = false;
+  site_->kill_server(manager_index);
+
+  AdmissionGate& gate = site_->servers[(manager_index + 2) % 16].service->get_admission_gate();
+  const GrantRequest request{"greedy", 16 * kMiB, 16 * kMiB, false, GrantKind::kNewRow};
+  const TimePoint start_time = get_clock().get_time();
+  std::uint64_t granted_bytes = 0;
+  while (get_clock().get_time() - start_time < 10s) {
+    granted_bytes += require_value(site_->world.run_task(gate.acquire_bytes(request, get_clock().get_deadline(600ms))));
+  }
+  EXPECT_LT(static_cast<double>(granted_bytes) / 10, share / 2);
+}
+
 // The campus's burst, in which 1 file in 80 has up to 64 MB. Beamlines 4 to 6 offer 94%, 78% and 67% of their share.
 TEST_F(AdmissionLoopTest, BeamlinesUnderTheirShareAreNotDelayedAcrossManagerChanges) {
   ModelOptions options = make_options(16);

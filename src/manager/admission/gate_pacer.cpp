@@ -14,6 +14,8 @@ constexpr double kMinPartBytes = 2.0 * kKiB;
 // Without a manager, demand can move to a gate that has almost no share. It then uses this part of the site's.
 constexpr Duration kStaleSharesAge = 1s;
 constexpr double kStaleShareFraction = 0.25;
+// After two missed heartbeats, a beamline gets that part of this much time in one grant, without waiting for its debt.
+constexpr Duration kUnmanagedGrantInterval = 500ms;
 // A manager that takes longer to answer is not awaited, so its loss stalls nobody.
 constexpr Duration kMaxWindowWait = 50ms;
 // Older shares are of no use to a new manager.
@@ -27,8 +29,8 @@ constexpr double kCapacityPauseLevel = 0.96;
 constexpr double kFileInProgressHeadroom = 0.03;
 constexpr double kPriorityHeadroom = 0.06;
 
-double compute_max_grant_bytes(const pb::BeamlineShare& share) {
-  return std::max(kMinPartBytes, kMaxGrantSeconds * share.site_bytes_per_second());
+double compute_max_grant_bytes(const pb::BeamlineShare& share, double seconds) {
+  return std::max(kMinPartBytes, seconds * share.site_bytes_per_second());
 }
 
 }  // namespace
@@ -61,7 +63,7 @@ void GatePacer::update_shares(pb::AdmissionShares shares, const pb::ServerLoad& 
     if (!beamline.share) beamline.token_bytes = -static_cast<double>(beamline.last_grant_bytes);
     // A grant that was sized for a higher share would cause a stall. The manager still charges it to the beamline.
     if (!beamline.share || beamline.was_last_request_divisible) {
-      beamline.token_bytes = std::max(beamline.token_bytes, -1.5 * compute_max_grant_bytes(share));
+      beamline.token_bytes = std::max(beamline.token_bytes, -1.5 * compute_max_grant_bytes(share, kMaxGrantSeconds));
     }
     beamline.share = share;
     beamline.refill_time = now;
@@ -108,7 +110,10 @@ Result<GrantDecision> GatePacer::decide_grant(const GrantRequest& request, const
   full_since_.reset();
 
   refill_tokens(beamline, now);
-  if (shares_.is_flash_only_limit() && flash_level_.estimate_level(get_flash_space(load)) < kFlashPolicy.watermark) {
+  const bool is_grant_overdue = request.kind != GrantKind::kWholeRow &&
+                                now - std::max(shares_time_, beamline.last_grant_time) >= kUnmanagedGrantInterval;
+  if (is_grant_overdue ||
+      (shares_.is_flash_only_limit() && flash_level_.estimate_level(get_flash_space(load)) < kFlashPolicy.watermark)) {
     beamline.token_bytes = std::max(0.0, beamline.token_bytes);
   }
   if (beamline.token_bytes >= 0) {
@@ -172,11 +177,15 @@ void GatePacer::refill_tokens(Beamline& beamline, TimePoint now) const {
   beamline.token_bytes = std::min(beamline.token_bytes + rate * to_seconds(interval), rate * kTokenBucketSeconds);
 }
 
-std::uint64_t GatePacer::compute_grant_size(const GrantRequest& request, const Beamline& beamline) const {
+std::uint64_t GatePacer::compute_grant_size(const GrantRequest& request, const Beamline& beamline,
+                                            TimePoint now) const {
   std::uint64_t size_bytes = request.requested_bytes;
   if (shares_.max_grant_bytes() != 0) size_bytes = std::min(size_bytes, shares_.max_grant_bytes());
   if (beamline.share) {
-    const auto max_bytes = static_cast<std::uint64_t>(compute_max_grant_bytes(*beamline.share));
+    const double seconds = now - shares_time_ >= kUnmanagedGrantInterval
+                               ? kStaleShareFraction * to_seconds(kUnmanagedGrantInterval)
+                               : kMaxGrantSeconds;
+    const auto max_bytes = static_cast<std::uint64_t>(compute_max_grant_bytes(*beamline.share, seconds));
     const std::uint64_t part_count = divide_rounding_up(request.minimum_bytes, max_bytes);
     if (part_count > 1 && request.kind != GrantKind::kWholeRow) return request.minimum_bytes / part_count;
     size_bytes = std::min(size_bytes, max_bytes);
@@ -185,7 +194,7 @@ std::uint64_t GatePacer::compute_grant_size(const GrantRequest& request, const B
 }
 
 std::uint64_t GatePacer::grant_bytes(const GrantRequest& request, Beamline& beamline, TimePoint now) {
-  const std::uint64_t size_bytes = compute_grant_size(request, beamline);
+  const std::uint64_t size_bytes = compute_grant_size(request, beamline, now);
   beamline.was_last_request_divisible = request.kind != GrantKind::kWholeRow;
   beamline.is_last_grant_partial = size_bytes < request.minimum_bytes;
   if (beamline.share) beamline.token_bytes -= static_cast<double>(size_bytes);

@@ -73,7 +73,7 @@ class GatePacer {
                                                  bool has_priority) const;
   double get_refill_rate(const Beamline& beamline, TimePoint now) const;
   void refill_tokens(Beamline& beamline, TimePoint now) const;
-  std::uint64_t compute_grant_size(const GrantRequest& request, const Beamline& beamline) const;
+  std::uint64_t compute_grant_size(const GrantRequest& request, const Beamline& beamline, TimePoint now) const;
   std::uint64_t grant_bytes(const GrantRequest& request, Beamline& beamline, TimePoint now);
 
   pb::AdmissionShares shares_;
