@@ -115,7 +115,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "A beamline of {{ $labels.site }} has reached its quota"
+          summary: "A beamline or proposal of {{ $labels.site }} has reached its quota"
           runbook: docs/runbooks.md#full-tier
       - alert: PalderaRecentStall
         expr: max by (site) (paldera_health_condition{condition="recent_stall"}) == 1

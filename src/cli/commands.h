@@ -29,6 +29,7 @@ void add_fsck_command(Command admin);
 void add_reconcile_commands(Command admin);
 void add_replication_commands(Command admin);
 void add_site_loss_commands(Command admin);
+void add_proposal_commands(Command admin);
 void add_role_commands(Command admin);
 void add_server_command(Command parent);
 void add_cluster_commands(Command parent);

@@ -43,6 +43,7 @@ int main(int argc, char** argv) {
   add_reconcile_commands(admin);
   add_replication_commands(admin);
   add_site_loss_commands(admin);
+  add_proposal_commands(admin);
   add_server_command(root);
   add_cluster_commands(root);
   add_bench_commands(root);

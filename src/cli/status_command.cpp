@@ -133,6 +133,14 @@ JsonObject describe_beamline(const pb::BeamlineStatus& beamline) {
       .add_boolean("over_quota", beamline.is_over_quota());
 }
 
+JsonObject describe_proposal(const pb::ProposalStatus& proposal) {
+  return JsonObject()
+      .add_string("path", proposal.path())
+      .add_number("size_bytes", proposal.size_bytes())
+      .add_number("quota_bytes", proposal.quota_bytes())
+      .add_boolean("over_quota", proposal.is_over_quota());
+}
+
 JsonObject describe_device(const pb::DeviceStatus& device) {
   const pb::DeviceCounters& counters = device.counters();
   return JsonObject()
@@ -239,6 +247,7 @@ JsonObject describe_status(const pb::SiteStatus& status, const Health& health) {
       .add_number("diverged_dataset_count", status.diverged_dataset_count())
       .add_array("held_back_datasets", describe_each(status.held_back_datasets(), describe_held_back_dataset))
       .add_array("beamlines", describe_each(status.beamlines(), describe_beamline))
+      .add_array("proposals", describe_each(status.proposals(), describe_proposal))
       .add_array("servers", describe_each(status.servers(), describe_server));
 }
 
@@ -293,6 +302,12 @@ void append_usage(std::string& text, const pb::SiteStatus& status) {
                     beamline.file_count(), format_rate(beamline.admitted_bytes_per_second()), share,
                     beamline.is_throttled() ? ", throttled" : "", beamline.is_over_quota() ? ", over quota" : ""));
     if (beamline.has_stalls()) append_report_line(text, "", "stalls: " + describe_stalls(beamline.stalls()));
+  }
+  for (const pb::ProposalStatus& proposal : status.proposals()) {
+    append_report_line(
+        text, "Proposal",
+        fmt::format("{}: {} of {}{}", escape_control_characters(proposal.path()), format_size(proposal.size_bytes()),
+                    format_size(proposal.quota_bytes()), proposal.is_over_quota() ? ", over quota" : ""));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "topology/datasets.h"
 #include "topology/map_entries.h"
+#include "topology/proposal_refusals.h"
 #include "topology/write_refusals.h"
 
 namespace paldera {
@@ -160,12 +161,12 @@ Task<void> SiteConnection::refresh_map() {
       call_preferred_server(get_method_id<pb::GetClusterMap>(), request.SerializeAsString(), {deadline}));
   if (!response.is_ok()) co_return;
   refusals_.assign(response->refusals().begin(), response->refusals().end());
-  if (!refusals_.empty()) refusal_seen_.notify_all();
   if (!response->has_map()) {
     older_map_count_ = 0;
   } else if (validate_map(response->map()).is_ok()) {
     apply_map(std::move(*response->mutable_map()));
   }
+  if (!refusals_.empty() || !view_.get_map().proposals().refusals().empty()) refusal_seen_.notify_all();
 }
 
 // One server with an older map is stale. If the following servers have one too, the site was rolled back or emptied.
@@ -189,6 +190,9 @@ Status SiteConnection::check_writable() const {
 Status SiteConnection::check_admission(std::string_view path) const {
   // Replication and relocation continue at a full site (I12).
   if (options_.credentials.access_key == kServerAccessKey) return {};
+  if (const pb::ProposalRefusal* refusal = find_proposal_refusal(view_.get_map(), path)) {
+    return make_proposal_error(*refusal, path);
+  }
   return check_refusals(refusals_, path);
 }
 

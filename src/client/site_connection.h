@@ -46,7 +46,7 @@ class SiteConnection {
   Task<void> refresh_map();
   // kReadOnlySite if the site, as last seen, accepts no mutation from this key.
   Status check_writable() const;
-  // kFull if the site, as last seen, refuses new files at `path`.
+  // kFull if the site, as last seen, refuses new files at `path`, or kPermissionDenied if it just closed the proposal.
   Status check_admission(std::string_view path) const;
   // Notified by each refresh of the map that finds a refusal.
   Condition& get_refusal_condition() { return refusal_seen_; }

@@ -6,6 +6,7 @@
 #include "fuse/file_system.h"
 #include "proto/admin.pb.h"
 #include "topology/datasets.h"
+#include "topology/proposal_refusals.h"
 
 namespace paldera::mount {
 namespace {
@@ -106,6 +107,13 @@ struct statvfs compute_usage(const pb::SiteStatus& status, const pb::SiteSetting
   usage.f_bfree = count_blocks(total_bytes - std::min(total_bytes, used_bytes));
   usage.f_bavail = status.admission() == pb::ADMISSION_STATE_REFUSING ? 0 : usage.f_bfree;
   usage.f_namemax = kMaxNameBytes;
+  return usage;
+}
+
+struct statvfs apply_quota(struct statvfs usage, const pb::ProposalStatus& proposal) {
+  usage.f_blocks = proposal.quota_bytes() / kBlockSize;
+  usage.f_bfree = (proposal.quota_bytes() - std::min(proposal.quota_bytes(), proposal.size_bytes())) / kBlockSize;
+  usage.f_bavail = std::min(usage.f_bavail, usage.f_bfree);
   return usage;
 }
 
@@ -233,19 +241,24 @@ void FileSystem::set_extended_attribute(Request request, NodeId id, std::string 
   });
 }
 
-void FileSystem::get_usage(Request request) {
-  if (const std::lock_guard lock(mutex_); get_monotonic_time() < usage_expiry_time_) {
-    fuse_reply_statfs(request.get_handle(), &usage_);
-    return;
-  }
-  post_node_operation(kRootNodeId, [this, request](Worker& worker, NodeState node) -> Task<void> {
+void FileSystem::get_usage(Request request, NodeId id) {
+  const auto reply_usage = [this, request, path = nodes_.get_node(id).path] {
+    const auto found = proposal_usages_.find(get_proposal_path(path));
+    fuse_reply_statfs(request.get_handle(), found == proposal_usages_.end() ? &site_usage_ : &found->second);
+  };
+  if (const std::lock_guard lock(mutex_); get_monotonic_time() < usage_expiry_time_) return reply_usage();
+  post_node_operation(kRootNodeId, [this, request, reply_usage](Worker& worker, NodeState node) -> Task<void> {
     Client& client = worker.get_client();
     const auto response = co_await client.call_site<pb::GetStatus>({});
     if (!response.is_ok()) co_return request.reply_status(response.get_error(), node.path);
     const std::lock_guard lock(mutex_);
-    usage_ = compute_usage(response->status(), client.get_view().get_settings());
+    site_usage_ = compute_usage(response->status(), client.get_view().get_settings());
+    proposal_usages_.clear();
+    for (const pb::ProposalStatus& proposal : response->status().proposals()) {
+      proposal_usages_[proposal.path()] = apply_quota(site_usage_, proposal);
+    }
     usage_expiry_time_ = get_monotonic_time() + kUsageLifetime;
-    fuse_reply_statfs(request.get_handle(), &usage_);
+    reply_usage();
   });
 }
 

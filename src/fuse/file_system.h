@@ -69,7 +69,7 @@ class FileSystem {
   // Without a value, removes the attribute.
   void set_extended_attribute(Request request, NodeId id, std::string name, std::optional<std::string> value,
                               int flags);
-  void get_usage(Request request);
+  void get_usage(Request request, NodeId id);
 
  private:
   // Runs on a worker. `node.file` is set only if the file is still open, and is then locked.
@@ -154,7 +154,8 @@ class FileSystem {
 
   std::mutex mutex_;
   std::array<FreeName, 1024> free_names_;  // By the hash of the path.
-  struct statvfs usage_{};
+  struct statvfs site_usage_{};
+  std::map<std::string, struct statvfs, std::less<>> proposal_usages_;  // Of those that have a quota.
   Deadline usage_expiry_time_;
 };
 

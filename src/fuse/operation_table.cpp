@@ -126,7 +126,7 @@ void add_attribute_operations(fuse_lowlevel_ops& table) {
   table.removexattr = [](fuse_req_t request, fuse_ino_t id, const char* name) {
     get_file_system(request).set_extended_attribute({request, "removexattr"}, id, name, std::nullopt, XATTR_REPLACE);
   };
-  table.statfs = [](fuse_req_t request, fuse_ino_t /*id*/) { get_file_system(request).get_usage({request, "statfs"}); };
+  table.statfs = [](fuse_req_t request, fuse_ino_t id) { get_file_system(request).get_usage({request, "statfs"}, id); };
 }
 
 }  // namespace

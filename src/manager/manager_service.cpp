@@ -32,8 +32,15 @@ void remove_hidden_beamlines(google::protobuf::RepeatedPtrField<Beamline>& beaml
   beamlines.erase(std::remove_if(beamlines.begin(), beamlines.end(), is_hidden), beamlines.end());
 }
 
+template <typename Proposal>
+void remove_hidden_proposals(google::protobuf::RepeatedPtrField<Proposal>& proposals, const Principal& principal) {
+  const auto is_hidden = [&](const Proposal& proposal) { return !principal.has_overlapping_grant(proposal.path()); };
+  proposals.erase(std::remove_if(proposals.begin(), proposals.end(), is_hidden), proposals.end());
+}
+
 void remove_hidden_status(pb::SiteStatus& status, const Principal& principal) {
   remove_hidden_beamlines(*status.mutable_beamlines(), principal);
+  remove_hidden_proposals(*status.mutable_proposals(), principal);
   auto& datasets = *status.mutable_held_back_datasets();
   const auto is_hidden = [&](const auto& dataset) {
     return !principal.has_permission(pb::PERMISSION_READ, dataset.path());
@@ -47,6 +54,7 @@ void remove_hidden_status(pb::SiteStatus& status, const Principal& principal) {
 
 void remove_hidden_map_entries(pb::ClusterMap& map, const Principal& principal) {
   remove_hidden_beamlines(*map.mutable_settings()->mutable_beamlines(), principal);
+  if (map.has_proposals()) remove_hidden_proposals(*map.mutable_proposals()->mutable_refusals(), principal);
   if (principal.has_permission(pb::PERMISSION_ADMIN, "/")) return;
   for (pb::ServerInfo& server : *map.mutable_servers()) {
     for (pb::DeviceInfo& device : *server.mutable_devices()) device.clear_path();

@@ -187,6 +187,7 @@ void SiteState::add_map(std::uint64_t known_version, pb::SendHeartbeat::Response
   partial_map.set_version(map.version());
   partial_map.set_role(map.role());
   if (map.has_role_state()) *partial_map.mutable_role_state() = map.role_state();
+  if (map.has_proposals()) *partial_map.mutable_proposals() = map.proposals();
   partial_map.set_has_lost_primary(map.has_lost_primary());
   partial_map.set_has_resumed_purges(map.has_resumed_purges());
   partial_map.set_configuration_digest(map.configuration_digest());

@@ -22,6 +22,7 @@ class MetadataServiceImpl final : public MetadataService {
   MetadataServiceImpl(Dependencies dependencies, ChunkStore& chunk_store, KeyValueStore& store, ShardRouter& router,
                       AdmissionGate& admission_gate, LoopChannel chunk_store_channel)
       : dependencies_(dependencies),
+        proposal_table_(dependencies.runtime.clock, dependencies.view, dependencies.coordinator),
         lifecycle_(router),
         chunk_servers_(dependencies.runtime.clock, dependencies.view, dependencies.rpc_client),
         allocator_(lifecycle_, chunk_servers_, admission_gate),
@@ -31,6 +32,7 @@ class MetadataServiceImpl final : public MetadataService {
                                       chunk_store, store, state_machine_, std::move(chunk_store_channel))) {
     shard_host_->add_leader_task(std::bind_front(&MetadataServiceImpl::lead_shard, this));
     register_methods();
+    tasks_.spawn_task(proposal_table_.follow_changes());
   }
 
   ShardHost& get_shard_host() override { return *shard_host_; }
@@ -132,10 +134,11 @@ class MetadataServiceImpl final : public MetadataService {
   }
 
   Task<void> lead_shard(std::shared_ptr<ShardLeader> leader) {
+    co_await proposal_table_.wait_until_loaded();
     const ShardId shard_id = leader->get_shard_id();
     const auto session =
         std::make_shared<ShardSession>(dependencies_.runtime, dependencies_.server_id, dependencies_.view,
-                                       dependencies_.key_ring, std::move(leader), read_observer_);
+                                       dependencies_.key_ring, std::move(leader), read_observer_, proposal_table_);
     sessions_[shard_id] = session;
     const ScopeExit end_session([&] {
       session->end_session();
@@ -159,6 +162,7 @@ class MetadataServiceImpl final : public MetadataService {
   Dependencies dependencies_;
   ReadObserver read_observer_;
   ReadGate read_gate_;
+  ProposalTable proposal_table_;
   DatasetLifecycle lifecycle_;
   PendingEventFinder pending_event_finder_;
   ChunkServerClient chunk_servers_;
@@ -166,6 +170,7 @@ class MetadataServiceImpl final : public MetadataService {
   std::map<ShardId, std::shared_ptr<ShardSession>> sessions_;
   MetadataStateMachine state_machine_;
   std::unique_ptr<ShardHost> shard_host_;
+  TaskGroup tasks_;
 };
 
 }  // namespace

@@ -19,20 +19,22 @@ constexpr std::size_t kMaxAlertCount = 100;
 
 PeerSiteService::PeerSiteService(Runtime runtime, ServerId server_id, ClusterView& view, KeyRing& key_ring,
                                  RpcServer& rpc_server, RpcClient& rpc_client, ShardRouter& router,
-                                 ManagerService& manager_service, MapBarrier map_barrier)
+                                 ManagerService& manager_service, ProposalService& proposal_service,
+                                 MapBarrier map_barrier)
     : runtime_(runtime),
       view_(view),
       router_(router),
       manager_service_(manager_service),
+      proposal_service_(proposal_service),
       clients_(runtime, server_id, view, key_ring),
       handover_service_(runtime, view, rpc_server, rpc_client, manager_service, clients_,
-                        [this] { return copy_keys(); }) {
+                        [this] { return copy_keys_and_proposals(); }) {
   register_site_loss_methods(runtime.clock, view, rpc_server, manager_service, std::move(map_barrier));
   manager_service.set_peer_revocation([this](pb::AccessKey key, Deadline deadline) {
     return run_with_deadline(runtime_.clock, deadline, revoke_key_at_peer(std::move(key)));
   });
   manager_service.add_manager_task([this](ActiveManager& /*manager*/) {
-    return run_in_role(view_, pb::SITE_ROLE_REPLICA, [this] { return replicate_keys(); });
+    return run_in_role(view_, pb::SITE_ROLE_REPLICA, [this] { return replicate_keys_and_proposals(); });
   });
   manager_service.add_manager_task([this](ActiveManager& /*manager*/) {
     // It follows the role by itself.
@@ -82,13 +84,15 @@ Task<Result<pb::GetReplicationStatus::Response>> PeerSiteService::read_replicati
                                                                    runtime_.clock.get_deadline(kAlertInterval));
 }
 
-Task<void> PeerSiteService::replicate_keys() {
+Task<void> PeerSiteService::replicate_keys_and_proposals() {
   Clock& clock = runtime_.clock;
   bool has_failed = false;
   while (true) {
-    const Status status = co_await run_with_deadline(clock, clock.get_deadline(kKeyCopyTimeout), copy_keys());
+    const Status status =
+        co_await run_with_deadline(clock, clock.get_deadline(kKeyCopyTimeout), copy_keys_and_proposals());
     if (!status.is_ok() && !has_failed) {
-      log_warning("cannot copy the access keys from the primary site: {}", status.get_error().message);
+      log_warning("cannot copy the access keys and proposal rules from the primary site: {}",
+                  status.get_error().message);
     }
     has_failed = !status.is_ok();
     co_await clock.sleep_for(kKeyCopyInterval);
@@ -105,11 +109,15 @@ Task<Status> PeerSiteService::revoke_key_at_peer(pb::AccessKey key) {
   co_return to_status(co_await peer_client->call_site<pb::RevokeKey>(request));
 }
 
-Task<Status> PeerSiteService::copy_keys() {
+Task<Status> PeerSiteService::copy_keys_and_proposals() {
   CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
   CO_ASSIGN_OR_RETURN(const pb::ListKeys::Response response, co_await peer_client->call_site<pb::ListKeys>({}));
-  co_return co_await manager_service_.merge_keys({response.keys().begin(), response.keys().end()},
-                                                 runtime_.clock.get_deadline(kKeyCopyTimeout));
+  CO_RETURN_IF_ERROR(co_await manager_service_.merge_keys({response.keys().begin(), response.keys().end()},
+                                                          runtime_.clock.get_deadline(kKeyCopyTimeout)));
+  if (view_.get_format_version() < 2 || peer_client->get_view().get_format_version() < 2) co_return Status{};
+  CO_ASSIGN_OR_RETURN(const pb::ListProposals::Request request, co_await proposal_service_.make_copy_request());
+  CO_ASSIGN_OR_RETURN(pb::ListProposals::Response buckets, co_await peer_client->call_site<pb::ListProposals>(request));
+  co_return co_await proposal_service_.adopt_buckets(std::move(buckets), runtime_.clock.get_deadline(kKeyCopyTimeout));
 }
 
 }  // namespace paldera

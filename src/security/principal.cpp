@@ -26,4 +26,10 @@ bool Principal::has_grant_within(std::string_view directory) const {
                      [&](const pb::Grant& grant) { return is_path_within(grant.path_prefix(), directory); });
 }
 
+bool Principal::has_overlapping_grant(std::string_view directory) const {
+  return std::ranges::any_of(key_.grants(), [&](const pb::Grant& grant) {
+    return is_path_within(directory, grant.path_prefix()) || is_path_within(grant.path_prefix(), directory);
+  });
+}
+
 }  // namespace paldera

@@ -32,6 +32,8 @@ class Principal {
   Status check_permission(pb::Permission permission, std::string_view path) const;
   // True if any grant lies at or below `directory`. The key may then see that directory, to reach its grant.
   bool has_grant_within(std::string_view directory) const;
+  // True if any grant lies at, above or below `directory`.
+  bool has_overlapping_grant(std::string_view directory) const;
 
  private:
   pb::AccessKey key_;

@@ -50,8 +50,10 @@ class NodeImpl final : public Node {
     hardware_service_.emplace(
         HardwareService::Dependencies{runtime, server_id_, view_, *rpc_server_, *rpc_client_, coordinator}, *router_,
         *manager_service_, options.supervises_etcd);
+    proposal_service_.emplace(runtime.clock, view_, *rpc_server_, coordinator, *manager_service_);
     peer_site_service_.emplace(runtime, server_id_, view_, key_ring_, *rpc_server_, *rpc_client_, *router_,
-                               *manager_service_, [this] { return metadata_host_->wait_for_current_map(); });
+                               *manager_service_, *proposal_service_,
+                               [this] { return metadata_host_->wait_for_current_map(); });
 
     CO_RETURN_IF_ERROR(rpc_server_->start_listener(options.listen_address, {}));
     if (options.redirect_bytes_per_second != 0) {
@@ -140,6 +142,7 @@ class NodeImpl final : public Node {
   std::optional<MetadataHost> metadata_host_;
   std::unique_ptr<RepairService> repair_service_;
   std::optional<HardwareService> hardware_service_;
+  std::optional<ProposalService> proposal_service_;
   std::optional<PeerSiteService> peer_site_service_;
   bool is_state_directory_full_ = false;
   Promise<Error> fatal_error_;

@@ -110,12 +110,21 @@ Lines describe_throttling(const SiteStatus& status) {
   return {fmt::format("Ingest is throttled{}; cause: {}", rate, status.admission_cause())};
 }
 
+std::string describe_proposal_quota(const pb::ProposalStatus& proposal) {
+  if (!proposal.is_over_quota()) return {};
+  if (proposal.path().empty()) return "A proposal has reached its quota, so its new files are refused";
+  return fmt::format("Proposal {} has reached its quota of {}, so its new files are refused", proposal.path(),
+                     format_size(proposal.quota_bytes()));
+}
+
 Lines describe_exceeded_quotas(const SiteStatus& status) {
-  return describe_each(status.beamlines(), [](const pb::BeamlineStatus& beamline) {
+  Lines lines = describe_each(status.beamlines(), [](const pb::BeamlineStatus& beamline) {
     if (!beamline.is_over_quota()) return std::string();
     const std::string quota = beamline.quota_bytes() == 0 ? "" : " of " + format_size(beamline.quota_bytes());
     return fmt::format("{} has reached its quota{}, so its new files are refused", get_beamline_label(beamline), quota);
   });
+  std::ranges::move(describe_each(status.proposals(), describe_proposal_quota), std::back_inserter(lines));
+  return lines;
 }
 
 Lines describe_down_servers(const SiteStatus& status) {

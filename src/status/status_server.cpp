@@ -56,6 +56,12 @@ void redact_status(pb::SiteStatus& status, const Principal& viewer) {
     beamline.clear_file_count();
     beamline.clear_quota_bytes();
   }
+  for (pb::ProposalStatus& proposal : *status.mutable_proposals()) {
+    if (viewer.has_overlapping_grant(proposal.path())) continue;
+    proposal.clear_path();
+    proposal.clear_size_bytes();
+    proposal.clear_quota_bytes();
+  }
   for (pb::HeldBackDataset& dataset : *status.mutable_held_back_datasets()) {
     if (!viewer.has_permission(pb::PERMISSION_READ, dataset.path())) dataset.Clear();
   }

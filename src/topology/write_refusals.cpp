@@ -1,8 +1,13 @@
 #include "topology/write_refusals.h"
 
+#include "base/units.h"
 #include "topology/datasets.h"
 
 namespace paldera {
+
+bool exceeds_hard_limit(std::uint64_t size_bytes, std::uint64_t limit_bytes) {
+  return size_bytes > limit_bytes && size_bytes - limit_bytes > limit_bytes / 4 + kGiB;
+}
 
 Status check_refusals(std::span<const pb::WriteRefusal> refusals, std::string_view path) {
   for (const pb::WriteRefusal& refusal : refusals) {

@@ -8,6 +8,12 @@
 
 namespace paldera {
 
+// How long clients have to learn of a refusal and to create drafts for their open files, in failure timeouts.
+inline constexpr int kRefusalNoticeFactor = 20;
+
+// Files in progress may overshoot the backlog limit or a quota until this holds.
+bool exceeds_hard_limit(std::uint64_t size_bytes, std::uint64_t limit_bytes);
+
 // kFull if one of `refusals` covers a new file at `path`.
 Status check_refusals(std::span<const pb::WriteRefusal> refusals, std::string_view path);
 

@@ -1,6 +1,7 @@
 #include "manager/admission/admission_controller.h"
 
 #include "topology/map_entries.h"
+#include "topology/write_refusals.h"
 
 namespace paldera {
 namespace {
@@ -24,9 +25,6 @@ constexpr double kPollsPerCapacityHeadroom = 8;
 // Files in progress stop at this level of flash or capacity, shortly before chunk stores refuse new chunks.
 constexpr double kHardLevel = 0.97;
 constexpr const char* kStateRefusal = "the state directories of several servers are full; free their file systems";
-
-// Files in progress may overshoot the backlog limit or a quota up to this size.
-double compute_hard_limit(double limit_bytes) { return 1.25 * limit_bytes + kGiB; }
 
 // In AdmissionShares, 0 means no limit.
 std::uint64_t to_byte_limit(double size_bytes) {
@@ -118,7 +116,8 @@ void AdmissionController::update_decisions(const SiteUsage& usage, const pb::Clu
     const TierUsage& tier = governor->get_usage();
     if (governor->is_refusing()) {
       add_refusal("", describe_refusal(*governor),
-                  governor == &backlog_ ? backlog_bytes > compute_hard_limit(backlog_limit) : tier.level >= kHardLevel);
+                  governor == &backlog_ ? exceeds_hard_limit(usage.backlog_bytes, get_backlog_limit(map))
+                                        : tier.level >= kHardLevel);
     }
     if (tier.size_bytes == 0) continue;
     headroom_bytes = std::min(headroom_bytes, (1 - tier.level) * tier.size_bytes);
@@ -154,7 +153,7 @@ double AdmissionController::add_quota_refusals(const SiteUsage& usage, const pb:
     add_refusal(beamline.name(),
                 fmt::format("the quota of beamline {} is full ({} of {})", beamline.name(), format_size(used_bytes),
                             format_size(beamline.quota_bytes())),
-                static_cast<double>(used_bytes) > compute_hard_limit(static_cast<double>(beamline.quota_bytes())));
+                exceeds_hard_limit(used_bytes, beamline.quota_bytes()));
   }
   return headroom_bytes;
 }

@@ -4,6 +4,7 @@
 
 #include "metadata/service/authorization.h"
 #include "metadata/service/mutation_validation.h"
+#include "metadata/service/proposal_checks.h"
 #include "metadata/service/staging_maintenance.h"
 #include "metadata/state/mutations.h"
 #include "rpc/conversions.h"
@@ -15,8 +16,6 @@ namespace {
 constexpr int kMaxMutationsPerRequest = 4096;
 // How long a create waits for the acknowledgement that releases its name, in failure timeouts.
 constexpr int kNameWaitFactor = 3;
-// How long clients have to learn of a refusal and to create drafts for their open files, in failure timeouts.
-constexpr int kRefusalNoticeFactor = 20;
 
 bool starts_file(const pb::Mutation& mutation) {
   const pb::WriteFile& write = mutation.write_file();
@@ -168,6 +167,10 @@ class MutateCall {
       operation.set_waits_for_name(waits_for_name);
       if (!refusals_.empty() && starts_file(mutation)) {
         *operation.mutable_refusal() = to_proto(check_refusals(refusals_, get_target_path(mutation)));
+      }
+      if (const Status status = check_proposal_accepts_mutation(session_, principal_, mutation, starts_file(mutation));
+          !status.is_ok()) {
+        *operation.mutable_refusal() = to_proto(status);
       }
       if (mutation.has_finish_dataset()) {
         const Status status = check_finish_backlog(session_, mutation.dataset_path());

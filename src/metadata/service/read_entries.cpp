@@ -1,6 +1,7 @@
 #include "base/path.h"
 #include "metadata/service/authorization.h"
 #include "metadata/service/layout_builder.h"
+#include "metadata/service/proposal_checks.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/service/staged_reads.h"
 #include "metadata/state/drafts.h"
@@ -110,6 +111,7 @@ Status check_file_creation(const ShardSession& session, const Principal& princip
       session.read_dataset(get_entry_dataset(session.get_settings(), path));
   RETURN_IF_ERROR(check_site_accepts_data(session.get_role(), dataset ? &*dataset : nullptr, false));
   RETURN_IF_ERROR(principal.check_permission(pb::PERMISSION_WRITE, path));
+  RETURN_IF_ERROR(check_proposal_accepts_file(session, principal, path));
   if (!dataset) return {};
   if (is_live_dataset(*dataset)) RETURN_IF_ERROR(check_dataset_open(*dataset));
   if (dataset->dataset().has_staging()) {

@@ -7,6 +7,7 @@
 #include "erasure/row_layout.h"
 #include "metadata/service/authorization.h"
 #include "metadata/service/crowded_segments.h"
+#include "metadata/service/proposal_checks.h"
 #include "metadata/service/segment_placement.h"
 #include "metadata/state/limits.h"
 #include "metadata/state/site_role_checks.h"
@@ -158,6 +159,7 @@ Task<Status> SegmentAllocator::check_write_access(ShardSession& session, const C
   CO_RETURN_IF_ERROR(check_dataset_grant(principal, session.get_settings(), dataset_path, pb::PERMISSION_WRITE));
   if (dataset_path == "/") co_return Error{ErrorCode::kInvalidArgument, "'/' holds only beamline directories"};
   CO_RETURN_IF_ERROR(check_site_accepts_data(session.get_role(), nullptr, principal.is_server()));
+  CO_RETURN_IF_ERROR(check_proposal_accepts_rows(session, principal, dataset_path));
   // At a replica only events create a dataset. A server relocating files must not bring a removed one back.
   const bool needs_dataset =
       session.get_role() != pb::SITE_ROLE_REPLICA && !(principal.is_server() && session.read_dataset(dataset_path));

@@ -59,7 +59,7 @@ std::uint64_t add_indexed_segments(const ShardSession& session, const std::strin
 
 }  // namespace
 
-pb::ShardSummary read_shard_summary(const ShardSession& session) {
+pb::ShardSummary read_shard_summary(ShardSession& session) {
   pb::ShardSummary summary = session.read_shard().summary();
   summary.set_shard_id(to_integer(session.get_shard_id()));
   if (session.crowding.domain_digest() != 0) *summary.mutable_crowding() = session.crowding;
@@ -77,6 +77,7 @@ pb::ShardSummary read_shard_summary(const ShardSession& session) {
     *summary.add_beamlines() = parse_record<pb::BeamlineUsage>(value);
     return true;
   });
+  session.proposal_usage.fill_summary(session.get_state(), session.get_proposal_table(), summary);
   return summary;
 }
 

@@ -5,7 +5,7 @@
 // The methods of segments.proto for repair and administration.
 namespace paldera::metadata {
 
-pb::ShardSummary read_shard_summary(const ShardSession& session);
+pb::ShardSummary read_shard_summary(ShardSession& session);
 
 Task<Result<pb::GetSegments::Response>> serve_get_segments(ShardSession& session, const CallContext& call,
                                                            pb::GetSegments::Request request);

@@ -19,13 +19,15 @@ static_assert(kMaxMutationBytes < kMaxOperationBytesPerCommand);
 }  // namespace
 
 ShardSession::ShardSession(Runtime runtime, ServerId server_id, ClusterView& view, KeyRing& key_ring,
-                           std::shared_ptr<ShardLeader> leader, const ReadObserver& read_observer)
+                           std::shared_ptr<ShardLeader> leader, const ReadObserver& read_observer,
+                           const ProposalTable& proposal_table)
     : runtime_(runtime),
       server_id_(server_id),
       view_(view),
       key_ring_(key_ring),
       leader_(std::move(leader)),
       read_observer_(read_observer),
+      proposal_table_(proposal_table),
       initial_shard_(read_shard()),
       start_time_(get_clock().get_time()),
       leadership_id_(runtime.random.generate_uint64() | 1) {
@@ -186,7 +188,10 @@ void ShardSession::record_effects(const CommandEffects& effects) {
       draft_renewal_times.erase(draft_id);
     }
   }
-  for (const std::string& dataset_path : effects.changed_datasets) notify_dataset_waiters(dataset_path);
+  for (const std::string& dataset_path : effects.changed_datasets) {
+    proposal_usage.record_dataset_change(dataset_path);
+    notify_dataset_waiters(dataset_path);
+  }
   if (effects.has_new_backlog) backlog_condition_.notify_all();
 }
 

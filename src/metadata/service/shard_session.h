@@ -11,6 +11,7 @@
 #include "io/clock.h"
 #include "io/runtime.h"
 #include "metadata/service/follower_pacer.h"
+#include "metadata/service/proposal_usage.h"
 #include "metadata/state/shard_update.h"
 #include "security/key_ring.h"
 #include "shardlog/shard_host.h"
@@ -37,10 +38,12 @@ struct OpenSegmentState {
 class ShardSession {
  public:
   ShardSession(Runtime runtime, ServerId server_id, ClusterView& view, KeyRing& key_ring,
-               std::shared_ptr<ShardLeader> leader, const ReadObserver& read_observer);
+               std::shared_ptr<ShardLeader> leader, const ReadObserver& read_observer,
+               const ProposalTable& proposal_table);
 
   ClusterView& get_view() const { return view_; }
   const KeyRing& get_key_ring() const { return key_ring_; }
+  const ProposalTable& get_proposal_table() const { return proposal_table_; }
   Random& get_random() const { return runtime_.random; }
   Clock& get_clock() const { return runtime_.clock; }
   const pb::SiteSettings& get_settings() const { return view_.get_settings(); }
@@ -92,6 +95,7 @@ class ShardSession {
   // By staged id and version. A reader of the newest version has UINT64_MAX.
   std::map<std::pair<std::uint64_t, std::uint64_t>, TimePoint> read_renewal_times;
   FollowerPacer follower_pacer;
+  ProposalUsageCache proposal_usage;
   pb::CrowdingSummary crowding;
   std::uint64_t crowded_placement_count = 0;  // Of new segments and moved chunks, in this leadership.
 
@@ -110,6 +114,7 @@ class ShardSession {
   KeyRing& key_ring_;
   std::shared_ptr<ShardLeader> leader_;
   const ReadObserver& read_observer_;
+  const ProposalTable& proposal_table_;
   pb::ShardRecord initial_shard_;
   TimePoint start_time_;
   std::uint64_t leadership_id_;

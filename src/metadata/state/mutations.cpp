@@ -17,6 +17,10 @@ using Mutation = pb::Mutation;
 
 Status dispatch_mutation(const MutationContext& context, const Mutation& mutation) {
   RETURN_IF_ERROR(check_site_role(context, mutation));
+  // A closed proposal refuses any kind of mutation. Only leaders of format 2 set this code.
+  if (Status refusal = from_proto(context.get_operation().refusal()); refusal.has_error(ErrorCode::kPermissionDenied)) {
+    return refusal;
+  }
   switch (mutation.operation_case()) {
     case Mutation::kWriteFile:
       RETURN_IF_ERROR(from_proto(context.get_operation().refusal()));

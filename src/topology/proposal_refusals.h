@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/result.h"
+#include "proto/topology.pb.h"
+
+namespace paldera {
+
+inline constexpr std::size_t kProposalDepth = 2;
+
+// "/beamline/proposal" for a path at or below it, and otherwise empty. The view points into `path`.
+std::string_view get_proposal_path(std::string_view path);
+// Null unless the map has a refusal for the proposal that holds `path`.
+const pb::ProposalRefusal* find_proposal_refusal(const pb::ClusterMap& map, std::string_view path);
+// kFull for a quota, and kPermissionDenied for a closed proposal.
+Error make_proposal_error(const pb::ProposalRefusal& refusal, std::string_view path);
+
+}  // namespace paldera
