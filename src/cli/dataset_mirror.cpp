@@ -38,7 +38,8 @@ bool is_vacating_event(const pb::Event& event) {
 
 }  // namespace
 
-Task<Result<pb::DatasetState>> DatasetMirror::mirror_events(std::uint64_t from_sequence, Client::EventVisitor visitor) {
+Task<Result<pb::DatasetState>> DatasetMirror::mirror_events(EventSource source, std::uint64_t from_sequence,
+                                                            Client::EventVisitor visitor) {
   CO_RETURN_IF_ERROR(co_await load_checkpoint());
   from_sequence_ = from_sequence;
   if (checkpoint_sequence_) from_sequence = std::min(from_sequence, *checkpoint_sequence_ + 1);
@@ -46,8 +47,8 @@ Task<Result<pb::DatasetState>> DatasetMirror::mirror_events(std::uint64_t from_s
   TaskGroup tasks;
   tasks.spawn_task([&]() -> Task<void> { result.set_value(co_await visit_applied_events(visitor)); });
   tasks.spawn_task([&]() -> Task<void> {
-    const Result<pb::DatasetState> state = co_await session_.get_reader().follow_dataset(
-        dataset_path_, from_sequence, [this](pb::Event event) { return start_event(std::move(event)); });
+    const Result<pb::DatasetState> state =
+        co_await source(from_sequence, [this](pb::Event event) { return start_event(std::move(event)); });
     co_await wait_for_pending_events();
     result.set_value(state);
   });
@@ -146,7 +147,8 @@ Task<Status> DatasetMirror::start_event(pb::Event event) {
                       .local_path = std::move(local_path),
                       .creation_unix_ns = creation.time_unix_ns(),
                       .keeps_superseded = true};
-    co_await pool_.start_transfer(event.size(), download_event_file(std::move(item), outcome));
+    Semaphore::Permit budget = co_await pool_.acquire_budget(event.size());
+    downloads_.spawn_task(download_event_file(std::move(item), outcome, std::move(budget)));
     co_return Status{};
   }
   const Status status = co_await session_.get_loop().run_blocking(
@@ -171,7 +173,8 @@ Task<Result<pb::Event>> DatasetMirror::find_creation_event(pb::Event event) {
   }
 }
 
-Task<Status> DatasetMirror::download_event_file(DownloadItem item, Promise<Status> outcome) {
+Task<void> DatasetMirror::download_event_file(DownloadItem item, Promise<Status> outcome,
+                                              Semaphore::Permit /*budget*/) {
   Status status = co_await download_missing_file(session_, pool_, directory_, item);
   while (!status.is_ok() && is_transient(status.get_error().code)) {
     co_await session_.get_clock().sleep_for(kRetryDelay);
@@ -183,7 +186,6 @@ Task<Status> DatasetMirror::download_event_file(DownloadItem item, Promise<Statu
   }
   if (status.has_error(ErrorCode::kDataLoss)) session_.report_status(std::exchange(status, {}));
   outcome.set_value(status);
-  co_return Status{};
 }
 
 Task<Status> DatasetMirror::apply_vacating_event(pb::Event event) {

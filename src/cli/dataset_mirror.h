@@ -11,13 +11,17 @@ namespace paldera {
 // else its first event. A later run skips those up to there, and looks for older entries where they left them.
 class DatasetMirror {
  public:
-  DatasetMirror(Session& session, OutputDirectory directory, std::string dataset_path)
-      : session_(session), directory_(std::move(directory)), dataset_path_(std::move(dataset_path)), pool_(session) {}
+  // Passes the events from a sequence number on to a visitor, as StoreReader::follow_dataset() does.
+  using EventSource = std::function<Task<Result<pb::DatasetState>>(std::uint64_t, Client::EventVisitor)>;
+
+  DatasetMirror(Session& session, TransferPool& pool, OutputDirectory directory, std::string dataset_path)
+      : session_(session), directory_(std::move(directory)), dataset_path_(std::move(dataset_path)), pool_(pool) {}
 
   // Files download concurrently, but `visitor` gets an event only when it and all earlier ones have been applied.
   // Stops at the first event that cannot be applied, except for a file that is damaged or purged in the store.
   // Renames and deletions between the checkpoint and `from_sequence` are applied too, but not visited.
-  Task<Result<pb::DatasetState>> mirror_events(std::uint64_t from_sequence, Client::EventVisitor visitor);
+  Task<Result<pb::DatasetState>> mirror_events(EventSource source, std::uint64_t from_sequence,
+                                               Client::EventVisitor visitor);
 
  private:
   static constexpr std::uint64_t kMaxPendingEventCount = 4096;
@@ -34,7 +38,7 @@ class DatasetMirror {
   Task<Status> start_event(pb::Event event);
   // For a restore, the event that created the file or link, if the key may read it. Otherwise `event` itself.
   Task<Result<pb::Event>> find_creation_event(pb::Event event);
-  Task<Status> download_event_file(DownloadItem item, Promise<Status> outcome);
+  Task<void> download_event_file(DownloadItem item, Promise<Status> outcome, Semaphore::Permit budget);
   Task<Status> apply_vacating_event(pb::Event event);
 
   Session& session_;
@@ -46,7 +50,8 @@ class DatasetMirror {
   RenameLog applied_renames_;
   Semaphore pending_slots_{kMaxPendingEventCount};
   AsyncQueue<PendingEvent> pending_events_;
-  TransferPool pool_;
+  TransferPool& pool_;
+  TaskGroup downloads_;
 };
 
 }  // namespace paldera

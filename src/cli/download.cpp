@@ -1,9 +1,13 @@
 #include "cli/download.h"
 
 #include "base/path.h"
+#include "cli/exit_status.h"
 
 namespace paldera {
 namespace {
+
+// An interrupted download of a smaller file leaves nothing behind.
+constexpr std::uint64_t kMinResumableBytes = 16 * kMiB;
 
 // Creates the file if `file` is null.
 Result<std::shared_ptr<PendingFile>> write_batch(const OutputDirectory& directory, const std::string& local_path,
@@ -15,23 +19,51 @@ Result<std::shared_ptr<PendingFile>> write_batch(const OutputDirectory& director
   return file;
 }
 
+// Size and checksum alone would not tell all stored files apart.
+std::string format_identity(const std::string& dataset_path, const pb::Entry& entry) {
+  return fmt::format("{} {} {} {} {} {} {}\n", entry.size(), format_checksum(entry.checksum()), entry.sequence(),
+                     entry.creation_unix_ns(), entry.staged().staged_id(), entry.staged().version(), dataset_path);
+}
+
 }  // namespace
 
 Task<Status> download_file(EventLoop& loop, TransferPool& pool, FileReader& reader, OutputDirectory directory,
                            DownloadItem item) {
   const std::string& local_path = item.local_path;
+  const ContentSummary expected{reader.get_entry().size(), reader.get_entry().checksum()};
   std::shared_ptr<PendingFile> file;
   BufferList batch;
-  const auto consume_buffer = [&](Buffer buffer) -> Task<Status> {
-    pool.count_bytes(buffer.size());
-    batch.push_back(std::move(buffer));
-    if (get_total_size(batch) < kWriteBatchBytes) co_return Status{};
+  const auto flush_batch = [&]() -> Task<Status> {
     CO_ASSIGN_OR_RETURN(file, co_await loop.run_blocking([=, buffers = std::exchange(batch, {})] {
       return write_batch(directory, local_path, file, buffers);
     }));
     co_return Status{};
   };
-  CO_RETURN_IF_ERROR(co_await reader.stream_range(0, reader.get_entry().size(), consume_buffer));
+  const auto consume_buffer = [&](Buffer buffer) -> Task<Status> {
+    pool.count_bytes(buffer.size());
+    batch.push_back(std::move(buffer));
+    co_return get_total_size(batch) < kWriteBatchBytes ? Status{} : co_await flush_batch();
+  };
+  if (expected.size >= kMinResumableBytes) {
+    CO_ASSIGN_OR_RETURN(
+        file, co_await loop.run_blocking([=, identity = format_identity(item.dataset_path, reader.get_entry())] {
+          return directory.create_resumable_file(local_path, identity);
+        }));
+  }
+  const std::uint64_t resumed_size = file == nullptr ? 0 : file->get_resumed_content().size;
+  if (resumed_size != 0 && resumed_size < expected.size) {
+    CO_RETURN_IF_ERROR(co_await reader.stream_range(resumed_size, expected.size - resumed_size, consume_buffer));
+    CO_RETURN_IF_ERROR(co_await flush_batch());
+  }
+  const bool is_damaged = resumed_size != 0 && file->get_resumed_content() != expected;
+  if (is_damaged) {
+    print_notice(fmt::format("the partial download of {} was damaged; downloading it again",
+                             directory.get_display_path(local_path)));
+    CO_RETURN_IF_ERROR(co_await loop.run_blocking([file] { return file->discard_data(); }));
+  }
+  // The reader verifies the checksum of a whole file.
+  if (resumed_size == 0 || is_damaged)
+    CO_RETURN_IF_ERROR(co_await reader.stream_range(0, expected.size, consume_buffer));
   CO_RETURN_IF_ERROR(co_await loop.run_blocking([=, entry = reader.get_entry()]() -> Status {
     ASSIGN_OR_RETURN(const std::shared_ptr<PendingFile> complete_file, write_batch(directory, local_path, file, batch));
     complete_file->record_source({item.dataset_path, entry.sequence(), entry.creation_unix_ns()});

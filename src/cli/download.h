@@ -22,6 +22,7 @@ struct DownloadItem {
 };
 
 // Copies the file of `reader` to item.local_path in `directory`, whole or not at all, and counts it in `pool`.
+// An interrupted download of a large file is resumed.
 Task<Status> download_file(EventLoop& loop, TransferPool& pool, FileReader& reader, OutputDirectory directory,
                            DownloadItem item);
 

@@ -1,8 +1,13 @@
+#include <fstream>
+#include <nlohmann/json.hpp>
+
 #include "base/log.h"
 #include "base/path.h"
 #include "cli/commands.h"
-#include "cli/dataset_mirror.h"
 #include "cli/formatting.h"
+#include "cli/proposal_follower.h"
+#include "topology/datasets.h"
+#include "topology/proposal_refusals.h"
 
 namespace paldera {
 namespace {
@@ -11,9 +16,38 @@ struct FollowOptions {
   std::string dataset_path;
   std::uint64_t from_sequence = 1;
   std::optional<std::string> output_directory;
+  std::optional<std::string> resume_path;
+  bool skips_datasets = false;
 };
 
-Task<Status> print_event(Session& session, pb::Event event, const std::string& dataset_path) {
+// The last printed sequence number, by get_dataset_key().
+using Positions = std::map<std::string, std::uint64_t>;
+
+// Empty if the line names no dataset.
+std::string get_dataset_key(const nlohmann::json& line) {
+  const auto field = line.find(line.contains("dataset_hex") ? "dataset_hex" : "dataset");
+  return field != line.end() && field->is_string() ? field->get<std::string>() : "";
+}
+
+// Skips the lines that an interruption has cut short.
+Result<Positions> load_positions(const std::string& path) {
+  std::ifstream input(path);
+  if (!input && errno != ENOENT) return make_system_error(errno, path);
+  Positions positions;
+  for (std::string text; std::getline(input, text);) {
+    const nlohmann::json line = nlohmann::json::parse(text, nullptr, false);
+    if (line.is_discarded() && text.starts_with('{')) continue;
+    if (!line.contains("sequence") || !line["sequence"].is_number_unsigned() || get_dataset_key(line).empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "{} is not the output of 'follow --json' for a proposal", path);
+    }
+    std::uint64_t& position = positions[get_dataset_key(line)];
+    position = std::max(position, line["sequence"].get<std::uint64_t>());
+  }
+  if (input.bad()) return make_system_error(errno, path);
+  return positions;
+}
+
+Task<Status> print_event(Session& session, bool names_dataset, std::string dataset_path, pb::Event event) {
   const std::string type_name = format_enum_name(pb::EventType_Name(event.type()), "EVENT_TYPE_");
   const std::string& path = event.path().empty() ? dataset_path : event.path();
   JsonObject json;
@@ -23,23 +57,52 @@ Task<Status> print_event(Session& session, pb::Event event, const std::string& d
   if (is_file_event(event))
     json.add_number("size", event.size()).add_string("checksum", format_checksum(event.checksum()));
   json.add_number("file_id", event.file_id()).add_number("time_unix_ns", event.time_unix_ns());
+  if (names_dataset) json.add_string("dataset", dataset_path);
   const std::string subject =
       escape_control_characters(event.old_path().empty() ? path : event.old_path() + " -> " + path);
   co_await session.print_result(json, fmt::format("{} {} {}", event.sequence(), type_name, subject));
   co_return Status{};
 }
 
-Task<Status> run_follow(Session& session, const FollowOptions& options) {
-  const auto visitor = [&](pb::Event event) { return print_event(session, std::move(event), options.dataset_path); };
-  pb::DatasetState state{};
-  if (options.output_directory) {
-    CO_ASSIGN_OR_RETURN(OutputDirectory directory, OutputDirectory::open_root(*options.output_directory, true));
-    DatasetMirror mirror(session, std::move(directory), options.dataset_path);
-    CO_ASSIGN_OR_RETURN(state, co_await mirror.mirror_events(options.from_sequence, visitor));
-  } else {
-    CO_ASSIGN_OR_RETURN(
-        state, co_await session.get_reader().follow_dataset(options.dataset_path, options.from_sequence, visitor));
+Task<Result<pb::DatasetState>> follow_proposal(Session& session, const FollowOptions& options,
+                                               std::optional<OutputDirectory> directory) {
+  Positions positions;
+  if (options.resume_path) {
+    CO_ASSIGN_OR_RETURN(positions, load_positions(*options.resume_path));
   }
+  const auto get_first_sequence = [&](const std::string& path) {
+    const std::string key = get_dataset_key(nlohmann::json::parse(JsonObject().add_string("dataset", path).get_text()));
+    return std::max(positions[key] + 1, path == options.dataset_path ? options.from_sequence : 1);
+  };
+  ProposalFollower follower(session, options.dataset_path, std::move(directory), get_first_sequence,
+                            std::bind_front(print_event, std::ref(session), true));
+  co_return co_await follower.follow_proposal();
+}
+
+Task<Result<pb::DatasetState>> follow_dataset(Session& session, const FollowOptions& options,
+                                              std::optional<OutputDirectory> directory) {
+  const auto visitor = std::bind_front(print_event, std::ref(session), false, options.dataset_path);
+  const auto source = std::bind_front(&StoreReader::follow_dataset, &session.get_reader(), options.dataset_path);
+  if (!directory) co_return co_await source(options.from_sequence, visitor);
+  TransferPool pool(session);
+  DatasetMirror mirror(session, pool, *std::move(directory), options.dataset_path);
+  co_return co_await mirror.mirror_events(source, options.from_sequence, visitor);
+}
+
+Task<Status> run_follow(Session& session, const FollowOptions& options) {
+  const std::size_t depth = get_path_depth(options.dataset_path);
+  const bool follows_datasets = !options.skips_datasets && depth >= kProposalDepth &&
+                                depth < get_dataset_depth(session.get_reader().get_settings(), options.dataset_path);
+  if (options.resume_path && !follows_datasets) {
+    co_return make_error(ErrorCode::kInvalidArgument, "--resume is for a proposal with its datasets; use --from for {}",
+                         options.dataset_path);
+  }
+  std::optional<OutputDirectory> directory;
+  if (options.output_directory) {
+    CO_ASSIGN_OR_RETURN(directory, OutputDirectory::open_root(*options.output_directory, true));
+  }
+  const auto follow_path = follows_datasets ? follow_proposal : follow_dataset;
+  CO_ASSIGN_OR_RETURN(const pb::DatasetState state, co_await follow_path(session, options, std::move(directory)));
   if (state != pb::DATASET_STATE_ABORTED) co_return Status{};
   co_return make_error(ErrorCode::kDatasetFinished, "dataset {} was aborted", options.dataset_path);
 }
@@ -47,15 +110,19 @@ Task<Status> run_follow(Session& session, const FollowOptions& options) {
 }  // namespace
 
 void add_follow_command(Command parent) {
-  Command command = parent.add_command("follow", "Print the events of a dataset, live, until it is finished");
+  Command command =
+      parent.add_command("follow", "Print the events of a dataset, or of a proposal's datasets, until it is finished");
   auto& options = command.create_options<FollowOptions>();
-  command.add_argument("DATASET", "Store path of the dataset, which need not exist yet",
+  command.add_argument("DATASET", "Store path of the dataset or proposal, which need not exist yet",
                        store_parsed(options.dataset_path, normalize_path));
   command.add_option("--from", "N", "First sequence number (default: 1)",
                      store_parsed(options.from_sequence, parse_unsigned_integer));
   command.add_option("--output-directory", "DIR",
                      "Download each file before its event is printed, and apply renames and deletions",
                      store_parsed(options.output_directory, copy_text));
+  command.add_option("--resume", "FILE", "For a proposal: continue after the events in this earlier --json output",
+                     store_parsed(options.resume_path, copy_text));
+  command.add_flag("--no-datasets", "For a proposal: follow only its direct entries", options.skips_datasets);
   command.set_footer(
       "Local files that are deleted or replaced move to DIR/.paldera-superseded.\n"
       "Exit status 1 means that the dataset was aborted or that an event could not be applied.");

@@ -167,7 +167,8 @@ void add_get_command(Command parent) {
   add_prefix_flag(command, options.accepts_prefix);
   command.set_footer(
       "A local path that ends in '/' is a directory to download into. A local file appears whole or not at all.\n"
-      "Repeating 'get -r' skips the files that it has downloaded and that are unchanged.");
+      "Repeating 'get -r' skips the files that it has downloaded and that are unchanged.\n"
+      "An interrupted download of 16 MiB or more resumes when the command is repeated.");
   command.set_reader_action([&options](Session& session) { return run_get(session, options); });
 }
 

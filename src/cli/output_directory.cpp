@@ -74,12 +74,18 @@ Result<std::shared_ptr<PendingFile>> PendingFile::create(FileDescriptor director
 }
 
 PendingFile::~PendingFile() {
+  if (!identity_name_.empty()) {
+    if (!temporary_name_.empty() && lseek(file_.get(), 0, SEEK_END) > 0) return;
+    unlinkat(directory_.get(), identity_name_.c_str(), 0);
+  }
   if (!temporary_name_.empty()) unlinkat(directory_.get(), temporary_name_.c_str(), 0);
 }
 
 Status PendingFile::append_data(const BufferList& buffers) {
   if (const int error_number = write_buffers(file_.get(), buffers))
     return make_system_error(error_number, display_path_);
+  if (content_.size != 0)
+    content_ = {content_.size + get_total_size(buffers), compute_checksum(buffers, content_.checksum)};
   return {};
 }
 
@@ -136,6 +142,16 @@ Result<OutputDirectory> OutputDirectory::open_root(const std::string& path, bool
   OutputDirectory directory;
   directory.root_ = std::make_shared<FileDescriptor>(std::move(root));
   directory.root_path_ = path;
+  return directory;
+}
+
+Result<OutputDirectory> OutputDirectory::open_subdirectory(const std::string& path) const {
+  ASSIGN_OR_RETURN(const Location location, resolve_path(path, false));
+  FileDescriptor root(openat(location.directory.get(), location.name.c_str(), kDirectoryFlags | O_NOFOLLOW));
+  if (!root.is_open()) return make_system_error(errno, get_display_path(path));
+  OutputDirectory directory;
+  directory.root_ = std::make_shared<FileDescriptor>(std::move(root));
+  directory.root_path_ = get_display_path(path);
   return directory;
 }
 
@@ -198,6 +214,13 @@ Status OutputDirectory::make_symlink(const std::string& path, const std::string&
 Result<std::shared_ptr<PendingFile>> OutputDirectory::create_file(const std::string& path) const {
   ASSIGN_OR_RETURN(Location location, resolve_path(path, true));
   return PendingFile::create(std::move(location.directory), std::move(location.name), get_display_path(path));
+}
+
+Result<std::shared_ptr<PendingFile>> OutputDirectory::create_resumable_file(const std::string& path,
+                                                                            const std::string& identity) const {
+  ASSIGN_OR_RETURN(Location location, resolve_path(path, true));
+  return PendingFile::create_resumable(std::move(location.directory), std::move(location.name), get_display_path(path),
+                                       identity);
 }
 
 bool OutputDirectory::has_content(const std::string& path, ContentSummary expected) const {

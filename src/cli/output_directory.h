@@ -25,8 +25,15 @@ class PendingFile {
  public:
   static Result<std::shared_ptr<PendingFile>> create(FileDescriptor directory, std::string name,
                                                      std::string display_path);
+  // Its data stays in a hidden file if it is not published. A later call with the same name and `identity` continues
+  // after that data, which it does not verify. As create() while another process has the hidden file.
+  static Result<std::shared_ptr<PendingFile>> create_resumable(FileDescriptor directory, std::string name,
+                                                               std::string display_path, const std::string& identity);
   ~PendingFile();
 
+  // Of a file that create_resumable() has found, and of what was appended to it. Otherwise empty.
+  ContentSummary get_resumed_content() const { return content_; }
+  Status discard_data();
   Status append_data(const BufferList& buffers);
   // In an extended attribute. Has no effect on a file system without them.
   void record_source(const FileSource& source);
@@ -40,7 +47,9 @@ class PendingFile {
   FileDescriptor file_;
   std::string name_;
   std::string temporary_name_;
+  std::string identity_name_;  // Set if it is resumable.
   std::string display_path_;
+  ContentSummary content_;
 };
 
 // Confines writes to one directory tree: relative paths cannot contain "..", and no symbolic link below the root is
@@ -50,9 +59,12 @@ class OutputDirectory {
   static Result<OutputDirectory> open_root(const std::string& path, bool creates_root);
 
   // The empty path is the root.
+  Result<OutputDirectory> open_subdirectory(const std::string& path) const;
   Status make_directory(const std::string& path) const;
   Status make_symlink(const std::string& path, const std::string& target, const pb::Attributes& attributes) const;
   Result<std::shared_ptr<PendingFile>> create_file(const std::string& path) const;
+  Result<std::shared_ptr<PendingFile>> create_resumable_file(const std::string& path,
+                                                             const std::string& identity) const;
   // True if `path` is a regular file with this size and checksum.
   bool has_content(const std::string& path, ContentSummary expected) const;
   // What PendingFile::record_source() recorded for the regular file `path`.

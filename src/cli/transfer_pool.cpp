@@ -19,8 +19,12 @@ TransferPool::TransferPool(Session& session) : session_(session), budget_(kBudge
   if (isatty(STDERR_FILENO) != 0) progress_task_.spawn_task(update_progress());
 }
 
+Task<Semaphore::Permit> TransferPool::acquire_budget(std::uint64_t size) {
+  co_return co_await budget_.acquire_permit(std::clamp(size, kMinCostBytes, kMaxCostBytes));
+}
+
 Task<void> TransferPool::start_transfer(std::uint64_t size, Task<Status> transfer) {
-  Semaphore::Permit permit = co_await budget_.acquire_permit(std::clamp(size, kMinCostBytes, kMaxCostBytes));
+  Semaphore::Permit permit = co_await acquire_budget(size);
   transfers_.spawn_task(run_transfer(std::move(transfer), std::move(permit)));
 }
 

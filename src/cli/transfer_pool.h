@@ -13,6 +13,8 @@ class TransferPool {
 
   // Waits until the budget admits a file of `size` bytes, then starts `transfer` in the background.
   Task<void> start_transfer(std::uint64_t size, Task<Status> transfer);
+  // The same wait, for a transfer that the caller runs itself while it holds the permit.
+  Task<Semaphore::Permit> acquire_budget(std::uint64_t size);
   Task<void> join_transfers() { return transfers_.join_tasks(); }
 
   void count_bytes(std::uint64_t byte_count) { byte_count_ += byte_count; }

@@ -1,0 +1,172 @@
+#include "cli/proposal_follower.h"
+
+#include "base/path.h"
+#include "cli/descriptions.h"
+#include "topology/datasets.h"
+
+namespace paldera {
+namespace {
+
+constexpr std::uint32_t kEventPageSize = 1000;
+constexpr Duration kActivePollInterval = 50ms;
+constexpr Duration kIdleTimeout = 5s;
+constexpr Duration kMinIdlePollInterval = 500ms;
+// All idle datasets together cause at most 200 requests a second.
+constexpr Duration kIdlePollIntervalPerFeed = 5ms;
+constexpr Duration kRetryDelay = 1s;
+
+}  // namespace
+
+ProposalFollower::ProposalFollower(Session& session, std::string proposal_path,
+                                   std::optional<OutputDirectory> directory, StartFunction get_first_sequence,
+                                   Visitor visitor)
+    : session_(session),
+      directory_(std::move(directory)),
+      get_first_sequence_(std::move(get_first_sequence)),
+      visitor_(std::move(visitor)),
+      pool_(session),
+      root_(create_feed(proposal_path)) {}
+
+std::unique_ptr<ProposalFollower::Feed> ProposalFollower::create_feed(const std::string& path) const {
+  auto feed = std::make_unique<Feed>();
+  feed->path = path;
+  feed->has_children = get_path_depth(path) < get_dataset_depth(session_.get_reader().get_settings(), path);
+  feed->visit_sequence = std::max<std::uint64_t>(get_first_sequence_(path), 1);
+  // The earlier events of a parent name its datasets.
+  feed->read_sequence = feed->has_children ? 1 : feed->visit_sequence;
+  return feed;
+}
+
+Task<Result<pb::DatasetState>> ProposalFollower::follow_proposal() {
+  root_->task.spawn_task([this]() -> Task<void> { result_.set_value(co_await follow_feed(*root_)); });
+  co_return co_await result_.take_value();
+}
+
+Task<Result<pb::DatasetState>> ProposalFollower::follow_feed(Feed& feed) {
+  Clock& clock = session_.get_clock();
+  while (true) {
+    const bool is_last_poll = feed.is_removed;
+    CO_ASSIGN_OR_RETURN(const auto page, co_await read_page(feed.path, feed.read_sequence, 1));
+    if (page.dataset().last_sequence() >= feed.read_sequence) {
+      CO_RETURN_IF_ERROR(co_await apply_new_events(feed));
+      if (!is_last_poll) continue;
+    }
+    if (is_last_poll) co_return pb::DATASET_STATE_REMOVED;
+    // A child whose directory was made again keeps the state "removed" until its next event.
+    const pb::DatasetState state = page.dataset().state();
+    if (state == pb::DATASET_STATE_REMOVED && &feed == root_.get()) {
+      co_return make_error(ErrorCode::kNotFound, "proposal {} was removed", feed.path);
+    }
+    if (state == pb::DATASET_STATE_FINISHED || state == pb::DATASET_STATE_ABORTED) {
+      for (const auto& [path, child] : feed.children) co_await child->task.join_tasks();
+      co_return state;
+    }
+    if (feed.is_removed) continue;
+    const Duration interval = std::max<Duration>(kMinIdlePollInterval, kIdlePollIntervalPerFeed * feed_count_);
+    co_await clock.wait_for_notification(feed.removed,
+                                         clock.get_deadline(&feed == root_.get() ? kMinIdlePollInterval : interval));
+  }
+}
+
+Task<Status> ProposalFollower::apply_new_events(Feed& feed) {
+  // A parent takes no slot, because it waits for its removed children.
+  Semaphore::Permit slot;
+  if (!feed.has_children) {
+    ++waiting_feed_count_;
+    slot = co_await active_slots_.acquire_permit();
+    --waiting_feed_count_;
+  }
+  const auto visit_event = [&](pb::Event event) -> Task<Status> {
+    if (event.sequence() < feed.visit_sequence) co_return Status{};
+    feed.visit_sequence = event.sequence() + 1;
+    co_return co_await visitor_(feed.path, std::move(event));
+  };
+  CO_ASSIGN_OR_RETURN(const std::string local_path, get_relative_path(feed.path, root_->path));
+  // The parent's mirror makes the directory, unless an earlier run has applied its removal.
+  if (!directory_ || directory_->find_file_type(local_path) != S_IFDIR) {
+    co_return to_status(co_await read_new_events(feed, feed.read_sequence, visit_event));
+  }
+  CO_ASSIGN_OR_RETURN(OutputDirectory directory, directory_->open_subdirectory(local_path));
+  DatasetMirror mirror(session_, pool_, std::move(directory), feed.path);
+  co_return to_status(co_await mirror.mirror_events(
+      std::bind_front(&ProposalFollower::read_new_events, this, std::ref(feed)), feed.read_sequence, visit_event));
+}
+
+Task<Result<pb::DatasetState>> ProposalFollower::read_new_events(Feed& feed, std::uint64_t from_sequence,
+                                                                 Client::EventVisitor visitor) {
+  Clock& clock = session_.get_clock();
+  // A new mirror asks for the events since its checkpoint, which an earlier one of this process has applied.
+  if (std::exchange(feed.has_read_events, true)) from_sequence = feed.read_sequence;
+  for (Deadline idle_deadline = clock.get_deadline(kIdleTimeout);;) {
+    CO_ASSIGN_OR_RETURN(auto page, co_await read_page(feed.path, from_sequence, kEventPageSize));
+    for (pb::Event& event : *page.mutable_events()) {
+      CO_RETURN_IF_ERROR(co_await dispatch_event(feed, std::move(event), visitor));
+    }
+    if (page.next_sequence() > from_sequence) idle_deadline = clock.get_deadline(kIdleTimeout);
+    from_sequence = std::max(from_sequence, page.next_sequence());
+    feed.read_sequence = std::max(feed.read_sequence, from_sequence);
+    if (from_sequence <= page.dataset().last_sequence()) continue;
+    if (page.dataset().state() != pb::DATASET_STATE_OPEN || feed.is_removed || clock.get_time() >= idle_deadline ||
+        (!feed.has_children && waiting_feed_count_ > 0)) {
+      co_return page.dataset().state();
+    }
+    co_await clock.sleep_for(kActivePollInterval);
+  }
+}
+
+Task<Result<pb::ReadEvents::Response>> ProposalFollower::read_page(std::string path, std::uint64_t from_sequence,
+                                                                   std::uint32_t limit) {
+  pb::ReadEvents::Request request;
+  request.set_dataset_path(std::move(path));
+  request.set_from_sequence(from_sequence);
+  request.set_limit(limit);
+  while (true) {
+    Semaphore::Permit slot = co_await request_slots_.acquire_permit();
+    auto page = co_await session_.get_reader().read_events(request);
+    if (page.has_error(ErrorCode::kNotFound) || page.has_error(ErrorCode::kNotReplicated) ||
+        page.has_error(ErrorCode::kPrimaryUnreachable)) {
+      co_return pb::ReadEvents::Response();
+    }
+    if (page.is_ok() || !is_transient(page.get_error().code)) co_return page;
+    slot.reset();
+    co_await session_.get_clock().sleep_for(kRetryDelay);
+  }
+}
+
+// A child runs only while its local directory exists.
+Task<Status> ProposalFollower::dispatch_event(Feed& feed, pb::Event event, const Client::EventVisitor& visitor) {
+  if (!feed.has_children || event.sequence() < feed.read_sequence) co_return co_await visitor(std::move(event));
+  if (event.type() == pb::EVENT_TYPE_TRIMMED) {
+    for (const auto& [path, child] : feed.children) CO_RETURN_IF_ERROR(co_await drain_removed_child(*child));
+  } else if (event.type() == pb::EVENT_TYPE_REMOVE_DIRECTORY && feed.children.contains(event.path())) {
+    CO_RETURN_IF_ERROR(co_await drain_removed_child(*feed.children[event.path()]));
+  }
+  CO_RETURN_IF_ERROR(co_await visitor(event));
+  if (event.type() != pb::EVENT_TYPE_MAKE_DIRECTORY || get_parent_path(event.path()) != feed.path) co_return Status{};
+  std::unique_ptr<Feed>& child = feed.children[event.path()];
+  if (child == nullptr) child = create_feed(event.path());
+  child->is_removed = false;
+  if (child->task.get_task_count() == 0) child->task.spawn_task(follow_child(*child));
+  co_return Status{};
+}
+
+Task<void> ProposalFollower::follow_child(Feed& child) {
+  ++feed_count_;
+  const Result<pb::DatasetState> state = co_await follow_feed(child);
+  --feed_count_;
+  if (!state.is_ok()) result_.set_value(state);
+  if (state.is_ok() && *state == pb::DATASET_STATE_ABORTED) print_aborted_notice(child.path);
+}
+
+Task<Status> ProposalFollower::drain_removed_child(Feed& child) {
+  if (std::exchange(child.is_removed, true)) co_return Status{};
+  child.removed.notify_all();
+  co_await child.task.join_tasks();
+  // A finished dataset has had events since its task ended.
+  CO_RETURN_IF_ERROR(co_await follow_feed(child));
+  // Its directory is about to be set aside, possibly with files of a later dataset of the same name.
+  if (directory_) child.read_sequence = 1;
+  co_return Status{};
+}
+
+}  // namespace paldera
