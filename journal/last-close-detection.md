@@ -37,7 +37,7 @@ A writer with a mapping and no descriptor dies without a FLUSH. The mount keeps 
 
 - `execve` closes close-on-exec descriptors while it holds a lock that reading `/proc/PID/stat` takes. Inspecting the sender of such a FLUSH can deadlock. `/proc/PID/status` takes no lock and shows `VmExe: 0 kB` at that moment, so such a FLUSH skips the search. Searches run outside the file's lock and have a timeout, because any candidate can enter `execve` meanwhile.
 - A killed writer's descriptors leave `/proc` before its FLUSH arrives. A concurrent close by another holder would look like the last one, so a writer that is exiting by a signal counts as a holder.
-- The kernel's lookup cache is shared by all processes. The name of an open file is returned with a timeout of 0, so that each caller is checked.
+- The name of an open file is returned with a timeout of 0, because it ends with a killed writer. At first it was also [private to its writers](staged-files-in-the-mount.md).
 
 ## What failed
 

@@ -86,8 +86,25 @@ One file of 0.8 to 1.1 GB, two runs each, at load averages of 35 to 60. Runs in 
   for work that costs the worker about 0.55. A worker now starts three, and only when one file keeps it 90% busy.
 - **Huge pages** were taken up again, because the null file system shows their gain more clearly than the mount did. `readv` puts a request's header apart, so that the data fills half of a huge page.
 - **Direct reads** avoid the allocation of cache pages, and a receiver answers them from a fetched block without a worker. A second pass must fetch the file again, and each small read is
-  a request of 30 to 120 µs. So only files of 256 MiB or more are read directly, and only until their reads add up to their size, where a read counts as at least 128 KiB.
+  a request of 30 to 120 µs. So only files of at least `direct_read_size` are read directly, and only until their reads add up to their size, where a read counts as at least 128 KiB.
   Later opens use the page cache, so the extra cost is at most one pass.
+
+## Direct reads are off by default
+
+The default was 256 MiB at first, on the guess that one slower pass costs little. `tools/measure_mount.py small-reads`
+measures the first pass over 320 MiB, in GB/s, in three alternating runs on fresh mounts at a load average of 40 to 90.
+
+| Reader | Version 0.1.0 | Direct | Through the page cache |
+|---|---|---|---|
+| Calls of 4 KiB | 0.74 to 0.83 | 0.06 to 0.10 | 0.62 to 0.81 |
+| h5py, chunks of 16 KiB, into new memory | 0.16 to 0.39 | 0.09 to 0.10 | 0.12 to 0.20 |
+| `mmap` | 0.93 to 1.12 | 1.00 to 1.34 | 1.02 to 1.29 |
+| Calls of 1 MiB | 0.85 to 1.01 | 1.07 to 1.84 | 1.12 to 1.34 |
+
+The mode is fixed at the open, before the size of a program's calls is known, so it is an option. The page cache seemed slower
+than 0.1.0 in the first two rows, which also measured a mount's first read and h5py's page faults. After a warm-up and with
+h5py reading in batches, five alternating runs at a load average of 140 gave these medians for 0.1.0 and now: 0.81 and 0.89
+in calls of 4 KiB, 0.75 and 0.99 for h5py, 1.05 and 1.18 for `mmap`, and 1.04 and 1.27 in calls of 1 MiB.
 
 ## What remains of a small file
 
