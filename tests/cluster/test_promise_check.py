@@ -24,6 +24,7 @@ from promise_check.history import (
     Operation,
     read_fault_file,
 )
+from promise_check.library_client import LIBRARY_PATH
 from promise_check.rebinding import make_colliding_content
 from promise_check.run import record_history
 from promise_check.tree import TREE_COMMANDS
@@ -279,6 +280,17 @@ def test_switch_excuses_only_writes_and_has_one_writable_site(operation, promise
     assert find_broken_promises([takeover, operation], [Fault(SWITCH_DESCRIPTION, [WRITES, WAN], 20, 30)]) == promises
 
 
+@pytest.mark.parametrize(
+    "site, start_time, is_open, promises",
+    [(PRIMARY, 21, True, set()), (PRIMARY, 21, False, {2}), (PRIMARY, 23, True, {2}), (NORTH, 21, True, {2})],
+)
+def test_only_the_mount_of_its_writer_shows_an_open_file(site, start_time, is_open, promises):
+    path = "/b/p/other/file"
+    write = Operation("put", PRIMARY, path, 20, 22, 0, "whole", interface=MOUNT)
+    read = Operation("get", site, path, start_time, 24, 0, "partial", records=[{"is_open": is_open}], interface=MOUNT)
+    assert find_broken_promises([write, read]) == promises
+
+
 def test_rejoin_may_move_only_files_that_north_lacked():
     assert list_permitted_paths(History([*MUTATIONS, Operation("get", NORTH, FIRST, 9, 10, 0, digest="a")])) == {
         FIRST: ("a", [FIRST]),
@@ -298,12 +310,14 @@ def test_reads_fault_times_of_an_operator(tmp_path):
 
 def test_cluster_keeps_promises_under_faults(tmp_path):
     interfaces = INTERFACES if os.access("/dev/fuse", os.R_OK | os.W_OK) else (COMMAND_LINE, S3)
-    history = record_history(tmp_path, seed=1, duration_s=20, interfaces=(*interfaces, LIBRARY))
+    # A sanitizer build has no C library.
+    all_interfaces = (*interfaces, LIBRARY) if LIBRARY_PATH.exists() else interfaces
+    history = record_history(tmp_path, seed=1, duration_s=20, interfaces=all_interfaces)
     assert list(map(str, check_history(history))) == []
     reads = {(read.site, read.interface) for read in history.select_operations("get") if read.exit_status == 0}
     assert reads == set(itertools.product((PRIMARY, NORTH), interfaces))
     probes = {(item.expected_error, item.interface) for item in history.operations if item.expected_error}
-    assert probes == set(itertools.product(ERROR_TABLE, (*interfaces, LIBRARY)))
+    assert probes == set(itertools.product(ERROR_TABLE, all_interfaces))
     assert bool(history.select_operations("draft_read")) == (MOUNT in interfaces)
     staged_reads = {(read.site, read.exit_status) for read in history.select_operations("staged_get")}
     assert staged_reads >= {(PRIMARY, 0), (NORTH, 0), (NORTH, 4)}

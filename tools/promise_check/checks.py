@@ -9,6 +9,7 @@ from typing import Any, Iterator
 
 from .error_table import ERROR_TABLE
 from .history import (
+    CATCH_UP,
     EXIT_FULL,
     EXIT_NOT_FOUND,
     EXIT_NOT_REPLICATED,
@@ -54,6 +55,14 @@ class NameLifetime:
     removal_start: float = math.inf
     removal_end: float = math.inf
     remote_safe_time: float = math.inf
+    mount_write: Operation | None = None
+
+    def is_open_on_mount(self, read: Operation) -> bool:
+        """The writer's own mount shows a file while it is open. No other interface or site does."""
+        write = self.mount_write
+        if write is None or (read.interface, read.site) != (MOUNT, PRIMARY):
+            return False
+        return write.start_time < read.end_time and read.start_time < write.end_time
 
 
 def collect_lifetimes(history: History) -> defaultdict[str, NameLifetime]:
@@ -61,6 +70,8 @@ def collect_lifetimes(history: History) -> defaultdict[str, NameLifetime]:
     for operation in history.select_operations(*EVENT_TYPES):
         end_time = operation.end_time if operation.is_acknowledged() else math.inf
         source = lifetimes[operation.path]
+        if (operation.kind, operation.interface) == ("put", MOUNT):
+            source.mount_write = operation
         if operation.kind != "put":
             source.removal_start = min(source.removal_start, operation.start_time)
             source.removal_end = min(source.removal_end, end_time)
@@ -80,11 +91,12 @@ def collect_lifetimes(history: History) -> defaultdict[str, NameLifetime]:
 def check_read(history: History, read: Operation, name: NameLifetime) -> Iterator[Violation]:
     is_kept = read.end_time < name.removal_start
     is_remote_safe = is_kept and name.remote_safe_time < read.start_time
+    is_marked_open = name.is_open_on_mount(read) and {"is_open": True} in read.records
     is_killed_after_download = read.exit_status is None and read.digest == name.digest
     if read.exit_status == 0:
         if read.end_time < name.creation_start:
             yield Violation(2, "a name that was never written exists", read)
-        elif read.kind != "stat" and read.digest != name.digest:
+        elif read.kind != "stat" and read.digest != name.digest and not is_marked_open:
             yield Violation(2, f"wrong bytes, expected digest {name.digest}", read)
         cache_s = MOUNT_CACHE_S if (read.interface, read.kind) == (MOUNT, "stat") else 0
         if read.site == PRIMARY and name.removal_end + cache_s < read.start_time:
@@ -95,7 +107,7 @@ def check_read(history: History, read: Operation, name: NameLifetime) -> Iterato
         if is_kept and name.creation_end < read.start_time:
             yield Violation(1 if read.site == PRIMARY else 5, "an acknowledged file is reported as not found", read)
     elif read.exit_status == EXIT_NOT_REPLICATED and read.site == NORTH:
-        if is_remote_safe:
+        if is_remote_safe and not history.overlaps_outage(read, CATCH_UP):
             yield Violation(3, "a remote-safe file is not at North", read)
         elif read.kind == "get_redirected" and is_kept and not history.overlaps_outage(read, PRIMARY, NORTH, WAN):
             yield Violation(5, "a redirect failed although the primary was reachable", read)
@@ -355,9 +367,12 @@ class DatasetChecker:
         """Return the sequence numbers of the states that `listing` shows. The states omit recovered drafts."""
         items = [item for item in listing.records if item["type"] == "file" and RECOVERED_COMPONENT not in item["path"]]
         if listing.interface == MOUNT:
-            paths = sorted(item["path"] for item in items)
+            listed_paths = [item["path"] for item in items]
+            open_paths = {path for path in listed_paths if self._lifetimes[path].is_open_on_mount(listing)}
+            paths = sorted(path for path in listed_paths if path not in open_paths)
             states = [
-                sorted(path for path in state if path.rpartition("/")[0] == listing.path) for state in self._states
+                sorted(path for path in state if path.rpartition("/")[0] == listing.path and path not in open_paths)
+                for state in self._states
             ]
             return [sequence for sequence, state in enumerate(states) if state == paths]
         files = {item["path"]: (item["size"], item["checksum"]) for item in items}

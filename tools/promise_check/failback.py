@@ -18,7 +18,7 @@ from typing import Iterator, Sequence
 from .checks import SWITCH_DESCRIPTION, collect_lifetimes
 from .client import OPERATION_TIMEOUT_S
 from .drafts import Drafts, audit_drafts
-from .history import COMMAND_LINE, NORTH, PRIMARY, RECONCILED, SITES, WAN, WRITES, Fault, History, get_time
+from .history import CATCH_UP, COMMAND_LINE, NORTH, PRIMARY, RECONCILED, SITES, WAN, WRITES, Fault, History, get_time
 from .recorder import Recorder
 from .stages import AUDIT_THREAD_COUNT, audit_both_sites
 from .staging import list_unfinished_staged_files
@@ -156,7 +156,7 @@ def record_rejoin(recorder: Recorder, seed: int) -> None:
     recorder.cluster.wait_for_status(lambda status: status["role"] == "fenced", "the lost primary is fenced")
     # The audit of this load must leave out the interrupted datasets, whose sequence numbers the rejoin changes.
     recorder.history = History(faults=history.faults)
-    fault = Fault("rejoin", [NORTH, WAN], get_time())
+    fault = Fault("rejoin", [NORTH, WAN, CATCH_UP], get_time())
     history.faults.append(fault)
     try:
         with recorder.open_clients():

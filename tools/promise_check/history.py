@@ -14,6 +14,7 @@ NORTH = "north"
 SITES = (PRIMARY, NORTH)
 WAN = "wan"
 WRITES = "writes"  # An outage during which the primary still answers reads.
+CATCH_UP = "catch_up"  # After a rejoin, the replica refuses a dataset until it has the events that vacated names.
 
 COMMAND_LINE = "command_line"
 S3 = "s3"

@@ -25,11 +25,12 @@ EXIT_STATUSES = {0: 0, 3: EXIT_NOT_FOUND, 13: EXIT_FULL, 14: EXIT_NOT_REPLICATED
 class LibraryClient:
     """A pool of processes, each of which serves one operation at a time."""
 
-    def __init__(self, client_config: Path, key_environment: Mapping[str, str]) -> None:
+    def __init__(self, client_config: Path, key_environment: Mapping[str, str], log_path: Path) -> None:
         if not LIBRARY_PATH.exists():
             raise FileNotFoundError(f"the interface library needs {LIBRARY_PATH}; run `make c-library`")
         self._command = [sys.executable, "-IS", str(LIBRARY_CALL), str(LIBRARY_PATH), str(client_config)]
         self._environment = make_environment(key_environment)
+        self._log_path = log_path
         self._lock = threading.Lock()
         self._idle_processes: list[subprocess.Popen[bytes]] = []
         self._processes: set[subprocess.Popen[bytes]] = set()
@@ -39,7 +40,8 @@ class LibraryClient:
             if self._idle_processes:
                 return self._idle_processes.pop()
             pipe = subprocess.PIPE
-            process = subprocess.Popen(self._command, stdin=pipe, stdout=pipe, env=self._environment)
+            with self._log_path.open("ab") as log:
+                process = subprocess.Popen(self._command, stdin=pipe, stdout=pipe, stderr=log, env=self._environment)
             self._processes.add(process)
             return process
 

@@ -40,6 +40,14 @@ def append_blocks(local_path: str) -> None:
     print(flush=True)
 
 
+def is_being_written(descriptor: int) -> bool:
+    """A closed file may lack the attribute, and one that was deleted meanwhile has none."""
+    try:
+        return os.getxattr(descriptor, "user.paldera.open") == b"true"
+    except OSError:
+        return False
+
+
 def perform_operation(kind: str, mount_point: str, path: str, target: str = "") -> None:
     local_path = mount_point + path
     if kind == "put":
@@ -48,6 +56,7 @@ def perform_operation(kind: str, mount_point: str, path: str, target: str = "") 
         append_blocks(local_path)
     elif kind == "get":
         with open(local_path, "rb") as file:
+            print(json.dumps({"is_open": is_being_written(file.fileno())}))
             print(json.dumps(hashlib.sha256(file.read()).hexdigest()))
     elif kind == "stat":
         os.stat(local_path)

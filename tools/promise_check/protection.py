@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import json
+import subprocess
 import time
 from typing import Any
 
@@ -20,6 +22,14 @@ def is_protected(status: Any) -> bool:
     )
 
 
+def is_verified(result: subprocess.CompletedProcess[bytes]) -> bool:
+    """`verify` counts a staged file that has no closed version yet as an error."""
+    if b'"damaged_cell_count": 0' not in result.stdout:
+        return False
+    open_file_count = result.stderr.count(b"is open for writing and has never been closed")
+    return result.returncode == 0 or 0 < open_file_count == json.loads(result.stdout)["error_count"]
+
+
 def wait_until_protected(cluster: LocalCluster) -> None:
     """Status reports only known damage, so `verify` first reads every cell and reports the rest."""
     deadline = time.monotonic() + RECOVERY_TIMEOUT_S
@@ -29,7 +39,7 @@ def wait_until_protected(cluster: LocalCluster) -> None:
                 "verify", "/", "--json", "--replicated-prefix", site=site, expected_status=None
             )
             cluster.wait_for_status(is_protected, f"{site} is protected", site, deadline - time.monotonic())
-            if result.returncode == 0 and b'"damaged_cell_count": 0' in result.stdout:
+            if is_verified(result):
                 break
             if time.monotonic() > deadline:
                 raise TimeoutError(f"verify at {site}: {result.stdout[-500:]!r} {result.stderr[-500:]!r}")

@@ -48,7 +48,8 @@ class Recorder:
                 program = self.client_programs[site]
                 self.commands[site] = CommandClient(self.cluster.get_client_config(site), environment, program)
                 if LIBRARY in self.transfer_interfaces:
-                    self.libraries[site] = LibraryClient(self.cluster.get_client_config(site), environment)
+                    log_path = self.log_directory / f"library-{site}.log"
+                    self.libraries[site] = LibraryClient(self.cluster.get_client_config(site), environment, log_path)
                 if S3 in self.interfaces:
                     self.gateways[site] = S3Client(GatewayPool(self.cluster, self.cluster.get_servers(site), key))
                 if MOUNT in self.interfaces:
