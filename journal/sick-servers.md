@@ -55,6 +55,12 @@ Marking took seconds, and two changes shorten that. Figures are the time until t
 Under packet loss, the lossy leader's own beamlines still stall for 0.4 to 1.5 s before the mark (0.6 to 1.7 s before the change). Their segments are abandoned
 at once, and a new one needs 14 creations, of which at least one loses a packet in three attempts of four. The leader blames that server, and starts again.
 
+| Attempt, seeds 1 to 8 | Longest stall under loss | Result |
+|---|---|---|
+| A peer that has only replied late no longer fails a new data segment | 0.43 to 1.18 s, two seeds above 1 s | Kept |
+| Log chunks ignore late replies too | 0.43 to 1.05 s | Three starved servers stalled writers for 1.26 s |
+| The first, and a creation waits T once two servers have been late | 0.40 to 1.05 s | Three starved servers: 1.76 s |
+
 ## Three servers that run a tenth of the time
 
 Every segment needs one of them, so a writer cannot do better than wait for one period. Timeouts only make that worse.

@@ -27,7 +27,7 @@ class LogWriter final : public ShardLeader {
   Task<Status> confirm_leadership(Deadline deadline) override;
   const KeyValueReader& get_state() const override { return replica_store_.get_state(); }
   std::set<ServerId> list_suspected_peers() const override {
-    return end_error_ ? std::set<ServerId>{} : host_.peers.get_avoided_servers();
+    return end_error_ ? std::set<ServerId>{} : host_.peers.get_unresponsive_servers();
   }
 
   // Whether a commit or a read waits for a chunk whose server lags behind the rest of the site.

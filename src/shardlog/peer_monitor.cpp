@@ -95,17 +95,21 @@ bool PeerMonitor::is_lagging(ServerId server_id) const {
   return found != peers_.end() && is_request_late(found->second) && !is_outdated(found->second) && is_site_punctual();
 }
 
-bool PeerMonitor::is_avoided(ServerId server_id) const {
+bool PeerMonitor::is_unresponsive(ServerId server_id) const {
   const auto found = peers_.find(server_id);
   if (found == peers_.end()) return false;
-  return found->second.avoided_until > clock_.get_time() || is_suspected(server_id) || is_lagging(server_id) ||
+  return found->second.avoided_until > clock_.get_time() || is_suspected(server_id) || is_lagging(server_id);
+}
+
+bool PeerMonitor::is_avoided(ServerId server_id) const {
+  return is_unresponsive(server_id) ||
          (is_site_punctual() && has_late_reply(server_id, kLagLifetime * view_.get_failure_timeout()));
 }
 
-std::set<ServerId> PeerMonitor::get_avoided_servers() const {
+std::set<ServerId> PeerMonitor::select_servers(bool (PeerMonitor::*predicate)(ServerId) const) const {
   std::set<ServerId> servers;
   for (const auto& [server_id, peer] : peers_) {
-    if (is_avoided(server_id)) servers.insert(server_id);
+    if ((this->*predicate)(server_id)) servers.insert(server_id);
   }
   return servers;
 }

@@ -39,7 +39,9 @@ class PeerMonitor {
   // The site is punctual, and the server has left a request unanswered for a tick.
   bool is_lagging(ServerId server_id) const;
   bool is_avoided(ServerId server_id) const;
-  std::set<ServerId> get_avoided_servers() const;
+  std::set<ServerId> get_avoided_servers() const { return select_servers(&PeerMonitor::is_avoided); }
+  // The same without those that have only replied late, which one packet lost on this server's own link can cause.
+  std::set<ServerId> get_unresponsive_servers() const { return select_servers(&PeerMonitor::is_unresponsive); }
   // The peers that have repeatedly taken a tick or more to reply. None if most have been late, because the cause is
   // then this server or the load of the site. Includes `own_id` if several peers have just been late although this
   // process was on time, which suggests a fault of its own link.
@@ -58,6 +60,8 @@ class PeerMonitor {
     TimePoint avoided_until{};
   };
 
+  bool is_unresponsive(ServerId server_id) const;
+  std::set<ServerId> select_servers(bool (PeerMonitor::*predicate)(ServerId) const) const;
   bool is_tick_late() const;
   bool is_request_late(const Peer& peer) const;
   bool is_outdated(const Peer& peer) const;
