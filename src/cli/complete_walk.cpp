@@ -11,7 +11,19 @@ namespace {
 // A replica that keeps up is behind a busy dataset by much less than this.
 constexpr Duration kReplicationWait = 3s;
 
+Task<Status> visit_closed_version(StoreReader& reader, std::string path, const StoreReader::EntryVisitor& visitor) {
+  const auto file = co_await reader.open_file(path, RedirectPolicy::kRefuse);
+  if (file.is_ok()) co_return co_await visitor((*file)->get_entry());
+  if (!has_no_closed_version(file.get_error())) co_return file.get_error();
+  print_notice(fmt::format("{} is open for writing, and is skipped", path));
+  co_return Status{};
+}
+
 }  // namespace
+
+bool has_no_closed_version(const Error& error) {
+  return error.code == ErrorCode::kConflict || error.code == ErrorCode::kNotFound;
+}
 
 void add_prefix_flag(Command command, bool& accepts_prefix) {
   command.add_flag("--replicated-prefix",
@@ -36,6 +48,7 @@ Task<Status> CompleteWalk::walk_tree(std::string path, StoreReader::EntryVisitor
       const Status status = co_await check_dataset(entry.path(), dataset_visitor);
       if (!status.has_error(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(status);
     }
+    if (entry.staged().is_open()) co_return co_await visit_closed_version(reader, entry.path(), visitor);
     co_return co_await visitor(std::move(entry));
   });
 }

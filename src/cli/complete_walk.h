@@ -5,6 +5,9 @@
 
 namespace paldera {
 
+// For the error of opening a staged file that a listing has shown: it was deleted since, or has never been closed.
+bool has_no_closed_version(const Error& error);
+
 // Adds --replicated-prefix.
 void add_prefix_flag(Command command, bool& accepts_prefix);
 // Makes the exit status that of `error`, unless `accepts_prefix`. Prints it in either case.
@@ -18,7 +21,8 @@ class CompleteWalk {
 
   CompleteWalk(Session& session, bool accepts_prefix) : session_(session), accepts_prefix_(accepts_prefix) {}
 
-  // As StoreReader::walk_tree(). `dataset_visitor` gets each dataset before its entries.
+  // As StoreReader::walk_tree(). `dataset_visitor` gets each dataset before its entries. An open staged file is visited
+  // as it was at its last close, if there was one.
   Task<Status> walk_tree(std::string path, StoreReader::EntryVisitor visitor, DatasetVisitor dataset_visitor = {});
   bool is_complete() const { return is_complete_; }
   // Adds the fields "complete" and "aborted_dataset_count".
