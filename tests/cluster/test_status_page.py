@@ -81,7 +81,9 @@ def test_replica_does_not_claim_zero_lag_without_the_primary(lagging_cluster):
 def test_alerts_dashboard_and_manual_match_the_served_metrics(lagging_cluster):
     server = lagging_cluster.get_servers()[0]
     token = create_token(lagging_cluster)
-    metrics = wait_for_document(server, "/metrics", "paldera_backlog_bytes", 'beamline="invalid%FF"', token=token)
+    # After the fixture's faults, these are absent until every shard has answered and has been examined.
+    delayed_names = ("paldera_backlog_bytes", "paldera_survivable_disks")
+    metrics = wait_for_document(server, "/metrics", *delayed_names, 'beamline="invalid%FF"', token=token)
     metrics += wait_for_document(server, "/metrics/process", 'method="ShardHeartbeat"')
     samples = [SAMPLE.fullmatch(line) for line in metrics.splitlines() if not line.startswith("#")]
     assert all(samples)
