@@ -220,3 +220,58 @@ two heartbeats now grants a part every 500 ms, sized so that its rate stays at t
 | Only clients refused new files, so one that ignored a refusal went on to the hard limits | Shards refuse a file's first commit. Refusing at once would fail files that were opened earlier and have committed nothing, so clients register those as drafts, and shards wait 20 failure timeouts. The refusal goes through the log, so a retry still gets its first outcome (I9). One endless open file cannot be told from an honest one, and still stops only at the hard limits |
 | 1,500 segments a second of 100 bytes each were refused as "not draining", while 500 chunks a second drained on each server | The stall test counts allocated space, and the two-minute rule needs less than 5% of the tier freed |
 | A refusal for full flash takes 25 s | Unchanged. The stand-in's working drain needs 10 s for its first chunk, and an idle segment 5 s to be sealed, so a much shorter time would refuse where I12 demands a delay. The 25 s run from a level of 60%: in the model, 24 GB of flash without any drain is refused after a longest stall of 44 ms |
+
+## Admission as built
+
+A level is the used fraction of a tier. For flash and capacity it is the mean over the live servers, or the level of the
+fullest of the k+m emptiest servers if that is higher. Reserves are excluded, and capacity includes undrained data.
+
+A tier that stays above its refusal level for two minutes and frees less than 5% of its size also causes a refusal. Freed
+flash is counted in allocated space, so tiny segments that outrun the drain are delayed too. Only a primary has a backlog limit.
+At a replica, full tiers slow the replicator like any other writer, which raises the primary's backlog.
+
+Between the watermark and the setpoint, the permitted rate falls from many times the measured drain or replication rate
+to that rate. Above the setpoint it falls further, to half of it. Data that is admitted and not yet stored counts too.
+After a tier has filled suddenly, writers get 3% of its size over the next seconds, until its freeing rate is known.
+
+Open chunks cannot drain, so those beyond 45% of flash do not lower the rate. Shard leaders seal segments early instead:
+those without a writer once open chunks take 40% of flash, and the longest of the others at 50%. Many active datasets
+therefore get smaller segments, and no delay.
+
+A drain that has stopped is told from a slow one after 25 s. Flash that takes longer than that to fill from 60% to 86%,
+as the campus's does, is refused without any wait. On a smaller tier, writers wait for the rest of that time.
+
+The permitted rate is divided max-min fairly between beamlines, in proportion to their `weight`. The number of writers
+or datasets makes no difference. A beamline is paced only when it has used up both of these allowances:
+
+| Allowance | Size | Refills at |
+|---|---|---|
+| Burst | 7 s of its share | Its share of the permitted rate |
+| Reserve, which lets a quiet beamline write a large file at full speed | 60 s of its share at first, 300 s once saved up, and at most half of the space below the refusal level | Its share of the drain or replication rate |
+
+If the beamlines together get ahead of their shares by half of the space below the refusal level, those that are furthest ahead lose both.
+
+A row (2.6 MB at 10+4) that takes more than 0.25 s of a beamline's share is granted and appended in parts, of 1 KiB or more.
+A paced beamline therefore makes durable progress several times a second. Its files still close only at its share's rate.
+
+Guarantees get at most 95% of the permitted rate or, if higher, of the measured freeing rate. If that is too little, because more hardware has failed or the backlog
+is full behind a slower WAN, they shrink in proportion, and the status shows a share below the guarantee. They do not
+prevent a refusal.
+
+```
+chunk stores, shard leaders --heartbeat: levels, freed bytes, demands--> manager (AdmissionController)
+writer --OpenSegment, ExtendSegment--> shard leader's gate (GatePacer) <--shares, refusals--
+writer --appends within the granted capability--> chunk servers
+```
+
+- Chunk servers accept only what a capability covers, so a client that does not pace gains nothing.
+- Clients refuse new files at create, and give their open files a draft. From 20 failure timeouts into a refusal, shards
+  also refuse the first commit of any other file. A client that keeps extending an open file stops at the limits above.
+- A beamline's share goes to the gates at which its writers wait, in turn. A row that has begun goes first.
+- A gate reports early once it has admitted 1/32 of the remaining space, so feedback keeps up with any rate.
+  Unless the tier is freed about as fast, it then waits up to 50 ms for the answer.
+- The manager polls all servers whenever 1/8 of the remaining capacity has been admitted.
+- A small flash tier can fill between two heartbeats. Each gate therefore also watches its own server's flash: it pauses
+  grants for new files at 88% (for capacity, at 96%), and stops pacing below the watermark.
+- Without a manager the last shares hold, each gate grants at least a quarter of a share, and the pause still protects the tiers. A new manager learns from the gates
+  who was paced and at which rates the tiers were freed, so its start delays no other beamline.

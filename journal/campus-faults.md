@@ -65,3 +65,58 @@ A later run on two loaded cores failed: the status showed a server as down and n
 still missing. The killed server had been the manager. Its successor stops counting a silent server as up before it stores
 that in the map, and margins follow the map. All shards now count as unexamined while the status shows a failure that the map
 lacks.
+
+## The benchmark commands
+
+Every run writes new names, `/blNN/RUN/scan-NNNN/...`, and leaves its files. The content is an incompressible function of the path and offset, generated inside the measured time. Clients run on up to `--threads` threads (default: half of the cores).
+
+A **stall** is an interval in which a beamline has a write outstanding and none of its writes makes durable progress. A stored row is progress, but the last row of a file only with its commit. One dataset's progress hides the wait of another in its beamline, so each report also has the longest wait of one close. Latency runs from the time a write was due to its acknowledgement.
+
+`bench namespace` takes the same arguments. One client repeats three operations in a random dataset: it writes a new file, looks up a random file, and lists 1,000 entries from a random file on. It fails if a name, size or checksum is wrong, and reports `count`, `p50_ms`, `p99_ms` and `max_ms` for `close`, `stat` and `list`. If the dataset's leader fails meanwhile, the largest `max_ms` is the time of the takeover.
+
+North is named by `--north-config`, or found beside the configuration of a local cluster. `--primary-only` leaves it out. With `--s3` (and `--ca-file` for TLS), files are written, read, listed and followed through the [gateways](../docs/s3.md). Each file is then one PutObject whose acknowledgement is its only progress, and a request moves to another gateway after an error or 20 failure timeouts of silence.
+
+| Part | Behaviour |
+|---|---|
+| Beamlines | 14, each with its own clients; beamline n gets a share of the rate proportional to 1/n. `--seed` selects the schedule. `--beamlines 1,2,3` runs only those, so that processes with one seed and disjoint lists offer the whole schedule together, also [from several hosts](../docs/development.md#testing-on-separate-hosts) |
+| Files | 2 to 64 MB, mean 2.25 MB. `--size-scale 0.001` makes them 1,000 times smaller and more frequent |
+| Schedule | Open loop. A beamline keeps up to 256 MiB in flight. A write that cannot start within 2 s of the end is not sent |
+| Datasets | Roll over and are finished after about a third of the run, 30 s or 2,000 files |
+| Followers | `--followers` per beamline and site. Each downloads every 100th file |
+| Analysis | Reads 20% of the bytes at each site: alternately the newest file and one from the oldest quarter |
+| Observers | List and stat at North, around the last replicated file, and read up to one new file in 100 through the redirect |
+| Read-back | Waits up to `--remote-safe-timeout` (10 minutes), then lists every dataset and reads every acknowledged file at both sites |
+
+The report has the rate and latency fields of `bench ingest` for the whole run and in `beamlines`, and adds `schedule_fraction` (acknowledged over offered bytes), `throttled_file_count`, `throttled_p99_ms` and `unthrottled_p99_ms` (of the writes that were and were not outstanding while the site throttled), `verified_primary_count`, `verified_north_count`, `notification_primary_p99_ms`, `violation_count` and the first 100 `violations`. `--time-series` writes a CSV row for each second, with its Unix time, offered and acknowledged bytes, the longest stall that began in it, and each site's status.
+
+The exit status is 1 for a violation and 4 if some files were not remote-safe in time. A timeout, or a refusal by a full site, counts in `error_count` and is no violation.
+
+`--mount DIRECTORY` makes `bench ingest` write, and `bench beamtime` write, read, stat and list, with system calls on a [mount](../docs/mount.md) of the primary site. `--north-mount DIRECTORY` does the same for North's readers. Both may be repeated, and the clients then take the mounts in turn.
+
+The feed, sequence numbers and redirected reads still come from the client library. Each write ends with a lookup through the library, so it fails unless the file exists on another client when `close` returns. Only a completed file counts as progress, so a stall is at least as long as one file takes.
+
+| Violation | Reported when |
+|---|---|
+| `lost_file` | An acknowledged file is missing from a listing of the primary, or its final read there fails |
+| `wrong_bytes` | A read, stat, listing or event differs from what was sent, or names a file that was not sent |
+| `remote_safe_unreadable` | North lacks, redirects or finally cannot read a file after it was reported remote-safe |
+| `gap_at_north` | North has shown a later file of the dataset and lacks an earlier one |
+| `disappearance_at_north` | North lacks a file that it has shown |
+| `reordering` | Sequence numbers contradict the order of the closes, or differ between the sites |
+| `false_not_found` | Either site says "not found" for an acknowledged name |
+| `sequence_error` | A sequence number is skipped or repeated, or a follower does not reach the end of a finished dataset within 60 s |
+| `unexplained_refusal` | A write is refused for any cause but a full site, or as full while admission was open for 5 s before and after |
+
+`--history` writes JSON lines: a header with `paldera_history_version`, then one operation each with `kind`, `site`, `path`, `begin_ns`, `end_ns` and what was sent or received. `src/bench/history.h` defines the fields.
+
+`bench followers`:
+
+Writes files of 2 KiB through the client library, or `--mount DIRECTORY`, on an open-loop schedule, in two rounds: alone, and with followers of the [live feed](../docs/s3.md#the-live-feed). The followers use the configured key, and take the `--datasets` (default 14) in turn, then the sites, then the gateways, so North has followers only if there are more followers than datasets. They read only the sequence number and the time of an event. The command fails unless each gets every event once and in order.
+
+It reports `count`, `p50_ms` and `p99_ms` for `writes_alone`, `writes_followed`, `events_primary` and `events_north`. An event's delay starts at the time that the primary's shard gave the close, before its commit, so the hosts' clocks must agree.
+
+### The campus profile and the emulated WAN
+
+The chunk size is the largest power of two, from 256 KiB to 256 MiB, that fits 64 times on the smallest device and that a disk drains within 20 s: 64 MiB for `small` and 512 KiB for `campus`. Campus disks also have a seek time of 8 ms and transfer 200 kB/s. [Configuration](../docs/configuration.md) explains the settings.
+
+One process proxies every connection between the sites, through one port for each link and destination server. It adds 2 ms in each direction. The connections of a link take turns in packets of 1 ms, and each link carries half of `--wan-rate`, plus 2% for framing, in each direction. A cut link is silent: it delivers no data, no new connection and no close.

@@ -41,3 +41,37 @@ Trimming gives the dataset a new id and erases the old id's keys in steps. A rep
 The event does not wait for its parent's `mkdir` as other first events do. With two trimmed incarnations that would deadlock: the parent's first `rmdir` waits for the child, and the child for the parent's second `mkdir`.
 
 Not flat: a dataset that lives for ever, and one record and three events for each dataset name.
+
+## Compaction as built
+
+A segment without live bytes is removed within seconds. A partly dead one is compacted:
+
+| Capacity used | Compacted if dead by at least | Rewritten for each freed byte, at most |
+|---|---|---|
+| Below 80% | 20% | 4 bytes |
+| From 80% | 5% | 19 bytes |
+
+Each server compacts the shards that it leads, one segment at a time and the emptiest of each shard first. It skips a segment whose live size changed in the last 5 s, and one with more than m damaged chunks.
+
+1. It reads the segment's live rows in batches of 16 MiB and verifies them against their checksums. A large file moves only the rows that lie in this segment. Rows of drafts and of restorable files move too.
+2. It writes them through the normal write path, into a draft.
+3. One mutation replaces each extent with its copy, if the extent still exists and all checksums are equal. This is no event: files keep their ids, and nothing crosses the WAN.
+4. The segment now has no extent, so its shard removes it and then deletes its chunks.
+
+A crash at any step leaves the old extents in place, and at most a draft that expires. A reader whose chunks have been deleted fetches the layout again.
+
+Compaction reads only in disk time that clients, drain, replication and repair do not use, and counts as `scrub` in the device counters. It pauses while flash is at least half full, unless the capacity tier is full. Its writes bypass admission control, quotas and the capacity limit: the copies wait on flash until the segments that they replace have left the disks. It therefore works at a site that refuses new files, also after repair has used the whole reserve.
+
+| Record | Stays |
+|---|---|
+| Extents and index keys of a file | Until its bytes are dead |
+| Removal of a segment | For good, as ranges of serial numbers: at most one for each live segment, and one for each leadership of the shard that created a segment |
+| Outcome of a request | 11 minutes |
+| Earlier version of a name | `history_retention`, by default 24 hours |
+| Events of a dataset | As long as the dataset, because followers and a new replica start at sequence 1. A purged file leaves three |
+| Events of a removed dataset | Until it has no restorable file, North has acknowledged everything, and its last event is older than `history_retention` |
+| Record of a removed dataset | For good, with one event, so that its sequence numbers continue (I8). Its parent keeps two events |
+
+That one event has the type `trimmed` and the sequence number and digest of the last event that it replaces. It is the only case in which a feed skips sequence numbers. A replica that is behind it drops what it holds of the dataset and continues from there.
+
+The metadata of a site therefore stops growing if old datasets are removed, except for a few hundred bytes for each dataset name. It keeps growing, by about 300 bytes a file before compression, if files are written and deleted for ever in one dataset.

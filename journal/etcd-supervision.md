@@ -58,3 +58,15 @@ The 7 members of an idle site used 0.39 to 0.46 cores with membership polls ever
 ## Errors that are not damage
 
 The check of the directory counted any error as a rollback. The independent promise check limited all 8 servers of a site to 3 descriptors for 45 s: the 5 healthy members removed themselves one after another until 2 were left, and none could rejoin while the limit lasted. Now only a missing or different stamp, or another inode, condemns a directory, and a server removes no member before it has shown that it can write its state directory.
+
+## Supervision as built
+
+| Situation | What the servers do |
+|---|---|
+| First start | Wait until all initial members run and have blank devices, then create the cluster |
+| A member's process ends, or its directory is emptied or rolled back | If the others have a quorum: remove the member, erase its directory, add it as a learner and promote it, one member at a time |
+| No quorum without restarted members (cold start) | Start those members from their directories as they are |
+| A member is down for `etcd_replacement_delay` | Replace it on the least crowded running server that has none |
+| A host or rack has more members than necessary | Replace one of them at a time, while all members are healthy |
+| A member's server is in [maintenance or being evacuated](../docs/operations.md#hardware) | Move the etcd leadership away. For an evacuation, also replace the member at once |
+| A majority of the directories is lost | Log `no etcd quorum` and wait for [`admin recover-etcd`](../docs/runbooks.md#lost-etcd-quorum). They never create an empty cluster over stored data |

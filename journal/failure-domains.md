@@ -74,3 +74,20 @@ stalls were 0.42 to 0.88 s, and are 0.12 to 0.57 s with [early takeovers](starve
   stall seemed to be 1.46 s. All eight now start alike.
 - The status was expected to be steady once `cluster up` returns. Servers still reconcile then, and each change makes the
   figures unknown for a moment.
+
+## Spreading as built
+
+Servers that are down count towards what is possible; evacuating ones do not. While too few racks are up or have space, new chunks exceed a rack's limit, and move later. A write never exceeds a host's limit: it waits and fails instead, as with fewer than k+m servers. A rebuilt chunk exceeds a limit only if no other server can take it. Maintenance and evacuation are refused if the remaining hosts could not take a segment.
+
+One rule, `Spread` in `src/topology/failure_domains.h`, serves every choice of a server.
+
+| What | When it exceeds a limit |
+|---|---|
+| A segment | Its shard's leader counts it, and the manager [moves](hardware-changes.md#moves-as-built) one chunk at a time. The moves wait for repairs and for `admin rebalance pause` |
+| Replicas | They move to the shard's [home servers](../docs/metadata.md#the-shard-log), which are spread, or to others while a home server is down |
+| An open log segment | Its leader replaces it |
+| etcd | One member other than the leader is replaced at a time, while all are healthy |
+
+Among segments of one [margin](../docs/integrity.md#repair), repair starts with those that the loss of a rack would leave the least. Until the manager has decided about a silent server, new segments and log chunks avoid its whole rack.
+
+`python3 tools/measure_rack_loss.py` measures the stall on a local cluster of 40 servers, and `rebuild_benchmark --racks 8` the cost for a rebuild.

@@ -59,3 +59,88 @@ chunks. Instead, a server now sends its concurrent swaps as nested transactions 
 | All later changes too | 0.50, 0.62, 0.63, 0.68, 0.72, 0.74, 0.85, 0.91, 1.37 | 0.72 | 2.8 to 3.4 |
 
 The old code stayed under 2 s on these machines, so its earlier 2.8 s was not reproduced, and the gain is the ratio.
+
+## Procedure of the runs at scale
+
+Start the servers as in [the campus run](../docs/development.md#testing-on-separate-hosts), but without its profile, so that disks are not slowed down:
+
+```sh
+paldera cluster generate hosts.txt deployment --shards 256 --flash-size 8GiB --data-directory /srv/paldera
+export PALDERA_CONFIG=deployment/primary/admin.toml
+```
+
+### Measuring the servers
+
+`tools/measure_servers.py` reads the [process metrics](../docs/monitoring.md#metrics) of every server and etcd member twice, and
+prints one JSON object. It needs only Python and `deployment/`. Run it on one client while the load runs:
+
+```sh
+python3 tools/measure_servers.py deployment --site primary --duration 6 > usage-40.json
+```
+
+| Field | Content |
+|---|---|
+| `servers` | `event_loop_cores`, `process_cores`, `resident_bytes`, `sockets`, `map_bytes`, `map_version` |
+| `manager` | The same values of the manager alone |
+| `etcd` | `process_cores`, `resident_bytes`, `descriptors`, `proposals_per_s`, `database_bytes` |
+| `calls_per_s` | By method. `SendHeartbeat` goes to the manager, and `ShardHeartbeat` from shard leaders to their peers |
+
+Except in `manager`, each figure has `median`, `max`, `max_at` (a server's name) and `sum`. A server is saturated when
+`event_loop_cores` nears 1, however many cores it has.
+
+### Load for the file rate
+
+Use both sites and 14 clients, and start the clients together. Client 3 of the run that checks the promises:
+
+```sh
+paldera bench beamtime --beamlines 3 --rate 45MB/s --size-scale 0.001 --duration 20s --threads 2
+```
+
+For a fixed number of files in each dataset, every client runs `bench ingest` with its own `OPTIONS`:
+
+```sh
+paldera bench ingest --file-size 2250B --datasets 1 --duration 30s --time-series run.csv OPTIONS
+```
+
+| Load | `OPTIONS` |
+|---|---|
+| 20,000 files/s | `--writers 1024 --threads 1 --rate 3215kB/s` |
+| 40,000 files/s, 13 clients | `--writers 1024 --threads 1 --rate 3462kB/s` |
+| 40,000 files/s, the client with half of them | `--writers 8192 --threads 2 --rate 45MB/s` |
+
+Replication keeps up if `backlog_event_count` in `paldera status --json` stays level. At 40,000 files/s, the server with the
+highest `event_loop_cores` leads the busy dataset: cut its power, and read the stall from `run.csv`.
+
+### Growth
+
+Generate one site for each size, with `--disks-per-server 24 --failure-timeout 2s`. Use one client for every 20 servers:
+
+```sh
+load="paldera bench ingest --file-size 2KiB --datasets 7 --threads 3 --duration 12s --defer-read /dev/null"
+$load --writers 1792 --rate 20.48MB/s    # 500 files/s for each server
+$load --writers 896                      # Closed loop; add up the clients' rates
+python3 tools/plot_growth.py growth.svg usage-40.json usage-160.json usage-500.json
+```
+
+For the loss of a rack, give each server of the host list a `rack=`, run the [beamtime](../docs/development.md#testing-on-separate-hosts) with `--rate 200MB/s --size-scale 0.25`,
+and cut the power of the manager's rack.
+
+### Large namespace
+
+Each of 40 servers needs 5 GB in its state directory. Five clients take 12 minutes for the 90 million files.
+
+```sh
+paldera bench fill big --files 10000 --datasets 1
+paldera bench namespace big --files 10000 --datasets 1          # The empty site
+paldera bench fill part1 --files 18000000 --datasets 2200 --writers 6144    # part1 to part5, on five clients
+paldera bench fill big --files 10000000 --datasets 1 --writers 3072
+paldera bench namespace big --files 10000000 --datasets 1
+```
+
+For a takeover, pause the server that receives the `ListDirectory` calls while `bench namespace` runs. For a restart, time
+how long `paldera status` takes to show all servers up and none reconciling.
+
+With `--datasets` equal to `--files`, every file gets its own segment. Set `chunk_size = "256KiB"` in `site.toml` before the
+first start and use 24 disks of 1 GiB, so that a million chunks fit. Write 20,000 files at a time, under new run names. Once the site is idle,
+kill a server, and time how long `unexamined_shard_count` in `paldera status --json` stays above zero. `segment_listing_benchmark`
+measures that step's CPU time on one machine.

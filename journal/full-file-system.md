@@ -31,3 +31,9 @@ Until now any failed write ended the volume, and three places relied on that.
 ## A wrong guess
 
 The simulated `fallocate` first drew a random latency. That shifted every later draw, and two scripted tests that depend on their seed's placement failed. It now takes no time.
+
+## As built
+
+A sparse device counts as full while its file system has less than 64 MiB free (1/32 of it, if that is less), and for up to 4 s after a write has found no space. It does not fail: it serves reads and deletions, refuses file data with `kFull`, and reports its space as used, so [admission](../docs/operations.md#admission) refuses new files. Deleted chunks return their space to the file system. Writes and drain resume by themselves.
+
+Reads need the shard logs, which write at every takeover. Each sparse flash device therefore holds 8 MiB of its file system (1/16 of the device, if that is less), and gives them up in small steps when a log or its journal finds no space. Once half of that is gone, it also evicts cached chunks. If both run out, the affected shards are unavailable until there is space.

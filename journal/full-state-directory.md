@@ -30,3 +30,17 @@ the flushed position of m+1 replicas, so one full server would in the end have s
 If another program takes the reserve too, a restarted server cannot open its store or run its etcd member until space
 returns. It still serves chunks, and its replicas move. `tests/cluster/test_full_state_directory.py` covers that on one
 server; on all servers it covers a restart with the reserve, and reads without it.
+
+## As built
+
+A state directory counts as full when its file system has less than half of `metadata_memory` plus 8 MiB available.
+`paldera status` then names the server, and counts it in `full_state_directory_count`.
+
+| Full directories | Effect |
+|---|---|
+| Fewer than m | Ingest continues. The server still stores and serves chunks; shard replicas that it cannot flush move to other servers |
+| m or more | All writes of file data are refused, with the cause `state`. Reads and deletions continue, from memory and the shard logs |
+
+Both end by themselves when space returns. A server holds 4 MiB in the file `reserve`, and gives them up in steps so that
+it can start in a full directory. If another program takes that space too, running shards keep serving reads, but a
+restarted server's replicas wait for space. Audit records that do not fit go to the server's log.

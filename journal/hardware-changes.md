@@ -77,3 +77,26 @@ All six were run on local clusters, five of them on the default two sites of 16 
 | `admin etcd-members` without a quorum | "No reply within 0.200 s", after 60 s | "No etcd quorum for N s", at once |
 
 The WAN runbook needed 40 restarts to raise the backlog limit; it is now one `admin reload`.
+
+## Moves as built
+
+No move starts while a repair runs, and a disk serves every waiting repair before a move. Against drain and client reads, a move has the share of the least urgent repair, 20%. Rebalancing also waits while undrained data fills more than 30% of the flash.
+
+The manager lists the segments of each source server, and chooses the emptiest disk of the least crowded servers that hold no other chunk of the segment (I4), which may include the source's own. The destination runs the move as a [repair](repair-scheduling.md#repair-as-built) that reads the one chunk instead of decoding k others. The shard commits the new location, and only then is the old copy deleted (I5), so a segment's margin never falls. A disk is the source of at most 4 moves for evacuation, 2 for spreading or 1 for rebalancing; a destination disk takes 2, and a destination server 12.
+
+`admin maintenance start` is refused if:
+
+- another server is in maintenance, or this one is being evacuated;
+- a segment is degraded, or, for a server that is already down, misses more than one chunk;
+- a shard is unavailable;
+- fewer than k+m other servers accept writes, within the limit of a host;
+- etcd would lose its quorum with one more failure.
+
+`admin restart` does this for each server:
+
+1. It puts the server into [maintenance](../docs/operations.md#maintenance), and stops with the cause if that is refused for 20 failure timeouts.
+2. The server runs the installed program with `server --check`. If that fails, or a working device is missing from `site.toml`, the server keeps running and the command stops. If the server goes down before it responds, the command repeats the request until `--timeout`. A server does not restart after its maintenance has expired. `admin maintenance end` cancels the restart, or fails if the server has passed these checks.
+3. The server executes the path by which it was started, so a replaced file or a changed symbolic link takes effect. It keeps its process id.
+4. The command waits until the server is up and its etcd member has rejoined, then ends the maintenance.
+
+During a rotation the secret file has the lines `current GENERATION SECRET` and `accepted GENERATION SECRET`. A file with only a secret is generation 0.

@@ -118,3 +118,18 @@ between them; its gain by itself was within the noise. With all changes, `tar x`
 | Start the append at `utimensat` | It overlaps at most 0.3 ms |
 | Send the append and the commit together | The commit makes the file visible, so it needs acknowledged cells |
 | Put a small file's bytes into its commit | It saves one round trip of three, and needs a second kind of storage in repair, replication and reads |
+
+## Threads and memory as built
+
+Receiver threads read the kernel's requests and pass them to the event loops. On a host with four or more cores, one of them polls for 150 µs after a request. An open file stays on one loop; the blocks of closed files are spread over all of them.
+
+| Share of `memory_budget` | Holds |
+|---|---|
+| 11/16 | Rows that are being changed, written or read, in the [client library](../docs/architecture.md#client) |
+| 3/16 | Read-ahead |
+| 1/16 | Writes that have returned and wait for their loop |
+| 1/16 | Names that the kernel has cached. Above three quarters of this, the mount asks the kernel to drop the oldest |
+
+The program, its connections and the allocator's free lists come on top.
+
+`tools/measure_mount.py` measures one stream, h5py, small reads, live reads, `tar`, `close` and random overwrites on a local cluster. `tools/measure_workflows.py` times analysis programs in a staging dataset beside a local disk.

@@ -131,3 +131,19 @@ events was not built: each response still reads the store.
 one run and from 23 to 29 ms in another, so the target is still unconfirmed. With all 1,000 followers on one dataset, which is 5 million events/s,
 the followers fell behind and closes took 7 s in three runs. The busiest server thread was about 20% busy on average, and the benchmark's writer shares a process with
 the followers. The cause was not traced.
+
+## Replication as built
+
+The replicator has no durable state of its own: after a restart or a change of leader it [compares the sites](../docs/replication.md#a-site-that-was-rolled-back), and starts again from step 1. Its memory does not depend on the backlog. A server holds at most 256 MiB of data in transfer, and as much for other servers. It works on at most 64 datasets for each shard, with 2,304 events each, 6,144 more while it is [busy](#replication-as-built), 4,096 more for its first [disk permit](reading-a-backlog-from-disk.md#permits-as-built) and 2,048 for each further one. Further datasets take permits.
+
+A new dataset waits for the event that made its directory, and the removal of that directory waits for the dataset's last event. A dataset that waits is not among the 64, and the one that it waits for goes next.
+
+Once a dataset has 16 MiB or 256 files in transfer, its leader hands further transfers to other servers at North: about that much to each until all are in use. If a server fails or takes 30 s, the leader repeats those transfers itself and avoids that server for 10 s.
+
+| File | The other server | The leader publishes |
+|---|---|---|
+| At most one row | Stores up to 128 such files, and [reserves](../docs/metadata.md#namespace) their rows with one mutation | The file's extent |
+| One transfer, which is a quarter of the dataset's window and at most 32 MiB | Writes a draft | The draft |
+| Larger | Writes one transfer of at least 8 MiB as a draft | Up to 8,193 such parts, once their checksums combine to the file's |
+
+The transfers of a file above 256 GiB are up to 1/8,192 of it. Until every server at North has format 2, each file has one draft, and the leader copies the large ones. [Performance](../docs/performance.md#replication) has the rates.

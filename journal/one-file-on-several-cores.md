@@ -54,3 +54,24 @@ gave no gain.
 
 A profile of the client in `bench ingest` with 2 MiB files was flat: checksums 6%, encoding and decoding 6%, and no other
 function of the library above 1%. Nothing was changed for it.
+
+## The client's threads and memory as built
+
+All state stays on the client's thread. Encoding, verification, decoding and the sockets of bulk data move to I/O loops
+when its event loop has any. An event loop starts them by itself when all of these hold:
+
+- It has transferred 48 MiB within 50 ms, or while it was 75% busy.
+- It carried more than a quarter of the process's transfers. A program with many client threads starts none.
+- Its share of the usable cores is at least three. It starts one loop fewer than that share, and at most eight.
+
+`EventLoop::start_io_loops(N)` sets the number instead; 0 turns them off.
+
+| Share of `memory_budget` (default 512 MiB) | Holds | When it is used up |
+|---|---|---|
+| 1/2 | Rows that are still being written. With I/O loops, encoded rows borrow up to half of this while it is mostly unused | The least recently written row is stored as it is, and read back if it is written again |
+| 1/4 | Encoded rows until their commit. A file gets an equal share among the open files, or 24 rows | Writes wait |
+| 1/4 | Reads in progress; read-ahead uses only half of this | Spans shrink to one row, then reads wait |
+
+Outside the budget, an open file takes 24 bytes per row (10 MB for 1 TiB), and a reader holds up to eight layout pages
+and the span that it is delivering. The last rows of reopened staged files stay cached, up to 1/32 of the budget. Give a client at least 5 MiB of budget for each file that it writes concurrently in
+small pieces; with less, rows are evicted and read back repeatedly.

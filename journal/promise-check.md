@@ -21,7 +21,7 @@ The store, its simulator and the history checker of `bench beamtime` were writte
 
 ## Method
 
-`tools/promise_check` runs one process for each operation; [Development](../docs/development.md#promise-check) lists its stages. Each dataset has one writer and no name is bound twice, so the permitted answers follow from a few timestamps for each name, without a search for a linearization. An outage excuses errors at its own site and never a wrong answer. `tests/cluster/test_promise_check.py` breaks each promise on purpose.
+`tools/promise_check` runs one process for each operation; [its stages](#the-stages) are listed below. Each dataset has one writer and no name is bound twice, so the permitted answers follow from a few timestamps for each name, without a search for a linearization. An outage excuses errors at its own site and never a wrong answer. `tests/cluster/test_promise_check.py` breaks each promise on purpose.
 
 All runs were on a shared 32-core machine with a load average of 25 to 160.
 
@@ -116,7 +116,7 @@ Local runs, each once, at a load average of 30 to 430. From seed 3 on the retent
 | 11 | c2138b1 | 120 s | 20,921 | 14 | 0 |
 | 14 | 6562b9c | 90 s | 17,378 | 15 | 0 |
 
-The defects of this round were found by reading and by script instead: see [library-assumptions.md](library-assumptions.md).
+The defects of that version were found by reading and by script instead: see [library-assumptions.md](library-assumptions.md).
 
 ## On separate hosts
 
@@ -227,7 +227,7 @@ Two defects of `admin restart` were open at a0002bb, and 8e49c6c fixed both. One
 
 A model that did not write 8e49c6c reviewed it and found no hang. An expired request is repeated with twice the timeout, so a slow `server --check` still succeeds. The only wrong refusal that it found needs a server whose wall clock is ahead by the rest of the maintenance, by default almost 15 minutes. These remain:
 
-- **A server can still restart just after `admin maintenance end`.** It decides by its own copy of the map, and an early end expires neither the request nor the end time in that copy. A script ended the maintenance while the server was paused in `server --check`. The server restarted after a pause of about 0.05 s, and refused after 0.2, 1.6 and 4.2 s; each ran once. "A server does not restart once its maintenance has ended" in [Rotation](../docs/rotation.md) therefore holds only for a maintenance that expires, or once the new map has arrived.
+- **A server can still restart just after `admin maintenance end`.** It decides by its own copy of the map, and an early end expires neither the request nor the end time in that copy. A script ended the maintenance while the server was paused in `server --check`. The server restarted after a pause of about 0.05 s, and refused after 0.2, 1.6 and 4.2 s; each ran once. "A server does not restart once its maintenance has ended" in [Rotation](../docs/operations.md#reload) therefore holds only for a maintenance that expires, or once the new map has arrived.
 - A refusal by the second check follows an audit record that says "succeeded", and its message does not name the server. The pause of 1.6 s showed both.
 - By reading, `--timeout` applies to each wait separately. An attempt of the wait for the server's return can still take 60 s for each call if the site does not answer.
 - The regression test does not measure the command's duration, so it does not cover the second defect. The request's deadline refuses its restart before the mode and the end time are checked.
@@ -289,3 +289,27 @@ In seed 52 all four damaged stores were noticed and replaced. No run injected a 
 ### Repetition after the last features
 
 Commit dae3996, run once: `--seed 61 --duration 90 --upgrade-from` 0.1.0, through all three interfaces. The upgrade took 121 s, the primary first. Four faults at the primary followed in 108 s: two crashes of the site with rolled-back or swapped devices, six servers without devices, and a flipped bit with an emptied state directory and a crash. **41,858 operations, 11 faults with the probes', 0 violations.** Its servers had no I/O loops and no racks; those last ran at 08f1a60.
+
+## The stages
+
+`--interfaces command_line s3` leaves out the mount, which needs `/dev/fuse`, and the library, which needs `make c-library`. Options of `cluster up` follow `--`: `--deleted-fraction 0.5 -- --retention=5s` keeps compaction busy. `--io-loops 2` gives the servers [the threads](../docs/architecture.md#threads-and-tasks) that they have on larger hosts. [Testing on your own hosts](../docs/development.md#testing-on-separate-hosts) runs the same load on separate hosts.
+
+| Stage | Does |
+|---|---|
+| With `--upgrade-from PROGRAM` | That older program creates the cluster and the first data. Each site is then [upgraded](../docs/operations.md#rolling-restart-and-upgrade) under load, with the old mounts still running. No operation may fail, no replica may differ and no chunk may be quarantined |
+| Load | With a key that is not an admin key, four writers put, repeat, overwrite, copy, rename and delete. At each site two readers get, list, stat and wait. Another deletes one name, creates it with other bytes, often of the same CRC, and reads it at both sites. Each operation takes a random interface. Every dataset has a `follow` command and an S3 feed at each site |
+| Trees | A further writer renames files and directories, deletes and restores. North must return whatever an interface calls remote-safe. `get -r`, `verify` and `manifest export` may succeed there only with the whole tree |
+| Staging | Every interface replaces [staged files](../docs/staging.md). A read at either site must return one whole, recent version or a refusal, also after the finish and the loss of the primary, and nothing may be remote-safe |
+| Staged files and drafts | Staged files are replaced and read at both sites. Open files on further mounts are appended to and synced until they are closed, or their writer or mount is killed. Every synced byte must stay |
+| Tolerated faults | Two devices or state directories are truncated, overwritten, corrupted, swapped, emptied, rolled back or get a flipped bit, and a third server is killed or paused. No operation may fail. An S3 request that gets no response moves to the next gateway, but an error status is not retried |
+| Outages | A WAN cut; six servers paused or without devices; a crash of one or both sites, with two storage faults before the restart. Operations may fail, but no answer may be wrong |
+| With `--hardware`, instead of outages | A server or a device is evacuated, or a server is in maintenance, while others crash or lose devices; a rolling restart; a rotation of the authority and the secret. No operation may fail |
+| After each fault | `status` and `verify` must show full protection within 300 s, and no server may have aborted |
+| Errors | Each interface must give its documented error for a missing name, an unreplicated file, an unreachable primary, a full backlog, a write at North, a missing grant, other bytes and a file beyond repair |
+| Changes during a cut | The checks of trees, through every interface, after renames, a restore, and the reuse of a name with the same CRC or below a deleted link. A revoked key must be refused wherever `key revoke` says so |
+| Contention | Three keys pause 240 transfers at one gateway, which exhausts its memory for reads and writes, and then continue. Those may fail, but must not store or return a part of a file. The transfers of a fourth key must succeed |
+| Audit | Every name is read at both sites |
+| Site loss | Under load, the WAN is cut, trees change, and the primary is killed and declared lost. North loses two devices and a server, and every name is read there |
+| With `--failback` | Instead of the stages from Errors on, the sites switch roles again and again during the faults; reads may not fail for that. Then the primary is killed with the WAN up, and rejoins under load. Every acknowledged file must be at its path or below `/reconciled` |
+
+It does not observe the order of repairs, rates or stalls; [repair](../docs/integrity.md#repair) and [the benchmarks](../docs/command-line.md#bench) cover those.

@@ -60,3 +60,9 @@ virtual seconds:
 - 14 datasets under 30% client load reach only 13.2 GB/s. A segment waits for the slowest of ten disks that are 77% busy, and a
   server's 256 MiB in flight allow no more segments, until [other servers' memory](one-dataset.md#bytes-in-flight-and-large-files) is used.
 - The model has no CPU. One dataset at 1.8 GB/s also needs [other servers to copy it](replication-throughput.md).
+
+## Permits as built
+
+Once a backlog has left flash, the primary's servers read it in blocks of 8 MiB for each chunk ([chunk store](device-layout.md#disk-scheduling)). North then copies a dataset segment by segment instead of in event order, which also separates the files of interleaved writers.
+
+So that the blocks fit into the primary's memory, each segment that is being read needs a permit. A North server has ten permits for the first segments of its datasets, and 100 for further ones. A dataset reads up to 100 segments while they wait for their disks, within its share of ten for each server of the primary. If another dataset waits for a permit, it gives its permits up after two segments' bytes and the events that it has fetched. A dataset that has priority reads one segment without a permit.

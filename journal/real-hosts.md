@@ -101,3 +101,43 @@ refusals under overload still were. Now only damage and servers that are down co
 |---|---|
 | In the first burst, one write of a quiet beamline made no progress for 8.4 s, starting 1.5 s after a WAN cut ended | Not reproduced, so not explained. There was no debug log. Two causes that could take seconds have been removed: a gate left without a rate, and TCP's backoff on a connection to a server that returns. A wrong guess was that a dead server's gate kept the beamline's share; the manager already forgets it |
 | 40 one-core servers accept writes 15 s after they start; 18 with 4 cores need under 2 s | Not traced |
+
+## Procedure
+
+[Development](../docs/development.md#testing-on-separate-hosts) has the commands. A 2 MB file fills 78% of the flash that its chunks allocate at this scale, so 680 MiB devices hold 24 GB of user data. All clients use the same `--rate`, `--duration` and `--seed`.
+
+A single client omits `--beamlines`. North clears the burst's backlog of 27 GB at 25 MB/s, and the read-back is bounded by
+the modelled disks: allow 20 minutes for each. To measure stalls on one site, `--rate 20MB/s --size-scale 0.1` gives the
+smallest beamline two files a second.
+
+Note the Unix time of each fault.
+
+| Fault | How |
+|---|---|
+| Disk | `truncate -s 0 /srv/paldera/NAME/disk-03.img` |
+| Pause | SIGSTOP and SIGCONT, to the server and its `etcd` child process |
+| Power loss | Cut the host's power, then start the server again. `kill -9` keeps the page cache and closes the connections, so it tests neither syncs nor timeouts |
+| Rack | Cut off its hosts, then cut their power |
+| Partition, one-way cut | Drop the packets; do not reject them |
+| Link cut | On every North host, drop TCP packets from or to the port 7406, for example with `nft`. Dropping 7405 too cuts the WAN |
+| Loss of the primary | Power off all of its servers. The load ends about two minutes after its schedule and saves its history; interrupt the read-back that follows |
+
+[The campus run](../docs/performance.md#the-campus-run) used this schedule. Throttling begins after about 1,080 s.
+
+| Second | Fault |
+|---|---|
+| 300 to 360, 1,320 to 1,534 | One link is cut |
+| 605 to 635, 1,697 to 1,717 | Both links are cut |
+| 1,233, 1,334, 1,337 | A disk fails, each on another server |
+| 1,340 to 1,720 | The manager's host is cut off and loses power |
+| 1,850 | Two hosts of each site are destroyed |
+
+`paldera status` names the manager. The etcd leader is the member that reports `etcd_server_is_leader 1`:
+
+```sh
+cd deployment/secrets && curl -s --cacert ca.crt --cert server.crt --key server.key https://HOST:7403/metrics
+```
+
+In `run.csv`, `max_stall_ms` is the longest stall that began in the second at `unix_time`. The load's standard error
+[names the cause](../docs/monitoring.md#health) of any over 2 s. The history knows only the
+remote-safe reports that its observers saw, so also run `paldera verify` on each beamline at North.

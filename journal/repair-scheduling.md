@@ -94,3 +94,53 @@ A segment that is wholly on flash is now read in slices of 256 KiB. One site of 
 | 256 KiB | 216, 75, 64 | 270, 134, 98 |
 
 The effect on the rebuild's duration was not measured. Disks that are as fast as memory, as in the `small` profile, still get 8 MiB reads.
+
+## Repair as built
+
+| Event | What happens |
+|---|---|
+| A device fails, or comes back empty or with old contents | Its server reports the chunks that it no longer has, and they are rebuilt at once. A chunk that is still cached on flash is drained again instead |
+| Scrub or a read finds a wrong checksum | That chunk is rebuilt at once |
+| A read finds a cell that contradicts the file's record | The chunk's server confirms it, and the chunk is rebuilt at once |
+| More than m chunks of a segment are damaged, but on working devices | The segment counts as lost. It gets five attempts, which succeed if k chunks are intact at every offset |
+| A server is silent | Its chunks are rebuilt after a grace period |
+| A server is down and in [maintenance](../docs/operations.md#maintenance), or being evacuated | In maintenance, segments that miss nothing else wait. In an evacuation there is no grace period |
+| A server restarts | It is *reconciling* until it has compared its chunks with every shard. Its chunks are readable meanwhile, but do not count towards a margin |
+| Hardware returns | Chunks that were not yet rebuilt count again; the others are deleted from it |
+
+The grace period is `repair_grace` (default 15 minutes) for a segment that misses nothing else, and falls linearly to
+zero at margin 1. At 10+4 it is 15 minutes at margin 3 and 7.5 minutes at margin 2.
+
+The manager logs every start, so the order can be checked from its log:
+
+```
+repair start: chunk_id=0002000000000001/0/0 margin=1 lowest_waiting_margin=2 destination_server_id=8
+```
+
+**Reconciler** (every server, one task per shard). It reports created and drained chunks within 250 ms and damaged ones
+within 10 ms, seals chunks that missed their seal, and deletes or quarantines the chunks that are not referenced.
+It compares all chunks with the segment table, in both directions, after a start, after a device change and
+periodically: about every minute, or every 3 ms per chunk if that is longer. At most 32 shards are compared at a time. Reports carry a serial number, so a delayed
+report cannot overwrite a newer one.
+
+**Scheduler** (the manager). It keeps one queue for each margin and starts nothing while a repairable segment of a lower
+margin waits or is being repaired (I11). A segment gets one chunk back and rejoins the queue.
+
+- The sources are the k least-loaded disks, and the destination is a lightly loaded disk of a server that holds no
+  other chunk of the segment (I4), within the [limits of its host and rack](../docs/sizing.md#hosts-and-racks).
+- At most 8 repairs use one disk and 20 one destination server. A repair does not count those of higher margins.
+- Running repairs are suspended, before their next read or write, while a segment of a lower margin waits or is being
+  repaired. One repair suspends others for a minute at most, and not after its third failure in a row.
+- A repair whose segment loses another chunk continues at the higher priority, and one whose segment regains
+  protection at the lower.
+- A failed repair is retried after 0.25 to 8 s, with another destination and the failed sources last.
+
+Its state is soft: a new manager rebuilds it from the shards, and adopts the running repairs that they record. Each attempt gets a new chunk generation from the shard,
+and only the latest can commit, so overlapping managers only waste work.
+
+**Worker** (the destination). It reads 8 MiB from each of k sources (three slices of 256 KiB at a time while all of them answer from flash), verifies the checksums (I3), decodes, and writes to
+disk while it reads the next slice. It replaces a source that fails, and adds one for a source that takes four times as
+long as the others. A slice with wrong checksums in too many sources is halved until its parts are decodable.
+Each rebuilt cell is checked against its file's record. A wrong one is decoded again from cells that match the record,
+and the sources that contradict it are marked as damaged. Decoding and checksums run on the I/O loops. While a server takes ingest and one of its loops is over 15%
+busy, its repairs from flash at margin 3 or above share one slice every 10 ms.

@@ -114,3 +114,78 @@ Only the 3% of sustained CPU time lies outside the earlier range.
 - A wait for a directory with unreplicated losses walks it with pages that no budget covers.
 
 The runs fill the response budget and the gateway's budgets for rows; the other limits are shown by tests alone, and that of feed tails by none.
+
+## The limits as built
+
+| Use | Limit | Beyond it |
+|---|---|---|
+| RocksDB | `metadata_memory` | Flushes and evictions |
+| Small requests of clients | 1/8 of `rpc_memory` | The connection is not read |
+| Payloads of 64 KiB or more | 1/16 of `rpc_memory` for clients, and 1/16 for servers | The same |
+| Small requests of servers | 1/4 of `rpc_memory`, and 1/16 for messages that are being received | Errors that servers retry |
+| Unsent responses | 5/16 of `rpc_memory` | Large responses become errors that clients retry; see [flow control](#connections-and-flow-control-as-built) |
+| Responses that wait for `redirect_rate` | 1/8 of `rpc_memory` | Errors that clients retry |
+| Sent requests that were abandoned before their receiver read them | 128 MiB for the server, and as much for its gateway | The connection is closed |
+| Connections of clients | `max_connections` and [a reserve for admin keys](#connections-and-flow-control-as-built) | They are refused |
+| S3 gateway | [`s3_memory` and `s3_max_connections`](../docs/s3.md#fairness) | Transfers wait; requests get 503 |
+| Status port | 64 connections | The oldest is closed |
+| Reads in progress | 32 MiB for each flash device, and two reads for each disk | Reads wait |
+| Drain | 5 MiB for each disk | |
+| Read-ahead | 1 GiB for replication, 256 MiB for clients | Reads go to the disk unchanged |
+| Commands that wait for a shard's log | 64 MiB for each shard that the server leads | They are refused, and retried |
+| Transfers at North | 256 MiB, and as much for other servers | They wait |
+| Repair | Up to two slices of 8 MiB from each of k sources, for each of about 20 repairs | |
+| Stored data | In proportion to the [stored chunks](../docs/sizing.md#metadata), the appends on flash, the open files (24 bytes for each row) and the datasets below a directory that is waited for | |
+
+## The gateway's shares as built
+
+All keys share `s3_memory` and `s3_max_connections`. One key gets at most half of each share below, and the last quarter is for keys that hold nothing yet (of the connections: fewer than four). When memory is released, the waiting key that holds the least goes first.
+
+| Share of `s3_memory` | Holds | When it is used up |
+|---|---|---|
+| 3/8 | Uploads, one row at a time: 6 MiB at 10+4, from its first byte until its commit | Uploads wait |
+| 1/4 | Downloads, one row at a time (3.5 MiB), read-ahead, and past events for feeds | Read-ahead stops, then downloads wait |
+| 1/8 for read-only keys, 1/8 for the others | Requests in progress: 16 MiB for a listing, a request with an XML body or one that reads the parts of an upload, otherwise 512 KiB | Requests wait before they start |
+| 1/16 | Copies, and comparisons of a repeated upload with the stored file | They wait |
+| 1/16 | The newest messages of followed datasets | Followers read from the shard |
+
+While requests wait for a share that is more than half used, the gateway ends the transfers of that kind whose peer takes over 2 s for 256 KiB. An upload gets 400 `RequestTimeout`, and a download ends short of its length. At other times a transfer may stall for 30 s.
+
+| Share of `s3_max_connections` | For | Beyond it |
+|---|---|---|
+| 1/2 | Requests of read-only keys | 503 `SlowDown` |
+| 3/8 | Requests of keys with a write grant | 503 `SlowDown` |
+| The rest | Admin keys; idle and unauthenticated connections | A new connection replaces the oldest idle or unauthenticated one |
+
+The number of keys with requests in progress is limited to a quarter of their connections: by default 1,024 read-only and 768 writing keys. Admin keys are not counted.
+
+## Connections and flow control as built
+
+Connections within a site use CUBIC, or Reno if the host forbids it; the WAN uses the host's default congestion control. On Linux 6.15 or later, they retransmit at least once a second, and give up after about 15 s of silence.
+
+A client keeps two connections to each address, so that bulk data never delays metadata. When an address with calls in progress is silent for 1 s, the client pings it. Without a reply in 5 s it closes both connections; the timeout is 2 s if the server has another address, such as the second WAN link, and extends to 16 s while other servers reply over the same link. If no server does, the client prefers the other link for all servers at once.
+
+| Peer | Limit at one server | Beyond it |
+|---|---|---|
+| Not authenticated yet | 1,024 for each listener, and as many again in the TLS handshake | The oldest is closed |
+| Clients | `max_connections`; a TLS connection counts as 16. One key gets at most half, and the last quarter is for keys that have less than 1/64 | `ServerProof` is `kUnavailable`, with a message that names the limit |
+| Admin keys | As clients, then a reserve of an eighth of `max_connections` | The same |
+| Servers of both sites | None: each opens a fixed number | |
+
+A gateway is one client for each access key that uses it.
+
+A server reads a request only when it fits into [its memory limits](../docs/sizing.md#memory), and closes a connection that takes over 60 s to deliver the rest of a large frame. Small requests of other servers are always read, and get `kUnavailable` if their method has used up its share: half of their budget, or less while other methods are overloaded too.
+
+Unsent responses have a budget of a quarter of `rpc_memory`.
+
+| Unsent responses | Effect |
+|---|---|
+| 64 MiB on one connection | It is not read |
+| Half of the budget | That limit falls to 256 KiB, and a connection that has taken nothing for 5 s is closed |
+| Three quarters | On a connection with 256 KiB unsent, a response of 4 KiB or more is replaced by `kUnavailable` |
+| The whole budget | The same on every connection |
+| Five quarters, through smaller responses | A connection with 16 KiB unsent is closed at its next response |
+
+A request stays in the send queue when its call times out or is cancelled. If such requests exceed 128 MiB on all connections of one thread, the connection that added the last one is closed, and its calls fail with `kUnavailable`.
+
+Outside TLS, a client passes payload buffers of 64 KiB or more to the kernel by reference (`vmsplice`), and keeps them until that call or a later one on the connection is answered. If it closes the connection earlier, it resets it.

@@ -106,3 +106,17 @@ A paced run charges such a burst to every file that is due in it, and a closed l
 
 Pacing the drain so that it would empty its queue in 3 s showed no gain: p99 1.06 and 0.86 s against 0.62 and 0.93 s. At a load average of 83 no
 variant kept the rate even before the first seal, so that comparison decides nothing. The change was left out.
+
+## Slow servers as built
+
+Every close waits for k+m chunks and m+1 log copies, so one slow server would set the latency of the site. The manager marks
+a server as slow in the map, and `paldera status` names it, if:
+
+- one of its flash devices is [slow](../docs/architecture.md#chunk-store),
+- it alone has had late replies from four peers within 2 s, while its own timers were on time, or
+- two servers have each had three replies to their shard heartbeats take over 100 ms within 10 s. A server reports this only
+  while at least half of its peers are always on time.
+
+A slow server hands over its shards, its open segments are sealed, and open log segments move off it. It gets new chunks only
+if there are too few other servers. It still serves reads and follows its shards, and gets everything back 5 s after the last
+report against it. At most a fifth of the servers are slow. Reports against more than twice as many mean overload, and mark none.

@@ -30,7 +30,7 @@ Two failures were errors of the simulator. A flipped bit in a superblock rightly
 
 After those fixes 4,000 seeds passed, and that looked like evidence. Then the seeded bugs were tried: with faults at uniformly random times and servers, the simulator found only 5 of 17 in about 140 seeds each. It missed even a flash append that is acknowledged before it is written, because simulated devices were faster than the simulated network, so the write had always finished before anyone could act on the reply.
 
-Three changes followed, made together: device latency varies by seed from 0.1 to 3.2 ms; power is cut while a write is in flight; and five kinds of fault read the shard's record and aim at its leader, its log chunks and the steps of a takeover. With them it found 8 of 16 within 100 seeds, the early acknowledgement among them. (The seventeenth needs etcd to forget a change, which is not among its faults.) [The manual](../docs/simulator.md) has the current table.
+Three changes followed, made together: device latency varies by seed from 0.1 to 3.2 ms; power is cut while a write is in flight; and five kinds of fault read the shard's record and aim at its leader, its log chunks and the steps of a takeover. With them it found 8 of 16 within 100 seeds, the early acknowledgement among them. (The seventeenth needs etcd to forget a change, which is not among its faults.) `tests/mutations` has the current patches.
 
 ## The long run
 
@@ -55,3 +55,29 @@ Of 20,100 seeds, one did not converge (210310). Two bit-flip faults, 1.3 s apart
 Reading the code for other counters that a client assumes to be monotonic found the map version: a running client kept the discarded history's map until the site's version had passed it. No seed showed that, because the rollback phase connects new clients. A client now accepts a lower version after five such replies in a row, and asks the next server after each. One test in `replication_rollback_test.cpp` covers both, with a mutation for each.
 
 **A blank device with a bad sector.** Seed 18866 was an error of the simulator. One fault replaced a flash device, and another made a sector near its start unreadable before it was formatted. The server left it failed, as [the disk format](../docs/disk-format.md) requires, because that sector could hide another owner's signature. Healing replaced such a device only if the sector was one of the two superblock copies. It now replaces any unformatted device with an unreadable sector. The convergence check is unchanged.
+
+## A run as built
+
+| Phase | What happens |
+|---|---|
+| Set-up | From 3+3 on 8 servers to 10+4 on 20; two sites in half of the seeds, and [racks](../docs/sizing.md#hosts-and-racks) in every seventh. In a quarter, the WAN, drain and backlog limit are below the offered load |
+| Load | Six writers close at least 1,000 files, and rename, delete, repeat writes, reuse names and abandon drafts. Readers at both sites read, list and follow |
+| Names | With two sites, one more writer reuses a few names for links, directories and files of equal checksums, and restores, renames, finishes and removes. North must have the same tree wherever a path is reported remote-safe, and never serve stale bytes or call a file absent |
+| Staging | In seeds with an odd number, two hosts change [staged files](../docs/staging.md) in place and replace them. A live read must return a recent prefix of the writes, any other read a recent closed version, and a second writer must be refused or fence the first |
+| Faults | 5 to 14, overlapping, each undone after 10 ms to 20 s. At most two at each site destroy data. Afterwards, a damaged device without a readable superblock is replaced, because it is never formatted |
+| Operator | In every third seed, evacuations of servers and devices and maintenance periods start and end at random during the faults |
+| Convergence | With all faults healed, every segment must end sealed, drained and intact on k+m different servers and at most m-2 in a rack, less than 20% dead, with no unreferenced chunk and no backlog |
+| Verification | Every cell of every file at both sites; with racks, again after a rack and two disks are destroyed. A planted chunk without a record must be [quarantined](../docs/integrity.md#quarantine) until it is released. Or, in a quarter of the two-site seeds: the primary is destroyed under load, North loses two devices and a server, and every remote-safe file must read back |
+| Rollback | In the other two-site seeds with an even number and no racks: one whole site returns to an older copy, and a rolled-back primary writes again and is reconciled. Both sites must end with the same files, and with every file of either history |
+
+Throughout, it checks that no read is wrong, stale or falsely "not found"; that acknowledged closes are ordered and keep their sequence numbers; that every feed is gap-free and equal at both sites; that every listing is the state at one sequence number; and that North has whatever was reported remote-safe. A write may be refused as full, but must not fail otherwise. Repair order (I11), admission shares, slow servers, rebalancing and the removal of a server have directed tests in `tests/simulation/` instead.
+
+| Faults | |
+|---|---|
+| Loops | One of a server's loops pauses or is saturated. Servers have 0 to 3 I/O loops, and with any a metadata loop; clients have 0 to 2 |
+| Processes | Kill; pause of a server or a client; power loss of a server, a rack or a site, with torn and dropped unsynced writes; clock skew |
+| Network | Isolation, one-way cuts, partitions, resets, duplicated frames, congestion, WAN cuts |
+| Devices | Death and replacement, return with old contents, rollback, bit flips, sectors that are unreadable until rewritten, unwritable sectors, slowness, a full file system under one device or a whole site |
+| RocksDB | Failure, emptying, rollback, a range of keys that scans skip or that is dropped, altered values |
+| etcd | No quorum, lost replies, changes that take effect late |
+| Aimed at a shard | Power loss during a commit, a rolled-back log chunk, log chunks of unequal length, a rival leader, takeovers interrupted at a random step |

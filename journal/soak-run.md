@@ -107,3 +107,9 @@ The last two rows stay. `follow --from 1` promises every event of a dataset, and
 ## Logs
 
 etcd's and RocksDB's logs had size limits already, and the server's own goes to the systemd journal. The audit log had none, in the directory whose file system RocksDB and etcd need. The server now rotates it itself, because a logrotate file cannot know the configured `state_directory`, and the tarball has none. The price is that a key with a delete grant can push older records out of the 1 GiB; the server warns whenever it deletes a file.
+
+## The tool
+
+`tools/soak` runs the promise check's load and tolerated faults on 2 x 10 servers with 4+3 and the smallest `metadata_memory` and `history_retention`, and needs about 8 GB in `TMPDIR`. Nine files in ten are deleted before their dataset is finished, and the rest 24 datasets later, so the live data stays level. Four servers of each site are paused but never restarted, because a restart would hide a leak.
+
+Every 10 s it samples memory, descriptors and threads of the servers, etcd and the mounts; the servers' heap in use; the sizes of RocksDB, etcd, the shard logs and the log files; and the used space. A metric leaks if its median in the last third of the run is 15% above that in the middle third, at any server, and by more than 1 MiB, 8 descriptors, 2 threads or 16 segments. The audit log may grow, because an hour does not reach its limit. At the end it deletes everything, and no segment or chunk may stay. The tool exits with 1 for a leak or a broken promise, and writes `samples.csv`, `soak.svg`, `history.json` and the logs. A run of less than about 30 minutes has not finished warming up.

@@ -16,7 +16,7 @@ count and whose rate does not fall under overload. [Performance](../docs/perform
 | The same with 2 s, before the last three changes | Ready in about 25 s; all figures of the growth table | | |
 
 The changes of one row were made together, so their separate gains are unknown. Each row is one start: an attempt cost
-about 20 core-hours, and the budget ended the series.
+about 20 core-hours, so the series was not continued.
 
 ## The last failure, in simulation
 
@@ -44,7 +44,7 @@ There was no single cause. Each of these turns a slow manager into more work for
 5. Each server that waited for a slow shard leader asked its followers 30 to 60 times a second: 117,000 lookups a second in the site.
 6. On every map change, the manager's repair scan called each shard once for each server that was not up: up to 128,000 calls.
 
-[The manager](../docs/manager.md#sites-of-more-than-64-servers) has the new rules. Ready means that the stored map has all servers up.
+[The last section](#sites-of-more-than-64-servers) has the new rules. Ready means that the stored map has all servers up.
 
 | Code and model | Ready after, s | Managers | Most servers down |
 |---|---|---|---|
@@ -149,3 +149,22 @@ No process neared saturation. What grows with the site:
 | Shard leaders | None: 256 shards leave half of the servers without one | The busiest event loop is 2.6 times the median, against 2.2 at 40 |
 
 The 500-server runs used the code before the last three changes of the first table, and the two smaller ones the code after them.
+
+## Sites of more than 64 servers
+
+Hundreds of servers can connect to one at the same time, so a first response may take seconds. The **connection allowance**
+is one `failure_timeout` for every 32 servers beyond 64: 1.5 s for 160 servers, and 6.8 s for 500.
+
+| Decision | Difference from a small site |
+|---|---|
+| Reading the map at a server's start | Through one of the relays, every 16th server, which merge their reads of etcd. Directly if none answers for the allowance |
+| Suspecting a new manager | Waits for the allowance, until the server has had its first response |
+| Suspecting a slow manager | Waits for three times the last response's latency, at most for the allowance |
+| Replacing the manager | Every candidate asks the same 15 witnesses, spread over the map, and 8 must answer. After 10 s without a manager, five random ones suffice |
+| Reading the map from etcd when outvoted | At most once in an allowance |
+| `DOWN` for a server that has not reported to a new manager | Waits for the allowance, which starts again with each first report of another server. For a server that was up, it shrinks with the number that are missing. The previous manager gets none |
+| Reporting a peer as unreachable | Its probes must also fail for the allowance |
+| A new map | Is not announced, and arrives with the next regular heartbeat |
+| [Searching for a shard leader](../docs/metadata.md#the-shard-log) | Lookups and retries are 1/32 of the allowance apart: 0.2 s for 500 servers |
+
+A manager or a server that fails after it has connected is detected as fast as in a small site.

@@ -94,3 +94,28 @@ With 4,096 writers, names arrive scattered, so a file caused three scattered mem
 The tree's update remains: 16 µs on the four replicas together. In one dataset the total was 212 against 166 µs. Deferring the records behind a journal of their changes would merge at most two updates of a leaf here, and was not built.
 
 The idle rule first made a cluster test hang. A server that stopped within two ticks of its last command had written nothing, so its next log segment began at position 0 and nothing was trimmed. A replica now writes its buffer when it stops.
+
+## Verification as built
+
+T is the site's `failure_timeout`.
+
+A replica does not trust its storage engine. It maintains a digest of its state on the write path: the number of keys and the sum of a 64-bit hash of each key with its value.
+
+- Up to 32 adjacent keys form a bucket, up to 32 adjacent buckets form a bucket of the next level, and so on up to one root. Each bucket has a record with its first key and its digest. The root's digest is stored with the log position.
+- A bucket is read whole and compared with the digest in its parent before it is used. A cache of verified buckets, an eighth of `metadata_memory`, then proves each value, each absence and each step of a scan. For values it needs only the hashes, about 17 bytes for each key.
+- All readers use this one path: lookups, listings, event reads, extent scans, the state machine and snapshots. A mismatch fails the store before anything is answered.
+- Changes are buffered for up to 2,048 keys or until the replica is idle for T/5, and written in one batch with their buckets' records and the position.
+
+| Background check | Finds | Pace on each server |
+|---|---|---|
+| Scrub of the keys | Damage that no read has touched | 5,000 keys/s |
+| Scrub of RocksDB's files | A bad block, also in an index or an overwritten value | 2 MiB/s |
+| Comparison of digests | A replica whose state is consistent but wrong | Every 20 T |
+
+A scrub starts 20 T after the server, and pauses for 1,200 T between passes. Replicas compare their digests at their current position and at the last 16 multiples of 256 KiB of the log. A replica, the leader too, discards its state and is re-seeded only if more than half of all replicas report the same other digest. Any other difference is logged as an error.
+
+A replica of format 1 computes its buckets in the background, 256 keys at a time, while it serves. Until it has finished, its remaining keys are unverified, it does not vote, and it is a source of snapshots only if no replica has a digest.
+
+A damaged store is renamed to `metadata.damaged-N` in the state directory and opened read-only, and the server re-seeds all its replicas into a new store. It erases the old one once etcd confirms that each of its replicas is complete, and the new store is flushed. Until then the state directory holds both.
+
+If no working replica is left, a set-aside store is the source. A range that is damaged there comes from the other copy with the nearest position, and the source's digest proves that the range was equal. So a shard survives different bad blocks in all of its stores. If a range is damaged in every copy, or no combination matches a digest, the shard stays unavailable and every set-aside store is kept.

@@ -46,3 +46,40 @@ alternating runs, at a load average near 90:
 
 A limit of 1 was expected to save CPU through larger batches and did not: closed-loop writers already arrive in groups,
 because one commit response wakes them all. The rates show only the order of the options.
+
+## The write path as built
+
+Timeouts are for the default `failure_timeout` of 500 ms; those marked † scale with it.
+
+| Step | Class | What happens |
+|---|---|---|
+| Buffer | `BufferedFileWriter` | Writes of 32 KiB or more are referenced, smaller ones copied. A row is encoded when it is full, evicted, saved or closed |
+| Batch | `DatasetAppender` | The rows of all of a dataset's open files share one segment. Small rows that arrive while two small appends are in flight share the next append; nothing waits on a timer |
+| Append | `SegmentWriter` | k+m calls, pipelined up to 4 MiB per chunk, or 8 MiB with I/O loops. A row is stored when all have succeeded |
+| Commit | `RowCommitter` | A small file is one mutation. Stored rows go into a draft once there are 8, or after 100 ms |
+| Send | `MutationBatcher` | Mutations of one shard share requests, four at a time |
+
+For the mount, a row that has had an unsaved change for 700 ms also stores its changed parts in the draft, in the
+background, as up to 32 extents (`RowFragments`). The complete row replaces them. Small files and streams are stored once.
+
+A row stays in memory until its extent is committed. A streaming writer obtains write capability and its next segment
+about 200 ms ahead. A segment that is idle for 1 s is released to the dataset's next writer.
+
+Overwriting a row that has left memory reads it back, changes it and stores it again. The old cells stay in their
+segment as garbage. That read is retried for `operation_timeout`. If small overwrites are scattered over a file that
+exceeds half of the memory budget, each row that they touch is stored again once, as up to 128 extents (tiles). A later
+overwrite reads and stores only its tiles: 20 KiB at 10+4.
+Truncating below committed rows commits at once.
+
+| Event | Response |
+|---|---|
+| A server refuses an append, or its connection breaks | The rows go to a new segment at once. The old one is sealed after its stored rows have been committed |
+| A server is silent for 50 ms† after half of the chunks have acknowledged | The same, but a late acknowledgement still counts. The timeout is at least three times the latency of that half. It grows with a row's retries, and up to 375 ms† with the lags that more than three servers have shown in 10 s† |
+| Timeouts have rewritten over 4% of the client's bytes, or no healthy server is spare | The timeout is 375 ms†, and grows with the rate of timeouts. It is 1.5 s† for a [slow server](../docs/integrity.md#slow-servers) that nothing can replace |
+| Fewer than half acknowledge | The timeout is ten times their latency, from 500 ms† to 5 s† |
+| A server fails or times out | It is a suspect for 5 s†, and new segments avoid it. If too few servers remain, the leader probes the suspects and uses the first that answer |
+| The shard has sealed the segment | The refused rows are written again |
+| Admission control throttles | Writes wait, without a limit |
+| The site or beamline is full | `create_file` fails with `kFull`. An open file is retried for 5 s, or for 30 s once it has durable rows |
+| The dataset is finished while the file is open | The close fails, and keeps the bytes under `.recovered/`. Callers that still have them turn this off: `put_file`, `put` of a regular file, and S3 |
+| No progress for `operation_timeout` | The file fails, and every later call on it returns that error |

@@ -23,7 +23,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} still accepts two cluster secrets"
-          runbook: docs/rotation.md#access-keys
+          runbook: docs/operations.md#access-keys
       - alert: PalderaWritesRefused
         expr: >-
           max by (site, cause) (paldera_admission_refusing) == 1
@@ -73,7 +73,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.site }} cannot survive the loss of a host and two disks"
-          runbook: docs/failure-domains.md#limits
+          runbook: docs/sizing.md#hosts-and-racks
       - alert: PalderaStateDirectoryFull
         expr: max by (site) (paldera_health_condition{condition="state_directory_full"}) == 1
         for: 1m
@@ -136,7 +136,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Servers of {{ $labels.site }} are slow"
-          runbook: docs/runbooks.md#dead-server
+          runbook: docs/integrity.md#slow-servers
       - alert: PalderaDeviceFailed
         expr: max by (site) (paldera_health_condition{condition="devices_failed"}) == 1
         for: 5m
@@ -164,27 +164,27 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A host or rack of {{ $labels.site }} holds more than its limit"
-          runbook: docs/failure-domains.md#status
+          runbook: docs/monitoring.md#paldera-status
       - alert: PalderaMetadataStoreDamaged
         expr: max by (site) (paldera_health_condition{condition="metadata_store_damaged"}) == 1
         labels: {severity: warning}
         annotations:
           summary: "Damaged metadata stores of {{ $labels.site }} are being replaced"
-          runbook: docs/shard-log.md#damaged-stores
+          runbook: docs/integrity.md#damaged-stores
       - alert: PalderaChunksQuarantined
         expr: max by (site) (paldera_health_condition{condition="chunks_quarantined"}) == 1
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "Chunks of {{ $labels.site }} have no record in their shard"
-          runbook: docs/repair.md#quarantine
+          runbook: docs/integrity.md#quarantine
       - alert: PalderaEvacuationBlocked
         expr: max by (site) (paldera_health_condition{condition="evacuation_blocked"}) == 1
         for: 1h
         labels: {severity: warning}
         annotations:
           summary: "No disk of {{ $labels.site }} can take the chunks that are being evacuated"
-          runbook: docs/hardware.md#priority-and-progress
+          runbook: docs/operations.md#rebalancing
       - alert: PalderaCapacityTierFilling
         expr: max by (site) (paldera_health_condition{condition="capacity_filling"}) == 1
         for: 30m
@@ -224,4 +224,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Files of {{ $labels.site }} have been staged for a day, and have no second site"
-          runbook: docs/monitoring.md#health
+          runbook: docs/staging.md#old-staged-data

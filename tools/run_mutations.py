@@ -1,7 +1,7 @@
 """Applies each patch of tests/mutations to a finished build, and requires that the patch's test program then fails.
 
 The checkout and its build stay unchanged: the patched files are compiled in a temporary directory, and their objects
-precede the libraries in a copy of the target's link command. docs/simulator.md describes the patches.
+precede the libraries in a copy of the target's link command. docs/development.md describes the patches.
 """
 
 import argparse
