@@ -37,3 +37,5 @@ A small open file exists only in its client, so a shard cannot tell its close fr
 ## North
 
 North replaces its buckets with the primary's whenever it copies the access keys, which includes the start of a switch; it sends 64 digests and gets only what differs. Merging by time was rejected: a rule that a lost primary had never replicated would come back after its rejoin.
+
+The first version wrote the changed buckets one after another. After 1,000 proposals were closed at once, on a machine with a load average near 100, North's copy exceeded its 10 s and a switch could not start. Each retry began again with the first bucket. The buckets are now written concurrently, and one that is already right is skipped; the same test then passed.
