@@ -91,7 +91,8 @@ rows while a version is pending was not built.
   would have replaced staged files silently and then had no second site. It now moves those aside and finishes.
 - s3fs-fuse failed in `touch` of a directory, which it does by copying the marker onto itself.
 
-## Not solved
+## A full backlog
 
-Admission control paces a beamline, not a dataset, so a full backlog delays and refuses staged writes too although they
-add nothing to it. An exemption needs a second set of shares for the tiers without the backlog.
+Admission control paces a beamline, so at first a full backlog delayed and refused staged writes too, although they add
+nothing to it. A second set of shares was not needed: the backlog's refusal skips staged files, and while no other tier
+limits ingest, their grants use no share. If flash is above its watermark as well, they are paced like all writes.

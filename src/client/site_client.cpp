@@ -86,7 +86,12 @@ Task<Status> SiteClient::check_new_file(std::string& path) {
   // A cached refusal may have been lifted.
   if (!site_->check_writable().is_ok() || !site_->check_admission(path).is_ok()) co_await site_->refresh_map();
   CO_RETURN_IF_ERROR(site_->check_writable());
-  co_return site_->check_admission(path);
+  Status admission = site_->check_admission(path);
+  if (admission.is_ok() || !site_->check_admission(path, true).is_ok()) co_return admission;
+  // Only the backlog is full.
+  const Result<NameState> name = co_await look_up_name(path);
+  const bool is_staged = name.is_ok() && (name->entry ? name->entry->has_staged() : name->is_staging);
+  co_return is_staged ? Status{} : admission;
 }
 
 Task<Result<std::unique_ptr<FileWriter>>> SiteClient::create_file(std::string path, CreateOptions options) {

@@ -187,13 +187,13 @@ Status SiteConnection::check_writable() const {
                     get_read_only_cause(role));
 }
 
-Status SiteConnection::check_admission(std::string_view path) const {
+Status SiteConnection::check_admission(std::string_view path, bool is_staged) const {
   // Replication and relocation continue at a full site (I12).
   if (options_.credentials.access_key == kServerAccessKey) return {};
   if (const pb::ProposalRefusal* refusal = find_proposal_refusal(view_.get_map(), path)) {
     return make_proposal_error(*refusal, path);
   }
-  return check_refusals(refusals_, path);
+  return check_refusals(refusals_, path, is_staged);
 }
 
 Task<void> SiteConnection::run_map_refresh() {

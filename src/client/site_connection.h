@@ -47,7 +47,7 @@ class SiteConnection {
   // kReadOnlySite if the site, as last seen, accepts no mutation from this key.
   Status check_writable() const;
   // kFull if the site, as last seen, refuses new files at `path`, or kPermissionDenied if it just closed the proposal.
-  Status check_admission(std::string_view path) const;
+  Status check_admission(std::string_view path, bool is_staged = false) const;
   // Notified by each refresh of the map that finds a refusal.
   Condition& get_refusal_condition() { return refusal_seen_; }
 

@@ -23,6 +23,7 @@ struct GrantRequest {
   std::uint64_t requested_bytes = 0;
   bool starts_file = false;  // False for a writer that may be in the middle of a file.
   GrantKind kind = GrantKind::kWholeRow;
+  bool is_staged = false;  // The backlog does not limit it.
 };
 
 // Paces the write capabilities that the shard leaders of one server issue. Sizes are bytes of user data.
@@ -36,7 +37,7 @@ class AdmissionGate {
   // The refusals of new files that have been in force for at least `minimum_age`.
   virtual Task<std::vector<pb::WriteRefusal>> list_refusals(Duration minimum_age, Deadline deadline) = 0;
   // Gives back bytes that were acquired and not written.
-  virtual void return_bytes(const std::string& beamline_name, std::uint64_t size_bytes) = 0;
+  virtual void return_bytes(const std::string& beamline_name, std::uint64_t size_bytes, bool is_staged) = 0;
 };
 
 }  // namespace paldera

@@ -34,8 +34,8 @@ Task<std::vector<pb::WriteRefusal>> AdmissionGateProxy::list_refusals(Duration m
   co_return co_await fetch_refusals(minimum_age, deadline);
 }
 
-void AdmissionGateProxy::return_bytes(const std::string& beamline_name, std::uint64_t size_bytes) {
-  channel_.post_function([=, &gate = gate_] { gate.return_bytes(beamline_name, size_bytes); });
+void AdmissionGateProxy::return_bytes(const std::string& beamline_name, std::uint64_t size_bytes, bool is_staged) {
+  channel_.post_function([=, &gate = gate_] { gate.return_bytes(beamline_name, size_bytes, is_staged); });
 }
 
 Task<std::vector<pb::WriteRefusal>> AdmissionGateProxy::fetch_refusals(Duration minimum_age, Deadline deadline) {

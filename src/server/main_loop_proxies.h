@@ -33,7 +33,7 @@ class AdmissionGateProxy final : public AdmissionGate {
   Task<Result<std::uint64_t>> acquire_bytes(GrantRequest request, Deadline deadline) override;
   // Every new file asks. No message is needed if the gate had no refusal of any age within the last `minimum_age`.
   Task<std::vector<pb::WriteRefusal>> list_refusals(Duration minimum_age, Deadline deadline) override;
-  void return_bytes(const std::string& beamline_name, std::uint64_t size_bytes) override;
+  void return_bytes(const std::string& beamline_name, std::uint64_t size_bytes, bool is_staged) override;
 
  private:
   Task<std::vector<pb::WriteRefusal>> fetch_refusals(Duration minimum_age, Deadline deadline);

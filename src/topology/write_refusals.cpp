@@ -9,8 +9,9 @@ bool exceeds_hard_limit(std::uint64_t size_bytes, std::uint64_t limit_bytes) {
   return size_bytes > limit_bytes && size_bytes - limit_bytes > limit_bytes / 4 + kGiB;
 }
 
-Status check_refusals(std::span<const pb::WriteRefusal> refusals, std::string_view path) {
+Status check_refusals(std::span<const pb::WriteRefusal> refusals, std::string_view path, bool is_staged) {
   for (const pb::WriteRefusal& refusal : refusals) {
+    if (is_staged && refusal.is_for_backlog()) continue;
     if (refusal.beamline_name().empty() || refusal.beamline_name() == get_beamline_name(path)) {
       return make_error(ErrorCode::kFull, "cannot create {}: {}", path, refusal.message());
     }

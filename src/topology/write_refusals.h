@@ -15,6 +15,6 @@ inline constexpr int kRefusalNoticeFactor = 20;
 bool exceeds_hard_limit(std::uint64_t size_bytes, std::uint64_t limit_bytes);
 
 // kFull if one of `refusals` covers a new file at `path`.
-Status check_refusals(std::span<const pb::WriteRefusal> refusals, std::string_view path);
+Status check_refusals(std::span<const pb::WriteRefusal> refusals, std::string_view path, bool is_staged);
 
 }  // namespace paldera

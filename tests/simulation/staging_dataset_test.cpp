@@ -243,6 +243,29 @@ TEST_F(ConfiguredStaging, FinishedFilesKeepTheirPathsAndBothSitesAfterARollbackO
   EXPECT_TRUE(has_contents(*north_, "/b/p/d/" + paths[1], staged_bytes));
 }
 
+TEST_F(ConfiguredStaging, FullBacklogNeitherDelaysNorRefusesStagedWrites) {
+  cluster_.set_wan_cut(true);
+  const auto expect_prompt_staged_writes = [&] {
+    const TimePoint start_time = world_.get_clock().get_time();
+    EXPECT_TRUE(has_contents(*other_, "/b/p/d/put", put_random_file("/b/p/d/put", 3 * kRowBytes)));
+    std::string model;
+    const auto writer = open_writer("/b/p/d/opened");
+    write_random_bytes(*writer, model, 0, 3 * kRowBytes);
+    EXPECT_TRUE(is_ok(run_task(writer->close_file())));
+    EXPECT_LT(world_.get_clock().get_time() - start_time, 300ms);
+  };
+  for (int index = 0;; ++index) {
+    ASSERT_LT(index, 1000);
+    const auto entry =
+        run_task(primary_->put_file(fmt::format("/b/raw/d/{}", index), Buffer::allocate_zeroed(kRowBytes)));
+    expect_prompt_staged_writes();
+    if (entry.has_error(ErrorCode::kFull)) break;
+  }
+  world_.run_for(10s);
+  expect_prompt_staged_writes();
+  EXPECT_TRUE(has_error(run_task(primary_->put_file("/b/raw/d/last", Buffer::copy_from("x"))), ErrorCode::kFull));
+}
+
 TEST_F(ConfiguredStaging, LongFinishIsPacedByItsBacklogAndSurvivesARestart) {
   std::map<std::string, std::string> contents;
   for (int index = 0; index < 700; ++index) {

@@ -25,7 +25,7 @@ class RecordingGate final : public AdmissionGate {
   Task<std::vector<pb::WriteRefusal>> list_refusals(Duration, Deadline) override {
     co_return std::vector<pb::WriteRefusal>{};
   }
-  void return_bytes(const std::string&, std::uint64_t size_bytes) override { charged_bytes -= size_bytes; }
+  void return_bytes(const std::string&, std::uint64_t size_bytes, bool) override { charged_bytes -= size_bytes; }
 
   Status refusal;
   std::function<Task<void>()> wait_for_grant;

@@ -69,8 +69,9 @@ void AdmissionController::record_demands(ServerId server_id,
   for (const pb::BeamlineDemand& demand : demands) {
     unpublished_rate_.add_bytes(static_cast<double>(demand.admitted_bytes()), now);
     unpolled_bytes_ += static_cast<double>(demand.admitted_bytes());
-    ingested_bytes_ += static_cast<double>(demand.admitted_bytes());
-    ingest_rates_[demand.name()].add_bytes(static_cast<double>(demand.admitted_bytes()), now);
+    const auto size_bytes = static_cast<double>(demand.admitted_bytes() + demand.exempt_bytes());
+    ingested_bytes_ += size_bytes;
+    ingest_rates_[demand.name()].add_bytes(size_bytes, now);
     if (has_decided_ || !demand.has_freeing_rates()) continue;
     flash_.set_freeing_rate(demand.freeing_rates().drain_bytes_per_second(), now);
     backlog_.set_freeing_rate(demand.freeing_rates().replication_bytes_per_second(), now);
@@ -118,6 +119,7 @@ void AdmissionController::update_decisions(const SiteUsage& usage, const pb::Clu
       add_refusal("", describe_refusal(*governor),
                   governor == &backlog_ ? exceeds_hard_limit(usage.backlog_bytes, get_backlog_limit(map))
                                         : tier.level >= kHardLevel);
+      common_shares_.mutable_refusals()->rbegin()->mutable_refusal()->set_is_for_backlog(governor == &backlog_);
     }
     if (tier.size_bytes == 0) continue;
     headroom_bytes = std::min(headroom_bytes, (1 - tier.level) * tier.size_bytes);
@@ -133,6 +135,9 @@ void AdmissionController::update_decisions(const SiteUsage& usage, const pb::Clu
       to_byte_limit(std::min(std::min(headroom_bytes, quota_headroom_bytes) / kReportsPerHeadroom, throttled_bytes)));
   common_shares_.set_is_flash_only_limit(std::min(capacity_.get_permitted_rate(), backlog_.get_permitted_rate()) ==
                                          kUnlimitedRate);
+  common_shares_.set_is_backlog_only_limit(
+      (backlog_.get_permitted_rate() != kUnlimitedRate || backlog_.is_refusing()) &&
+      std::min(flash_.get_permitted_rate(), capacity_.get_permitted_rate()) == kUnlimitedRate);
   common_shares_.set_window_bytes(to_byte_limit(window_bytes));
   common_shares_.mutable_freeing_rates()->set_drain_bytes_per_second(flash_.get_freeing_rate(now));
   common_shares_.mutable_freeing_rates()->set_replication_bytes_per_second(backlog_.get_freeing_rate(now));

@@ -92,7 +92,7 @@ std::vector<pb::WriteRefusal> GatePacer::list_refusals(TimePoint start_time) con
 
 Result<GrantDecision> GatePacer::decide_grant(const GrantRequest& request, const pb::ServerLoad& load, TimePoint now) {
   Beamline& beamline = beamlines_[request.beamline_name];
-  const pb::AdmissionRefusal* refusal = find_refusal(request.beamline_name);
+  const pb::AdmissionRefusal* refusal = find_refusal(request);
   const bool has_priority = refusal != nullptr || may_use_headroom(beamline, now);
   const std::optional<std::string_view> full_tier = find_full_tier(request, load, has_priority);
   if (refusal != nullptr && (request.starts_file || refusal->includes_files_in_progress() ||
@@ -108,6 +108,10 @@ Result<GrantDecision> GatePacer::decide_grant(const GrantRequest& request, const
     return GrantDecision{.retry_time = now + kFullPollInterval};
   }
   full_since_.reset();
+  if (request.is_staged && shares_.is_backlog_only_limit()) {
+    beamline.exempt_bytes += static_cast<std::int64_t>(request.requested_bytes);
+    return GrantDecision{request.requested_bytes};
+  }
 
   refill_tokens(beamline, now);
   const bool is_grant_overdue = request.kind != GrantKind::kWholeRow &&
@@ -138,11 +142,12 @@ bool GatePacer::may_use_headroom(const Beamline& beamline, TimePoint now) const 
   return shares_.flash_level() >= kFlashPolicy.refusal_level && now - shares_time_ <= kStaleSharesAge;
 }
 
-const pb::AdmissionRefusal* GatePacer::find_refusal(const std::string& beamline_name) const {
+const pb::AdmissionRefusal* GatePacer::find_refusal(const GrantRequest& request) const {
   const pb::AdmissionRefusal* found = nullptr;
   for (const pb::AdmissionRefusal& refusal : shares_.refusals()) {
     const std::string& name = refusal.refusal().beamline_name();
-    if (!name.empty() && name != beamline_name) continue;
+    if (!name.empty() && name != request.beamline_name) continue;
+    if (request.is_staged && refusal.refusal().is_for_backlog()) continue;
     if (found == nullptr || refusal.includes_files_in_progress()) found = &refusal;
   }
   return found;
@@ -205,8 +210,12 @@ std::uint64_t GatePacer::grant_bytes(const GrantRequest& request, Beamline& beam
   return size_bytes;
 }
 
-void GatePacer::return_bytes(const std::string& beamline_name, std::uint64_t size_bytes) {
+void GatePacer::return_bytes(const std::string& beamline_name, std::uint64_t size_bytes, bool is_staged) {
   Beamline& beamline = beamlines_[beamline_name];
+  if (is_staged && shares_.is_backlog_only_limit()) {
+    beamline.exempt_bytes -= static_cast<std::int64_t>(size_bytes);
+    return;
+  }
   if (beamline.share) beamline.token_bytes += static_cast<double>(size_bytes);
   beamline.admitted_bytes -= static_cast<std::int64_t>(size_bytes);
 }
@@ -220,12 +229,14 @@ void GatePacer::take_demands(google::protobuf::RepeatedPtrField<pb::BeamlineDema
     refill_tokens(beamline, now);
     const auto debt_bytes = static_cast<std::uint64_t>(std::max(0.0, -beamline.token_bytes));
     beamline.has_reported_waiters = beamline.waiting_bytes != 0;
-    if (beamline.admitted_bytes == 0 && debt_bytes == 0 && beamline.waiting_bytes == 0 && !beamline.was_delayed) {
+    if (beamline.admitted_bytes == 0 && beamline.exempt_bytes == 0 && debt_bytes == 0 && beamline.waiting_bytes == 0 &&
+        !beamline.was_delayed) {
       continue;
     }
     pb::BeamlineDemand& demand = *demands.Add();
     demand.set_name(name);
     demand.set_admitted_bytes(std::exchange(beamline.admitted_bytes, 0));
+    demand.set_exempt_bytes(std::exchange(beamline.exempt_bytes, 0));
     demand.set_debt_bytes(debt_bytes);
     demand.set_waiting_bytes(beamline.waiting_bytes);
     demand.set_has_partial_row(beamline.is_last_grant_partial);

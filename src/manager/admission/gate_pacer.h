@@ -28,7 +28,7 @@ class GatePacer {
 
   // kFull if the request is refused.
   Result<GrantDecision> decide_grant(const GrantRequest& request, const pb::ServerLoad& load, TimePoint now);
-  void return_bytes(const std::string& beamline_name, std::uint64_t size_bytes);
+  void return_bytes(const std::string& beamline_name, std::uint64_t size_bytes, bool is_staged);
   // Counts the bytes that waiting writers need. `size_bytes` is negative when one stops waiting.
   void add_waiting_bytes(const std::string& beamline_name, std::int64_t size_bytes);
 
@@ -47,6 +47,7 @@ class GatePacer {
     std::uint64_t last_grant_bytes = 0;
     TimePoint last_grant_time{};
     std::int64_t admitted_bytes = 0;
+    std::int64_t exempt_bytes = 0;
     std::int64_t waiting_bytes = 0;
     bool was_delayed = false;
     bool was_last_request_divisible = false;
@@ -65,7 +66,7 @@ class GatePacer {
     std::optional<double> offset_;
   };
 
-  const pb::AdmissionRefusal* find_refusal(const std::string& beamline_name) const;
+  const pb::AdmissionRefusal* find_refusal(const GrantRequest& request) const;
   bool is_window_full() const;
   bool may_use_headroom(const Beamline& beamline, TimePoint now) const;
   // The tier that is too full for the request at this moment, if any.

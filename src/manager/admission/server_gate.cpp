@@ -20,7 +20,7 @@ Task<Result<std::uint64_t>> ServerGate::acquire_bytes(GrantRequest request, Dead
 Task<Result<std::uint64_t>> ServerGate::wait_for_grant(const GrantRequest& request, Deadline deadline) {
   const Error timeout{ErrorCode::kTimeout, "delayed by admission control"};
   if (waiter_count_ >= kMaxWaiterCount) co_return timeout;
-  const auto queue_entry = queues_.try_emplace({request.beamline_name, request.starts_file}).first;
+  const auto queue_entry = queues_.try_emplace({request.beamline_name, request.starts_file, request.is_staged}).first;
   std::list<Waiter>& queue = queue_entry->second;
   // Partial rows finish first, so that their number stays small and none outlasts its segment.
   const bool continues_row = request.kind == GrantKind::kRestOfRow;
@@ -58,8 +58,8 @@ Result<GrantDecision> ServerGate::decide_grant(const GrantRequest& request) {
   return decision;
 }
 
-void ServerGate::return_bytes(const std::string& beamline_name, std::uint64_t size_bytes) {
-  pacer_.return_bytes(beamline_name, size_bytes);
+void ServerGate::return_bytes(const std::string& beamline_name, std::uint64_t size_bytes, bool is_staged) {
+  pacer_.return_bytes(beamline_name, size_bytes, is_staged);
 }
 
 Task<void> ServerGate::refresh_shares(Deadline deadline) {

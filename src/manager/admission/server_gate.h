@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <string>
+#include <tuple>
 
 #include "manager/admission/gate_pacer.h"
 #include "manager/coalesced_operation.h"
@@ -19,7 +20,7 @@ class ServerGate final : public AdmissionGate {
       : clock_(clock), heartbeat_(heartbeat), get_load_(std::move(get_load)) {}
 
   Task<Result<std::uint64_t>> acquire_bytes(GrantRequest request, Deadline deadline) override;
-  void return_bytes(const std::string& beamline_name, std::uint64_t size_bytes) override;
+  void return_bytes(const std::string& beamline_name, std::uint64_t size_bytes, bool is_staged) override;
 
   GatePacer& get_pacer() { return pacer_; }
   // Asks the manager first if there are any, so that nothing is refused after the status has reported the end of it.
@@ -27,7 +28,7 @@ class ServerGate final : public AdmissionGate {
 
  private:
   // New files queue separately, so that they do not block files in progress, which may fill the tiers further.
-  using QueueKey = std::pair<std::string, bool>;
+  using QueueKey = std::tuple<std::string, bool, bool>;
 
   struct Waiter {
     bool continues_row = false;

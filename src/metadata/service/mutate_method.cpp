@@ -166,7 +166,8 @@ class MutateCall {
       operation.set_is_server(principal_.is_server());
       operation.set_waits_for_name(waits_for_name);
       if (!refusals_.empty() && starts_file(mutation)) {
-        *operation.mutable_refusal() = to_proto(check_refusals(refusals_, get_target_path(mutation)));
+        *operation.mutable_refusal() = to_proto(
+            check_refusals(refusals_, get_target_path(mutation), session_.is_staging_dataset(mutation.dataset_path())));
       }
       if (const Status status = check_proposal_accepts_mutation(session_, principal_, mutation, starts_file(mutation));
           !status.is_ok()) {

@@ -132,8 +132,11 @@ Task<Result<SegmentAllocator::LengthGrant>> SegmentAllocator::acquire_length(Sha
                                           minimum_length, request.max_length);
   if (request.dataset_path.empty()) co_return LengthGrant{length};
   const GrantRequest grant_request{std::string(get_beamline_name(request.dataset_path)),
-                                   minimum_length * data_chunk_count, length * data_chunk_count, request.starts_file,
-                                   request.kind};
+                                   minimum_length * data_chunk_count,
+                                   length * data_chunk_count,
+                                   request.starts_file,
+                                   request.kind,
+                                   session.is_staging_dataset(request.dataset_path)};
   const TimePoint start_time = session.get_clock().get_time();
   CO_ASSIGN_OR_RETURN(const std::uint64_t size_bytes, co_await admission_gate_.acquire_bytes(grant_request, deadline));
   co_return LengthGrant{size_bytes / data_chunk_count, size_bytes < grant_request.minimum_bytes,
@@ -143,7 +146,8 @@ Task<Result<SegmentAllocator::LengthGrant>> SegmentAllocator::acquire_length(Sha
 void SegmentAllocator::return_length(const ShardSession& session, std::string_view dataset_path, std::uint64_t length) {
   if (length == 0 || dataset_path.empty()) return;
   admission_gate_.return_bytes(std::string(get_beamline_name(dataset_path)),
-                               length * session.get_settings().data_chunk_count());
+                               length * session.get_settings().data_chunk_count(),
+                               session.is_staging_dataset(dataset_path));
 }
 
 void SegmentAllocator::return_unused_grant(const ShardSession& session, OpenSegmentState& state,

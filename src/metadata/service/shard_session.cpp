@@ -4,6 +4,7 @@
 #include "base/scope_exit.h"
 #include "metadata/state/dataset_origin.h"
 #include "metadata/state/limits.h"
+#include "metadata/state/staged_reader.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
 
@@ -51,6 +52,11 @@ std::uint64_t ShardSession::get_shard_clock_ns() const {
 
 pb::ShardRecord ShardSession::read_shard() const {
   return read_record<pb::ShardRecord>(get_state(), make_key(Table::kShard)).value_or(pb::ShardRecord{});
+}
+
+bool ShardSession::is_staging_dataset(std::string_view path) const {
+  const std::optional<pb::DatasetRecord> record = read_dataset(path);
+  return record && serves_staged_entries(*record, get_role());
 }
 
 std::optional<pb::DatasetRecord> ShardSession::read_dataset(std::string_view path) const {

@@ -60,6 +60,7 @@ class ShardSession {
 
   pb::ShardRecord read_shard() const;
   std::optional<pb::DatasetRecord> read_dataset(std::string_view path) const;
+  bool is_staging_dataset(std::string_view path) const;
   std::optional<pb::SegmentRecord> read_segment(std::uint64_t segment_id) const;
   // kNotLeader if the leadership has ended, so that what was read must not be used.
   Status check_active() const;
