@@ -67,8 +67,10 @@ Task<Status> BufferedFileWriter::adopt_layout(const pb::Entry& entry) {
       summary.length += extent.length();
     }
     // Until the first commit, the draft has the bytes of this version. An append reads its last row.
-    draft_reader_ =
+    auto reader =
         StoredFileReader::open_file(read_context_, request.dataset_path(), entry, page.layout(), request.offset());
+    reader->set_part_of_write();
+    draft_reader_ = std::move(reader);
     request.set_offset(std::max(page.layout().end_offset(), request.offset() + 1));
   }
   if (compute_file_checksum() == entry.checksum()) co_return Status{};

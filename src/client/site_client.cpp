@@ -101,6 +101,7 @@ Task<Result<std::unique_ptr<FileWriter>>> SiteClient::create_file(std::string pa
 
 Task<Status> SiteClient::join_staged_parts(std::string path) {
   CO_ASSIGN_OR_RETURN(const auto reader, co_await open_local_file(path));
+  reader->set_part_of_write();
   BufferedFileWriter writer(write_context_, read_context_, path,
                             {.accepts_identical = false,
                              .relocated_staged_id = reader->get_entry().staged().staged_id(),

@@ -40,7 +40,9 @@ std::unique_ptr<StoredFileReader> StoredFileReader::open_draft(ReadContext& cont
   pb::Entry entry;
   entry.set_path(std::move(path));
   entry.set_size(std::numeric_limits<std::uint64_t>::max());
-  return std::make_unique<StoredFileReader>(context, std::move(request), std::move(entry));
+  auto reader = std::make_unique<StoredFileReader>(context, std::move(request), std::move(entry));
+  reader->set_part_of_write();
+  return reader;
 }
 
 StoredFileReader::StoredFileReader(ReadContext& context, pb::GetLayout::Request request, pb::Entry entry)
@@ -127,8 +129,7 @@ Task<Result<FetchedRange>> StoredFileReader::fetch_with_retries(std::uint64_t be
                                                                 FetchMode mode) {
   Clock& clock = context_.site.get_clock();
   const Duration refresh_interval = 6 * context_.site.get_view().get_failure_timeout();
-  // Reading a draft is part of a write, which waits out an outage.
-  Duration retry_duration = layout_.is_draft() ? context_.site.get_options().operation_timeout : refresh_interval;
+  Duration retry_duration = is_part_of_write_ ? context_.site.get_options().operation_timeout : refresh_interval;
   // The cut of a WAN link fails every read in progress on it at once, and some of their retries.
   const std::uint32_t min_attempt_count = context_.is_remote ? 4 : 2;
   if (context_.is_remote) retry_duration *= 2;

@@ -17,6 +17,9 @@ class StoredFileReader final : public FileReader {
                                                       std::uint64_t draft_id);
   StoredFileReader(ReadContext& context, pb::GetLayout::Request request, pb::Entry entry);
 
+  // Its reads then wait out an outage as a write does, instead of failing within seconds.
+  void set_part_of_write() { is_part_of_write_ = true; }
+
   const pb::Entry& get_entry() const override { return entry_; }
   bool is_redirected() const override { return is_redirected_; }
   void mark_redirected() { is_redirected_ = true; }
@@ -53,6 +56,7 @@ class StoredFileReader final : public FileReader {
 
   ReadContext& context_;
   pb::Entry entry_;
+  bool is_part_of_write_ = false;
   LayoutCache layout_;
   std::shared_ptr<void> read_lease_;
   bool is_redirected_ = false;
