@@ -19,10 +19,10 @@ Two tests expected a loss and found none. The product was right both times.
 
 | Test | Injection | What the logs showed | Replacement |
 |---|---|---|---|
-| A file with ten damaged cells is unreadable | The helper searched 2 GB of devices for 10 s and overwrote each cell as it found it | Six chunks were rebuilt meanwhile, one after the other, and the read returned the correct bytes | Search first, then write |
+| A file with ten damaged cells is unreadable | The test searched 2 GB of devices for 10 s and overwrote each cell as it found it | Six chunks were rebuilt meanwhile, one after the other, and the read returned the correct bytes | Search first, then write |
 | fsck lists a file on four failed servers | 24 truncations, which took 1 s on a busy disk | The first repair started 0.65 s after the first truncation, and the segment was never lost | Pause the four servers meanwhile |
 
-The first guess for the trigger of the first case was the repair of a killed server's chunk. The independent review found no such repair in the log: scrub, which reads at least 2 MiB/s on each server, had found the first cell, and each repair found the next. With `--scrub-period 4s` and the helpers alternating, the old one let the read succeed in 2 of 5 runs and the new one in 0 of 5. From its first write to its last, the old one took 6.6 to 16.5 s and the new one 0.11 to 0.53 s.
+The first guess for the trigger of the first case was the repair of a killed server's chunk. The independent review found no such repair in the log: scrub, which reads at least 2 MiB/s on each server, had found the first cell, and each repair found the next. With `--scrub-period 4s` and the tests alternating, the old one let the read succeed in 2 of 5 runs and the new one in 0 of 5. From its first write to its last, the old one took 6.6 to 16.5 s and the new one 0.11 to 0.53 s.
 
 | Not built | Why |
 |---|---|

@@ -143,4 +143,4 @@ In the round with its worst figures, the virtual cores waited over three times a
 | Sustained ingest | Drain's memory traffic. With 128 MiB devices a chunk has 2 MiB, so a segment is also opened, sealed and drained for every ten files |
 | Paced p99 | It is higher at 3.7 GB/s than in a closed loop at 6.1. Not diagnosed. All 14 segments fill at about the same time, and their drain is not deferred while the loops are under half busy, which is the first thing to check |
 | Beamtime mix | Its readers share the machine. Not profiled |
-| Reads of 2 KiB files | 27,200 files/s against 31,300 before this round, on different machines. Not diagnosed |
+| Reads of 2 KiB files | 27,200 files/s against 31,300 before these changes, on different machines. Not diagnosed |
