@@ -76,6 +76,8 @@ def test_fsck_reports_a_dead_server_and_an_unreadable_file(create_cluster):
             for device in server.devices:
                 destroy_device(device)
     cluster.wait_for_status(lambda status: status["repair"]["lost_segment_count"] == 1, "the segment is lost")
+    # It also counts as lost while the paused servers are still marked down, before they have reported their chunks.
+    wait_until(lambda: sum(chunk["damaged"] for chunk in list_chunks(cluster, path)) == 4, "the shard knows the damage")
     findings = run_fsck(cluster, expected_status=1)[0]
     assert [finding["subject"] for finding in findings if finding["type"] == "error"] == [path]
     assert sum("awaits repair" in finding["message"] for finding in findings) == 4
