@@ -142,7 +142,7 @@ Task<Result<pb::Entry>> RowCommitter::commit_rows(pb::WriteFile write) {
 }
 
 void RowCommitter::request_draft() {
-  if (commit_count_ == 0) request_commit(0);
+  if (commit_count_ == 0 && !has_draft_) request_commit(0);
 }
 
 void RowCommitter::request_commit(std::uint64_t size) {
