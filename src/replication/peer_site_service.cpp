@@ -114,6 +114,8 @@ Task<Status> PeerSiteService::copy_keys_and_proposals() {
   CO_ASSIGN_OR_RETURN(const pb::ListKeys::Response response, co_await peer_client->call_site<pb::ListKeys>({}));
   CO_RETURN_IF_ERROR(co_await manager_service_.merge_keys({response.keys().begin(), response.keys().end()},
                                                           runtime_.clock.get_deadline(kKeyCopyTimeout)));
+  // A site that rejoins has older rules than this one.
+  if (view_.get_map().role() != pb::SITE_ROLE_REPLICA) co_return Status{};
   if (view_.get_format_version() < 2 || peer_client->get_view().get_format_version() < 2) co_return Status{};
   CO_ASSIGN_OR_RETURN(const pb::ListProposals::Request request, co_await proposal_service_.make_copy_request());
   CO_ASSIGN_OR_RETURN(pb::ListProposals::Response buckets, co_await peer_client->call_site<pb::ListProposals>(request));
