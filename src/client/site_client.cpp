@@ -147,8 +147,11 @@ Task<Result<ReservedRows>> SiteClient::reserve_rows(std::string dataset_path, st
 
 Task<Result<pb::MutationResult>> SiteClient::apply_mutation(pb::Mutation mutation) {
   CO_RETURN_IF_ERROR(normalize_mutation(site_->get_settings(), mutation));
-  if (!site_->check_writable().is_ok()) co_await site_->refresh_map();
-  CO_RETURN_IF_ERROR(site_->check_writable());
+  // A fenced site accepts the record of a lost file.
+  if (!mutation.has_record_lost_file() && !site_->check_writable().is_ok()) {
+    co_await site_->refresh_map();
+    CO_RETURN_IF_ERROR(site_->check_writable());
+  }
   CO_ASSIGN_OR_RETURN(pb::MutationResult result,
                       co_await write_context_.mutations.submit_mutation(std::move(mutation)));
   CO_RETURN_IF_ERROR(from_proto(result.status()));

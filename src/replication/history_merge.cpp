@@ -137,10 +137,11 @@ class HistoryMerge {
     // The event that created the file has the same effect.
     if (event.type() == pb::EVENT_TYPE_RESTORE && (is_common || event.file_id() > common_sequence_)) co_return Status{};
     const auto reader = co_await local_.open_file_by_id(dataset_path_, event.file_id());
-    if (reader.has_error(ErrorCode::kDataLoss) && !is_common) add_unrepeated_note(event.path(), "lost_file");
-    // This site has no bytes of a purged file, of a symbolic link, or of a file that was published as lost.
-    if (reader.has_error(ErrorCode::kNotFound) || reader.has_error(ErrorCode::kInvalidArgument) ||
-        reader.has_error(ErrorCode::kDataLoss)) {
+    // A file that is only unreadable fails the merge, because its servers may return.
+    const bool is_lost = reader.is_ok() ? (*reader)->get_entry().is_lost() : reader.has_error(ErrorCode::kDataLoss);
+    if (is_lost && !is_common) add_unrepeated_note(event.path(), "lost_file");
+    // This site has no bytes of a purged file, of a symbolic link, or of a file that is recorded as lost.
+    if (reader.has_error(ErrorCode::kNotFound) || reader.has_error(ErrorCode::kInvalidArgument) || is_lost) {
       co_return Status{};
     }
     CO_RETURN_IF_ERROR(reader);

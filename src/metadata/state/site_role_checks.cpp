@@ -101,9 +101,11 @@ Status check_site_role(const MutationContext& context, const Mutation& mutation)
     case Mutation::kRestoreFile:  // The file may be the source of a move whose target was lost with the primary.
       if (context.get_operation().is_admin() && update.get_format_version() >= 2) dataset = nullptr;
       break;
+    case Mutation::kRecordLostFile:  // An unreadable file holds back a rejoin until it is recorded.
+      if (role == pb::SITE_ROLE_FENCED && update.get_format_version() >= 2) return {};
+      [[fallthrough]];
     case Mutation::kFinishDataset:
     case Mutation::kPurgeFiles:
-    case Mutation::kRecordLostFile:
       if (context.get_operation().is_admin()) dataset = nullptr;
       break;
     default:
