@@ -12,6 +12,7 @@ namespace {
 void release_inode(ShardUpdate& update, std::uint64_t dataset_id, const pb::EventRecord& creation) {
   const std::uint64_t file_id = creation.event().sequence();
   release_file_content(update, creation.inode().content(), file_id);
+  if (update.get_format_version() >= 2) restore_shared_references(update, creation.inode().content(), file_id);
   if (creation.inode().has_deletion()) {
     update.erase_key(make_retention_key(dataset_id, file_id, creation.inode().deletion()));
   }

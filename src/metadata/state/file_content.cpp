@@ -223,6 +223,20 @@ void release_inline_extents(ShardUpdate& update, const pb::FileContent& content,
   for (const pb::Extent& extent : content.inline_extents()) remove_reference(update, 0, file_id, extent);
 }
 
+void restore_shared_references(ShardUpdate& update, const pb::FileContent& released_content, std::uint64_t file_id) {
+  for (const pb::Extent& extent : released_content.inline_extents()) {
+    const pb::SegmentRecord* segment = update.find_segment(extent.segment_id());
+    const pb::DatasetRecord* dataset = segment == nullptr ? nullptr : update.find_dataset(segment->dataset_path());
+    pb::ExtentReference reference;
+    reference.set_segment_id(extent.segment_id());
+    reference.set_file_id(file_id);
+    reference.set_end_offset(get_extent_end(extent));
+    if (dataset != nullptr && find_extent(update.get_store(), dataset->dataset_id(), reference)) {
+      update.put_marker(make_reference_key(0, file_id, extent));
+    }
+  }
+}
+
 void release_file_content(ShardUpdate& update, const pb::FileContent& content, std::uint64_t file_id) {
   release_inline_extents(update, content, file_id);
   for (const pb::FileContent::Part& part : content.parts()) {

@@ -56,6 +56,9 @@ void collect_extent_list(ShardUpdate& update, std::string_view key);
 void attach_file_content(ShardUpdate& update, const pb::FileContent& content, std::uint64_t file_id);
 // Releases the references of an attached content.
 void release_file_content(ShardUpdate& update, const pb::FileContent& content, std::uint64_t file_id);
+// The key of an inline extent's reference has no dataset id, so a file of a discarded history can share it with the
+// current file that has `file_id`. Call this after the release of the former.
+void restore_shared_references(ShardUpdate& update, const pb::FileContent& released_content, std::uint64_t file_id);
 pb::FileReference read_list_owners(const KeyValueReader& store, std::uint64_t list_id);
 // Discards the list if it has no owner left.
 void store_list_owners(ShardUpdate& update, std::uint64_t list_id, const pb::FileReference& owners);

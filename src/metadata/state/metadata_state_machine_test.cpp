@@ -65,6 +65,36 @@ TEST_F(StateMachineTest, LargeFileIsTruncatedPublishedAndFreedInBoundedSteps) {
   EXPECT_EQ(read_summary().undrained_bytes(), 0U);
 }
 
+TEST_F(StateMachineTest, DiscardedHistoryNeitherPurgesNorReleasesTheFileThatHasItsFileId) {
+  const auto set_role = [&](pb::SiteRole role) {
+    command_header_.set_map_version(command_header_.map_version() + 1);
+    command_header_.set_role(role);
+  };
+  ASSERT_TRUE(is_ok(apply_mutation(make_close(kFilePath, 300, 7, {make_row(0, 0)}))));
+  ASSERT_TRUE(is_ok(apply_mutation(make_delete(kFilePath))));
+  set_role(pb::SITE_ROLE_FENCED);
+  pb::Mutation discard;
+  discard.mutable_mark_history()->set_discarded_digest(read_dataset().dataset().last_digest());
+  ASSERT_TRUE(is_ok(apply_mutation(discard)));
+
+  set_role(pb::SITE_ROLE_PROMOTED);
+  pb::Operation operation;
+  operation.mutable_create_dataset()->set_path(std::string(kDatasetPath));
+  operation.mutable_create_dataset()->set_parent_sequence(2);
+  ASSERT_TRUE(is_ok(get_operation_status(operation)));
+  ASSERT_TRUE(is_ok(apply_mutation(make_close("/b/p/d/live", 300, 8, {make_row(0, 100)}))));
+  operation.set_end_retention_key(list_keys(Table::kRetention).at(0));
+  apply_operation(operation);
+  ASSERT_EQ(read_dataset().dataset().last_sequence(), 1U);
+
+  operation.set_collect_dataset_id(1);
+  apply_operation(operation);
+  EXPECT_TRUE(list_keys(Table::kRetention).empty());
+  EXPECT_EQ(read_extents(1), (Offsets{{0, 100}}));
+  EXPECT_EQ(read_segment().extent_count(), 1U);
+  EXPECT_EQ(list_keys(Table::kSegmentExtent).size(), 1U);
+}
+
 TEST_F(StateMachineTest, PartsAreConcatenatedInTheGivenOrder) {
   ASSERT_TRUE(is_ok(write_draft(350, {make_row(50, 0)}, 1)));
   ASSERT_TRUE(is_ok(write_draft(600, {make_row(0, 100), make_row(300, 200)}, 2)));
