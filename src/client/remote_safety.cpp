@@ -215,7 +215,12 @@ Task<Status> RemoteSafety::wait_for_path(std::string path, Deadline deadline) {
                          client_.get_settings().site_name());
   }
   CO_ASSIGN_OR_RETURN(pb::PendingEvents pending, co_await fetch_path_state(path, deadline));
-  if (pending.is_absent()) co_return make_error(ErrorCode::kNotFound, "'{}' does not exist", path);
+  if (pending.is_absent()) {
+    // Only a lookup tells whether the site was superseded, which the client's map may not show yet.
+    const Result<pb::Entry> entry = co_await run_query(client_.look_up_entry(path), path, deadline);
+    if (entry.has_error(ErrorCode::kNotReplicated)) co_return entry.get_error();
+    co_return make_error(ErrorCode::kNotFound, "'{}' does not exist", path);
+  }
   if (role == pb::SITE_ROLE_FENCED && !pending.targets().empty()) {
     co_return make_error(ErrorCode::kInvalidArgument, "{} cannot become remote-safe: this site was declared lost",
                          path);

@@ -34,8 +34,7 @@ class KeyWalker {
     page_.has_directory = directory.has_value();
     if (directory && query_.max_item_count > 0 &&
         (position_.key < directory_key || position_.key.starts_with(directory_key))) {
-      const Status status = co_await walk_directory(*std::move(directory), query_.prefix.substr(name_offset), {});
-      if (!is_absent(status)) CO_RETURN_IF_ERROR(status);
+      CO_RETURN_IF_ERROR(co_await walk_if_present(*std::move(directory), query_.prefix.substr(name_offset), {}));
     }
     co_return std::move(page_);
   }
@@ -53,9 +52,12 @@ class KeyWalker {
   // A link to a directory sorts as "name" at the shard and as "name/" here, so it waits for keys such as "name.txt".
   using PendingDirectories = std::map<std::string, Directory>;
 
+  static bool is_known_absent(const Status& status) {
+    return status.has_error(ErrorCode::kNotFound) || status.has_error(ErrorCode::kNotDirectory);
+  }
   static bool is_absent(const Status& status) {
-    return status.has_error(ErrorCode::kNotFound) || status.has_error(ErrorCode::kNotDirectory) ||
-           status.has_error(ErrorCode::kNotReplicated) || status.has_error(ErrorCode::kPrimaryUnreachable);
+    return is_known_absent(status) || status.has_error(ErrorCode::kNotReplicated) ||
+           status.has_error(ErrorCode::kPrimaryUnreachable);
   }
 
   Directory make_directory(std::string key, std::string path, LinkTrail trail, const Directory* parent) const {
@@ -216,8 +218,20 @@ class KeyWalker {
       co_return Status{};
     }
     // A dataset may have been removed since its parent's sequence number, and a write grant shows only its directory.
-    const Status status = co_await walk_directory(std::move(directory), "", sequences);
-    co_return is_absent(status) || status.has_error(ErrorCode::kPermissionDenied) ? Status{} : status;
+    const Status status = co_await walk_if_present(std::move(directory), "", sequences);
+    co_return status.has_error(ErrorCode::kPermissionDenied) ? Status{} : status;
+  }
+
+  // A directory that this site lacks has no keys. One that it refuses, as in a diverged dataset, fails the listing.
+  Task<Status> walk_if_present(Directory directory, std::string name_prefix, Sequences sequences) {
+    std::string path = directory.path;
+    const Status status = co_await walk_directory(std::move(directory), std::move(name_prefix), std::move(sequences));
+    if (!is_absent(status)) co_return status;
+    if (is_known_absent(status)) co_return Status{};
+    const Result<pb::Entry> entry = co_await client_.look_up_local_entry(std::move(path));
+    const bool is_missing =
+        entry.is_ok() ? entry->type() != pb::ENTRY_TYPE_DIRECTORY : is_known_absent(to_status(entry));
+    co_return is_missing ? Status{} : status;
   }
 
   std::size_t get_item_count() const { return page_.files.size() + page_.common_prefixes.size(); }

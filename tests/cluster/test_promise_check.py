@@ -135,6 +135,7 @@ def test_accepts_every_permitted_outcome():
         (4, [make_mount_listing(NORTH, 4, SECOND)]),
         (4, [make_mount_listing(PRIMARY, 9, FIRST, SECOND)]),
         (5, [Operation("get", NORTH, SECOND, 5, 6, 3)]),
+        (5, [Operation("wait", NORTH, SECOND, 5, 6, 3)]),
         (5, [Operation("get", NORTH, SECOND, 5, 6, 4, interface=MOUNT, answer="EHOSTUNREACH")]),
         (5, [Operation("probe", PRIMARY, FIRST, 9, 10, 1, interface=S3, answer="503", expected_error="full")]),
         (5, [Operation("get_redirected", NORTH, SECOND, 5, 6, 4)]),

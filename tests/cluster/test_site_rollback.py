@@ -8,6 +8,8 @@ from cli_helpers import write_files
 from local_cluster import copy_sparse, kill_servers, wait_until
 from local_mount import open_mount
 from mount_helpers import requires_fuse
+from promise_check.gateway_pool import GatewayPool
+from promise_check.s3_client import S3Client
 from status_helpers import fetch_document
 
 SITES = ("primary", "north")
@@ -66,6 +68,12 @@ def test_rolled_back_primary_is_refused_at_both_sites_and_reconciled_without_los
         for path in ("rewritten/second", "idle/second", "new/second", "purged/first"):
             assert b"diverged" in cluster.run_command("get", f"/b/p/{path}", "-", site=site, expected_status=4).stderr
         assert cluster.get_bytes("/b/p/intact/first", site=site) == b"first"
+        gateway = S3Client(GatewayPool(cluster, cluster.get_servers(site), cluster.read_description()))
+        assert [gateway.list_dataset(path).answer for path in ("/b/p/idle", "/b/p", "/b/p/intact")] == [
+            "503",
+            "503",
+            "200",
+        ]
     for path in ("/b/p/purged/first", "/b/p/rewritten/second", "/"):
         cluster.run_command("wait", path, "--remote-safe", "--timeout", 1, expected_status=4)
     cluster.put_bytes("/b/p/idle/third", b"refused", expected_status=1)

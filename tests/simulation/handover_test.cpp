@@ -256,6 +256,8 @@ TEST_F(HandoverTest, FormerPrimaryThatIsRolledBackIsFencedAndRejoins) {
   ASSERT_TRUE(has_error(put_text(*primary_, "/b/p/d/second"), ErrorCode::kReadOnlySite));
   EXPECT_TRUE(has_error(run_task(primary_->look_up_entry("/b/p/d/second")), ErrorCode::kNotReplicated));
   EXPECT_TRUE(has_error(run_task(primary_->list_directory({.path = "/b/p/new"})), ErrorCode::kNotReplicated));
+  EXPECT_TRUE(has_error(run_task(primary_->wait_until_remote_safe("/b/p/d/second", get_deadline())),
+                        ErrorCode::kNotReplicated));
   rejoin_primary();
   expect_files_at_both_sites({"/b/p/d/first", "/b/p/d/second"});
 }

@@ -415,6 +415,9 @@ def check_history(history: History) -> list[Violation]:
     ]
     for read in history.select_operations(*READ_KINDS):
         violations.extend(check_read(history, read, lifetimes[read.path]))
+    for wait in history.select_operations("wait"):
+        if wait.exit_status == EXIT_NOT_FOUND:
+            violations.extend(check_read(history, wait, lifetimes[wait.path]))
     datasets = defaultdict(list)
     for operation in history.select_operations("follow", "ls", *EVENT_TYPES):
         datasets[get_dataset(operation.path)].append(operation)
