@@ -48,6 +48,8 @@ class Fsck {
     pb::ListDatasets::Request request;
     request.set_shard_id(to_integer(shard_id));
     return visit_datasets(context_.client, request, [this](const pb::Dataset& dataset) -> Task<Status> {
+      // Such a record only marks a diverged or discarded history, and has no events to read.
+      if (dataset.state() == pb::DATASET_STATE_REMOVED && dataset.last_sequence() == 0) co_return Status{};
       co_await finish_check(dataset.path(), check_dataset(context_, dataset.path()));
       co_return Status{};
     });

@@ -101,6 +101,9 @@ def test_a_returning_primary_rejoins_with_its_unreplicated_files_and_takes_its_r
     files.update(put_files(cluster, ["/b/p/open/late", "/c/q/unknown/late"], SMALL_FILE_SIZE))
     set_aside_files = put_files(cluster, ["/b/p/aborted/late", "/b/p/both/file"], SMALL_FILE_SIZE)
     files.update({f"/reconciled{path}": content for path, content in set_aside_files.items()})
+    cluster.run_command("stage", "/b/p/staged")
+    cluster.put_bytes("/b/p/staged/empty", b"")
+    files["/reconciled/b/p/staged/empty"] = b""
     kill_servers(cluster.get_servers("primary"))
     cluster.run_command("admin", "declare-primary-lost", "--yes", site="north")
     cluster.run_command("finish", "/b/p/aborted", "--aborted", site="north")
@@ -120,3 +123,5 @@ def test_a_returning_primary_rejoins_with_its_unreplicated_files_and_takes_its_r
     copied_bytes = count_copied_bytes(cluster) - initial_bytes
     print(f"copied_bytes={copied_bytes}")
     assert 7 * SMALL_FILE_SIZE <= copied_bytes < 8 * SMALL_FILE_SIZE
+    for site in SITES:
+        cluster.run_command("admin", "fsck", site=site)

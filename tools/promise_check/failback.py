@@ -177,3 +177,5 @@ def record_rejoin(recorder: Recorder, seed: int) -> None:
         for files in list_unfinished_staged_files(history):
             files.read_after_rejoin(recorder)
         audit_drafts(recorder)
+        for site in SITES:
+            recorder.record_command("audit", site, "/", "admin", "fsck")

@@ -10,7 +10,7 @@ from .history import COMMAND_LINE, EXIT_NOT_REPLICATED, MOUNT, NORTH, PRIMARY, S
 from .probes import probe_read
 from .recorder import Recorder
 
-AUDIT_THREAD_COUNT = 8
+AUDIT_THREAD_COUNT = 16
 
 
 def read_every_name(recorder: Recorder, site: str, free_datasets: Collection[str] = ()) -> None:
@@ -59,9 +59,12 @@ def audit_north(recorder: Recorder, precedes_rejoin: bool = False) -> None:
     }
     read_every_name(recorder, NORTH, unknown_datasets)
     finished_datasets = {item.path for item in recorder.history.select_operations("audit")}
+    finished_by_load = {item.path for item in recorder.history.select_operations("finish")}
     for index, dataset in enumerate(recorder.history.list_datasets()):
         if dataset in finished_datasets or (precedes_rejoin and index % 2):
             continue
-        probe_read(recorder, "primary_unreachable", NORTH, f"{dataset}/absent", skips_mount=dataset in unknown_datasets)
+        if dataset not in finished_by_load:  # North may or may not have that finish.
+            skips_mount = dataset in unknown_datasets
+            probe_read(recorder, "primary_unreachable", NORTH, f"{dataset}/absent", skips_mount)
         if recorder.record_command("finish_at_north", NORTH, dataset, "finish", dataset).exit_status == 0:
             read_whole_feed(recorder, NORTH, dataset)
