@@ -1,7 +1,7 @@
 # The campus profile and faults on real processes
 
 All runs were on one 32-core AMD EPYC virtual machine with devices on tmpfs. Other work shared it, so each figure has its
-load average. [Performance](../docs/performance.md) has the current figures and commands.
+load average. [Earlier measurements](earlier-measurements.md) has the current figures and commands.
 
 ## Drain stopped at 22 MB/s
 

@@ -1,6 +1,6 @@
 # The file rate on separate hosts
 
-[Performance](../docs/performance.md#file-rate) has the figures. The rate, replication at 20,000 files/s and the stalls meet
+[Earlier measurements](earlier-measurements.md#file-rate) has the figures. The rate, replication at 20,000 files/s and the stalls meet
 their targets; the p99 of 50 ms does not.
 
 ## Replication read ten cells for each file

@@ -1,6 +1,6 @@
 # 100 million files, and a full server's chunks
 
-[Performance](../docs/performance.md#large-namespace) has the figures, and [sizing](../docs/sizing.md#metadata) the extrapolation.
+[Earlier measurements](earlier-measurements.md#large-namespace) has the figures, and [sizing](../docs/sizing.md#metadata) the extrapolation.
 
 ## The load
 

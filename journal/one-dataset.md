@@ -146,4 +146,4 @@ Once a dataset has 16 MiB or 256 files in transfer, its leader hands further tra
 | One transfer, which is a quarter of the dataset's window and at most 32 MiB | Writes a draft | The draft |
 | Larger | Writes one transfer of at least 8 MiB as a draft | Up to 8,193 such parts, once their checksums combine to the file's |
 
-The transfers of a file above 256 GiB are up to 1/8,192 of it. Until every server at North has format 2, each file has one draft, and the leader copies the large ones. [Performance](../docs/performance.md#replication) has the rates.
+The transfers of a file above 256 GiB are up to 1/8,192 of it. Until every server at North has format 2, each file has one draft, and the leader copies the large ones. [Earlier measurements](earlier-measurements.md#replication) has the rates.

@@ -1,6 +1,6 @@
 # The first runs on separate hosts
 
-Virtual machines with tunnelled networking, one server each. [Performance](../docs/performance.md#separate-hosts) has the figures.
+Virtual machines with tunnelled networking, one server each. [Earlier measurements](earlier-measurements.md#separate-hosts) has the figures.
 
 ## Deployment and load
 
@@ -82,7 +82,7 @@ The first run was at `83b16c2`. No write failed, the longest stall was 1.28 s, a
 
 ### The second campus run
 
-It had the same schedule, and gave [the current figures](../docs/performance.md#the-campus-run). This time two machines of each site were
+It had the same schedule, and gave [the current figures](earlier-measurements.md#the-campus-run). This time two machines of each site were
 destroyed on purpose before the read-back. No read failed. The run cost 125 core-hours, 52 minutes of which 22 were the read-back.
 
 | Observation | Remark |
@@ -122,7 +122,7 @@ Note the Unix time of each fault.
 | Link cut | On every North host, drop TCP packets from or to the port 7406, for example with `nft`. Dropping 7405 too cuts the WAN |
 | Loss of the primary | Power off all of its servers. The load ends about two minutes after its schedule and saves its history; interrupt the read-back that follows |
 
-[The campus run](../docs/performance.md#the-campus-run) used this schedule. Throttling begins after about 1,080 s.
+[The campus run](earlier-measurements.md#the-campus-run) used this schedule. Throttling begins after about 1,080 s.
 
 | Second | Fault |
 |---|---|

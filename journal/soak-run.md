@@ -1,6 +1,6 @@
 # The one-hour run
 
-The question was whether memory, descriptors, logs and used space stay flat under faults, writes and deletions. [Performance](../docs/performance.md#one-hour-of-faults) has the figures.
+The question was whether memory, descriptors, logs and used space stay flat under faults, writes and deletions. [Earlier measurements](earlier-measurements.md#one-hour-of-faults) has the figures.
 
 ## Design
 

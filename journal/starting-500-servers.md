@@ -1,7 +1,7 @@
 # Starting 500 servers
 
 40 and 160 servers worked at the first attempt. 500 did not start. Every cause was a retry whose cost grows with the server
-count and whose rate does not fall under overload. [Performance](../docs/performance.md#growth) has the figures of the running site.
+count and whose rate does not fall under overload. [Earlier measurements](earlier-measurements.md#growth) has the figures of the running site.
 
 ## What broke, in order
 
@@ -84,7 +84,7 @@ and a client can find a new shard leader 0.2 s later. With 16 servers, a failed 
 
 The remaining budget did not pay for 500 machines. 260 were enough for the network to set up its paths on demand, as it does above 256, and
 two servers shared each core. So the servers had half the CPU time of the failed starts, but a quarter as many paths to set up, and the old
-code was not run on this layout. One start, for 22 core-hours: [ready after 38 s](../docs/performance.md#growth) under one manager,
+code was not run on this layout. One start, for 22 core-hours: [ready after 38 s](earlier-measurements.md#growth) under one manager,
 where the model had 23 to 26 s. Unlike in the model, 120 servers were marked down at once, 20 s after the manager took office, and came
 back within 12 s. [Below](#running-servers-were-marked-down) is the cause.
 

@@ -29,7 +29,7 @@ The first version had the same fault one level down. Each suspended dataset had 
 
 Two more things limited the rate. Discovery was cancelled and restarted whenever any dataset ended, so under churn it rarely completed; now only a long poll is abandoned. And a dataset that had caught up kept its slot for 5 s unless all 64 were taken; now it does so only while half are free.
 
-[Performance](../docs/performance.md#replication) has the figures for 100,000 datasets. The first attempt at that run filled a capacity tier of 108 GB, because every 8-byte file is a segment whose chunks each take an allocation unit. The changes were not timed separately.
+[Earlier measurements](earlier-measurements.md#replication) has the figures for 100,000 datasets. The first attempt at that run filled a capacity tier of 108 GB, because every 8-byte file is a segment whose chunks each take an allocation unit. The changes were not timed separately.
 
 ## Review of the other pools
 

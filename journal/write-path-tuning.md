@@ -132,7 +132,7 @@ Runs of 26 GB that alternated between the baseline commit `6c9c41a` and `95a0a80
 | Its p99, ms | 80, 89, 83 | 46, 47, 47 | |
 | Client CPU s/GB | 1.38, 1.53, 1.53 | 1.04, 1.11, 1.10 | |
 
-The table in [Performance](../docs/performance.md) was measured at `18c645f` on another machine of the same kind, and is lower and wider (5.30 to 7.12 GB/s).
+The table in [Earlier measurements](earlier-measurements.md) was measured at `18c645f` on another machine of the same kind, and is lower and wider (5.30 to 7.12 GB/s).
 In the round with its worst figures, the virtual cores waited over three times as long for the host. `tools/peers` of commit `f5b6a59` ran the peers.
 
 ## What remains
