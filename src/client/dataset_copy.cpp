@@ -1,8 +1,16 @@
 #include "client/dataset_copy.h"
 
+#include "base/path.h"
 #include "rpc/conversions.h"
+#include "topology/datasets.h"
 
 namespace paldera {
+namespace {
+
+// Without the primary's answer, a listing is the replicated prefix.
+constexpr Duration kPrimaryTimeout = 3s;
+
+}  // namespace
 
 Task<Result<pb::Dataset>> read_local_dataset(Client& client, std::string dataset_path) {
   pb::ReadEvents::Request request;
@@ -49,6 +57,17 @@ Task<Result<pb::CheckDatasetCopy::Response>> check_dataset_copy(Client& client, 
   response.set_state(get_reported_state(*dataset));
   *response.mutable_incompleteness() = to_proto(check_no_events_lost(*dataset));
   co_return response;
+}
+
+Task<Status> check_not_staged_at_primary(Client& client, std::string path) {
+  const bool is_dataset = get_path_depth(path) == get_dataset_depth(client.get_settings(), path);
+  if (!is_dataset || client.get_view().get_map().role() != pb::SITE_ROLE_REPLICA) co_return Status{};
+  pb::CheckDatasetCopy::Request request;
+  request.set_dataset_path(path);
+  Clock& clock = client.get_runtime().clock;
+  const auto copy =
+      co_await run_with_deadline(clock, clock.get_deadline(kPrimaryTimeout), check_dataset_copy(client, request));
+  co_return copy.is_ok() && copy->state() == pb::DATASET_STATE_STAGING ? Status(make_staging_error(path)) : Status{};
 }
 
 }  // namespace paldera

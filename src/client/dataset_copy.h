@@ -17,5 +17,8 @@ Error make_staging_error(std::string_view dataset_path);
 
 // Calls CheckDatasetCopy at a replica. Any other site has the answer in its own records.
 Task<Result<pb::CheckDatasetCopy::Response>> check_dataset_copy(Client& client, pb::CheckDatasetCopy::Request request);
+// For an empty listing of `path` at a replica site, which has no entry of a staging dataset. kNotReplicated if the
+// primary reports `path` as one, so that no copy takes it for an empty dataset.
+Task<Status> check_not_staged_at_primary(Client& client, std::string path);
 
 }  // namespace paldera

@@ -4,15 +4,12 @@
 #include "client/dataset_copy.h"
 #include "fuse/directory_stream.h"
 #include "fuse/file_system.h"
-#include "topology/datasets.h"
 
 namespace paldera::mount {
 namespace {
 
 // Offsets 0 and 1 are "." and "..". The unpublished files follow, and then the entries of the site.
 constexpr std::uint64_t kDotEntryCount = 2;
-// Without the primary's answer, a listing is the replicated prefix.
-constexpr Duration kPrimaryTimeout = 3s;
 
 struct DirectoryHandle {
   DirectoryStream stream;
@@ -36,18 +33,6 @@ DirectoryHandle begin_listing(const NodeTable& nodes, const NodeState& directory
 }
 
 DirectoryHandle& get_handle(const fuse_file_info& info) { return *reinterpret_cast<DirectoryHandle*>(info.fh); }
-
-// A replica site has no entry of a staging dataset, which `cp -r` would take for an empty one.
-Task<Status> check_not_staged_at_primary(Client& client, std::string path) {
-  const bool is_dataset = get_path_depth(path) == get_dataset_depth(client.get_settings(), path);
-  if (!is_dataset || client.get_view().get_map().role() != pb::SITE_ROLE_REPLICA) co_return Status{};
-  pb::CheckDatasetCopy::Request request;
-  request.set_dataset_path(path);
-  Clock& clock = client.get_runtime().clock;
-  const auto copy =
-      co_await run_with_deadline(clock, clock.get_deadline(kPrimaryTimeout), check_dataset_copy(client, request));
-  co_return copy.is_ok() && copy->state() == pb::DATASET_STATE_STAGING ? Status(make_staging_error(path)) : Status{};
-}
 
 class DirectoryReply {
  public:

@@ -1,4 +1,5 @@
 #include "base/path.h"
+#include "client/dataset_copy.h"
 #include "s3/key_walker.h"
 #include "s3/operations.h"
 #include "s3/upload_drafts.h"
@@ -35,7 +36,12 @@ Task<Result<ListingPage>> list_known_keys(Call& call, const ListingQuery& query)
   if (!page.files.empty() || !page.common_prefixes.empty()) co_return page;
   if (!page.has_directory) CO_RETURN_IF_ERROR(co_await check_bucket(call));
   std::string path = fmt::format("{}/{}", query.bucket_path, query.prefix);
-  if (page.has_directory && path.ends_with('/')) co_return page;
+  if (page.has_directory && path.ends_with('/')) {
+    path.pop_back();
+    const bool is_directory_empty = query.start.key.empty() && query.max_item_count > 0;
+    if (is_directory_empty) CO_RETURN_IF_ERROR(co_await check_not_staged_at_primary(call.get_client(), path));
+    co_return page;
+  }
   if (!page.has_directory) path.erase(path.rfind('/'));
   if (!validate_path(path).is_ok()) co_return page;
   const Status status = to_status(co_await call.get_client().look_up_entry(path));

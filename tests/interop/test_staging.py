@@ -1,9 +1,11 @@
 """Staging datasets through the command line and S3, at both sites."""
 
+import urllib.parse
+
 import boto3.s3.transfer
 
 from cli_helpers import describe_tree, list_paths, make_dataset_path, write_files
-from local_cluster import run_paldera
+from local_cluster import run_paldera, wait_until
 from mount_helpers import generate_bytes
 from s3_helpers import BUCKET, get_error, get_object_key, list_items
 
@@ -76,6 +78,14 @@ def test_s3_replaces_copies_and_deletes_staged_objects(gateway, tmp_path):
     assert gateway.send_request("PUT", f"/{BUCKET}/{key}", b"new", {"if-none-match": "*"}).status == 412
     assert get_error(client.get_object, Bucket=BUCKET, Key=key, IfMatch=tags[-1])[0] == 412
     assert gateway.select_server("north").send_request("GET", f"/{BUCKET}/{key}").status == 307
+    north, prefix = gateway.select_server("north"), get_object_key(dataset)
+    listing_target = f"/{BUCKET}?delimiter=%2F&list-type=2&prefix={urllib.parse.quote(prefix, safe='')}"
+    wait_until(
+        lambda: f"<Prefix>{prefix}/<".encode() in north.send_request("GET", listing_target).body,
+        "North has the dataset's directory",
+    )
+    listing = north.send_request("GET", f"{listing_target}%2F")
+    assert listing.status == 503 and b"staging dataset" in listing.body
 
     copy_key = get_object_key(f"{dataset}/copy")
     client.put_object(Bucket=BUCKET, Key=copy_key, Body=b"replaced")
