@@ -89,6 +89,8 @@ rows while a version is pending was not built.
 
 - A reconciliation copied North's finished files into a primary that had been rolled back to the staged state. They
   would have replaced staged files silently and then had no second site. It now moves those aside and finishes.
+- The restore of a finished file recreated its removed dataset. Below a staging prefix, that became a staging dataset,
+  which refused the restore. A restore now creates an ordinary dataset.
 - s3fs-fuse failed in `touch` of a directory, which it does by copying the marker onto itself.
 
 ## A full backlog

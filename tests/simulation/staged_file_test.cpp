@@ -109,6 +109,26 @@ TEST_F(StagedFile, SecondWriterIsRefusedUntilTheLeaseEndsAndThenFencesTheFirst) 
   EXPECT_TRUE(has_contents(*other_, path_, model));
 }
 
+// The large write commits rows before its version, and the successor has closed the file by then.
+TEST_F(StagedFile, WriterThatLostItsLeasePublishesNothingOverAClosedSuccessor) {
+  const auto first = open_writer(path_);
+  world_.get_host("client").get_clock().set_paused(true);
+  world_.run_for(70s);
+  std::string model;
+  const auto second = require_value(run_task(other_->open_staged_file(path_, {})));
+  write_random_bytes(*second, model, 0, 9000);
+  const pb::Entry closed = require_value(run_task(second->close_file()));
+  world_.get_host("client").get_clock().set_paused(false);
+  Status status = run_task(first->write_data(0, Buffer::copy_from(generate_bytes(3 * kRowBytes))));
+  if (status.is_ok()) status = to_status(run_task(first->sync_file()));
+  EXPECT_TRUE(has_error(status, ErrorCode::kExpired));
+  EXPECT_TRUE(has_error(run_task(first->close_file()), ErrorCode::kExpired));
+  world_.run_for(3min);
+  EXPECT_EQ(look_up_entry(path_).staged().version(), closed.staged().version());
+  EXPECT_THAT(list_paths(*other_, "/b/p/d"), testing::ElementsAre("f"));
+  EXPECT_TRUE(has_contents(*other_, path_, model));
+}
+
 TEST_F(StagedFile, SmallAppendsAreStoredAFewTimesAlsoAcrossReopens) {
   std::string model;
   for (int session = 0; session < 100; ++session) {

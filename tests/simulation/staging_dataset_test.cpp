@@ -17,6 +17,11 @@ class StagingDataset : public StagingFixture {
   pb::Dataset read_dataset(const std::string& path = "/b/p/d") {
     return require_value(run_task(read_local_dataset(*other_, path)));
   }
+  Status restore_file(const std::string& path) {
+    pb::Mutation mutation;
+    mutation.mutable_restore_file()->set_path(path);
+    return to_status(run_task(primary_->apply_mutation(mutation)));
+  }
   void purge_file(const std::string& path) {
     ASSERT_TRUE(is_ok(run_task(primary_->delete_file(path))));
     pb::Mutation purge;
@@ -79,6 +84,23 @@ TEST_F(StagingDataset, HardLinksShareTheFileAndThenItsSpaceUntilTheLastIsPurged)
   }
   world_.run_for(1min);
   EXPECT_EQ(get_stored_bytes(), 0);
+}
+
+// A segment has four rows, so the deleted file leaves a quarter of one dead, which is then compacted.
+TEST_F(StagingDataset, CompactionMovesTheRowsThatFinishedLinksShare) {
+  const std::string bytes = put_random_file("/b/p/d/f", 3 * kRowBytes);
+  put_random_file("/b/p/d/deleted", kRowBytes);
+  for (const char* path : {"/b/p/d/g", "/b/p/d/h"}) {
+    ASSERT_TRUE(is_ok(run_task(primary_->make_hard_link("/b/p/d/f", path))));
+  }
+  ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/b/p/d", false))));
+  wait_until_remote_safe("/b/p/d");
+  purge_file("/b/p/d/f");
+  purge_file("/b/p/d/deleted");
+  world_.run_for(5min);
+  EXPECT_GT(require_value(cluster_.get_status(cluster_.get_primary())).relocated_bytes(), 0);
+  EXPECT_EQ(get_stored_bytes(), bytes.size());
+  for (const char* path : {"/b/p/d/g", "/b/p/d/h"}) EXPECT_TRUE(has_contents(*other_, path, bytes));
 }
 
 TEST_F(StagingDataset, NorthRedirectsOrRefusesAndNothingIsRemoteSafe) {
@@ -160,6 +182,18 @@ TEST_F(StagingDataset, NameOfAnEarlierDatasetWaitsForItsAcknowledgement) {
   EXPECT_TRUE(has_error(run_task(north_->look_up_entry("/b/p/old/f")), ErrorCode::kNotReplicated));
 }
 
+TEST_F(StagingDataset, FileDeletedBeforeTheStagingIsRestoredAfterTheFinish) {
+  const std::string bytes = put_random_file("/b/p/old/f", 10);
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/old/f"))));
+  ASSERT_TRUE(is_ok(run_task(primary_->stage_dataset("/b/p/old"))));
+  const Status refusal = restore_file("/b/p/old/f");
+  ASSERT_TRUE(has_error(refusal, ErrorCode::kNotFound));
+  EXPECT_THAT(refusal.get_error().message, HasSubstr("paldera finish"));
+  ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/b/p/old", false))));
+  ASSERT_TRUE(is_ok(restore_file("/b/p/old/f")));
+  EXPECT_TRUE(has_contents(*other_, "/b/p/old/f", bytes));
+}
+
 TEST_F(StagingDataset, RemovedDatasetReturnsAsAnOrdinaryOneWithoutTheWan) {
   put_random_file("/b/p/d/f", 10);
   cluster_.set_wan_cut(true);
@@ -219,6 +253,17 @@ TEST_F(ConfiguredStaging, PrefixMakesNewDatasetsStagingDatasets) {
   }
   put_random_file("/b/processed/f", 10);
   EXPECT_FALSE(look_up_entry("/b/processed/f").has_staged());
+}
+
+TEST_F(ConfiguredStaging, FinishedFilesAreRestoredAfterTheRemovalOfTheirDataset) {
+  std::map<std::string, std::string> contents;
+  for (const char* path : {"/b/processed/e/f", "/b/processed/e/g"}) contents[path] = put_random_file(path, 100);
+  ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/b/processed/e", false))));
+  for (const auto& [path, expected] : contents) ASSERT_TRUE(is_ok(run_task(primary_->delete_file(path))));
+  ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/b/processed/e"))));
+  for (const auto& [path, expected] : contents) ASSERT_TRUE(is_ok(restore_file(path)));
+  wait_until_remote_safe("/b/processed/e");
+  for (const auto& [path, expected] : contents) EXPECT_TRUE(has_contents(*north_, path, expected));
 }
 
 // One dataset is a staging dataset again after the rollback, and the other would become one by its prefix.

@@ -17,7 +17,7 @@ std::uint32_t get_shard_number(const ShardSession& session, std::string_view dat
 }  // namespace
 
 Task<Status> DatasetLifecycle::ensure_dataset(ShardSession& session, const Principal& principal, std::string path,
-                                              bool creates_entry, Deadline deadline) {
+                                              bool creates_entry, Deadline deadline, bool restores_file) {
   while (true) {
     const std::optional<pb::DatasetRecord> record = session.read_dataset(path);
     CO_RETURN_IF_ERROR(session.check_active());
@@ -33,17 +33,17 @@ Task<Status> DatasetLifecycle::ensure_dataset(ShardSession& session, const Princ
       session.datasets_in_creation.erase(path);
       session.notify_dataset_waiters(path);
     });
-    const Status status = co_await create_dataset(session, principal, path, creates_entry, deadline);
+    const Status status = co_await create_dataset(session, principal, path, creates_entry, deadline, restores_file);
     if (!status.is_ok() && !status.has_error(ErrorCode::kConflict)) co_return status;
   }
 }
 
 Task<Status> DatasetLifecycle::create_dataset(ShardSession& session, const Principal& principal, std::string path,
-                                              bool creates_entry, Deadline deadline) {
+                                              bool creates_entry, Deadline deadline, bool restores_file) {
   pb::Operation operation;
   pb::Operation::CreateDataset& creation = *operation.mutable_create_dataset();
   creation.set_path(path);
-  creation.set_is_staging(is_staged_by_default(session.get_view(), path));
+  creation.set_is_staging(!restores_file && is_staged_by_default(session.get_view(), path));
   if (path != "/") {
     CO_RETURN_IF_ERROR(co_await complete_removal(session, path, deadline));
     Task<Result<pb::Entry>> request =

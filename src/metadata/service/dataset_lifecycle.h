@@ -12,9 +12,9 @@ class DatasetLifecycle {
 
   ShardRouter& get_router() const { return router_; }
   // Gives the dataset a live record, on behalf of `principal`. Unless `creates_entry` is set, its parent must already
-  // have its entry.
+  // have its entry. With `restores_file`, no staging prefix applies, because a staging dataset refuses restores.
   Task<Status> ensure_dataset(ShardSession& session, const Principal& principal, std::string path, bool creates_entry,
-                              Deadline deadline);
+                              Deadline deadline, bool restores_file = false);
   // Removes the parent's entry of a dataset that has a tombstone. Has no effect otherwise.
   Task<Status> complete_removal(ShardSession& session, std::string path, Deadline deadline);
   // At a replica: kUnavailable unless the events that precede `event` in the parent and child dataset are published
@@ -24,7 +24,7 @@ class DatasetLifecycle {
 
  private:
   Task<Status> create_dataset(ShardSession& session, const Principal& principal, std::string path, bool creates_entry,
-                              Deadline deadline);
+                              Deadline deadline, bool restores_file);
   Task<Result<pb::Entry>> look_up_entry(ShardSession& session, std::string path, Deadline deadline);
   Task<Result<pb::Entry>> make_entry(ShardSession& session, const Principal& principal, std::string path,
                                      Deadline deadline);

@@ -195,7 +195,7 @@ class MutateCall {
     Status status;
     if (outcome.blocker() == pb::BLOCKER_DATASET) {
       status = co_await lifecycle_.ensure_dataset(session_, principal_, dataset_path, creates_dataset_entry(mutation),
-                                                  deadline_);
+                                                  deadline_, mutation.has_restore_file());
     } else if (outcome.blocker() == pb::BLOCKER_NAME) {
       co_await wait_for_acknowledgement(dataset_path, outcome.awaited_sequence());
     } else if (outcome.blocker() == pb::BLOCKER_STEP_LIMIT) {

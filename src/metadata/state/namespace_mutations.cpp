@@ -267,7 +267,10 @@ Status restore_file(const MutationContext& context, const std::string& path) {
   ASSIGN_OR_RETURN(pb::DatasetRecord* const dataset, context.find_dataset());
   DatasetWriter writer(context.get_update(), *dataset);
   if (dataset->dataset().has_staging()) {
-    return make_error(ErrorCode::kNotFound, "'{}' cannot be restored, because it lies in a staging dataset", path);
+    return make_error(ErrorCode::kNotFound,
+                      "'{}' cannot be restored, because it lies in a staging dataset; a file that was immutable "
+                      "when it was deleted can be restored after `paldera finish`",
+                      path);
   }
   const std::vector<std::uint64_t> file_ids = writer.list_deleted_files(path, false, 1);
   if (file_ids.empty()) return make_error(ErrorCode::kNotFound, "no deleted file '{}' can be restored", path);
