@@ -2,7 +2,120 @@
 
 The store, its simulator and the history checker of `bench beamtime` were written from one design, so they could share a mistake. A model that wrote none of them listed the promises, checked them from outside and read the code that carries them.
 
-## What is promised, and how it was checked
+## What is promised, and how it is checked
+
+"Recorded" means that clients' requests and replies are compared with the promise after the run.
+
+| Promise | Check |
+|---|---|
+| 1: a saved file survives two disks and a server | Recorded: no read of an acknowledged name fails within the tolerated failures or ever says "not found". Every acknowledged mutation has an event |
+| 2: exact bytes or an error; immutable; applied once | Recorded: SHA-256 of every download, no local file after a failure, other bytes refused, no event twice, no name after its removal |
+| 3: remote-safe files survive the primary | Recorded: whatever an interface called remote-safe is read at North, also after the primary was lost with the WAN cut or up |
+| 4: North shows a prefix in close order | Recorded: feeds have no gap, agree between sites and respect real time. Each listing equals the state after some event, and never goes back |
+| 5: explicit refusal, redirect, no false "not found" | Recorded, with a full backlog and WAN cuts. Full flash or capacity is left to the cluster tests |
+| 6: repair while ingest continues | Only in part: no write fails and full protection returns. Repair order and rates are not observed |
+| What `fsync` on a mount acknowledged survives the writer, the mount and a switch of roles | Recorded: the file, or its copy below `.recovered/`, has every such byte at both sites |
+| A staged file is one whole, recent version and never remote-safe. Another mount sees its synced bytes while it grows | Recorded. Not checked: the order of writes that were not synced, the 200 ms, hard links, and the refusal of a second writer |
+| A switch loses nothing, reads continue, and the sites never accept writes together | Recorded: the usual load runs through every switch, and two probes write at both sites. That nothing is copied again is left to `test_failback.py` |
+| After a rejoin every acknowledged file is at its path or below `/reconciled` | Recorded; a file that North had must keep its path. The report's text is not compared |
+| Rollback of a site, full state directories, bad sectors, permissions, quotas, CORS, MD5, S3 links, `cancel-switch` | Only their authors' tests |
+
+## Method
+
+`tools/promise_check` runs one process for each operation; [its stages](#the-stages) are listed below. Each dataset has one writer and no name is bound twice, so the permitted answers follow from a few timestamps for each name, without a search for a linearization. An outage excuses errors at its own site and never a wrong answer. `tests/cluster/test_promise_check.py` breaks each promise on purpose.
+
+| Decision | Why |
+|---|---|
+| After a switch, the recorder exchanges the sites' names | The history's primary is always the writable site, so every existing rule judges the switch too. A separate, simpler load would have missed finding 3 below |
+| A switch excuses writes only | The manual says that reads continue |
+| The C library runs in a pool of long-lived processes | Its calls cannot be interrupted, and its caches should live through the faults |
+| On separate hosts, a preloaded library makes the request for `O_DIRECT` fail | The emulated power loss keeps direct writes. This way the released program uses the page cache, so the devices' syncs are tested too |
+
+### The stages
+
+`--interfaces command_line s3` leaves out the mount, which needs `/dev/fuse`, and the library, which needs `make c-library`. Options of `cluster up` follow `--`: `--deleted-fraction 0.5 -- --retention=5s` keeps compaction busy. `--io-loops 2` gives the servers [the threads](../docs/architecture.md#threads-and-tasks) that they have on larger hosts. [Testing on your own hosts](../docs/development.md#testing-on-separate-hosts) runs the same load on separate hosts.
+
+| Stage | Does |
+|---|---|
+| With `--upgrade-from PROGRAM` | That older program creates the cluster and the first data. Each site is then [upgraded](../docs/operations.md#rolling-restart-and-upgrade) under load, with the old mounts still running. No operation may fail, no replica may differ and no chunk may be quarantined |
+| Load | With a key that is not an admin key, four writers put, repeat, overwrite, copy, rename and delete. At each site two readers get, list, stat and wait. Another deletes one name, creates it with other bytes, often of the same CRC, and reads it at both sites. Each operation takes a random interface. Every dataset has a `follow` command and an S3 feed at each site |
+| Trees | A further writer renames files and directories, deletes and restores. North must return whatever an interface calls remote-safe. `get -r`, `verify` and `manifest export` may succeed there only with the whole tree |
+| Staging | Every interface replaces [staged files](../docs/staging.md). A read at either site must return one whole, recent version or a refusal, also after the finish and the loss of the primary, and nothing may be remote-safe |
+| Staged files and drafts | Staged files are replaced and read at both sites. Open files on further mounts are appended to and synced until they are closed, or their writer or mount is killed. Every synced byte must stay |
+| Tolerated faults | Two devices or state directories are truncated, overwritten, corrupted, swapped, emptied, rolled back or get a flipped bit, and a third server is killed or paused. No operation may fail. An S3 request that gets no response moves to the next gateway, but an error status is not retried |
+| Outages | A WAN cut; six servers paused or without devices; a crash of one or both sites, with two storage faults before the restart. Operations may fail, but no answer may be wrong |
+| With `--hardware`, instead of outages | A server or a device is evacuated, or a server is in maintenance, while others crash or lose devices; a rolling restart; a rotation of the authority and the secret. No operation may fail |
+| After each fault | `status` and `verify` must show full protection within 300 s, and no server may have aborted |
+| Errors | Each interface must give its documented error for a missing name, an unreplicated file, an unreachable primary, a full backlog, a write at North, a missing grant, other bytes and a file beyond repair |
+| Changes during a cut | The checks of trees, through every interface, after renames, a restore, and the reuse of a name with the same CRC or below a deleted link. A revoked key must be refused wherever `key revoke` says so |
+| Contention | Three keys pause 240 transfers at one gateway, which exhausts its memory for reads and writes, and then continue. Those may fail, but must not store or return a part of a file. The transfers of a fourth key must succeed |
+| Audit | Every name is read at both sites |
+| Site loss | Under load, the WAN is cut, trees change, and the primary is killed and declared lost. North loses two devices and a server, and every name is read there |
+| With `--failback` | Instead of the stages from Errors on, the sites switch roles again and again during the faults; reads may not fail for that. Then the primary is killed with the WAN up, and rejoins under load. Every acknowledged file must be at its path or below `/reconciled` |
+
+It does not observe the order of repairs, rates or stalls; [repair](../docs/integrity.md#repair) and [the benchmarks](../docs/command-line.md#bench) cover those.
+
+## Current results
+
+Each run was made once. The local ones shared their machine, at a load average of 30 to 160.
+
+| Where | Run | Commit | Operations | Faults and switches | Reports |
+|---|---|---|---|---|---|
+| Local | `--upgrade-from` 0.1.0, North first, seed 71, without the library | 1164760 | 28,919 | 8 | None |
+| Local | `--failback`, seed 1 | fa626fc | 7,595 | 9 | 26 of finding 1; 4 mistakes |
+| Local | Seed 1 | 8203cc1, finding 1 fixed | 11,725 | 1 | 2 mistakes |
+| Local | `--failback`, seed 2 | The same | 20,340 | 24 | 3 mistakes |
+| Hosts | Faults under load | 79d60ba | 39,769 | 10 | 1 mistake |
+| Hosts | Switches | 79d60ba | 13,688 | 15 | None |
+| Hosts | Loss and rejoin | 79d60ba | 16,115 | 5 | Finding 4; 8 mistakes |
+| Local | Seed 1 | 3db1b3d | 8,343 | 8 | None |
+| Local | `--failback`, seed 3 | 3db1b3d | 24,809 | 22 | 1 of finding 3; finding 2 by reading the record |
+| Local | `--failback`, seed 3, shorter | dd7833d, findings 2 and 3 fixed | 12,532 | 7 | None |
+| Local | `--upgrade-from` 0.1.0, the primary first, seed 72 | dcc573e | 32,086 | 8 | None |
+| Local | `--failback`, seed 5 | dcc573e | 15,571 | 20 | The open one |
+
+The hosts were 2 x 16 virtual machines with one server each, in racks of two, with 10+4, TLS and a failure timeout of 500 ms. The primary's had two cores and two I/O loops, and North's one core. One further host ran all four interfaces. What a fault may excuse was written down beforehand: its duration plus 10 s for the WAN, or plus 30 s for a site.
+
+| Stage | Faults |
+|---|---|
+| Load, with 40% deleted | At each site, two devices and the power of a rack. Power loss of the primary, of North, and of both with a lost state directory and flash device. A WAN cut with a power loss, a pause, a one-way cut, and a split of the primary in halves |
+| Switches | Power loss of each site and of both, a WAN cut, and the pause of a rack |
+| Loss and rejoin | The primary loses power with the WAN up, at a round trip of 100 ms. North loses two devices and a rack, and is promoted. Each site loses power once more around the rejoin |
+
+### Findings
+
+No run lost an acknowledged byte. Four answers were false; each is fixed and has a regression test.
+
+| | Problem | Fix |
+|---|---|---|
+| 1 | A fenced site said "not found" for files that the promoted site had acknowledged, until its rejoin began | It refuses every name that it lacks. File ids and events stay absent, which `export-unreplicated` relies on |
+| 2 | `wait` still said so, because it does not look the name up. The check had not judged its "not found" | It confirms a miss with a lookup |
+| 3 | S3 listed a dataset that was catching up after a rejoin as empty, with status 200. So it did a diverged one, at both sites: a sync with deletion would have emptied its copy | The listing fails if the directory exists at the site and is refused |
+| 4 | `admin fsck` exited with 4 after a rejoin had set a staging dataset aside | It skips the record of a discarded history |
+
+One report is open. 0.15 s after a switch, a library client with the former map followed a redirect for a name that neither site had yet, and returned "not replicated" instead of "not found". That is a refusal, which promise 5 permits, but the check expects the exact answer and still reports it.
+
+Other reports were the check's mistakes:
+
+| Report | Cause | Rule now |
+|---|---|---|
+| Wrong bytes through the primary's mount | The read overlapped the write on the writer's own mount, where open files are now visible. One digest was reconstructed: the first request preceded the writer's first half, and the second followed it, as on a local disk | Partial bytes only there, during that write, and if the mount marks the file as open |
+| A remote-safe file refused at the replica, 4 s after a rejoin | The documented refusal until the replica has the events that vacated names. A promoted site would return the file | Accepted from the rejoin until `wait /` returns |
+| Exit status 4 from the former primary during a switch | It had become the replica, and the names were absent | Accepted, except for a file that it had acknowledged |
+| "Not found" at the promoted site | The load had finished the dataset before the loss | Not probed |
+| `verify /` never succeeded | It counts a staged file that was never closed as an error | Those errors are subtracted |
+
+### Programs written for 0.1.0
+
+All 85 commands and their options still exist. 69 calls on both programs gave the same exit statuses, and the same 709 JSON fields and metrics, except for the backlog at North, as the changelog says. Of 83 tests of 0.1.0 for the command line, S3 objects, the feed and the Python package, one fails: it expects equal ETags for equal bytes, which the changelog also lists. The C++ example is unchanged, builds and runs.
+
+### Changed tests
+
+One replacement was weaker: after `ForecastTest` went, nothing asserted the value of a forecast. `ForecastsDivideFreeUserBytesByNetRate` now does, through the real controller.
+
+## Earlier rounds
+
+### The first round
 
 | Promise | Check |
 |---|---|
@@ -19,10 +132,6 @@ The store, its simulator and the history checker of `bench beamtime` were writte
 | Bad input gets its cause and changes nothing | The script, and the existing tests for devices and frames. 79 re-encoded or mistyped copies of a client file, a site file and a host list: each gave the expected result or was refused with a message |
 | Mount and S3 columns of the error table | Recorded: every case is provoked through every interface |
 
-## Method
-
-`tools/promise_check` runs one process for each operation; [its stages](#the-stages) are listed below. Each dataset has one writer and no name is bound twice, so the permitted answers follow from a few timestamps for each name, without a search for a linearization. An outage excuses errors at its own site and never a wrong answer. `tests/cluster/test_promise_check.py` breaks each promise on purpose.
-
 All runs were on a shared 32-core machine with a load average of 25 to 160.
 
 | Seed | Duration | Build | Operations | Faults, with the site loss | Violations |
@@ -37,7 +146,7 @@ All runs were on a shared 32-core machine with a load average of 25 to 160.
 
 Seeds 1 and 2 ran before site crashes were combined with storage faults. Rounds get slower as data accumulates, because each ends with `verify /`: several short runs inject more faults than one long run.
 
-## Findings
+### Findings
 
 No run lost an acknowledged file or returned wrong bytes. Each of these is fixed and has a regression test.
 
@@ -56,7 +165,7 @@ For finding 4, always taking the new extents would be simpler. It was rejected b
 
 One suspicion was not confirmed: that logs run out of space on a site with tiny, full flash. With 32 MiB devices throttled at 80% and drain nearly stopped, 60,000 directories were created, three servers were killed, and deletion and `verify` still worked. The test did not reach the refusal level.
 
-## Open
+### Open
 
 - A few rare cases still decide by size and CRC-64; [repeated-writes.md](repeated-writes.md) lists them.
 - Repair checks the rows that were committed when it began. One committed later, within the sealed length, is checked only by reads.
@@ -64,7 +173,7 @@ One suspicion was not confirmed: that logs run out of space on a site with tiny,
 - `follow` waits through outages only once it has connected.
 - Destruction beyond the tolerated failures was tested for single files only.
 
-## Repetition after the last fixes
+### Repetition after the last fixes
 
 Commit 4d833b8, with three new seeds side by side on the same machine at a load average of up to about 80: `PYTHONPATH=tools /usr/bin/python3 -m promise_check --seed N --duration 60`. Each seed ran once.
 
@@ -74,7 +183,7 @@ Commit 4d833b8, with three new seeds side by side on the same machine at a load 
 | 8 | 60 s | 7,967 | 7 | 0 |
 | 9 | 60 s | 8,611 | 6 | 0 |
 
-## Findings that were fixed later
+### Findings that were fixed later
 
 These came from further readings, and stayed open at first. Each has a regression test in `tests/simulation`.
 
@@ -87,7 +196,7 @@ These came from further readings, and stayed open at first. Each has a regressio
 
 Two more were waste, not wrong answers, and have no test: the restore from the peer listed all damaged segments every 10 s, and now only after `damage_version` has changed; a `shard_count` mismatch was logged twice a second for each shard, and now every 10 minutes for each server.
 
-## All three interfaces
+### All three interfaces
 
 Each operation now takes the command line, S3 or a mount at random, so that one interface reads what another wrote. The S3 client is botocore's signer over plain HTTP, and the feed has a parser of its own. A further client binds one name to new bytes again and again (I10). The command above has become `promise_check local`.
 
@@ -118,7 +227,7 @@ Local runs, each once, at a load average of 30 to 430. From seed 3 on the retent
 
 The defects of that version were found by reading and by script instead: see [library-assumptions.md](library-assumptions.md).
 
-## On separate hosts
+### On separate hosts
 
 Commit db8ec31 on 2 x 16 virtual machines of one core, one server each, with 10+4, TLS and a failure timeout of 1 s. One client host ran all three interfaces for 485 s and deleted 40% of the files. What each fault could excuse was written down before the results were read: the fault's duration plus 10 s for the WAN, or plus 30 s for a site.
 
@@ -148,7 +257,7 @@ What this run does not show:
 - A full backlog, a file beyond repair and the hardware changes were provoked only on local clusters.
 - An S3 write waited 12 s during the one-way cut, and one waited out the client's 90 s on a gateway that had lost power. A deployment needs a load balancer with health checks, or short client timeouts.
 
-## After the memory limits and the manager's changes
+### After the memory limits and the manager's changes
 
 These changes added promises that the check did not reach: its load used only the admin key, which is not stored in etcd and has no limit on connections or listings.
 
@@ -173,7 +282,7 @@ Local runs, each once, on the shared machine:
 | 24, with TLS | b2395ec | 100 s | 20,178 | 13 | 0 |
 | 25 | 792cc2d | 100 s | 19,393 | 13 | 0 |
 
-### On separate hosts, after the last fix
+#### On separate hosts, after the last fix
 
 Commit 8408902, run once, on 2 x 16 virtual machines of one core with 10+4, TLS, a WAN round trip of 4 ms and the default failure timeout of 500 ms. One client host ran all three interfaces for 440 s and deleted 40% of the files. What a fault may excuse was again written down before the run: its duration plus 10 s for the WAN, or plus 30 s for a site.
 
@@ -208,7 +317,7 @@ What this run does not show:
 
 The primary's mount was killed after the loss of its site, as in a local run. The client host had no `fusermount3`, so that stage ended with an exception while removing the mount point. Its record was complete.
 
-## After the fix of the rolling restart
+### After the fix of the rolling restart
 
 A model that wrote none of them read the changes from aaddd22 to a0002bb, except fbe2147, which had its own review. It found no loss, wrong answer or hang. The refactoring keeps every value, and a mount's memory release ends with its worker loop. The changed docs add one promise that the check does not reach: a restart continues after a lost response. `test_rolling_restart.py` has a test for it, with a paused server.
 
@@ -248,7 +357,7 @@ What these runs do not show:
 - Only seed 33 used S3 over TLS, and it had no rolling restart or rotation.
 - The check does not measure a mount's memory; the [soak run](soak-run.md) does.
 
-## Format 2: upgrades, remote-safe trees and damaged stores
+### Format 2: upgrades, remote-safe trees and damaged stores
 
 A model that wrote none of format 2 listed what the manual and the changelog now promise.
 
@@ -286,30 +395,6 @@ Local runs through all three interfaces, each once, at a load average of 15 to 1
 
 In seed 52 all four damaged stores were noticed and replaced. No run injected a fault during an upgrade, and none was on separate hosts.
 
-### Repetition after the last features
+#### Repetition after the last features
 
 Commit dae3996, run once: `--seed 61 --duration 90 --upgrade-from` 0.1.0, through all three interfaces. The upgrade took 121 s, the primary first. Four faults at the primary followed in 108 s: two crashes of the site with rolled-back or swapped devices, six servers without devices, and a flipped bit with an emptied state directory and a crash. **41,858 operations, 11 faults with the probes', 0 violations.** Its servers had no I/O loops and no racks; those last ran at 08f1a60.
-
-## The stages
-
-`--interfaces command_line s3` leaves out the mount, which needs `/dev/fuse`, and the library, which needs `make c-library`. Options of `cluster up` follow `--`: `--deleted-fraction 0.5 -- --retention=5s` keeps compaction busy. `--io-loops 2` gives the servers [the threads](../docs/architecture.md#threads-and-tasks) that they have on larger hosts. [Testing on your own hosts](../docs/development.md#testing-on-separate-hosts) runs the same load on separate hosts.
-
-| Stage | Does |
-|---|---|
-| With `--upgrade-from PROGRAM` | That older program creates the cluster and the first data. Each site is then [upgraded](../docs/operations.md#rolling-restart-and-upgrade) under load, with the old mounts still running. No operation may fail, no replica may differ and no chunk may be quarantined |
-| Load | With a key that is not an admin key, four writers put, repeat, overwrite, copy, rename and delete. At each site two readers get, list, stat and wait. Another deletes one name, creates it with other bytes, often of the same CRC, and reads it at both sites. Each operation takes a random interface. Every dataset has a `follow` command and an S3 feed at each site |
-| Trees | A further writer renames files and directories, deletes and restores. North must return whatever an interface calls remote-safe. `get -r`, `verify` and `manifest export` may succeed there only with the whole tree |
-| Staging | Every interface replaces [staged files](../docs/staging.md). A read at either site must return one whole, recent version or a refusal, also after the finish and the loss of the primary, and nothing may be remote-safe |
-| Staged files and drafts | Staged files are replaced and read at both sites. Open files on further mounts are appended to and synced until they are closed, or their writer or mount is killed. Every synced byte must stay |
-| Tolerated faults | Two devices or state directories are truncated, overwritten, corrupted, swapped, emptied, rolled back or get a flipped bit, and a third server is killed or paused. No operation may fail. An S3 request that gets no response moves to the next gateway, but an error status is not retried |
-| Outages | A WAN cut; six servers paused or without devices; a crash of one or both sites, with two storage faults before the restart. Operations may fail, but no answer may be wrong |
-| With `--hardware`, instead of outages | A server or a device is evacuated, or a server is in maintenance, while others crash or lose devices; a rolling restart; a rotation of the authority and the secret. No operation may fail |
-| After each fault | `status` and `verify` must show full protection within 300 s, and no server may have aborted |
-| Errors | Each interface must give its documented error for a missing name, an unreplicated file, an unreachable primary, a full backlog, a write at North, a missing grant, other bytes and a file beyond repair |
-| Changes during a cut | The checks of trees, through every interface, after renames, a restore, and the reuse of a name with the same CRC or below a deleted link. A revoked key must be refused wherever `key revoke` says so |
-| Contention | Three keys pause 240 transfers at one gateway, which exhausts its memory for reads and writes, and then continue. Those may fail, but must not store or return a part of a file. The transfers of a fourth key must succeed |
-| Audit | Every name is read at both sites |
-| Site loss | Under load, the WAN is cut, trees change, and the primary is killed and declared lost. North loses two devices and a server, and every name is read there |
-| With `--failback` | Instead of the stages from Errors on, the sites switch roles again and again during the faults; reads may not fail for that. Then the primary is killed with the WAN up, and rejoins under load. Every acknowledged file must be at its path or below `/reconciled` |
-
-It does not observe the order of repairs, rates or stalls; [repair](../docs/integrity.md#repair) and [the benchmarks](../docs/command-line.md#bench) cover those.
