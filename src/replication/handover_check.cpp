@@ -37,7 +37,7 @@ std::optional<Blocker::Cause> find_listed_cause(const DatasetPair& pair, bool is
     if (peer.last_sequence() < local.last_sequence()) return Blocker::CAUSE_BACKLOG;
     return std::nullopt;
   }
-  // A promoted site trims a history without an acknowledgement.
+  // This site was rolled back, or the peer has trimmed the history as a promoted site of format 1.
   const bool may_differ_in_trimmed_events =
       local.last_sequence() < peer.trimmed_sequence() && local.remote_safe_sequence() < local.last_sequence();
   // A record without an event may refer to an event of the parent that only this site has.

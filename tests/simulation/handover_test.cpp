@@ -326,17 +326,19 @@ TEST_F(HandoverTest, RejoinReturnsOrReportsEveryUnreplicatedFileAndCopiesOnlyDif
 TEST_F(HandoverTest, RejoinKeepsTheUnreplicatedFileOfADatasetWhoseHistoryNorthHasTrimmed) {
   put_file("/b/p/d/deleted", 1000);
   wait_for_replica(*primary_);
-  cluster_.set_wan_cut(true);
-  put_file("/b/p/d/late", 1000);
-  promote_site(*north_);
-  ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/b/p/d", true))));
-  ASSERT_TRUE(is_ok(run_task(north_->delete_file("/b/p/d/deleted"))));
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/b/p/d", true))));
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/d/deleted"))));
   pb::Mutation purge;
   purge.mutable_purge_files()->set_path("/b/p/d");
-  ASSERT_TRUE(is_ok(run_task(north_->apply_mutation(purge))));
-  ASSERT_TRUE(is_ok(run_task(north_->remove_directory("/b/p/d"))));
+  ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(purge))));
+  ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/b/p/d"))));
   world_.run_for(3min);
   ASSERT_GT(require_value(run_task(read_dataset(*north_, "/b/p/d"))).trimmed_sequence(), 2);
+  cluster_.set_wan_cut(true);
+  roll_back_primary();
+  put_file("/b/p/d/late", 1000);
+  promote_site(*north_);
 
   rejoin_primary();
   expect_files_at_both_sites({"/b/p/d/late"});

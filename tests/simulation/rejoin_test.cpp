@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "proto/handover.pb.h"
 #include "proto/proposals.pb.h"
 #include "proto/site_loss.pb.h"
 #include "replication/handover_client.h"
@@ -12,23 +13,31 @@ namespace {
 // The returning primary has lost data, or has outdated rules.
 class RejoinTest : public ReplicationFixture {
  protected:
+  RejoinTest()
+      : ReplicationFixture({.adjust_settings = [](pb::SiteSettings& settings) {
+          settings.set_history_retention_ns(Duration(30s).count());
+        }}) {}
+
   void promote_north() {
     ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::DeclarePrimaryLost>({}))));
     world_.run_for(5s);
   }
 
-  Status rejoin_primary() {
+  Status rejoin_primary() { return hand_over(true); }
+
+  Status hand_over(bool is_rejoin) {
     cluster_.set_wan_cut(false);
     world_.run_for(20s);
-    HandoverClient handover(*primary_, true, [this](std::string, pb::ReconcileDataset::Response outcome) -> Task<void> {
-      std::ranges::transform(outcome.notes(), std::back_inserter(notes_), format_reconciliation_note);
-      co_return;
-    });
+    HandoverClient handover(
+        *primary_, is_rejoin, [this](std::string, pb::ReconcileDataset::Response outcome) -> Task<void> {
+          std::ranges::transform(outcome.notes(), std::back_inserter(notes_), format_reconciliation_note);
+          co_return;
+        });
     for (const Deadline deadline = get_deadline(); world_.get_clock().get_time() < deadline; world_.run_for(100ms)) {
       ASSIGN_OR_RETURN(const std::string blocker, run_task(handover.advance_handover()));
       if (blocker.empty()) return {};
     }
-    return Error{ErrorCode::kTimeout, "the rejoin has not ended"};
+    return Error{ErrorCode::kTimeout, "the handover has not ended"};
   }
 
   std::vector<std::string> notes_;
@@ -71,6 +80,29 @@ TEST_F(RejoinTest, UnreadableFileStopsTheRejoinUntilItIsRecordedAsLost) {
   for (Client* client : {primary_.get(), north_.get()}) {
     for (const char* path : {"/b/p/d/common", "/b/p/d/intact"}) EXPECT_TRUE(is_ok(check_file(*client, path))) << path;
   }
+}
+
+TEST_F(RejoinTest, FileThatNorthAcknowledgedAndLostReturnsAfterNorthRemovedItsDataset) {
+  put_file("/b/p/d/deleted", 1000);
+  wait_until_remote_safe("/");
+  const auto roll_back_north = take_snapshot(cluster_.get_north());
+  put_file("/b/p/d/acknowledged", 1000);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  roll_back_north();
+  promote_north();
+  ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/b/p/d", true))));
+  ASSERT_TRUE(is_ok(run_task(north_->delete_file("/b/p/d/deleted"))));
+  pb::Mutation purge;
+  purge.mutable_purge_files()->set_path("/b/p/d");
+  ASSERT_TRUE(is_ok(run_task(north_->apply_mutation(purge))));
+  ASSERT_TRUE(is_ok(run_task(north_->remove_directory("/b/p/d"))));
+  world_.run_for(3min);
+
+  ASSERT_TRUE(is_ok(rejoin_primary()));
+  world_.run_for(1min);
+  for (Client* client : {primary_.get(), north_.get()}) EXPECT_TRUE(is_ok(check_file(*client, "/b/p/d/acknowledged")));
+  EXPECT_TRUE(has_error(run_task(north_->look_up_entry("/b/p/d/deleted")), ErrorCode::kNotFound));
 }
 
 }  // namespace

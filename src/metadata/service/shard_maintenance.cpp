@@ -252,7 +252,10 @@ class ShardMaintenance {
   }
 
   Task<Status> trim_removed_datasets() {
-    CO_RETURN_IF_ERROR(co_await visit_whole_table(Table::kRemovedDataset, &ShardMaintenance::trim_datasets));
+    // A rejoin compares a promoted site's events with the former primary's, to find the files that it lacks.
+    if (session_.get_role() != pb::SITE_ROLE_PROMOTED) {
+      CO_RETURN_IF_ERROR(co_await visit_whole_table(Table::kRemovedDataset, &ShardMaintenance::trim_datasets));
+    }
     co_return co_await visit_whole_table(Table::kRetiredDataset, &ShardMaintenance::collect_datasets);
   }
 
