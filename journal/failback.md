@@ -55,6 +55,7 @@ In the cluster test, with 24 MB of common files, four unreplicated files of 100 
 - While both sites are replicas, each would have asked the other about an unknown name, without end.
 - A client that slept through the switch took "not found" from the former primary for the truth. Its lookups now say which role they expect.
 - A site that was rolled back, promoted and then trimmed a dataset could not show which acknowledged files it had lost, and the rejoin dropped them. Setting all files aside would bring purged data back, so a promoted site trims nothing.
+- A site with a new replica accepted the rejoin of its former primary. The caller now checks that the peer names it, and the peer that its own peer is not a replica, because a new site may have the old name.
 
 ## A restart and the end of its maintenance
 

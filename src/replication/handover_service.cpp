@@ -96,6 +96,12 @@ HandoverService::Outcome<Method> HandoverService::call_peer(typename Method::Req
 }
 
 Task<Result<std::uint64_t>> HandoverService::request_takeover_token(bool is_rejoin) {
+  CO_ASSIGN_OR_RETURN(const auto peer, co_await call_peer<pb::GetClusterMap>({}));
+  if (peer.map().peer().site_name() != view_.get_settings().site_name()) {
+    co_return make_error(ErrorCode::kConflict, "the peer of site {} is '{}', not site {}",
+                         peer.map().settings().site_name(), peer.map().peer().site_name(),
+                         view_.get_settings().site_name());
+  }
   pb::AcceptHandover::Request request;
   request.set_is_rejoin(is_rejoin);
   CO_ASSIGN_OR_RETURN(const auto response, co_await call_peer<pb::AcceptHandover>(request));
@@ -192,6 +198,14 @@ Task<void> HandoverService::complete_interrupted_handovers() {
 HandoverService::Outcome<pb::AcceptHandover> HandoverService::serve_accept(CallContext& call,
                                                                            pb::AcceptHandover::Request request) {
   CO_RETURN_IF_ERROR(check_format_version());
+  if (request.is_rejoin()) {
+    // A new replica may have the name of the former primary, whose acknowledgements would count as that replica's.
+    CO_ASSIGN_OR_RETURN(const auto peer, co_await call_peer<pb::GetClusterMap>({}));
+    if (peer.map().role() == pb::SITE_ROLE_REPLICA) {
+      co_return make_error(ErrorCode::kConflict, "site {} already has the replica {}, so no other site can rejoin it",
+                           view_.get_settings().site_name(), peer.map().settings().site_name());
+    }
+  }
   pb::AcceptHandover::Response response;
   const auto accept = [&, new_token = runtime_.random.generate_uint64() | 1](pb::ClusterMap& map) -> Status {
     RETURN_IF_ERROR(accept_handover(map, request.is_rejoin(), new_token));

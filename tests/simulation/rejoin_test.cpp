@@ -105,5 +105,31 @@ TEST_F(RejoinTest, FileThatNorthAcknowledgedAndLostReturnsAfterNorthRemovedItsDa
   EXPECT_TRUE(has_error(run_task(north_->look_up_entry("/b/p/d/deleted")), ErrorCode::kNotFound));
 }
 
+TEST_F(RejoinTest, SiteWithANewReplicaRefusesARejoin) {
+  cluster_.set_wan_cut(true);
+  promote_north();
+  restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, true);
+  restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
+  cluster_.set_wan_cut(false);
+  world_.run_for(20s);
+  pb::AcceptHandover::Request request;
+  request.set_is_rejoin(true);
+  const auto former_primary_client = connect_as_server(cluster_.get_north());
+  EXPECT_TRUE(has_error(run_task(former_primary_client->call_site<pb::AcceptHandover>(request)), ErrorCode::kConflict));
+}
+
+TEST_F(RejoinTest, RejoinIsRefusedIfNorthNamesAnotherPeer) {
+  promote_north();
+  world_.run_for(20s);
+  SimulatedSite& north = cluster_.get_north();
+  for (std::size_t index = 0; index < north.get_server_count(); ++index) {
+    north.get_server(index).get_options().configured_map.mutable_peer()->set_site_name("third");
+  }
+  restart_site(north, pb::SITE_ROLE_PRIMARY, false);
+  const Status refusal = rejoin_primary();
+  ASSERT_TRUE(has_error(refusal, ErrorCode::kConflict));
+  EXPECT_THAT(refusal.get_error().message, testing::HasSubstr("third"));
+}
+
 }  // namespace
 }  // namespace paldera
