@@ -62,7 +62,8 @@ Task<Status> DatasetReplicator::load_published_position() {
   if (dataset.is_diverged()) co_return metadata::make_diverged_dataset_error(ErrorCode::kReadOnlySite, dataset_path_);
   published_sequence_ = dataset.last_sequence();
   published_digest_ = dataset.last_digest();
-  reusable_sequence_ = dataset.reusable_sequence();
+  // After a promotion, the peer's events may differ from the discarded ones. The first copied file ends their reuse.
+  reusable_sequence_ = last_failure_ == ErrorCode::kConflict ? 0 : dataset.reusable_sequence();
   co_return Status{};
 }
 

@@ -131,5 +131,32 @@ TEST_F(RejoinTest, RejoinIsRefusedIfNorthNamesAnotherPeer) {
   EXPECT_THAT(refusal.get_error().message, testing::HasSubstr("third"));
 }
 
+TEST_F(RejoinTest, SiteThatIsPromotedDuringItsCatchUpReplicatesAnotherHistoryLater) {
+  for (int index = 0; index < 20; ++index) put_file(fmt::format("/b/p/d/common{}", index), 1000);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  put_file("/b/p/d/late", 1000);
+  promote_north();
+  ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/b/p/d", true))));
+  ASSERT_TRUE(is_ok(rejoin_primary()));
+  cluster_.set_wan_cut(true);
+  ASSERT_EQ(require_value(run_task(read_dataset(*connect_as_server(cluster_.get_primary()), "/b/p/d"))).last_sequence(),
+            0);
+  ASSERT_TRUE(is_ok(run_task(primary_->call_site<pb::DeclarePrimaryLost>({}))));
+  world_.run_for(5s);
+  restart_site(cluster_.get_north(), pb::SITE_ROLE_REPLICA, true);
+  restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, false);
+  restart_site(cluster_.get_primary(), pb::SITE_ROLE_PRIMARY, false);
+  ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/b/p/d", true))));
+  ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/b/p/d"))));
+  ASSERT_TRUE(is_ok(run_task(primary_->call_site<pb::ResumePurges>({}))));
+  ASSERT_TRUE(is_ok(hand_over(false)));
+  world_.run_for(5s);
+
+  for (int index = 0; index < 20; ++index) put_file(fmt::format("/b/p/d/new{}", index), 1000, north_.get());
+  ASSERT_TRUE(is_ok(run_task(north_->wait_until_remote_safe("/", get_deadline()))));
+  EXPECT_TRUE(is_ok(check_file(*primary_, "/b/p/d/new19")));
+}
+
 }  // namespace
 }  // namespace paldera

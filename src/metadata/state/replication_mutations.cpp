@@ -227,6 +227,10 @@ Status apply_replicated_event(const MutationContext& context, const pb::ApplyEve
   DatasetWriter writer(update, record);
   RETURN_IF_ERROR(publish_event(context, writer, request));
   if (event.sequence() >= dataset.reusable_sequence()) retire_reusable_files(update, record);
+  if (const auto discarded = find_reusable_file(update.get_store(), record, event.sequence());
+      discarded && discarded->event().digest() != event.digest()) {
+    retire_reusable_files(update, record);
+  }
   if (copy) update.put_dataset(std::move(record));
   return {};
 }
