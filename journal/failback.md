@@ -57,6 +57,7 @@ In the cluster test, with 24 MB of common files, four unreplicated files of 100 
 - A site that was rolled back, promoted and then trimmed a dataset could not show which acknowledged files it had lost, and the rejoin dropped them. Setting all files aside would bring purged data back, so a promoted site trims nothing.
 - A site with a new replica accepted the rejoin of its former primary. The caller now checks that the peer names it, and the peer that its own peer is not a replica, because a new site may have the old name.
 - A site that was promoted during its catch-up kept the discarded history, and as a later replica failed on every attempt to reuse it. A conflict now makes it copy the file, and the other digest ends the reuse.
+- An unreadable deleted, purged or staged file blocked a rejoin for good, because `record-lost` named only current immutable files.
 
 ## A restart and the end of its maintenance
 

@@ -86,9 +86,9 @@ Task<Status> purge_files(Session& session, const AdminOptions& options) {
   co_return Status{};
 }
 
-Task<Status> record_lost_file(Session& session, const AdminOptions& options) {
+// kConflict if the file is readable.
+Task<Status> record_unreadable_file(Session& session, const AdminOptions& options, std::unique_ptr<FileReader> reader) {
   Client& client = session.get_client();
-  CO_ASSIGN_OR_RETURN(const auto reader, co_await client.open_file(options.path, RedirectPolicy::kRefuse));
   if (reader->get_entry().is_lost()) co_return Status{};
   if (reader->get_entry().has_staged()) {
     co_return make_error(ErrorCode::kConflict, "{} is staged: delete or replace it instead", options.path);
@@ -102,6 +102,25 @@ Task<Status> record_lost_file(Session& session, const AdminOptions& options) {
   mutation.set_dataset_path(std::string(get_entry_dataset(client.get_view().get_settings(), options.path)));
   mutation.mutable_record_lost_file()->set_file_id(reader->get_entry().sequence());
   co_return to_status(co_await client.apply_mutation(std::move(mutation)));
+}
+
+// The deleted files of the path hold back replication and a rejoin as its current file does.
+Task<Status> record_lost_file(Session& session, const AdminOptions& options) {
+  Client& client = session.get_client();
+  bool has_lost_deleted_file = false;
+  const auto record_deleted_file = [&](pb::DeletedFile file) -> Task<Status> {
+    if (file.entry().path() != options.path || file.entry().type() != pb::ENTRY_TYPE_FILE) co_return Status{};
+    const std::string dataset_path(get_entry_dataset(client.get_settings(), options.path));
+    CO_ASSIGN_OR_RETURN(auto reader, co_await client.open_file_by_id(dataset_path, file.entry().sequence()));
+    if (reader->get_entry().is_lost() || (co_await reader->verify_file()).is_ok()) co_return Status{};
+    has_lost_deleted_file = true;
+    co_return co_await record_unreadable_file(session, options, std::move(reader));
+  };
+  CO_RETURN_IF_ERROR(co_await visit_deleted_files(client, options.path, record_deleted_file));
+  auto reader = co_await client.open_file(options.path, RedirectPolicy::kRefuse);
+  if (has_lost_deleted_file && (!reader.is_ok() || (co_await (*reader)->verify_file()).is_ok())) co_return Status{};
+  CO_RETURN_IF_ERROR(reader);
+  co_return co_await record_unreadable_file(session, options, *std::move(reader));
 }
 
 Task<Status> list_lost_files(Session& session) {

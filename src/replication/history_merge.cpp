@@ -151,8 +151,24 @@ class HistoryMerge {
     }
     const pb::Entry& entry = (*reader)->get_entry();
     CO_ASSIGN_OR_RETURN(const bool is_bound, co_await is_bound_locally(entry));
-    co_return co_await store_entry(entry, is_bound && !is_common && !entry.is_incomplete(),
-                                   std::bind_front(&HistoryMerge::copy_file, this, std::ref(**reader)));
+    const Status status = co_await store_entry(entry, is_bound && !is_common && !entry.is_incomplete(),
+                                               std::bind_front(&HistoryMerge::copy_file, this, std::ref(**reader)));
+    if (!status.has_error(ErrorCode::kDataLoss)) co_return status;
+    // A purged file keeps its bytes until it is replicated, but `record-lost` cannot name it.
+    CO_ASSIGN_OR_RETURN(const bool is_purged, co_await is_purged_locally(event.file_id()));
+    if (!is_purged) co_return status;
+    add_unrepeated_note(event.path(), "lost_file");
+    co_return Status{};
+  }
+
+  Task<Result<bool>> is_purged_locally(std::uint64_t file_id) {
+    pb::ReadEvents::Request request;
+    request.set_dataset_path(dataset_path_);
+    request.set_from_sequence(file_id);
+    request.set_limit(1);
+    request.set_includes_layouts(true);
+    CO_ASSIGN_OR_RETURN(const auto response, co_await read_history(local_, std::move(request)));
+    co_return !response.layouts().empty() && response.layouts(0).is_purged();
   }
 
   Task<Result<bool>> is_bound_locally(pb::Entry entry) {

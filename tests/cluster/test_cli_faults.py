@@ -72,6 +72,20 @@ def test_unreadable_file_fails_and_can_be_recorded_as_lost(create_cluster, tmp_p
     assert cluster.run_json_command("stat", path)["lost"] is True
 
 
+def test_deleted_unreadable_file_can_be_recorded_as_lost(create_cluster):
+    cluster = create_cluster(*SMALL_CLUSTER)
+    cluster.cut_wan()
+    path = f"{DATASET}/deleted"
+    content = os.urandom(1 << 20)
+    cluster.put_bytes(path, content)
+    make_unreadable(cluster, path, content)
+    cluster.run_command("rm", path)
+    cluster.run_command("admin", "record-lost", path, "--yes")
+    cluster.put_bytes(f"{DATASET}/intact", b"intact")
+    cluster.heal_wan()
+    cluster.run_command("wait", f"{DATASET}/intact", "--remote-safe")
+
+
 def test_repeated_put_replaces_bytes_that_are_beyond_repair(create_cluster):
     cluster = create_cluster(*SMALL_CLUSTER, "--sites", 1)
     path = f"{DATASET}/file"

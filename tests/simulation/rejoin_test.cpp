@@ -158,5 +158,46 @@ TEST_F(RejoinTest, SiteThatIsPromotedDuringItsCatchUpReplicatesAnotherHistoryLat
   EXPECT_TRUE(is_ok(check_file(*primary_, "/b/p/d/new19")));
 }
 
+TEST_F(RejoinTest, UnreadableDeletedFileStopsTheRejoinUntilItIsRecordedAsLost) {
+  put_file("/b/p/d/common", 1000);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  pb::Mutation record;
+  record.set_dataset_path("/b/p/d");
+  record.mutable_record_lost_file()->set_file_id(put_file("/b/p/d/deleted", 100'000).sequence());
+  put_file("/b/p/d/purged", 100'000);
+  for (const char* path : {"/b/p/d/deleted", "/b/p/d/purged"})
+    ASSERT_TRUE(is_ok(run_task(primary_->delete_file(path))));
+  pb::Mutation purge;
+  purge.set_dataset_path("/b/p/d");
+  purge.mutable_purge_files()->set_path("/b/p/d/purged");
+  ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(purge))));
+  destroy_stored_data(cluster_.get_primary());
+  promote_north();
+
+  ASSERT_TRUE(has_error(rejoin_primary(), ErrorCode::kDataLoss));
+  ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(record))));
+  ASSERT_TRUE(is_ok(rejoin_primary()));
+  EXPECT_THAT(notes_, testing::IsSupersetOf(
+                          {"/b/p/d/deleted: not repeated: lost_file", "/b/p/d/purged: not repeated: lost_file"}));
+}
+
+TEST_F(RejoinTest, UnreadableStagedFileStopsTheRejoinUntilItIsDeleted) {
+  put_file("/b/p/d/common", 1000);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  ASSERT_TRUE(is_ok(run_task(primary_->stage_dataset("/b/p/staged"))));
+  put_file("/b/p/staged/lost", 100'000);
+  destroy_stored_data(cluster_.get_primary());
+  put_file("/b/p/staged/intact", 100'000);
+  promote_north();
+
+  ASSERT_TRUE(has_error(rejoin_primary(), ErrorCode::kDataLoss));
+  EXPECT_TRUE(has_error(run_task(primary_->delete_file("/b/p/d/common")), ErrorCode::kReadOnlySite));
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/staged/lost"))));
+  ASSERT_TRUE(is_ok(rejoin_primary()));
+  EXPECT_THAT(notes_, testing::Contains("/b/p/staged/intact is stored as /reconciled/b/p/staged/intact"));
+}
+
 }  // namespace
 }  // namespace paldera

@@ -101,6 +101,12 @@ Status check_site_role(const MutationContext& context, const Mutation& mutation)
     case Mutation::kRestoreFile:  // The file may be the source of a move whose target was lost with the primary.
       if (context.get_operation().is_admin() && update.get_format_version() >= 2) dataset = nullptr;
       break;
+    case Mutation::kDeleteFile:  // An unreadable staged file holds back a rejoin until it is deleted.
+      if (role == pb::SITE_ROLE_FENCED && context.get_operation().is_admin() && dataset != nullptr &&
+          dataset->dataset().has_staging()) {
+        return {};
+      }
+      break;
     case Mutation::kRecordLostFile:  // An unreadable file holds back a rejoin until it is recorded.
       if (role == pb::SITE_ROLE_FENCED && update.get_format_version() >= 2) return {};
       [[fallthrough]];
