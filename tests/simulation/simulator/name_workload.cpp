@@ -17,19 +17,27 @@ Task<Result<std::string>> describe_entry(Client& client, pb::Entry entry) {
   co_return "file " + std::string(concatenate_buffers(buffers).as_string_view());
 }
 
-// Empty if the site does not have `path`.
-Task<Result<std::map<std::string, std::string>>> read_tree(Client& client, std::string path) {
-  std::map<std::string, std::string> tree;
+// By path. Empty if the site does not have `path`.
+Task<Result<std::map<std::string, pb::Entry>>> list_tree(Client& client, std::string path) {
+  std::map<std::string, pb::Entry> entries;
   const auto add_entry = [&](pb::Entry entry) -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(std::string description, co_await describe_entry(client, entry));
-    tree[entry.path()] = std::move(description);
+    entries.emplace(entry.path(), entry);
     co_return Status{};
   };
   const Result<pb::Entry> root = co_await client.look_up_local_entry(path);
-  if (root.has_error(ErrorCode::kNotFound)) co_return tree;
+  if (root.has_error(ErrorCode::kNotFound)) co_return entries;
   CO_RETURN_IF_ERROR(root);
-  CO_RETURN_IF_ERROR(co_await add_entry(*root));
+  entries.emplace(root->path(), *root);
   if (root->type() == pb::ENTRY_TYPE_DIRECTORY) CO_RETURN_IF_ERROR(co_await client.walk_tree(path, add_entry));
+  co_return entries;
+}
+
+Task<Result<std::map<std::string, std::string>>> read_tree(Client& client, std::string path) {
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await list_tree(client, std::move(path)));
+  std::map<std::string, std::string> tree;
+  for (const auto& [entry_path, entry] : entries) {
+    CO_ASSIGN_OR_RETURN(tree[entry_path], co_await describe_entry(client, entry));
+  }
   co_return tree;
 }
 
@@ -101,10 +109,12 @@ Task<Result<std::string>> NameWorkload::replace_entry(std::string path) {
 }
 
 Task<Status> NameWorkload::remove_dataset() {
-  CO_ASSIGN_OR_RETURN(const Tree tree, co_await read_tree(primary_, std::string(kDatasetPath)));
+  // It reads no contents: a read may fail while more than m servers are down, and its error is no unknown outcome.
+  CO_ASSIGN_OR_RETURN(const auto tree, co_await list_tree(primary_, std::string(kDatasetPath)));
   for (auto entry = tree.rbegin(); entry != tree.rend(); ++entry) {
-    CO_RETURN_IF_ERROR(co_await (entry->second == "directory" ? primary_.remove_directory(entry->first)
-                                                              : primary_.delete_file(entry->first)));
+    CO_RETURN_IF_ERROR(co_await (entry->second.type() == pb::ENTRY_TYPE_DIRECTORY
+                                     ? primary_.remove_directory(entry->first)
+                                     : primary_.delete_file(entry->first)));
   }
   co_return Status{};
 }
