@@ -48,3 +48,21 @@ The test pauses a server from inside its `--check` script, which gives the same 
 - A name that a listing gave to the kernel is cached for 1 s from then, not from the listing's snapshot. Counting from the snapshot would make every `stat` of a long `ls -l` a call to the site; see [mount-listings.md](mount-listings.md).
 - North waits 3 s for the primary's answer about an unknown name. A longer stall gives "primary unreachable", which the promises allow and the check rejects. The slowest of 314 such lookups under load took 0.77 s, and no weaker check was accepted.
 - The short promise check and soak run in CI end after a fixed time, so a loaded machine gets through only two or three fault rounds.
+
+## A restarted server was marked down again
+
+`ClientRead.VerificationDoesNotMistakeStaleStateForDamage` began to fail when an unrelated change moved its timing. The log showed the server return, and be
+marked down 200 ms later. The first guess was connection attempts that still waited in TCP's backoff; restarting them on a new incarnation changed nothing, and
+was removed. A trace of the manager's inputs showed four peers that reported the server unreachable: they did not yet have the map with its new incarnation. Such
+reports are now ignored for two failure timeouts after a restart.
+
+## Three simulator seeds with staged files and names
+
+| Seed | Cause | Change |
+|---|---|---|
+| 23 | A staged writer read the previous version with a reader's timeout of 3 s, so a power cut of the site failed the write | Such reads wait as a write does |
+| 245 | After a refusal, a client registers its open files with an empty commit. One reached a staged file during its open, and set the draft's size to 0 | A file that has a draft is not registered. The first test of it passed without the fix, until its opens were made slow enough to overlap a refusal |
+| 1333 | The test was wrong. It read a file only to learn its type, while five of its eight servers were down, and took the error for a change of unknown outcome | It lists the entries instead |
+
+`test_fsck_reports_a_dead_server_and_an_unreadable_file` failed at a load average of 240. It waited for a lost segment, which paused servers that are marked down
+also cause, and so ran before the damage was recorded. It now waits for that record.
