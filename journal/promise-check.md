@@ -57,7 +57,19 @@ It does not observe the order of repairs, rates or stalls; [repair](../docs/inte
 
 ## Current results
 
-Each run was made once. The local ones shared their machine, at a load average of 30 to 160.
+Commit 60f8848, through the command line, S3, mounts and the C library. Each run was made once.
+
+| Where | Run | Operations | Faults and switches | Violations |
+|---|---|---|---|---|
+| Hosts | Faults under load for 248 s | 33,581 | 9 | 0 |
+| Hosts | Loss and rejoin | 13,864 | 8 | 0 |
+| Hosts | Four switches under faults | 7,632 | 7 | 0 |
+| Local | `--upgrade-from` 0.1.0, seed 73 | 33,945 | 8 | 0 |
+| Local | `--failback`, seed 6 | 20,645 | 16 | 0 |
+
+`admin fsck` found nothing after the first two. The second shows less than was planned. Its clients took so long to give up that the primary was running again before the promotion, so no closed file had to return. The rejoin's clients then could not start during a planned power loss, and that stage was started again. Closed files returned on separate hosts only at 79d60ba.
+
+These runs led there. The local ones shared their machine, at a load average of 30 to 160.
 
 | Where | Run | Commit | Operations | Faults and switches | Reports |
 |---|---|---|---|---|---|
@@ -79,8 +91,8 @@ The hosts were 2 x 16 virtual machines with one server each, in racks of two, wi
 | Stage | Faults |
 |---|---|
 | Load, with 40% deleted | At each site, two devices and the power of a rack. Power loss of the primary, of North, and of both with a lost state directory and flash device. A WAN cut with a power loss, a pause, a one-way cut, and a split of the primary in halves |
-| Switches | Power loss of each site and of both, a WAN cut, and the pause of a rack |
-| Loss and rejoin | The primary loses power with the WAN up, at a round trip of 100 ms. North loses two devices and a rack, and is promoted. Each site loses power once more around the rejoin |
+| Switches | Power loss of each site and a WAN cut. At 79d60ba also a power loss of both, and the pause of a rack |
+| Loss and rejoin | The primary loses power with the WAN up, at a round trip of 40 ms, or 100 ms at 79d60ba. North loses two devices and a rack, and is promoted. Each site loses power once more around the rejoin |
 
 ### Findings
 
@@ -111,7 +123,9 @@ All 85 commands and their options still exist. 69 calls on both programs gave th
 
 ### Changed tests
 
-One replacement was weaker: after `ForecastTest` went, nothing asserted the value of a forecast. `ForecastsDivideFreeUserBytesByNetRate` now does, through the real controller.
+One replacement was weaker: after `ForecastTest` went, nothing asserted the value of a forecast. `ForecastsDivideFreeUserBytesByNetRate` now does, through the real controller. Another still is: no test closes files in the middle of a mount's listing any more. The former test's steps passed by hand at 60f8848.
+
+The others are as strict. The mutations `value-is-not-verified` and `rejoin-trusts-trimmed-history` fail their changed tests, and the first also fails its former one.
 
 ## Earlier rounds
 
