@@ -33,3 +33,5 @@ Files of 512 MiB, alternating, at load averages of 94 to 120, so that only neigh
 The guess for writes was that the caller's copy limits them. A version in which idle I/O loops took parts of each copy wrote 2.5, 2.0, 0.9 and 1.2 GB/s,
 against 2.9, 1.8 and 0.6 without, and was removed. One thread copies 7 to 9 GB/s from memory, more than the C++ library writes. In the one pair of runs with
 prefaulted memory, C wrote 2.94 GB/s and C++ 2.89.
+
+A profile of the C example on a loaded machine has `Buffer::copy_from` at half of the samples of the caller's thread, and page faults and wake-ups at most of the rest.

@@ -66,3 +66,12 @@ reports are now ignored for two failure timeouts after a restart.
 
 `test_fsck_reports_a_dead_server_and_an_unreadable_file` failed at a load average of 240. It waited for a lost segment, which paused servers that are marked down
 also cause, and so ran before the damage was recorded. It now waits for that record.
+
+Seeds 1 to 20,000 pass after these changes.
+
+## The cluster tests on two cores
+
+Thirteen workers ran the suite, each confined to two cores, in 110 minutes in all. Together they filled the host's disk once, which failed 18 tests. One more failure was the
+test's own: it expected a shard replica on a new server as soon as the chunks were balanced, and now waits for it.
+
+The demo is bound by the processor on two cores. Two simultaneous pairs beside those workers reached 32 and 24 MB/s of the offered 45, against 26 and 22 for version 0.1.0.

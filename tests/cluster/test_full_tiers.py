@@ -136,7 +136,7 @@ def test_full_north_stops_the_primary_through_the_backlog_until_a_purge(create_c
     status = cluster.wait_for_status(lambda status: status["held_back_datasets"], "the primary shows an alert")
     assert [dataset["path"] for dataset in status["held_back_datasets"]] == ["/mx1/p1/new"]
     assert "capacity" in status["held_back_datasets"][0]["cause"]
-    assert b"ALERT" in cluster.run_command("status").stdout
+    assert b"replication is held back in " in cluster.run_command("status").stdout
     assert cluster.get_bytes("/mx1/p1/old/0", site="north") == files["old"]["/mx1/p1/old/0"]
 
     # In the dataset that is held back, the purge follows files for which North has no capacity.

@@ -159,7 +159,11 @@ def test_a_new_server_is_filled_and_a_full_site_refuses_an_evacuation(create_clu
     disks = [device for server in servers for device in server["devices"] if device["tier"] == "capacity"]
     fills = [disk["used_bytes"] / disk["size_bytes"] for disk in disks]
     assert min(fills) > 0.3 and max(fills) - min(fills) < 0.08
-    assert cluster.run_json_command("admin", "server", "show", new_server.name)["replica_count"] > 0
+    # Shard replicas move independently of the chunks.
+    wait_until(
+        lambda: cluster.run_json_command("admin", "server", "show", new_server.name)["replica_count"] > 0,
+        "the new server has a shard replica",
+    )
     assert_files_intact(cluster, files)
 
 

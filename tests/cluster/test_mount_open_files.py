@@ -115,6 +115,18 @@ def test_other_processes_list_read_and_write_an_open_file_only_on_its_mount(shar
     assert shared_cluster.get_bytes(f"{store_path}/out") == b"first\nsecond\nthird\n"
 
 
+def test_file_that_is_closed_during_a_listing_appears_once(mounts):
+    dataset = mounts[0].create_dataset()
+    names = [f"{index:0200}" for index in range(300)]
+    files = [open(dataset / name, "wb") for name in names]
+    with os.scandir(dataset) as entries:
+        listed = [next(entries).name]
+        for file in files:
+            file.close()
+        listed += [entry.name for entry in entries]
+    assert sorted(listed) == names
+
+
 def test_name_that_is_open_here_and_closed_at_the_site_is_listed_once(shared_cluster, mounts):
     dataset = mounts[0].create_dataset()
     with expect_error(errno.EPERM), open(dataset / "both", "wb"), open(dataset / "open", "wb"):
