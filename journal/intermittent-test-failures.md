@@ -71,7 +71,11 @@ Seeds 1 to 20,000 pass after these changes.
 
 ## The cluster tests on two cores
 
-Thirteen workers ran the suite, each confined to two cores, in 110 minutes in all. Together they filled the host's disk once, which failed 18 tests. One more failure was the
+Thirteen workers ran the suite, each confined to two cores, in 110 minutes in all, without three tests that were interrupted. Together they filled the host's disk once, which failed 18 tests; all but one of them passed when repeated. One more failure was the
 test's own: it expected a shard replica on a new server as soon as the chunks were balanced, and now waits for it.
+
+**Open:** `test_beamtime_through_s3_survives_failures_and_a_wan_cut` fails on two cores, three times of three with free disk space, and passes twice of twice with version 0.1.0.
+One run counted 707 errors and no violation, and mutations stall for up to 19 s. It passes with more cores. The cause is not traced; the earlier takeovers and the marking of slow servers, which a
+starved site may set off everywhere, are the first things to rule out. The promise check did not end within four minutes on two cores.
 
 The demo is bound by the processor on two cores. Two simultaneous pairs beside those workers reached 32 and 24 MB/s of the offered 45, against 26 and 22 for version 0.1.0.
