@@ -193,6 +193,7 @@ JsonObject describe_status(const pb::SiteStatus& status, const Health& health) {
       .add_string("site", status.site_name())
       .add_string("role", get_role_name(status))
       .add_string("manager", status.manager_name())
+      .add_number("format_version", status.format_version())
       .add_string("measured_at", format_unix_time(status.measured_unix_ns()))
       .add_string("health", get_severity_name(health.severity))
       .add_array("findings", describe_each(health.findings, describe_finding))

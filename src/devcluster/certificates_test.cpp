@@ -56,8 +56,8 @@ class TlsTransport : public testing::Test {
     KeyRing key_ring(runtime.clock, "secret", "primary");
     std::vector<Task<Status>> ends;
     ends.push_back(authenticate_to_server(client, runtime.random, key_ring.get_credentials(kServerAccessKey), {}));
-    ends.push_back(
-        authenticate_client(server, runtime.random, key_ring, ServerId{1}, [](const auto&, Lane) { return Status{}; }));
+    ends.push_back(authenticate_client(server, runtime.random, key_ring, ServerId{1},
+                                       [](const auto&, Lane, std::uint32_t) { return Status{}; }));
     const std::vector<Status> outcomes = co_await wait_for_all(std::move(ends));
     EXPECT_EQ(outcomes[0].is_ok(), outcomes[1].is_ok());
     co_return outcomes[0];

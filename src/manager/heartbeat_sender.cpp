@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/format_version.h"
 #include "base/log.h"
 #include "io/io_loops.h"
 #include "manager/device_counters.h"
@@ -88,6 +89,7 @@ pb::SendHeartbeat::Request HeartbeatSender::build_request(const HeartbeatSources
   }
   request.set_server_id(to_integer(server_id_));
   request.set_incarnation(incarnation_);
+  request.set_program_format_version(kProgramFormatVersion);
   request.set_serial(++serial_);
   request.set_is_reconciled(sources.is_reconciled());
   request.set_map_version(view_.get_map().version());

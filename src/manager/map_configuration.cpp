@@ -66,11 +66,12 @@ Status apply_server_configuration(pb::ClusterMap& map, const pb::ClusterMap& con
   CHECK(configured != configured_map.servers().end());
   pb::ServerInfo* server = find_mutable_server(map, server_id);
   if (server == nullptr) {
+    const std::uint32_t format_version = get_site_format_version(map);
     server = map.add_servers();
+    server->set_format_version(format_version);
     server->set_server_id(to_integer(server_id));
     server->set_state(pb::SERVER_STATE_RECONCILING);
   }
-  server->set_format_version(kProgramFormatVersion);
   server->set_name(configured->name());
   server->set_address(configured->address());
   server->set_s3_endpoint(configured->s3_endpoint());

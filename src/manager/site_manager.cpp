@@ -5,6 +5,7 @@
 #include "proto/namespace.pb.h"
 #include "topology/connection_allowance.h"
 #include "topology/datasets.h"
+#include "topology/map_entries.h"
 #include "topology/purge_suspension.h"
 
 namespace paldera {
@@ -170,7 +171,8 @@ Task<void> SiteManager::run_map_loop() {
 
 Task<Status> SiteManager::store_map_changes() {
   const std::vector<std::string> beamline_names = state_.list_unrecorded_beamlines();
-  if (state_.has_server_changes() || !beamline_names.empty()) {
+  if (state_.has_server_changes() || !beamline_names.empty() ||
+      state_.can_raise_format(view_.get_map(), clock_.get_time())) {
     // A manager that was replaced while it was cut off or paused must not store its view of the servers.
     CO_RETURN_IF_ERROR(co_await election_.reload_manager());
     if (election_.get_manager().term() != term_) co_return Status{};
@@ -179,6 +181,9 @@ Task<Status> SiteManager::store_map_changes() {
       // Retries can outlast the check above, for example across a pause of this process.
       if (clock_.get_time() > check_expiry) return Status{Error{ErrorCode::kTimeout, "the term must be checked again"}};
       state_.apply_server_changes(map);
+      if (state_.can_raise_format(map, clock_.get_time())) {
+        for (pb::ServerInfo& server : *map.mutable_servers()) server.set_format_version(kProgramFormatVersion);
+      }
       for (const std::string& name : beamline_names) record_beamline(map, name);
       return Status{};
     };
@@ -280,6 +285,7 @@ Task<void> SiteManager::run_status_loop() {
 void SiteManager::fill_present_status(pb::SiteStatus& status, bool includes_devices) {
   status.set_measured_unix_ns(to_unix_nanoseconds(clock_.get_wall_time()));
   if (const auto* server = view_.find_server(server_id_)) status.set_manager_name(server->name());
+  status.set_format_version(view_.get_format_version());
   *status.mutable_secret() = key_ring_.describe_secrets();
   status.set_are_purges_suspended(are_purges_suspended(view_.get_map()));
   state_.fill_status(status, includes_devices, clock_.get_time());

@@ -87,6 +87,12 @@ Status SiteState::record_heartbeat(const pb::SendHeartbeat::Request& request, Ti
   if (view_.find_server(server_id) == nullptr) {
     return make_error(ErrorCode::kUnavailable, "server_id={} is not in the manager's cluster map", server_id);
   }
+  // Such a server was started with an older program while the format rose. It is marked down.
+  if (view_.get_format_version() > std::max(request.program_format_version(), 2U)) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the program of server_id={} does not support the site's format {}", server_id,
+                      view_.get_format_version());
+  }
   const auto previous = reports_.find(server_id);
   const bool is_continuation = previous != reports_.end() && previous->second.incarnation == request.incarnation();
   if (is_continuation ? request.serial() <= previous->second.serial : !request.has_configuration()) {
@@ -103,6 +109,7 @@ Status SiteState::record_heartbeat(const pb::SendHeartbeat::Request& request, Ti
   }
   report.incarnation = request.incarnation();
   report.serial = request.serial();
+  report.program_format_version = request.program_format_version();
   report.drained_bytes = request.drained_bytes();
   report.replication_read_bytes = request.replication_read_bytes();
   report.led_shard_count = request.led_shard_ids_size();
@@ -312,6 +319,18 @@ void SiteState::apply_server_changes(pb::ClusterMap& map) const {
     auto& evacuating_ids = *server.mutable_evacuating_device_ids();
     evacuating_ids.erase(std::remove_if(evacuating_ids.begin(), evacuating_ids.end(), is_gone), evacuating_ids.end());
   }
+}
+
+bool SiteState::can_raise_format(const pb::ClusterMap& map, TimePoint now) const {
+  const auto supports_format = [&](const pb::ServerInfo& server) {
+    const ServerId server_id{server.server_id()};
+    const auto report = reports_.find(server_id);
+    // A silent server may be returning to an older program.
+    return report != reports_.end() && report->second.program_format_version >= kProgramFormatVersion &&
+           report->second.incarnation == server.incarnation() && server.state() != pb::SERVER_STATE_DOWN &&
+           !health_.is_silent(server_id, now, view_.get_failure_timeout());
+  };
+  return get_site_format_version(map) < kProgramFormatVersion && std::ranges::all_of(map.servers(), supports_format);
 }
 
 const pb::ClusterMap* SiteState::find_new_configuration() const {

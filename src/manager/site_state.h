@@ -34,6 +34,8 @@ class SiteState {
   // Whether apply_server_changes() would change the view's map.
   bool has_server_changes() const;
   void apply_server_changes(pb::ClusterMap& map) const;
+  // Whether `map` has an older format than this program, although each of its servers is running and supports that.
+  bool can_raise_format(const pb::ClusterMap& map, TimePoint now) const;
   // The shared configuration of more than half of the site's servers, if the map was not taken from it.
   const pb::ClusterMap* find_new_configuration() const;
   // Beamlines that hold data and are missing from the map.
@@ -51,6 +53,7 @@ class SiteState {
   struct ServerReport {
     std::uint64_t incarnation = 0;
     std::uint64_t serial = 0;
+    std::uint32_t program_format_version = 0;
     pb::ClusterMap configuration;
     pb::ServerLoad load;
     std::uint64_t load_serial = 0;

@@ -95,6 +95,8 @@ class MetadataServiceImpl final : public MetadataService {
     dependencies_.rpc_server.register_method<Method>(access, [this, handler](CallContext& call,
                                                                              typename Method::Request request) {
       const ShardId shard_id{request.shard_id()};
+      // This request becomes part of a command, which every replica must be able to parse.
+      if constexpr (std::is_same_v<Method, pb::ReleaseSegment>) request.DiscardUnknownFields();
       return call_in_session(shard_id, [&handler, &call, owned = std::move(request)](ShardSession& session) mutable {
         return handler(session, call, std::move(owned));
       });

@@ -1,5 +1,8 @@
 #include "rpc/handshake.h"
 
+#include <algorithm>
+
+#include "base/format_version.h"
 #include "proto/rpc.pb.h"
 #include "rpc/conversions.h"
 #include "rpc/method.h"
@@ -37,6 +40,10 @@ Status check_protocol_version(std::uint32_t version) {
   return make_error(ErrorCode::kUnsupportedVersion, "protocol versions differ: {} and {}", version, kProtocolVersion);
 }
 
+std::uint32_t get_client_format_version(const pb::ClientProof& proof) {
+  return proof.nonce().size() == kUnboundNonceBytes ? 1 : std::max(proof.program_format_version(), 2U);
+}
+
 Error make_long_key_error() {
   return make_error(ErrorCode::kUnauthenticated, "the access key is longer than {} bytes", kMaxAccessKeyBytes);
 }
@@ -67,6 +74,7 @@ Task<Status> authenticate_to_server(Connection& connection, Random& random, Cred
   }
   pb::ClientProof proof;
   proof.set_protocol_version(kProtocolVersion);
+  proof.set_program_format_version(kProgramFormatVersion);
   proof.set_access_key(credentials.access_key);
   proof.set_is_bulk(lane == Lane::kBulk);
   proof.set_nonce(random.generate_bytes(kNonceBytes));
@@ -94,7 +102,8 @@ Task<Status> authenticate_client(Connection& connection, Random& random, KeyRing
   CO_ASSIGN_OR_RETURN(const auto proof, co_await receive_message<pb::ClientProof>(connection));
   const Result<std::string> secret_key = co_await verify_client_proof(key_ring, connection, greeting, proof);
   const Status status = secret_key.is_ok()
-                            ? admit_connection(proof.access_key(), proof.is_bulk() ? Lane::kBulk : Lane::kControl)
+                            ? admit_connection(proof.access_key(), proof.is_bulk() ? Lane::kBulk : Lane::kControl,
+                                               get_client_format_version(proof))
                             : to_status(secret_key);
   pb::ServerProof reply;
   *reply.mutable_status() = to_proto(status);

@@ -13,7 +13,8 @@ Task<Status> authenticate_to_server(Connection& connection, Random& random, Cred
                                     std::optional<ServerId> expected_server_id, Lane lane = Lane::kControl);
 
 // Is called with the access key that the client has proved to own. An error is sent to the client.
-using ConnectionAdmission = std::function<Status(const std::string& access_key, Lane lane)>;
+using ConnectionAdmission =
+    std::function<Status(const std::string& access_key, Lane lane, std::uint32_t client_format_version)>;
 
 Task<Status> authenticate_client(Connection& connection, Random& random, KeyRing& key_ring, ServerId server_id,
                                  ConnectionAdmission admit_connection);

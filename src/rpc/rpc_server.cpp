@@ -91,6 +91,7 @@ class RpcServerImpl final : public RpcServer {
     Endpoint& endpoint;
     std::string access_key;
     Lane lane = Lane::kControl;
+    std::uint32_t client_format_version = 0;
     FairBudget::Permit connection_permit;
     std::optional<ResponseBudget::Account> responses;  // Set from the handshake until the connection ends.
     Semaphore request_memory{kConnectionRequestBytes};
@@ -147,7 +148,8 @@ class RpcServerImpl final : public RpcServer {
 
   Task<Status> run_handshake(Session& session) {
     Task<Status> handshake = authenticate_client(*session.connection, runtime_.random, key_ring_, server_id_,
-                                                 [&](const std::string& key, Lane lane) {
+                                                 [&](const std::string& key, Lane lane, std::uint32_t format_version) {
+                                                   session.client_format_version = format_version;
                                                    session.lane = lane;
                                                    return admit_connection(session, key);
                                                  });
@@ -201,7 +203,8 @@ class RpcServerImpl final : public RpcServer {
     CallContext context{.deadline = runtime_.clock.get_deadline(timeout),
                         .request_payload = std::move(frame.payload),
                         .request_checksums = std::move(frame.payload_checksums),
-                        .audit_log = &audit_log_};
+                        .audit_log = &audit_log_,
+                        .client_format_version = session.client_format_version};
     const Result<const Method*> method = authorize_call(session, request, context);
     Result<std::string> response = std::string();
     if (method.is_ok()) {

@@ -24,6 +24,7 @@ struct CallContext {
   std::vector<std::uint64_t> request_checksums;  // As Frame::payload_checksums.
   BufferList response_payload;
   AuditLog* audit_log;
+  std::uint32_t client_format_version;  // The newest stored-data format that the caller's program knows.
 };
 
 // docs/sizing.md has the shares of `memory_bytes`.

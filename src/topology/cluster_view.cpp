@@ -57,9 +57,8 @@ void ClusterView::replace_map(pb::ClusterMap map) {
 void ClusterView::index_servers() {
   domains_ = FailureDomains(map_);
   server_indexes_.clear();
-  format_version_ = kProgramFormatVersion;
+  format_version_ = get_site_format_version(map_);
   for (int index = 0; index < map_.servers_size(); ++index) {
-    format_version_ = std::min(format_version_, std::max(1U, map_.servers(index).format_version()));
     server_indexes_[ServerId{map_.servers(index).server_id()}] = index;
   }
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/format_version.h"
 #include "base/ids.h"
 #include "base/result.h"
 #include "proto/topology.pb.h"
@@ -10,8 +11,14 @@
 // What the fields of the cluster map mean.
 namespace paldera {
 
-// The newest format of stored data and of shard commands that this program reads and writes.
-inline constexpr std::uint32_t kProgramFormatVersion = 2;
+// The format that the site's servers write. It only rises, when all of them support the next one.
+inline std::uint32_t get_site_format_version(const pb::ClusterMap& map) {
+  std::uint32_t format_version = kProgramFormatVersion;
+  for (const pb::ServerInfo& server : map.servers()) {
+    format_version = std::min(format_version, std::max(1U, server.format_version()));
+  }
+  return format_version;
+}
 
 // True if the peer pulls this site's events.
 inline bool is_primary_site(pb::SiteRole role) {

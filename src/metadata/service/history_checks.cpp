@@ -3,6 +3,34 @@
 #include "metadata/state/site_role_checks.h"
 
 namespace paldera::metadata {
+namespace {
+
+// Any other outcome says nothing about the dataset, and the path may be invalid or outside the key's grants.
+bool is_answer_about_dataset(const Status& outcome) {
+  return outcome.is_ok() || outcome.has_error(ErrorCode::kNotFound) || outcome.has_error(ErrorCode::kNotDirectory);
+}
+
+std::string_view get_target_dataset(const pb::SiteSettings& settings, const ReadTarget& target) {
+  return target.kind == ReadTarget::Kind::kEntry ? get_entry_dataset(settings, target.path)
+                                                 : get_directory_dataset(settings, target.path);
+}
+
+}  // namespace
+
+Status check_client_supports_dataset(const ShardSession& session, const CallContext& call,
+                                     std::string_view dataset_path) {
+  if (call.client_format_version >= 2 || call.principal->is_server() || !session.is_staging_dataset(dataset_path))
+    return {};
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "'{}' is a staging dataset, which a client of format {} cannot use; upgrade the client",
+                    dataset_path, call.client_format_version);
+}
+
+Status check_client_supports_target(const ShardSession& session, const CallContext& call, const ReadTarget& target,
+                                    const Status& outcome) {
+  if (!is_answer_about_dataset(outcome)) return {};
+  return check_client_supports_dataset(session, call, get_target_dataset(session.get_settings(), target));
+}
 
 Status check_miss_is_final(const ShardSession& session, const ReadTarget& target, bool expects_primary) {
   const pb::SiteRole role = session.get_role();
@@ -15,14 +43,9 @@ Status check_miss_is_final(const ShardSession& session, const ReadTarget& target
 }
 
 Status check_history_marks(const ShardSession& session, const ReadTarget& target, const Status& outcome) {
-  // Any other outcome says nothing about the dataset, and the path may be invalid or outside the key's grants.
-  if (!outcome.is_ok() && !outcome.has_error(ErrorCode::kNotFound) && !outcome.has_error(ErrorCode::kNotDirectory)) {
-    return {};
-  }
-  const pb::SiteSettings& settings = session.get_settings();
+  if (!is_answer_about_dataset(outcome)) return {};
   const std::optional<pb::DatasetRecord> record =
-      session.read_dataset(target.kind == ReadTarget::Kind::kEntry ? get_entry_dataset(settings, target.path)
-                                                                   : get_directory_dataset(settings, target.path));
+      session.read_dataset(get_target_dataset(session.get_settings(), target));
   if (!record) return {};
   const pb::Dataset& dataset = record->dataset();
   const pb::SiteRole role = session.get_role();

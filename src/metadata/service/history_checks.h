@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "metadata/service/shard_session.h"
+#include "rpc/rpc_server.h"
 #include "topology/datasets.h"
 
 // Withholds from users the answers that a rollback of either site may have made wrong. Servers get them.
@@ -30,6 +31,11 @@ ReadTarget get_read_target(const Request& request) {
 
 // Fails if the caller would take a name that this site lacks for absent, although the roles have changed.
 Status check_miss_is_final(const ShardSession& session, const ReadTarget& target, bool expects_primary);
+// A program of format 1 takes every entry for an immutable file, so it must not use a staging dataset.
+Status check_client_supports_dataset(const ShardSession& session, const CallContext& call,
+                                     std::string_view dataset_path);
+Status check_client_supports_target(const ShardSession& session, const CallContext& call, const ReadTarget& target,
+                                    const Status& outcome);
 // An error that replaces the `outcome` of a user's read.
 Status check_history_marks(const ShardSession& session, const ReadTarget& target, const Status& outcome);
 
@@ -47,6 +53,7 @@ auto add_history_checks(const ReadGate& gate, Handler handler) {
     bool expects_primary = false;
     if constexpr (requires { request.expects_primary(); }) expects_primary = request.expects_primary();
     Response response = co_await handler(session, call, std::move(request));
+    CO_RETURN_IF_ERROR(check_client_supports_target(session, call, target, to_status(response)));
     bool is_miss = response.has_error(ErrorCode::kNotFound) || response.has_error(ErrorCode::kNotDirectory);
     if constexpr (std::is_same_v<Method, pb::LookUp>) is_miss |= response.is_ok() && response->has_creation_status();
     if (is_miss) CO_RETURN_IF_ERROR(check_miss_is_final(session, target, expects_primary));

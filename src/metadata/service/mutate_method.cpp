@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/service/authorization.h"
+#include "metadata/service/history_checks.h"
 #include "metadata/service/mutation_validation.h"
 #include "metadata/service/proposal_checks.h"
 #include "metadata/service/staging_maintenance.h"
@@ -63,6 +64,7 @@ class MutateCall {
              std::vector<pb::WriteRefusal> refusals)
       : session_(session),
         lifecycle_(lifecycle),
+        call_(call),
         principal_(*call.principal),
         audit_log_(*call.audit_log),
         deadline_(call.deadline),
@@ -119,16 +121,17 @@ class MutateCall {
       checked_dataset_path_ = mutation.dataset_path();
     }
     RETURN_IF_ERROR(normalize_mutation(session_.get_settings(), mutation));
-    if (mutation.has_mark_history() && session_.get_view().get_format_version() < 2) {
+    if (mutation.has_mark_history() && session_.get_format_version() < 2) {
       return Error{ErrorCode::kUnsupportedVersion, "a history mark needs format 2 on every server of the site"};
     }
-    if (carries_format_2_content(mutation) && session_.get_view().get_format_version() < 2) {
+    if (carries_format_2_content(mutation) && session_.get_format_version() < 2) {
       return Error{ErrorCode::kUnsupportedVersion, "reserved rows and replicated parts need format 2 on every server"};
     }
-    if (needs_staging(mutation) && session_.get_view().get_format_version() < 2) {
+    if (needs_staging(mutation) && session_.get_format_version() < 2) {
       return Error{ErrorCode::kUnsupportedVersion, "a staging dataset needs format 2 on every server of the site"};
     }
-    return authorize_mutation(principal_, mutation);
+    RETURN_IF_ERROR(authorize_mutation(principal_, mutation));
+    return check_client_supports_dataset(session_, call_, mutation.dataset_path());
   }
 
   // Returns the indexes of the mutations to submit, and stores the errors of the others.
@@ -189,13 +192,21 @@ class MutateCall {
     pb::MutationResult& result = *response_.mutable_results(index);
     result = std::move(*outcome.mutable_result());
     // An outcome of format 1 disregards renames, restores and what lies below a directory.
-    if (result.has_entry() && session_.get_view().get_format_version() < 2) {
+    if (result.has_entry() && session_.get_format_version() < 2) {
       result.mutable_entry()->clear_is_remote_safe();
     }
     Status status;
     if (outcome.blocker() == pb::BLOCKER_DATASET) {
       status = co_await lifecycle_.ensure_dataset(session_, principal_, dataset_path, creates_dataset_entry(mutation),
                                                   deadline_, mutation.has_restore_file());
+      // A staging prefix may apply to the new dataset.
+      if (status.is_ok()) {
+        const Status support = check_client_supports_dataset(session_, call_, dataset_path);
+        if (!support.is_ok()) {
+          *result.mutable_status() = to_proto(support);
+          co_return true;
+        }
+      }
     } else if (outcome.blocker() == pb::BLOCKER_NAME) {
       co_await wait_for_acknowledgement(dataset_path, outcome.awaited_sequence());
     } else if (outcome.blocker() == pb::BLOCKER_STEP_LIMIT) {
@@ -222,6 +233,7 @@ class MutateCall {
 
   ShardSession& session_;
   DatasetLifecycle& lifecycle_;
+  const CallContext& call_;
   const Principal& principal_;
   AuditLog& audit_log_;
   Deadline deadline_;

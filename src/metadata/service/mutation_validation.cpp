@@ -27,7 +27,6 @@ Status check_limit(std::string_view name, std::uint64_t value, std::uint64_t lim
 }
 
 Status normalize_attributes(pb::Attributes& attributes) {
-  attributes.DiscardUnknownFields();  // They would become part of the digest.
   if (attributes.mode() > kMaxMode)
     return make_invalid_error("mode={:o} has more than permission bits", attributes.mode());
   for (const pb::ExtendedAttribute& attribute : attributes.extended()) {
@@ -216,6 +215,8 @@ Status normalize_operation(const pb::SiteSettings& settings, pb::Mutation& mutat
 }  // namespace
 
 Status normalize_mutation(const pb::SiteSettings& settings, pb::Mutation& mutation) {
+  // Unknown fields would be stored unchecked. Only servers send events, whose digest covers those of a newer peer.
+  if (!mutation.has_apply_event()) mutation.DiscardUnknownFields();
   RETURN_IF_ERROR(normalize_operation(settings, mutation));
   if (mutation.client_id() == 0 && has_stored_outcome(mutation)) return make_invalid_error("client_id must not be 0");
   return check_limit("the size of the mutation", mutation.ByteSizeLong(), kMaxMutationBytes);

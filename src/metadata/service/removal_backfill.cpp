@@ -38,8 +38,7 @@ Task<Result<std::vector<pb::SegmentRange>>> list_unused_serials(ShardSession& se
 
 Task<Status> backfill_segment_removals(ShardSession& session, Deadline deadline) {
   const pb::ShardRecord shard = session.read_shard();
-  if (shard.has_all_segment_removals() || shard.last_segment_serial() == 0 ||
-      session.get_view().get_format_version() < 2) {
+  if (shard.has_all_segment_removals() || shard.last_segment_serial() == 0 || session.get_format_version() < 2) {
     co_return Status{};
   }
   CO_ASSIGN_OR_RETURN(const std::vector<pb::SegmentRange> ranges, co_await list_unused_serials(session));

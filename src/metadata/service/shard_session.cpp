@@ -93,7 +93,7 @@ void ShardSession::report_read(const Principal& principal, std::string_view data
 
 pb::MetadataCommand ShardSession::make_command(std::uint64_t key_id) const {
   pb::MetadataCommand command;
-  command.set_format_version(view_.get_format_version());
+  command.set_format_version(get_format_version());
   command.set_time_unix_ns(to_unix_nanoseconds(get_clock().get_wall_time()));
   command.set_clock_ns(get_shard_clock_ns());
   command.set_map_version(view_.get_map().version());
@@ -138,7 +138,7 @@ Task<Status> ShardSession::commit_operations(std::span<pb::Operation* const> ope
   }
   for (const Result<std::string>& reply : co_await wait_for_all(std::move(submissions))) {
     CO_RETURN_IF_ERROR(reply);
-    CHECK(outcomes.MergeFromString(*reply));
+    CHECK(merge_stored_message(*reply, outcomes));
   }
   co_return Status{};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <memory>
@@ -56,6 +57,10 @@ class ShardSession {
   const KeyValueReader& get_state() const { return leader_->get_state(); }
   // The role that the next command will be applied with.
   pb::SiteRole get_role() const;
+  // The format that the next command will be applied with. A predecessor may have had a newer map.
+  std::uint32_t get_format_version() const {
+    return std::max(view_.get_format_version(), initial_shard_.format_version());
+  }
   std::uint64_t get_shard_clock_ns() const;
 
   pb::ShardRecord read_shard() const;

@@ -1,5 +1,7 @@
 #include "metadata/state/keys.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -44,6 +46,13 @@ bool has_key_with_prefix(const KeyValueReader& store, std::string_view prefix) {
     return false;
   });
   return is_found;
+}
+
+bool merge_stored_message(std::string_view bytes, google::protobuf::MessageLite& message) {
+  google::protobuf::io::CodedInputStream stream(reinterpret_cast<const std::uint8_t*>(bytes.data()),
+                                                static_cast<int>(bytes.size()));
+  stream.SetRecursionLimit(2 * google::protobuf::io::CodedInputStream::GetDefaultRecursionLimit());
+  return message.MergeFromCodedStream(&stream) && stream.ConsumedEntireMessage();
 }
 
 }  // namespace paldera::metadata

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <google/protobuf/message_lite.h>
+
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -76,11 +78,15 @@ void scan_prefix(const KeyValueReader& store, std::string_view prefix, std::stri
                  const KeyValueVisitor& visitor);
 bool has_key_with_prefix(const KeyValueReader& store, std::string_view prefix);
 
+// Parses a command, or what a command has stored or returned. Leaders of formats 1 and 2 committed the unknown fields
+// of requests, whose nesting can exceed the default limit of Protocol Buffers once they are embedded.
+bool merge_stored_message(std::string_view bytes, google::protobuf::MessageLite& message);
+
 // The store verifies checksums, so a value that it returns is one that was written.
 template <typename Record>
 Record parse_record(std::string_view value) {
   Record record;
-  CHECK(record.ParseFromArray(value.data(), static_cast<int>(value.size())));
+  CHECK(merge_stored_message(value, record));
   return record;
 }
 

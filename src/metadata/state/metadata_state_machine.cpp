@@ -164,8 +164,8 @@ std::string MetadataStateMachine::apply_command(ShardId shard_id, std::string_vi
                                                 ShardTransaction& transaction) {
   google::protobuf::Arena arena;
   auto& command = *google::protobuf::Arena::CreateMessage<pb::MetadataCommand>(&arena);
-  const bool is_supported = command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
-                            command.format_version() >= 1 && command.format_version() <= kProgramFormatVersion;
+  const bool is_supported = merge_stored_message(bytes, command) && command.format_version() >= 1 &&
+                            command.format_version() <= kProgramFormatVersion;
   if (!is_supported) {
     log_error("shard {} has a command of format version {}, but this program supports versions 1 to {}", shard_id,
               command.format_version(), kProgramFormatVersion);
