@@ -8,6 +8,9 @@ limit_count = $(shell echo $$(( $(1) < $(2) ? ($(1) > 0 ? $(1) : 1) : ($(2) > 0 
 # A compiler needs up to 1.5 GiB. A test cluster needs about 6 cores and 8 GiB.
 JOBS ?= $(call limit_count,$(CORE_COUNT),$(MEMORY_MIB) / 1536)
 CLUSTER_JOBS ?= $(call limit_count,$(CORE_COUNT) / 6,$(MEMORY_MIB) / 8192)
+# The regression tests have smaller clusters, and mostly wait.
+REGRESSION_JOBS ?= $(call limit_count,$(CORE_COUNT) / 3,$(MEMORY_MIB) / 6144)
+FORMAT_1_COMMIT := e20fbfe
 # Each sanitizer needs a build of its own, so `make test` includes them and the mutations from 8 cores on.
 SANITIZE ?= $(shell [ $(CORE_COUNT) -ge 8 ] && echo 1)
 
@@ -15,7 +18,7 @@ CXX_FILES = $(shell find examples src tests -name '*.cpp' -o -name '*.h')
 PYTHON_DIRECTORIES := python tools tests
 
 .NOTPARALLEL:
-.PHONY: build c-library test demo bench package package-test lint format fuzz sanitize race-test unit-test mutation-test cluster-test dependencies clean
+.PHONY: build c-library test demo bench package package-test lint format fuzz sanitize race-test unit-test mutation-test cluster-test regression-test dependencies clean
 
 build: dependencies build/release/build.ninja
 	ninja -C build/release -j$(JOBS) paldera
@@ -23,7 +26,7 @@ build: dependencies build/release/build.ninja
 c-library: dependencies build/release/build.ninja
 	ninja -C build/release -j$(JOBS) paldera_c
 
-test: unit-test lint $(if $(SANITIZE),sanitize race-test mutation-test) cluster-test
+test: unit-test lint $(if $(SANITIZE),sanitize race-test mutation-test) cluster-test regression-test
 
 demo: build
 	$(PYTHON) tools/demo.py
@@ -65,7 +68,19 @@ fuzz: dependencies build/fuzz/build.ninja
 
 cluster-test: build c-library
 	ninja -C build/release faulty_file
-	$(PYTHON) -m pytest --numprocesses=$(CLUSTER_JOBS) $(PYTEST_ARGUMENTS)
+	$(PYTHON) -m pytest --numprocesses=$(CLUSTER_JOBS) --ignore=tests/regressions $(PYTEST_ARGUMENTS)
+
+regression-test: build c-library build/format-1/paldera
+	ninja -C build/release faulty_file
+	$(PYTHON) -m pytest --numprocesses=$(REGRESSION_JOBS) tests/regressions $(PYTEST_ARGUMENTS)
+
+# Release 0.1.0, for the tests of mixed versions.
+build/format-1/paldera: | dependencies
+	mkdir -p $(@D)/source
+	git archive $(FORMAT_1_COMMIT) | tar -x -C $(@D)/source
+	$(MAKE) -C $(@D)/source build JOBS=$(JOBS)
+	mv $(@D)/source/build/release/bin/paldera $@
+	rm -r $(@D)/source
 
 lint: dependencies build/release/build.ninja
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)

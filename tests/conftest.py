@@ -13,7 +13,13 @@ WATCHDOG_DELAY_S = 30
 TEARDOWN_TIMEOUT_S = 120
 
 
+def pytest_addoption(parser):
+    parser.addoption("--control", action="store_true", help="leave out the triggers of the tests in tests/regressions")
+
+
 def pytest_configure(config):
+    if config.getoption("control"):
+        os.environ["PALDERA_TEST_CONTROL"] = "1"
     os.environ["PALDERA_CLUSTER_PORTS"] = format_cluster_ports()
     os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
