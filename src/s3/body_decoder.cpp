@@ -46,7 +46,8 @@ Result<BodyDecoder> BodyDecoder::create(const http::Fields& fields, const Author
 }
 
 Status BodyDecoder::configure_framing(const http::Fields& fields, const Authorization& authorization) {
-  const std::string& hash = authorization.payload_hash;
+  // The signature of a presigned request does not cover the field, but the field still describes the body.
+  const std::string_view hash = fields.find_value(kContentHashField).value_or(authorization.payload_hash);
   const bool has_signed_chunks =
       hash == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD" || hash == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER";
   if (has_signed_chunks) {

@@ -73,22 +73,30 @@ bool is_subresource(const std::string& name) {
                            kUnsupportedSubresources.find(" " + name + " ") != std::string_view::npos);
 }
 
-bool is_field_supported(const http::Request& request, std::string_view name, std::string_view value) {
+bool is_field_supported(const Call& call, std::string_view name, std::string_view value) {
+  const http::Request& request = call.exchange.get_request();
   if (name == "x-amz-acl") return value.empty() || value == "private" || value == "bucket-owner-full-control";
   if (name == "x-amz-storage-class") return value.empty() || value == "STANDARD";
   if (name == "x-amz-tagging") return value.empty();
   if (name == "x-amz-bucket-object-lock-enabled") return value != "true";
   if (request.method != "GET" && request.method != "HEAD") {
-    if (name == "if-match" || name == "content-range") return false;
-    if (name == "if-none-match") return value == "*";
+    if (name == "if-match" || name == "if-unmodified-since" || name == "content-range") return false;
+    if (name == "if-none-match")
+      return value == "*" && request.method != "DELETE" && get_path_depth(call.get_path()) > 1;
   }
   return std::ranges::none_of(kUnsupportedFields, [&](std::string_view prefix) { return name.starts_with(prefix); });
+}
+
+// The operations read these fields from the header, so they would ignore them in the query.
+bool is_header_only_field(std::string_view name) {
+  return name.starts_with("x-amz-meta-") || name.starts_with("x-amz-copy-source") || name.starts_with("if-") ||
+         name == "x-amz-metadata-directive";
 }
 
 Result<const Route*> find_route(const Call& call) {
   const http::Request& request = call.exchange.get_request();
   for (const auto& [name, value] : request.fields) {
-    if (!is_field_supported(request, name, value)) {
+    if (!is_field_supported(call, name, value)) {
       return make_error(kNotImplemented, "the header field {} is not supported with this value", name);
     }
   }
@@ -96,8 +104,7 @@ Result<const Route*> find_route(const Call& call) {
   for (const auto& [name, value] : call.get_parameters()) {
     // A presigner may move header fields into the query.
     const std::string field_name = boost::to_lower_copy(name);
-    const bool is_unsupported_field = field_name.starts_with("x-amz-meta-") || field_name == "x-amz-copy-source" ||
-                                      !is_field_supported(request, field_name, value);
+    const bool is_unsupported_field = is_header_only_field(field_name) || !is_field_supported(call, field_name, value);
     if (is_unsupported_field || (name == "versionId" && value != "null") ||
         (name == "partNumber" && !call.get_parameters().has_field("uploadId"))) {
       return make_error(kNotImplemented, "the parameter {} is not supported", name);

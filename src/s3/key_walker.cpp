@@ -46,7 +46,8 @@ class KeyWalker {
     std::string key;   // Empty, or ends in "/".
     std::string path;  // Without links.
     LinkTrail trail;
-    std::uint64_t dataset_id = 0;  // As in ListingCursor.
+    std::uint64_t dataset_id = 0;        // As in ListingCursor.
+    std::optional<ListedObject> marker;  // Listed if the directory is empty.
   };
 
   // A link to a directory sorts as "name" at the shard and as "name/" here, so it waits for keys such as "name.txt".
@@ -70,6 +71,16 @@ class KeyWalker {
     return {std::move(key), std::move(path), std::move(trail), dataset_id};
   }
 
+  // Clients move or copy an empty directory only if it has a key. Deleting a key below a link would fail.
+  Directory add_marker(Directory directory, const pb::Entry& entry) const {
+    const bool is_dataset = get_directory_dataset(client_.get_settings(), directory.path) == directory.path;
+    if (!is_dataset && !entry.is_implicit() && !directory.trail.has_links() &&
+        principal_->has_permission(pb::PERMISSION_READ, directory.path)) {
+      directory.marker = ListedObject{.last_modified = get_last_modified(entry)};
+    }
+    return directory;
+  }
+
   // Succeeds if the listing can show `target`, to which a link leads.
   Task<Status> check_target(const pb::Entry& target) {
     CO_RETURN_IF_ERROR(principal_->check_permission(pb::PERMISSION_READ, target.path()));
@@ -86,7 +97,7 @@ class KeyWalker {
     if (position_.sequences_by_dataset.contains(directory.dataset_id)) co_return directory;
     Result<pb::Entry> entry = co_await client_.look_up_local_entry(path);
     if (!is_absent(to_status(entry))) CO_RETURN_IF_ERROR(entry);
-    if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY) co_return directory;
+    if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY) co_return add_marker(directory, *entry);
     LinkTrail trail;
     entry = co_await resolver_.resolve_path(path, trail);
     if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY && trail.has_links()) {
@@ -119,6 +130,9 @@ class KeyWalker {
       CO_ASSIGN_OR_RETURN(auto response, co_await client_.list_directory(request));
       request.at_sequence = sequences[dataset_id] = response.at_sequence();
       has_more = response.has_more();
+      const bool is_empty =
+          response.entries().empty() && !has_more && request.start_after.empty() && request.name_prefix.empty();
+      if (is_empty && directory.marker) add_item(directory.key, &*directory.marker, sequences);
       if (drop_excess_entries(response)) has_more = true;
       const std::size_t response_bytes = response.ByteSizeLong();
       retained_bytes_ += response_bytes;
@@ -132,8 +146,8 @@ class KeyWalker {
         if (entry.type() == pb::ENTRY_TYPE_FILE) {
           add_file(std::move(key), entry, directory.trail, sequences);
         } else if (entry.type() == pb::ENTRY_TYPE_DIRECTORY) {
-          CO_RETURN_IF_ERROR(
-              co_await visit_directory(make_directory(key, entry.path(), directory.trail, &directory), sequences));
+          CO_RETURN_IF_ERROR(co_await visit_directory(
+              add_marker(make_directory(key, entry.path(), directory.trail, &directory), entry), sequences));
         } else {
           CO_ASSIGN_OR_RETURN(const auto object, co_await follow_link(directory, entry, pending));
           if (object) add_item(std::move(key), &*object, sequences);

@@ -22,8 +22,9 @@ XmlWriter start_document(const Call& call, std::string_view root_name) {
   return document;
 }
 
-Task<Status> copy_part(Call& call, FileReader::Consumer consumer) {
+Task<Status> copy_part(Call& call, Part& part, FileReader::Consumer consumer) {
   CO_ASSIGN_OR_RETURN(const auto source, co_await open_copy_source(call));
+  part.is_self_copy = source->get_entry().path() == call.get_path();
   const std::uint64_t size = source->get_entry().size();
   const std::optional<std::string_view> text = call.get_fields().find_value("x-amz-copy-source-range");
   const auto parsed = parse_range(text.value_or(""), size);
@@ -138,12 +139,18 @@ Task<Result<pb::Entry>> publish_parts(Call& call, const std::vector<Part>& reque
   write.set_checksum(tag.checksum);
   write.set_publishes(true);
   write.set_creates_parents(true);
-  write.set_accepts_identical(!call.get_fields().has_field("if-none-match"));
+  const bool accepts_identical = !call.get_fields().has_field("if-none-match");
+  // Over an empty file, the shard would discard the parts before record_completion() has run.
+  write.set_accepts_identical(accepts_identical && tag.size > 0);
   *write.mutable_attributes() = make_object_attributes(upload);
   for (const Part& part : parts) write.add_part_draft_ids(part.draft_id);
+  auto result = co_await call.get_client().apply_mutation(mutation);
+  if (result.has_error(ErrorCode::kAlreadyExists) && accepts_identical && tag.size == 0) {
+    write.clear_part_draft_ids();
+    write.set_accepts_identical(true);
+    result = co_await call.get_client().apply_mutation(mutation);
+  }
   const std::set<std::uint64_t> consumed_ids(write.part_draft_ids().begin(), write.part_draft_ids().end());
-  const bool accepts_identical = write.accepts_identical();
-  const auto result = co_await call.get_client().apply_mutation(std::move(mutation));
   Result<pb::Entry> entry = result.is_ok() ? Result<pb::Entry>(result->entry()) : result.get_error();
   if (result.is_ok()) {
     std::erase_if(upload.parts, [&](const Part& part) { return consumed_ids.contains(part.draft_id); });
@@ -155,7 +162,9 @@ Task<Result<pb::Entry>> publish_parts(Call& call, const std::vector<Part>& reque
   CO_RETURN_IF_ERROR(co_await record_completion(call, upload.upload_id, *entry));
   // The file is saved. Drafts that remain after a failure here expire.
   static_cast<void>(co_await discard_upload(call, upload));
-  co_return co_await conclude_close(call, std::move(entry), std::move(upload.metadata));
+  // Clients change the metadata of a large object by copying it onto itself in parts.
+  co_return co_await conclude_close(call, std::move(entry), std::move(upload.metadata),
+                                    std::ranges::all_of(parts, &Part::is_self_copy));
 }
 
 }  // namespace
@@ -185,7 +194,7 @@ Task<Status> upload_part(Call& call) {
   };
   const bool is_copy = call.get_fields().has_field("x-amz-copy-source");
   if (is_copy) {
-    CO_RETURN_IF_ERROR(co_await copy_part(call, append_data));
+    CO_RETURN_IF_ERROR(co_await copy_part(call, part, append_data));
   } else {
     CO_ASSIGN_OR_RETURN(part.checksums, co_await call.receive_payload(kMaxFileBytes, append_data));
   }
@@ -252,7 +261,7 @@ Task<Status> complete_multipart_upload(Call& call) {
 
 Task<Status> abort_multipart_upload(Call& call) {
   CO_ASSIGN_OR_RETURN(const Upload upload, co_await load_upload(call));
-  CO_RETURN_IF_ERROR(co_await discard_upload(call, upload));
+  CO_RETURN_IF_ERROR(co_await abort_upload(call, upload));
   co_return co_await call.exchange.send_response({204});
 }
 

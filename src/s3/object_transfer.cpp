@@ -88,7 +88,9 @@ Status check_object_write(const Call& call) {
 }
 
 Result<Resource> parse_copy_source(const Call& call) {
-  const std::string_view text = call.get_fields().get_value("x-amz-copy-source");
+  std::string text(call.get_fields().get_value("x-amz-copy-source"));
+  // Unlike a request's path, this field is form-encoded: "+" is a space, and "%2B" a plus.
+  std::ranges::replace(text, '+', ' ');
   ASSIGN_OR_RETURN(http::Target target, http::parse_target(fmt::format("/{}", text)));
   if (target.parameters.find_value("versionId").value_or("null") != "null") {
     return Error{kNotImplemented, "the parameter versionId is not supported"};
@@ -113,7 +115,8 @@ Task<Result<std::shared_ptr<FileReader>>> open_copy_source(Call& call) {
   co_return std::move(object.reader);
 }
 
-Task<Result<pb::Entry>> conclude_close(Call& call, Result<pb::Entry> entry, pb::Attributes metadata) {
+Task<Result<pb::Entry>> conclude_close(Call& call, Result<pb::Entry> entry, pb::Attributes metadata,
+                                       bool replaces_metadata) {
   if (entry.has_error(ErrorCode::kAlreadyExists) && call.get_fields().has_field("if-none-match")) {
     co_return Error{kPreconditionFailed, entry.get_error().message};
   }
@@ -122,7 +125,7 @@ Task<Result<pb::Entry>> conclude_close(Call& call, Result<pb::Entry> entry, pb::
   const bool has_user_metadata = std::ranges::any_of(
       load_fields(metadata), [](const http::Fields::Field& field) { return field.first.starts_with("x-amz-meta-"); });
   std::optional<pb::Attributes> change = plan_metadata_change(entry->attributes(), metadata);
-  if (!change || !has_user_metadata) co_return entry;
+  if (!change || !(has_user_metadata || replaces_metadata)) co_return entry;
   co_return co_await call.get_client().set_attributes(call.get_path(), *std::move(change));
 }
 

@@ -29,7 +29,9 @@ Result<Resource> parse_copy_source(const Call& call);
 Status check_copy_conditions(const Call& call, const pb::Entry& source, UnixSeconds last_modified);
 // The object named by x-amz-copy-source, if its conditions hold.
 Task<Result<std::shared_ptr<FileReader>>> open_copy_source(Call& call);
-// Applies If-None-Match to the outcome of a close. If the name already had these bytes, it gets `metadata`.
-Task<Result<pb::Entry>> conclude_close(Call& call, Result<pb::Entry> entry, pb::Attributes metadata);
+// Applies If-None-Match to the outcome of a close. If the name already had these bytes, it gets `metadata` if that
+// has user metadata, or if `replaces_metadata`.
+Task<Result<pb::Entry>> conclude_close(Call& call, Result<pb::Entry> entry, pb::Attributes metadata,
+                                       bool replaces_metadata = false);
 
 }  // namespace paldera::s3

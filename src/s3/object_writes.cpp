@@ -1,5 +1,6 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "base/path.h"
 #include "io/base64.h"
 #include "s3/implicit_directories.h"
 #include "s3/md5_cache.h"
@@ -12,6 +13,7 @@ namespace paldera::s3 {
 namespace {
 
 constexpr std::size_t kMaxDeleteCount = 1000;
+constexpr int kMaxParentCreationCount = 8;
 
 Task<Result<std::unique_ptr<FileWriter>>> create_object(Call& call, const pb::Attributes& metadata) {
   return call.get_client().create_file(call.get_path(),
@@ -20,8 +22,26 @@ Task<Result<std::unique_ptr<FileWriter>>> create_object(Call& call, const pb::At
                                         .recovers_after_finish = false});
 }
 
+// kAlreadyExists for any entry at `path`. MakeDirectory with creates_parents would accept a directory.
+Task<Result<pb::Entry>> make_directory_exclusively(Client& client, std::string path, pb::Attributes metadata) {
+  pb::Mutation parent_creation;
+  parent_creation.mutable_make_directory()->set_path(std::string(get_parent_path(path)));
+  parent_creation.mutable_make_directory()->set_creates_parents(true);
+  parent_creation.mutable_make_directory()->set_is_implicit(true);
+  // A concurrent deletion can remove the implicit parent again.
+  for (int attempt_count = 0; attempt_count < kMaxParentCreationCount; ++attempt_count) {
+    Result<pb::Entry> entry = co_await client.make_directory(path, false, metadata);
+    if (!entry.has_error(ErrorCode::kNotFound)) co_return entry;
+    CO_RETURN_IF_ERROR(co_await client.apply_mutation(parent_creation));
+  }
+  co_return make_error(ErrorCode::kConflict, "concurrent requests keep removing the parent of {}", path);
+}
+
 Task<Result<pb::Entry>> store_directory_marker(Call& call, pb::Attributes metadata) {
-  Result<pb::Entry> entry = co_await call.get_client().make_directory(call.get_path(), true, metadata);
+  Client& client = call.get_client();
+  Result<pb::Entry> entry = co_await (call.get_fields().has_field("if-none-match")
+                                          ? make_directory_exclusively(client, call.get_path(), metadata)
+                                          : client.make_directory(call.get_path(), true, metadata));
   co_return co_await conclude_close(call, std::move(entry), std::move(metadata));
 }
 
@@ -49,6 +69,10 @@ std::vector<std::string> list_copy_algorithms(const Call& call, const pb::Entry&
 Task<Result<pb::Entry>> copy_file(Call& call, FileReader& source, pb::Attributes metadata) {
   const pb::Entry& entry = source.get_entry();
   if (entry.path() == call.get_path() && !call.get_fields().has_field("if-none-match")) {
+    for (const std::string& name : list_copy_algorithms(call, entry)) {
+      if (load_fields(entry.attributes()).has_field(std::string(kChecksumFieldPrefix) + name)) continue;
+      co_return make_error(kNotImplemented, "a copy of {} onto itself cannot add a {} checksum", entry.path(), name);
+    }
     std::optional<pb::Attributes> change = plan_metadata_change(entry.attributes(), metadata);
     if (!change) co_return entry;
     co_return co_await call.get_client().set_attributes(call.get_path(), *std::move(change));

@@ -49,6 +49,7 @@ std::optional<Part> parse_part(const pb::ListDrafts::Draft& draft, std::uint64_t
   if (http::parse_unsigned(fields.get_value("upload-id")) != upload_id || !number || !tag) return std::nullopt;
   if (*number > kMaxPartNumber) return std::nullopt;
   Part part{*number, draft.draft_id(), *tag, draft.change_unix_ns()};
+  part.is_self_copy = fields.has_field("self-copy");
   for (const auto& [name, value] : fields) {
     if (get_checksum_algorithm_name(name)) part.checksums.add_field(name, value);
   }
@@ -116,6 +117,7 @@ pb::Attributes make_part_attributes(std::uint64_t upload_id, const Part& part) {
                 {"etag", format_entity_tag(part.tag)}},
                attributes);
   store_fields(part.checksums, attributes);
+  if (part.is_self_copy) store_fields({{"self-copy", "true"}}, attributes);
   return attributes;
 }
 
@@ -171,6 +173,15 @@ Task<Status> discard_upload(Call& call, const Upload& upload) {
     CO_RETURN_IF_ERROR(co_await collect_first_error(std::exchange(discards, {})));
   }
   co_return co_await discard_draft(call, upload.upload_id);
+}
+
+Task<Status> abort_upload(Call& call, const Upload& upload) {
+  CO_RETURN_IF_ERROR(co_await discard_upload(call, upload));
+  // No completion can publish the discarded parts, so this lookup is final.
+  const Result<pb::Entry> file = co_await call.get_client().look_up_local_entry(call.get_path());
+  if (!file.is_ok()) co_return get_error_kind(file.get_error().code).status >= 500 ? to_status(file) : Status{};
+  if (!has_upload_id(file->attributes(), std::to_string(upload.upload_id))) co_return Status{};
+  co_return make_error(kNoSuchUpload, "upload {} of {} was completed", upload.upload_id, call.get_path());
 }
 
 }  // namespace paldera::s3

@@ -14,6 +14,7 @@ struct Part {
   EntityTag tag;
   std::int64_t upload_unix_ns = 0;
   http::Fields checksums;
+  bool is_self_copy = false;  // Copied from the object that the upload writes.
 };
 
 struct Upload {
@@ -40,6 +41,8 @@ pb::Attributes make_part_attributes(std::uint64_t upload_id, const Part& part);
 Task<Result<std::uint64_t>> check_upload(Call& call);
 Task<Result<Upload>> load_upload(Call& call);
 Task<Status> discard_upload(Call& call, const Upload& upload);
+// As discard_upload(). kNoSuchUpload if a concurrent completion has published the parts.
+Task<Status> abort_upload(Call& call, const Upload& upload);
 
 // A completion consumes the drafts, and a checksum is no identity, so its repetition needs a record of the outcome. A
 // new file has the upload id among its attributes. For a file that already had the bytes, an empty draft names both.
