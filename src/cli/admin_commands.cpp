@@ -101,6 +101,7 @@ Task<Status> record_unreadable_file(Session& session, const AdminOptions& option
   pb::Mutation mutation;
   mutation.set_dataset_path(std::string(get_entry_dataset(client.get_view().get_settings(), options.path)));
   mutation.mutable_record_lost_file()->set_file_id(reader->get_entry().sequence());
+  mutation.mutable_record_lost_file()->set_creation_unix_ns(reader->get_entry().creation_unix_ns());
   co_return to_status(co_await client.apply_mutation(std::move(mutation)));
 }
 

@@ -145,7 +145,7 @@ Task<Status> DatasetMirror::start_event(pb::Event event) {
                       .content = {event.size(), event.checksum()},
                       .store_path = event.path(),
                       .local_path = std::move(local_path),
-                      .creation_unix_ns = creation.time_unix_ns(),
+                      .creation_unix_ns = creation.type() == pb::EVENT_TYPE_RESTORE ? 0 : creation.time_unix_ns(),
                       .keeps_superseded = true};
     Semaphore::Permit budget = co_await pool_.acquire_budget(event.size());
     downloads_.spawn_task(download_event_file(std::move(item), outcome, std::move(budget)));

@@ -86,7 +86,8 @@ Task<Status> download_missing_file(Session& session, TransferPool& pool, OutputD
     pool.count_skipped_file();
     co_return Status{};
   }
-  const auto reader = co_await session.get_reader().open_listed_file(item.store_path, item.file_id);
+  const auto reader =
+      co_await session.get_reader().open_listed_file(item.store_path, item.file_id, item.creation_unix_ns);
   if (!reader.is_ok()) co_return add_path_context(reader.get_error(), item.store_path);
   co_return add_path_context(co_await download_file(loop, pool, **reader, directory, item), item.store_path);
 }

@@ -204,7 +204,7 @@ Task<Status> run_ls(Session& session, const ListingOptions& options) {
     for (const pb::Entry& entry : page.entries()) CO_RETURN_IF_ERROR(co_await print_entry(session, states, entry));
     if (!page.has_more() || page.entries().empty()) co_return Status{};
     request.start_after = get_sort_key(*page.entries().rbegin());
-    request.at_sequence = page.at_sequence();
+    request.select_snapshot(page);
   }
 }
 

@@ -42,15 +42,16 @@ Task<Status> export_directory(Session& session, TransferPool& pool, OutputDirect
   for (bool has_more = true; has_more;) {
     CO_ASSIGN_OR_RETURN(const pb::ListDirectory::Response page, co_await client.list_directory(request));
     has_more = page.has_more();
-    request.at_sequence = page.at_sequence();
+    request.select_snapshot(page);
     for (const pb::Entry& entry : page.entries()) {
       request.start_after = get_sort_key(entry);
       if (entry.type() == pb::ENTRY_TYPE_FILE && !entry.is_remote_safe()) {
         co_await start_export(session, pool, directory, dataset_path, entry);
       } else if (entry.type() == pb::ENTRY_TYPE_DIRECTORY &&
                  get_directory_dataset(client.get_settings(), entry.path()) == dataset_path) {
-        CO_RETURN_IF_ERROR(co_await export_directory(session, pool, directory, dataset_path,
-                                                     {.path = entry.path(), .at_sequence = request.at_sequence}));
+        CO_RETURN_IF_ERROR(co_await export_directory(
+            session, pool, directory, dataset_path,
+            {.path = entry.path(), .at_sequence = request.at_sequence, .at_unix_ns = request.at_unix_ns}));
       }
     }
   }

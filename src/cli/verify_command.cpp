@@ -43,7 +43,7 @@ class TreeVerifier {
 
  private:
   Task<Status> verify_file(pb::Entry entry) {
-    const auto reader = co_await client_.open_listed_file(entry.path(), entry.sequence());
+    const auto reader = co_await client_.open_listed_file(entry.path(), entry.sequence(), entry.creation_unix_ns());
     const bool was_staged_and_closed = entry.has_staged() && !entry.staged().is_open();
     if (!reader.is_ok() && was_staged_and_closed && has_no_closed_version(reader.get_error())) co_return Status{};
     if (!reader.is_ok()) co_return add_path_context(reader.get_error(), entry.path());

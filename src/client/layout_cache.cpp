@@ -1,6 +1,7 @@
 #include "client/layout_cache.h"
 
 #include "io/transport.h"
+#include "topology/event_identity.h"
 
 namespace paldera {
 namespace {
@@ -60,12 +61,25 @@ std::shared_ptr<const LayoutPage> LayoutCache::find_page(std::uint64_t offset) c
   return nullptr;
 }
 
+void LayoutCache::invalidate_page(const std::shared_ptr<const LayoutPage>& page) {
+  std::erase_if(pages_, [stale = page](const std::shared_ptr<const LayoutPage>& other) {
+    return other->fetch_time <= stale->fetch_time && other->begin_offset < stale->end_offset &&
+           stale->begin_offset < other->end_offset;
+  });
+}
+
+bool LayoutCache::is_same_file(const pb::Entry& entry) const {
+  return entry.size() == file_size_ && entry.checksum() == file_checksum_ &&
+         (creation_unix_ns_ == 0 || entry.creation_unix_ns() == creation_unix_ns_);
+}
+
 Task<Result<std::shared_ptr<const LayoutPage>>> LayoutCache::get_page(std::uint64_t offset) {
   if (auto page = find_page(offset)) co_return page;
   const Semaphore::Permit lock = co_await fetch_mutex_.acquire_permit();
   if (auto page = find_page(offset)) co_return page;
   request_.set_offset(offset);
   CO_ASSIGN_OR_RETURN(auto response, co_await site_.call_dataset<pb::GetLayout>(request_.dataset_path(), request_));
+  if (!is_draft() && !is_same_file(response.entry())) co_return make_replaced_history_error(request_.dataset_path());
   if (response.entry().is_lost()) co_return Error{ErrorCode::kDataLoss, "the file is recorded as lost"};
   co_return add_page(offset, std::move(*response.mutable_layout()));
 }

@@ -8,6 +8,7 @@
 #include "base/path.h"
 #include "client/dataset_copy.h"
 #include "topology/datasets.h"
+#include "topology/event_identity.h"
 #include "topology/map_entries.h"
 
 namespace paldera {
@@ -187,6 +188,7 @@ Task<Status> RemoteSafety::wait_for_target(pb::PendingEvents::Target target, Dea
   pb::ReadEvents::Request request;
   request.set_dataset_path(target.dataset_path());
   request.set_until_remote_safe_sequence(target.sequence());
+  *request.mutable_expected_event() = make_event_identity(target.sequence(), target.time_unix_ns());
   while (true) {
     const TimePoint now = clock.get_time();
     request.set_wait_ns((std::clamp(deadline, now, now + kLongPollDuration) - now).count());

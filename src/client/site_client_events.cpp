@@ -1,6 +1,7 @@
 #include "base/path.h"
 #include "client/site_client.h"
 #include "topology/datasets.h"
+#include "topology/event_identity.h"
 #include "topology/staging_prefixes.h"
 
 namespace paldera {
@@ -58,8 +59,10 @@ Task<Result<pb::DatasetState>> SiteClient::follow_dataset(std::string dataset_pa
     // Events outside the key's grants are skipped.
     const bool has_advanced = response->next_sequence() > request.from_sequence();
     if (has_advanced) request.set_from_sequence(response->next_sequence());
+    if (response->has_previous_event()) *request.mutable_expected_event() = response->previous_event();
     const pb::Dataset& dataset = response->dataset();
     if (dataset.state() != pb::DATASET_STATE_OPEN && request.from_sequence() > dataset.last_sequence()) {
+      CO_RETURN_IF_ERROR(check_ended_history(dataset, request.expected_event()));
       if (dataset.state() != pb::DATASET_STATE_REMOVED) co_return dataset.state();
       co_return make_error(ErrorCode::kNotFound, "dataset {} was removed", dataset_path);
     }

@@ -2,6 +2,7 @@
 
 #include "base/path.h"
 #include "topology/datasets.h"
+#include "topology/event_identity.h"
 
 namespace paldera {
 
@@ -18,9 +19,21 @@ pb::DatasetState get_reported_state(const pb::Dataset& dataset) {
   return dataset.has_staging() ? pb::DATASET_STATE_STAGING : dataset.state();
 }
 
-Task<Result<std::unique_ptr<FileReader>>> StoreReader::open_listed_file(std::string path, std::uint64_t file_id) {
-  if (file_id == 0) return open_file(std::move(path), RedirectPolicy::kRefuse);
-  return open_file_by_id(std::string(get_entry_dataset(get_settings(), path)), file_id);
+Task<Result<std::unique_ptr<FileReader>>> StoreReader::open_listed_file(std::string path, std::uint64_t file_id,
+                                                                        std::int64_t creation_unix_ns) {
+  if (file_id == 0) co_return co_await open_file(std::move(path), RedirectPolicy::kRefuse);
+  const std::string dataset_path(get_entry_dataset(get_settings(), path));
+  auto reader = co_await open_file_by_id(dataset_path, file_id);
+  if (reader.is_ok() && creation_unix_ns != 0 && (*reader)->get_entry().creation_unix_ns() != creation_unix_ns) {
+    co_return make_replaced_history_error(dataset_path);
+  }
+  if (!reader.has_error(ErrorCode::kNotFound)) co_return reader;
+  // Callers take kNotFound for a purge, which keeps the file's event.
+  pb::ReadEvents::Request request;
+  request.set_dataset_path(dataset_path);
+  *request.mutable_expected_event() = make_event_identity(file_id, creation_unix_ns);
+  CO_RETURN_IF_ERROR(co_await read_events(std::move(request)));
+  co_return reader;
 }
 
 Task<bool> StoreReader::compute_remote_safety(pb::Entry entry) {
@@ -50,7 +63,7 @@ Task<Status> StoreReader::visit_directory(std::string path, EntryVisitor visitor
 Task<Status> StoreReader::walk_directory(ListRequest request, const EntryVisitor& visitor) {
   for (bool has_more = true; has_more;) {
     CO_ASSIGN_OR_RETURN(pb::ListDirectory::Response page, co_await list_directory(request));
-    request.at_sequence = page.at_sequence();
+    request.select_snapshot(page);
     has_more = page.has_more();
     for (pb::Entry& entry : *page.mutable_entries()) {
       const std::string entry_path = entry.path();
@@ -59,10 +72,9 @@ Task<Status> StoreReader::walk_directory(ListRequest request, const EntryVisitor
       CO_RETURN_IF_ERROR(co_await visitor(std::move(entry)));
       if (!is_directory) continue;
       const bool is_dataset = get_directory_dataset(get_settings(), entry_path) == entry_path;
-      const Status status = co_await walk_directory({.path = entry_path,
-                                                     .at_sequence = is_dataset ? std::nullopt : request.at_sequence,
-                                                     .computes_directory_safety = request.computes_directory_safety},
-                                                    visitor);
+      ListRequest child_request{.path = entry_path, .computes_directory_safety = request.computes_directory_safety};
+      if (!is_dataset) child_request.select_snapshot(page);
+      const Status status = co_await walk_directory(std::move(child_request), visitor);
       // Another dataset may have been removed since this one's sequence number.
       const bool is_removed = is_dataset && status.has_error(ErrorCode::kNotFound) &&
                               (co_await look_up_entry(entry_path)).has_error(ErrorCode::kNotFound);

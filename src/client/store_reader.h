@@ -15,11 +15,18 @@ namespace paldera {
 enum class RedirectPolicy { kFollow, kRefuse };
 
 struct ListRequest {
+  // Selects the state of the dataset that `page` shows.
+  void select_snapshot(const pb::ListDirectory::Response& page) {
+    at_sequence = page.at_sequence();
+    at_unix_ns = page.at_unix_ns();
+  }
+
   std::string path;
   std::string start_after;  // A sort key: the name, followed by "/" for a directory.
   std::string name_prefix;
   std::uint32_t limit = 1000;
   std::optional<std::uint64_t> at_sequence;  // From the first page.
+  std::int64_t at_unix_ns = 0;               // Of that event. 0: not compared.
   bool computes_directory_safety = false;    // Sets is_remote_safe of directories too, which takes more calls.
 };
 
@@ -43,8 +50,10 @@ class StoreReader {
   virtual Task<Result<std::unique_ptr<FileReader>>> open_file_by_id(std::string dataset_path,
                                                                     std::uint64_t file_id) = 0;
 
-  // By its id, or by its path if it is staged and has the id 0.
-  Task<Result<std::unique_ptr<FileReader>>> open_listed_file(std::string path, std::uint64_t file_id);
+  // By its id, or by its path if it is staged and has the id 0. kConflict if the id no longer belongs to the file that
+  // was closed at `creation_unix_ns`.
+  Task<Result<std::unique_ptr<FileReader>>> open_listed_file(std::string path, std::uint64_t file_id,
+                                                             std::int64_t creation_unix_ns);
 
   virtual Task<Result<pb::Entry>> look_up_entry(std::string path) = 0;
   virtual Task<Result<pb::ListDirectory::Response>> list_directory(ListRequest request) = 0;
@@ -58,7 +67,8 @@ class StoreReader {
   // Fills in the shard. A dataset that has an entry in its parent and no record yet is reported as open and empty.
   virtual Task<Result<pb::ReadEvents::Response>> read_events(pb::ReadEvents::Request request) = 0;
   // Visits every event from `from_sequence` on, waiting for new ones (and for the dataset to be created), until the
-  // dataset is finished or aborted, which it returns. Outages only delay it.
+  // dataset is finished or aborted, which it returns. Outages only delay it. kConflict if the visited events are no
+  // longer those of the dataset.
   using EventVisitor = std::function<Task<Status>(pb::Event)>;
   virtual Task<Result<pb::DatasetState>> follow_dataset(std::string dataset_path, std::uint64_t from_sequence,
                                                         EventVisitor visitor) = 0;

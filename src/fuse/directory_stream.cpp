@@ -17,7 +17,7 @@ Task<Status> DirectoryStream::seek_entry(Client& client, std::string path, std::
     page_ = std::move(page);
     has_more_ = page_.has_more();
     if (!page_.entries().empty()) {
-      next_request_.at_sequence = page_.at_sequence();
+      next_request_.select_snapshot(page_);
       next_request_.start_after = get_sort_key(*page_.entries().rbegin());
     }
   }

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "topology/datasets.h"
+#include "topology/event_identity.h"
 
 namespace paldera {
 namespace {
@@ -39,6 +40,14 @@ Task<Result<bool>> is_common_event(Client& local_client, Client& peer_client, st
       local[0].digest() == peer[0].digest();
 }
 
+Task<Status> check_peer_has_event(Client& peer_client, std::string dataset_path, pb::Event event) {
+  CO_ASSIGN_OR_RETURN(const auto events, co_await read_event_page(peer_client, dataset_path, event.sequence(), 1));
+  if (!events.empty() && (events[0].sequence() > event.sequence() || events[0].digest() == event.digest())) {
+    co_return Status{};
+  }
+  co_return make_replaced_history_error(dataset_path);
+}
+
 // A binary search, from the first event that neither site has trimmed.
 Task<Result<std::uint64_t>> find_common_sequence(Client& local_client, Client& peer_client, std::string dataset_path) {
   CO_ASSIGN_OR_RETURN(const pb::Dataset local, co_await read_dataset(local_client, dataset_path));
@@ -66,12 +75,13 @@ Task<Result<pb::Dataset>> read_dataset(Client& client, std::string dataset_path)
   co_return response.dataset();
 }
 
-Task<Status> acknowledge_position(Client& primary_client, std::string dataset_path, std::uint64_t sequence,
-                                  Checksum digest, bool allows_rewind) {
+Task<Status> acknowledge_position(const Client& local_client, Client& primary_client, std::string dataset_path,
+                                  std::uint64_t sequence, Checksum digest, bool allows_rewind) {
   pb::Mutation mutation;
   mutation.set_dataset_path(std::move(dataset_path));
   mutation.mutable_acknowledge_events()->set_sequence(sequence);
   mutation.mutable_acknowledge_events()->set_digest(digest);
+  mutation.mutable_acknowledge_events()->set_site_name(local_client.get_settings().site_name());
   mutation.mutable_acknowledge_events()->set_allows_rewind(allows_rewind);
   co_return to_status(co_await primary_client.apply_mutation(std::move(mutation)));
 }

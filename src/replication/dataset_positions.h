@@ -19,13 +19,15 @@ Task<Result<std::vector<pb::Event>>> read_event_page(Client& client, std::string
 // Whether both sites have the event `sequence`, and the same events before it.
 Task<Result<bool>> is_common_event(Client& local_client, Client& peer_client, std::string dataset_path,
                                    std::uint64_t sequence);
-// The last such event, or 0.
+// kConflict unless the peer site has `event`, or has trimmed it.
+Task<Status> check_peer_has_event(Client& peer_client, std::string dataset_path, pb::Event event);
+// The last event that both sites have, or 0.
 Task<Result<std::uint64_t>> find_common_sequence(Client& local_client, Client& peer_client, std::string dataset_path);
 // The record at the client's own site. A dataset that has none there is returned with an empty path.
 Task<Result<pb::Dataset>> read_dataset(Client& client, std::string dataset_path);
 
-Task<Status> acknowledge_position(Client& primary_client, std::string dataset_path, std::uint64_t sequence,
-                                  Checksum digest, bool allows_rewind);
+Task<Status> acknowledge_position(const Client& local_client, Client& primary_client, std::string dataset_path,
+                                  std::uint64_t sequence, Checksum digest, bool allows_rewind);
 
 Task<Result<pb::ListDatasets::Response>> list_dataset_page(Client& client, pb::ListDatasets::Request request);
 // Visits the datasets that `request` selects in its shard, page by page.

@@ -149,6 +149,8 @@ void DatasetReplicator::complete_copy(PendingEvent& pending, Result<CopiedFile> 
 // failure ends this attempt, after the events that precede the file have been published and acknowledged.
 Task<Status> DatasetReplicator::handle_failed_copy(PendingEvent& pending, Error error) {
   const auto current = co_await resources_.peer_client.open_file_by_id(dataset_path_, pending.event.sequence());
+  // A primary that was rolled back has answered for another file, or for none.
+  CO_RETURN_IF_ERROR(co_await check_peer_has_event(resources_.peer_client, dataset_path_, pending.event));
   if (current.has_error(ErrorCode::kNotFound) || (current.is_ok() && (*current)->get_entry().is_lost())) {
     pending.is_ready = true;
     co_return Status{};
@@ -194,8 +196,8 @@ Task<Status> DatasetReplicator::acknowledge_events() {
   while (true) {
     while (acknowledged_sequence_ == published_sequence_) co_await changed_.wait();
     const std::uint64_t sequence = published_sequence_;
-    CO_RETURN_IF_ERROR(
-        co_await acknowledge_position(resources_.peer_client, dataset_path_, sequence, published_digest_, false));
+    CO_RETURN_IF_ERROR(co_await acknowledge_position(resources_.local_client, resources_.peer_client, dataset_path_,
+                                                     sequence, published_digest_, false));
     acknowledged_sequence_ = sequence;
     changed_.notify_all();
   }

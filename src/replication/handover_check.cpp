@@ -91,8 +91,8 @@ class BlockerSearch {
         peer.acknowledged_sequence() == local.last_sequence() && peer.last_digest() == local.last_digest();
     if (!cause && local.last_sequence() != 0 && !is_acknowledged) {
       // The peer compares the digest.
-      const Status status =
-          co_await acknowledge_position(peer_client_, local.path(), local.last_sequence(), local.last_digest(), false);
+      const Status status = co_await acknowledge_position(local_client_, peer_client_, local.path(),
+                                                          local.last_sequence(), local.last_digest(), false);
       if (!status.has_error(ErrorCode::kConflict)) co_return status;
       cause = Blocker::CAUSE_OTHER_HISTORY;
     }

@@ -69,7 +69,9 @@ Task<Result<std::string>> HistoryComparer::compare_page(std::string start_after)
   pb::ListDatasets::Request request;
   request.set_shard_id(to_integer(shard_id_));
   request.set_start_after(start_after);
+  request.set_site_name(local_client_.get_settings().site_name());
   CO_ASSIGN_OR_RETURN(const auto primary_page, co_await list_dataset_page(primary_client_, request));
+  request.clear_site_name();
   // Until then it reports no released names.
   if (primary_page.role() == pb::SITE_ROLE_REPLICA || primary_page.role() == pb::SITE_ROLE_PROMOTED) {
     co_return make_error(ErrorCode::kUnavailable, "shard {} of the peer site does not have the primary role",
@@ -108,8 +110,8 @@ Task<Status> HistoryComparer::compare_dataset(std::string dataset_path) {
   }
   if (primary.remote_safe_sequence() <= (is_prefix ? local.last_sequence() : 0)) co_return Status{};
   const pb::Dataset& held = is_prefix ? local : pb::Dataset::default_instance();
-  co_return co_await acknowledge_position(primary_client_, dataset_path, held.last_sequence(), held.last_digest(),
-                                          true);
+  co_return co_await acknowledge_position(local_client_, primary_client_, dataset_path, held.last_sequence(),
+                                          held.last_digest(), true);
 }
 
 // A site in the middle of an upgrade stores no mark. That must not stop the replication of other datasets.
@@ -119,6 +121,7 @@ Task<Status> HistoryComparer::update_mark(Client& client, std::string dataset_pa
     co_return Status{};
   }
   mark.set_is_for_primary(&client == &primary_client_);
+  if (mark.is_for_primary()) mark.set_site_name(local_client_.get_settings().site_name());
   co_return co_await mark_history(client, std::move(dataset_path), std::move(mark));
 }
 

@@ -7,11 +7,22 @@
 #include "proto/replication.pb.h"
 #include "replication/dataset_positions.h"
 #include "topology/datasets.h"
+#include "topology/event_identity.h"
 
 namespace paldera {
 namespace {
 
 constexpr int kTimeoutInFailureTimeouts = 6;
+
+Task<Result<bool>> has_reached_target(Client& client, const pb::PendingEvents::Target& target) {
+  pb::ReadEvents::Request request;
+  request.set_dataset_path(target.dataset_path());
+  *request.mutable_expected_event() = make_event_identity(target.sequence(), target.time_unix_ns());
+  const auto response = co_await read_history(client, std::move(request));
+  if (response.has_error(ErrorCode::kConflict)) co_return false;
+  CO_RETURN_IF_ERROR(response);
+  co_return !response->dataset().is_diverged() && response->dataset().last_sequence() >= target.sequence();
+}
 
 }  // namespace
 
@@ -83,9 +94,8 @@ Task<Result<pb::GetPendingEventsAtPrimary::Response>> MissResolver::serve_pendin
     metadata::redact_pending_events(*call.principal, paths[index], result);
     auto targets = std::exchange(*result.mutable_targets(), {});
     for (pb::PendingEvents::Target& target : targets) {
-      CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(*client, target.dataset_path()));
-      if (dataset.is_diverged() || dataset.last_sequence() < target.sequence())
-        *result.add_targets() = std::move(target);
+      CO_ASSIGN_OR_RETURN(const bool is_reached, co_await has_reached_target(*client, target));
+      if (!is_reached) *result.add_targets() = std::move(target);
     }
   }
   co_return response;

@@ -45,6 +45,8 @@ Task<void> ShardReplicator::replicate_shard() {
     if (!page) continue;
     if (!page->is_ok()) {
       log_warning("replication of shard {}: {}", shard_id_, page->get_error().message);
+      // The primary accepts the acknowledgements of another site meanwhile.
+      if (page->has_error(ErrorCode::kPermissionDenied)) comparer_.request_comparison();
       co_await clock_.sleep_for(kRetryDelay);
       continue;
     }
@@ -68,6 +70,7 @@ Task<Result<pb::ListDatasets::Response>> ShardReplicator::list_backlog(bool may_
   request.set_is_backlogged_only(true);
   request.set_wait_ns(may_wait ? kDiscoveryWait.count() : 0);
   request.set_known_leadership_id(leadership_id_);
+  request.set_site_name(resources_.local_client.get_settings().site_name());
   for (const auto& [path, awaited_sequence] : awaited_sequences_) request.add_ignored_paths(path);
   co_return co_await resources_.peer_client.get_router().call_leader<pb::ListDatasets>(
       request, clock_.get_deadline(2 * kDiscoveryWait));

@@ -5,11 +5,13 @@
 #include "s3/feed_tail.h"
 #include "s3/operations.h"
 #include "topology/datasets.h"
+#include "topology/event_identity.h"
 
 namespace paldera::s3 {
 namespace {
 
 constexpr Duration kHeartbeatInterval = 2s;
+constexpr Duration kHistoryCheckInterval = 50ms;
 // A follower of the newest file looks back over at most this many events.
 constexpr std::uint64_t kNewestWindow = 1000;
 // A page of events and its text.
@@ -38,12 +40,14 @@ struct FeedOptions {
   std::uint64_t from_sequence = 1;
   std::uint64_t file_interval = 1;  // Of the file events, only those whose sequence number is a multiple of it.
   bool is_newest_only = false;
+  pb::EventIdentity expected_event;
 };
 
 Result<FeedOptions> parse_feed_options(const Call& call) {
   FeedOptions options{.is_newest_only = call.get_parameters().has_field("newest")};
   ASSIGN_OR_RETURN(options.from_sequence, call.parse_number("from", 1));
   ASSIGN_OR_RETURN(options.file_interval, call.parse_number("every", 1));
+  ASSIGN_OR_RETURN(options.expected_event, parse_expected_event(call));
   if (options.file_interval == 0) return Error{ErrorCode::kInvalidArgument, "every must be at least 1"};
   if (const std::optional<std::string_view> text = call.get_fields().find_value("last-event-id")) {
     const std::optional<std::uint64_t> sequence = http::parse_unsigned(*text);
@@ -58,12 +62,21 @@ Result<FeedOptions> parse_feed_options(const Call& call) {
 class Follower {
  public:
   Follower(Call& call, FeedOptions options)
-      : call_(call), clock_(call.gateway.clock), options_(options), next_sequence_(options.from_sequence) {}
+      : call_(call),
+        clock_(call.gateway.clock),
+        options_(std::move(options)),
+        next_sequence_(options_.from_sequence),
+        previous_event_(options_.expected_event) {}
 
   // Returns the dataset's final state.
   Task<Result<std::string>> send_events() {
     for (TimePoint heartbeat_time;;) {
-      if (!tail_ || tail_->has_failed()) CO_RETURN_IF_ERROR(co_await open_tail());
+      // The check of previous_event_ is repeated once a replica site has reached its sequence number.
+      if (!tail_ || tail_->has_failed() ||
+          (!is_history_checked_ && tail_->get_next_sequence() > previous_event_.sequence())) {
+        CO_RETURN_IF_ERROR(co_await open_tail());
+        continue;
+      }
       CO_RETURN_IF_ERROR(co_await call_.gateway.sessions.validate_session(*call_.session));
       const pb::Dataset& dataset = tail_->get_dataset();
       if (clock_.get_time() >= heartbeat_time) {
@@ -75,6 +88,7 @@ class Follower {
       } else if (!newest_message_.empty()) {
         CO_RETURN_IF_ERROR(co_await call_.exchange.write_body({std::exchange(newest_message_, {})}));
       } else if (dataset.state() != pb::DATASET_STATE_OPEN && next_sequence_ > dataset.last_sequence()) {
+        CO_RETURN_IF_ERROR(check_ended_history(dataset, previous_event_));
         co_return dataset.state() == pb::DATASET_STATE_FINISHED ? "finished"
         : dataset.state() == pb::DATASET_STATE_ABORTED          ? "aborted"
                                                                 : "removed";
@@ -87,9 +101,12 @@ class Follower {
  private:
   // The shard checks the key's grant in this read, which returns no event.
   Task<Status> open_tail() {
-    CO_ASSIGN_OR_RETURN(const auto batch, co_await read_feed_batch(call_.get_client(), call_.get_path(),
-                                                                   std::numeric_limits<std::int64_t>::max(), 0s));
-    tail_ = call_.gateway.feed_tails.open_tail(call_, batch->dataset);
+    CO_ASSIGN_OR_RETURN(const auto batch, co_await read_feed_batch(call_.get_client(), call_.get_path(), kEndOfFeed, 0s,
+                                                                   previous_event_));
+    is_history_checked_ = batch->dataset.last_sequence() >= previous_event_.sequence();
+    tail_ = call_.gateway.feed_tails.open_tail(call_, *batch);
+    // A tail that is ahead of this read has advanced since, or is about to fail.
+    if (!is_history_checked_) co_await clock_.sleep_for(kHistoryCheckInterval);
     co_return Status{};
   }
 
@@ -98,7 +115,8 @@ class Follower {
     const Semaphore::Permit permit = co_await session.listings.acquire_permit();
     FairBudget::Permit memory =
         co_await call_.gateway.budgets.transfers.reads.acquire_permit(session.credentials.access_key, kMaxBatchBytes);
-    CO_ASSIGN_OR_RETURN(auto batch, co_await read_feed_batch(*session.client, call_.get_path(), next_sequence_, 0s));
+    CO_ASSIGN_OR_RETURN(
+        auto batch, co_await read_feed_batch(*session.client, call_.get_path(), next_sequence_, 0s, previous_event_));
     memory.shrink_to(batch->get_memory_bytes());
     batch->permit = std::move(memory);
     co_await session.pace_items(KeySession::kItemsPerRequest + batch->items.size());
@@ -115,6 +133,7 @@ class Follower {
     }
     BufferList messages = select_messages(*batch);
     next_sequence_ = batch->next_sequence;
+    if (batch->previous_event.sequence() != 0) previous_event_ = batch->previous_event;
     if (messages.empty()) co_return Status{};
     co_return co_await call_.exchange.write_body(std::move(messages));
   }
@@ -141,6 +160,8 @@ class Follower {
   Clock& clock_;
   FeedOptions options_;
   std::uint64_t next_sequence_;
+  pb::EventIdentity previous_event_;
+  bool is_history_checked_ = false;  // The history that tail_ reads has previous_event_.
   std::shared_ptr<FeedTail> tail_;
   Buffer newest_message_;  // Sent when the follower has reached the end of the tail.
 };

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include "client/dataset_copy.h"
 #include "s3/feed_format.h"
+#include "s3/protocol_extensions.h"
+#include "topology/event_identity.h"
 
 namespace paldera::s3 {
 namespace {
@@ -21,12 +24,20 @@ std::uint64_t FeedBatch::get_memory_bytes() const {
   return text.size() + items.capacity() * sizeof(Item) + dataset.ByteSizeLong() + kBatchOverheadBytes;
 }
 
+Result<pb::EventIdentity> parse_expected_event(const Call& call) {
+  ASSIGN_OR_RETURN(const std::uint64_t sequence, call.parse_number(kExpectedSequenceParameter, 0));
+  ASSIGN_OR_RETURN(const std::uint64_t time_unix_ns, call.parse_number(kExpectedTimeParameter, 0));
+  return make_event_identity(sequence, static_cast<std::int64_t>(time_unix_ns));
+}
+
 Task<Result<std::shared_ptr<FeedBatch>>> read_feed_batch(Client& client, std::string dataset_path,
-                                                         std::uint64_t from_sequence, Duration wait_duration) {
+                                                         std::uint64_t from_sequence, Duration wait_duration,
+                                                         pb::EventIdentity expected_event) {
   pb::ReadEvents::Request request;
   request.set_dataset_path(dataset_path);
   request.set_from_sequence(from_sequence);
-  request.set_limit(kPageEventCount);
+  request.set_limit(from_sequence == kEndOfFeed ? 0 : kPageEventCount);
+  *request.mutable_expected_event() = std::move(expected_event);
   request.set_wait_ns(wait_duration.count());
   request.set_includes_remote_safety(true);
   const auto response = co_await client.read_local_events(std::move(request));
@@ -35,6 +46,7 @@ Task<Result<std::shared_ptr<FeedBatch>>> read_feed_batch(Client& client, std::st
   CO_RETURN_IF_ERROR(response);
   batch->next_sequence = std::max(from_sequence, response->next_sequence());
   batch->dataset = response->dataset();
+  batch->previous_event = response->previous_event();
   std::string text;
   for (int index = 0; const pb::Event& event : response->events()) {
     const std::size_t offset = text.size();
@@ -46,12 +58,13 @@ Task<Result<std::shared_ptr<FeedBatch>>> read_feed_batch(Client& client, std::st
   co_return batch;
 }
 
-FeedTail::FeedTail(const Call& call, pb::Dataset dataset)
+FeedTail::FeedTail(const Call& call, const FeedBatch& end)
     : gateway_(call.gateway),
       session_(call.session),
       dataset_path_(call.get_path()),
-      dataset_(std::move(dataset)),
-      next_sequence_(dataset_.last_sequence() + 1) {
+      dataset_(end.dataset),
+      next_sequence_(dataset_.last_sequence() + 1),
+      previous_event_(end.previous_event) {
   tasks_.spawn_task(read_batches());
   tasks_.spawn_task(track_primary());
 }
@@ -63,7 +76,7 @@ std::shared_ptr<const FeedBatch> FeedTail::find_batch(std::uint64_t sequence) co
 
 std::optional<std::uint64_t> FeedTail::get_primary_last_sequence() const {
   if (session_->client->get_view().get_map().role() == pb::SITE_ROLE_REPLICA) return primary_last_sequence_;
-  return dataset_.last_sequence();
+  return check_no_events_lost(dataset_).is_ok() ? std::optional(dataset_.last_sequence()) : std::nullopt;
 }
 
 // Without memory for `batch`, its followers read the events from the shard.
@@ -86,12 +99,15 @@ Task<void> FeedTail::read_batches() {
   Clock& clock = gateway_.clock;
   while (!has_failed_) {
     const TimePoint start_time = clock.get_time();
-    auto batch = co_await read_feed_batch(*session_->client, dataset_path_, next_sequence_, kLongPollDuration);
-    has_failed_ = !batch.is_ok() && !is_transient(batch.get_error().code);
+    auto batch =
+        co_await read_feed_batch(*session_->client, dataset_path_, next_sequence_, kLongPollDuration, previous_event_);
+    has_failed_ =
+        batch.is_ok() ? (*batch)->dataset.last_sequence() + 1 < next_sequence_ : !is_transient(batch.get_error().code);
     const bool has_advanced = batch.is_ok() && (*batch)->next_sequence > next_sequence_;
     if (batch.is_ok()) dataset_ = (*batch)->dataset;
     if (has_advanced) {
       next_sequence_ = (*batch)->next_sequence;
+      previous_event_ = (*batch)->previous_event;
       keep_batch(*std::move(batch));
     }
     changed_.notify_all();
@@ -104,13 +120,19 @@ Task<void> FeedTail::track_primary() {
   const ClusterView& view = session_->client->get_view();
   pb::ReadEvents::Request request;
   request.set_dataset_path(dataset_path_);
-  while (view.get_map().role() == pb::SITE_ROLE_REPLICA) {
+  while (true) {
+    if (view.get_map().role() != pb::SITE_ROLE_REPLICA) {
+      primary_last_sequence_.reset();
+      co_await gateway_.clock.sleep_for(kLongPollDuration);
+      continue;
+    }
     std::optional<std::uint64_t> last_sequence;
     const auto primary =
         co_await gateway_.sessions.open_primary_session(gateway_.server_credentials, view.get_map().peer());
     if (primary.is_ok()) {
       const auto response = co_await (*primary)->client->read_events(request);
-      if (response.is_ok()) last_sequence = response->dataset().last_sequence();
+      if (response.is_ok() && check_no_events_lost(response->dataset()).is_ok())
+        last_sequence = response->dataset().last_sequence();
       if (response.has_error(ErrorCode::kNotFound)) last_sequence = 0;
     }
     primary_last_sequence_ = last_sequence;
@@ -118,12 +140,12 @@ Task<void> FeedTail::track_primary() {
   }
 }
 
-std::shared_ptr<FeedTail> FeedTails::open_tail(const Call& call, pb::Dataset dataset) {
+std::shared_ptr<FeedTail> FeedTails::open_tail(const Call& call, const FeedBatch& end) {
   std::erase_if(tails_, [](const auto& item) { return item.second.expired(); });
   const bool reads_dataset = call.check_permission(pb::PERMISSION_READ).is_ok();
   std::weak_ptr<FeedTail>& slot = tails_[{call.get_path(), reads_dataset ? "" : call.authorization.access_key}];
   std::shared_ptr<FeedTail> tail = slot.lock();
-  if (!tail || tail->has_failed()) slot = tail = std::make_shared<FeedTail>(call, std::move(dataset));
+  if (!tail || tail->has_failed()) slot = tail = std::make_shared<FeedTail>(call, end);
   return tail;
 }
 

@@ -8,12 +8,20 @@
 #include "s3/gateway_file_reader.h"
 #include "s3/protocol_extensions.h"
 #include "s3/text_formats.h"
+#include "topology/event_identity.h"
 
 namespace paldera::s3 {
 namespace {
 
 constexpr std::size_t kMaxMessageBytes = 4 * kMiB;
 constexpr Duration kConnectTimeout = 3s;
+
+http::Fields add_expected_event(http::Fields parameters, const pb::EventIdentity& event) {
+  if (event.time_unix_ns() <= 0) return parameters;
+  parameters.add_field(kExpectedSequenceParameter, std::to_string(event.sequence()));
+  parameters.add_field(kExpectedTimeParameter, std::to_string(event.time_unix_ns()));
+  return parameters;
+}
 
 class GatewayClientImpl final : public GatewayClient {
  public:
@@ -52,6 +60,7 @@ class GatewayClientImpl final : public GatewayClient {
                             {"limit", std::to_string(request.limit)}};
     if (request.computes_directory_safety) parameters.add_field("directory-safety", "");
     if (request.at_sequence) parameters.add_field("at-sequence", std::to_string(*request.at_sequence));
+    if (request.at_unix_ns > 0) parameters.add_field("at-time-ns", std::to_string(request.at_unix_ns));
     return query_message<pb::ListDirectory::Response>(request.path, parameters, connection_.get_operation_deadline());
   }
 
@@ -59,7 +68,8 @@ class GatewayClientImpl final : public GatewayClient {
     const http::Fields parameters{{kEventsParameter, ""},
                                   {"from", std::to_string(request.from_sequence())},
                                   {"limit", std::to_string(request.limit())}};
-    return query_message<pb::ReadEvents::Response>(request.dataset_path(), parameters,
+    return query_message<pb::ReadEvents::Response>(request.dataset_path(),
+                                                   add_expected_event(parameters, request.expected_event()),
                                                    connection_.get_operation_deadline());
   }
 
@@ -73,13 +83,18 @@ class GatewayClientImpl final : public GatewayClient {
   Task<Result<pb::DatasetState>> follow_dataset(std::string dataset_path, std::uint64_t from_sequence,
                                                 EventVisitor visitor) override {
     Status visit_status;
+    pb::EventIdentity last_event;
     const auto visit_event = [&](pb::Event event) -> Task<Status> {
       from_sequence = event.sequence() + 1;
+      last_event =
+          make_event_identity(event.sequence(), event.type() == pb::EVENT_TYPE_TRIMMED ? 0 : event.time_unix_ns());
       co_return visit_status = co_await visitor(std::move(event));
     };
     while (true) {
       const Result<std::string> state = co_await read_stream(
-          {dataset_path, {{kFeedParameter, ""}, {"from", std::to_string(from_sequence)}}}, kNoDeadline, visit_event);
+          {dataset_path,
+           add_expected_event({{kFeedParameter, ""}, {"from", std::to_string(from_sequence)}}, last_event)},
+          kNoDeadline, visit_event);
       CO_RETURN_IF_ERROR(visit_status);
       if (state.is_ok() && *state == "finished") co_return pb::DATASET_STATE_FINISHED;
       if (state.is_ok() && *state == "aborted") co_return pb::DATASET_STATE_ABORTED;

@@ -119,6 +119,7 @@ void Md5Cache::record_md5(GatewayContext& gateway, const Client& client, const F
     mutation.mutable_record_md5()->mutable_staged()->set_staged_id(entry.staged().staged_id());
     mutation.mutable_record_md5()->mutable_staged()->set_version(entry.staged().version());
   }
+  mutation.mutable_record_md5()->set_creation_unix_ns(reader.get_entry().creation_unix_ns());
   mutation.mutable_record_md5()->set_md5(std::move(md5));
   recording_tasks_.spawn_task(submit_recording(gateway, std::move(mutation)));
 }

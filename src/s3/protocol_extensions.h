@@ -6,6 +6,9 @@ namespace paldera::s3 {
 inline constexpr char kFeedParameter[] = "paldera-feed";
 inline constexpr char kRemoteSafeParameter[] = "paldera-remote-safe";
 inline constexpr char kFileIdParameter[] = "paldera-file-id";
+// With kFeedParameter or kEventsParameter: an event that the caller has seen. See ReadEvents.Request.expected_event.
+inline constexpr char kExpectedSequenceParameter[] = "expected-sequence";
+inline constexpr char kExpectedTimeParameter[] = "expected-time-ns";
 // The responses to these five are serialized Protocol Buffers messages.
 inline constexpr char kSettingsParameter[] = "paldera-settings";
 inline constexpr char kEntryParameter[] = "paldera-entry";

@@ -1,4 +1,5 @@
 #include "client/dataset_copy.h"
+#include "s3/feed_tail.h"
 #include "s3/operations.h"
 #include "s3/protocol_extensions.h"
 
@@ -46,6 +47,8 @@ Task<Status> query_directory(Call& call) {
   request.computes_directory_safety = parameters.has_field("directory-safety");
   if (parameters.has_field("at-sequence")) {
     CO_ASSIGN_OR_RETURN(request.at_sequence, call.parse_number("at-sequence", 0));
+    CO_ASSIGN_OR_RETURN(const std::uint64_t time_unix_ns, call.parse_number("at-time-ns", 0));
+    request.at_unix_ns = static_cast<std::int64_t>(time_unix_ns);
   }
   co_return co_await send_message(call, call.get_client().list_directory(std::move(request)));
 }
@@ -56,6 +59,7 @@ Task<Status> query_events(Call& call) {
   pb::ReadEvents::Request request;
   request.set_dataset_path(call.get_path());
   request.set_from_sequence(from_sequence);
+  CO_ASSIGN_OR_RETURN(*request.mutable_expected_event(), parse_expected_event(call));
   request.set_limit(static_cast<std::uint32_t>(std::min(limit, kMaxItemCount)));
   co_return co_await send_message(call, call.get_client().read_events(std::move(request)));
 }

@@ -164,7 +164,7 @@ TEST_F(RemoteSafetyTest, LostFileThatNorthHasAcceptsNoBytesDuringACut) {
 TEST_F(RemoteSafetyTest, LostFileWhoseAcknowledgementWasLostAcceptsNoBytesDuringACut) {
   const pb::Entry lost = require_value(run_task(primary_->put_file("/a/p/d/f", old_bytes_)));
   cut_wan_when_remote_safe();
-  require_task(acknowledge_position(*connect_as_server(cluster_.get_primary()), "/a/p/d", 0, 0, true));
+  require_task(acknowledge_position(*north_, *connect_as_server(cluster_.get_primary()), "/a/p/d", 0, 0, true));
   record_lost_file(lost);
   EXPECT_TRUE(has_error(run_task(primary_->put_file("/a/p/d/f", new_bytes_)), ErrorCode::kNameNotReleased));
 }

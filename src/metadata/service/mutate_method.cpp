@@ -4,6 +4,7 @@
 
 #include "metadata/service/authorization.h"
 #include "metadata/service/history_checks.h"
+#include "metadata/service/identity_checks.h"
 #include "metadata/service/mutation_validation.h"
 #include "metadata/service/proposal_checks.h"
 #include "metadata/service/staging_maintenance.h"
@@ -140,6 +141,7 @@ class MutateCall {
     std::map<std::string, Status> event_errors;  // By dataset: its later events must not be reported as a gap.
     for (pb::Mutation& mutation : *request_.mutable_mutations()) {
       Status status = check_mutation(mutation);
+      if (status.is_ok()) status = check_mutation_identities(session_, mutation);
       if (status.is_ok() && mutation.has_apply_event() && session_.get_role() == pb::SITE_ROLE_REPLICA) {
         Status& dataset_status = event_errors[mutation.dataset_path()];
         if (dataset_status.is_ok()) {

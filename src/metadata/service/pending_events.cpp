@@ -4,6 +4,7 @@
 
 #include "base/path.h"
 #include "metadata/service/authorization.h"
+#include "metadata/service/identity_checks.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/service/sliced_scanner.h"
 #include "metadata/service/unreplicated_copies.h"
@@ -29,12 +30,14 @@ std::vector<std::string_view> list_changed_directories(const pb::Event& event, s
   return directories;
 }
 
-void add_target(const pb::DatasetRecord& record, std::uint64_t sequence, pb::PendingEvents& pending) {
+void add_target(const KeyValueReader& state, const pb::DatasetRecord& record, std::uint64_t sequence,
+                pb::PendingEvents& pending) {
   const std::uint64_t acknowledged_sequence = record.dataset().remote_safe_sequence();
   if (sequence <= acknowledged_sequence) return;
   pb::PendingEvents::Target& target = *pending.add_targets();
   target.set_dataset_path(record.dataset().path());
   target.set_sequence(sequence);
+  target.set_time_unix_ns(read_event_time(state, record, sequence));
   target.set_has_rewritten_file(record.last_rewrite_sequence() > acknowledged_sequence);
 }
 
@@ -58,7 +61,7 @@ class PendingEventFinder::Search {
     // Datasets with a lost file have no index, so the records are scanned and not the markers of the backlog.
     std::vector<pb::DatasetRecord> lossy_datasets;
     const auto add_dataset = [&](const pb::DatasetRecord& record) {
-      add_target(record, record.dataset().last_sequence(), pending);
+      add_target(session_.get_state(), record, record.dataset().last_sequence(), pending);
       if (record.dataset().has_unreplicated_loss()) lossy_datasets.push_back(record);
       if (record.dataset().has_staging()) pending.set_staging_path(record.dataset().path());
     };
@@ -104,7 +107,7 @@ class PendingEventFinder::Search {
         CO_RETURN_IF_ERROR(co_await search_lost_files(record, path, pending));
       }
     }
-    add_target(record, sequence, pending);
+    add_target(session_.get_state(), record, sequence, pending);
     co_return Status{};
   }
 

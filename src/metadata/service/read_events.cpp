@@ -1,5 +1,6 @@
 #include "base/path.h"
 #include "metadata/service/authorization.h"
+#include "metadata/service/identity_checks.h"
 #include "metadata/service/layout_builder.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/state/file_content.h"
@@ -137,9 +138,13 @@ Task<void> wait_for_events(ShardSession& session, const Principal& principal, co
   bool is_paced = principal.is_server();
   while (session.get_clock().get_time() < wait_deadline) {
     const pb::DatasetRecord record = session.read_dataset(request.dataset_path()).value_or(pb::DatasetRecord{});
+    if (!check_expected_event(session, record, request).is_ok()) co_return;
     if (request.until_remote_safe_sequence() != 0) {
       const pb::Dataset dataset = describe_dataset(record, session.get_role());
-      if (dataset.remote_safe_sequence() >= request.until_remote_safe_sequence()) co_return;
+      // A rejoining site waits for its own acknowledgements, which a promoted site does not call remote-safe.
+      const bool is_rejoin = principal.is_server() && session.get_role() == pb::SITE_ROLE_PROMOTED;
+      const std::uint64_t sequence = is_rejoin ? dataset.acknowledged_sequence() : dataset.remote_safe_sequence();
+      if (sequence >= request.until_remote_safe_sequence()) co_return;
     } else if (record.dataset().last_sequence() >= response.next_sequence()) {
       // A follower that is a whole page behind gains nothing from waiting.
       if (!std::exchange(is_paced, true) &&
@@ -236,8 +241,16 @@ Task<Result<pb::ReadEvents::Response>> serve_read_events(ShardSession& session, 
   const bool has_events = !response.events().empty();
   if (!has_events) CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
   const std::optional<pb::DatasetRecord> record = session.read_dataset(dataset_path);
+  CO_RETURN_IF_ERROR(check_expected_event(session, record ? *record : pb::DatasetRecord::default_instance(), request));
   if (!record) co_return make_error(ErrorCode::kNotFound, "dataset '{}' does not exist", dataset_path);
   if (!has_events) read_event_page(session, principal, *record, request, response);
+  // A reader that is ahead of the dataset learns its last event only with limit=0.
+  const std::uint64_t last_sequence = record->dataset().last_sequence();
+  if (const std::uint64_t sequence = response.next_sequence() - 1; sequence <= last_sequence || request.limit() == 0) {
+    pb::EventIdentity& previous = *response.mutable_previous_event();
+    previous.set_sequence(std::min(sequence, last_sequence));
+    previous.set_time_unix_ns(read_event_time(session.get_state(), *record, previous.sequence()));
+  }
 
   pb::Dataset& dataset = *response.mutable_dataset();
   dataset = describe_dataset(*record, session.get_role());
@@ -263,6 +276,7 @@ Task<Result<pb::ReadEvents::Response>> serve_read_events(ShardSession& session, 
 
 Task<Result<pb::ListDatasets::Response>> serve_list_datasets(ShardSession& session, const CallContext& call,
                                                              pb::ListDatasets::Request request) {
+  CO_RETURN_IF_ERROR(check_peer_name(session, request.site_name()));
   if (request.min_map_version() != 0)
     CO_RETURN_IF_ERROR(co_await commit_site_role(session, request.min_map_version(), call.deadline));
   std::set<std::string_view> ignored_paths;
@@ -277,6 +291,7 @@ Task<Result<pb::ListDatasets::Response>> serve_list_datasets(ShardSession& sessi
     }
   }
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
+  CO_RETURN_IF_ERROR(check_peer_name(session, request.site_name()));
   co_return read_dataset_page(session, request, ignored_paths);
 }
 
