@@ -110,6 +110,8 @@ class LocalChunkStore final : public ChunkStore {
   Task<Status> reconfigure_devices(ChunkStoreOptions options) override {
     return devices_.reconfigure_devices(std::move(options));
   }
+  std::uint64_t get_site_id() const override { return devices_.get_site_id(); }
+  Status adopt_site_id(std::uint64_t site_id) override { return devices_.adopt_site_id(site_id); }
   std::vector<pb::DeviceInfo> get_devices() const override { return devices_.describe_devices(); }
   std::vector<DeviceStatistics> get_device_statistics() const override { return devices_.get_statistics(); }
   TimePoint get_last_ingest_time() const override { return last_ingest_time_; }
@@ -251,6 +253,13 @@ class LocalChunkStore final : public ChunkStore {
     if (request.length() > kMaxReadBytes) {
       co_return make_error(ErrorCode::kLimitExceeded, "length={} exceeds {}", request.length(), kMaxReadBytes);
     }
+    if (request.device_id() != 0) {
+      const Chunk* chunk = table_.find_chunk(chunk_id);
+      if (chunk != nullptr && chunk->description.device_id != DeviceId{request.device_id()}) {
+        co_return make_error(ErrorCode::kNotFound, "chunk {} is not on device {}", chunk_id,
+                             DeviceId{request.device_id()});
+      }
+    }
     // Even an empty payload has the tag of its connection's loop.
     ReadOptions options{.needs_checksum = true, .loop_tag = call.request_payload.get_loop_tag()};
     if (call.principal->is_server() && pb::IoClass_IsValid(request.io_class())) {
@@ -319,6 +328,8 @@ class LocalChunkStore final : public ChunkStore {
       response.set_state(chunk->is_continuous ? Response::STATE_CONTINUOUS : Response::STATE_RESTARTED);
     }
     if (copy && (co_await copy->wait_for_appends()).is_ok()) {
+      if (request.seals()) CO_RETURN_IF_ERROR(co_await run_seal(chunk_id, copy->get_metadata().length));
+      response.set_is_sealed(copy->get_metadata().is_sealed);
       response.set_length(copy->get_metadata().length);
     } else {
       const bool is_missing = !copy && (device_id == DeviceId{} || devices_.find_volume(device_id));

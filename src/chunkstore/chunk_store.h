@@ -19,8 +19,11 @@ struct ChunkStoreOptions {
   std::vector<std::string> capacity_paths;
   DeviceWrapper wrap_disk;  // If set, the chunk transfers of each disk go through the device that it returns.
   Duration scrub_period = std::chrono::days(14);
-  // For reconfigure_devices(): the operator allows the next blank block device at this path to be formatted.
+  // For reconfigure_devices(): the operator allows the next blank block device at this path to be formatted. A blank
+  // block device at any other path is failed.
   std::string replaced_path;
+  // The site that the server's state directory names, or 0. It decides if the devices name different sites.
+  std::uint64_t presumed_site_id = 0;
 };
 
 struct LocalChunk {
@@ -80,6 +83,10 @@ class ChunkStore {
   // Attaches the devices that are new in `options`, and closes those that it no longer lists. Changes nothing if a new
   // device is unusable, or if one that would be closed works and is not evacuated (kConflict).
   virtual Task<Status> reconfigure_devices(ChunkStoreOptions options) = 0;
+  // Distinguishes sites that were created from one configuration. 0 if no device names a site.
+  virtual std::uint64_t get_site_id() const = 0;
+  // Writes `site_id` to the devices that name no site, in the background. kInvalidArgument if they name another.
+  virtual Status adopt_site_id(std::uint64_t site_id) = 0;
   virtual std::vector<pb::DeviceInfo> get_devices() const = 0;
   virtual std::vector<DeviceStatistics> get_device_statistics() const = 0;
   // Of the last append of file data.

@@ -227,5 +227,12 @@ TEST_F(ChunkStoreTest, DeletionIsDurableAndReleasesSpace) {
   EXPECT_TRUE(has_error(read_bytes(chunk_id, 0, 1), ErrorCode::kNotFound));
 }
 
+TEST_F(ChunkStoreTest, SealNeverShortensASealedChunk) {
+  ASSERT_TRUE(is_ok(write_sealed_chunk(chunk_id, "abcdef")));
+  EXPECT_TRUE(is_ok(seal_chunk(chunk_id, 4)));
+  ASSERT_TRUE(is_ok(restart_after_power_loss()));
+  EXPECT_TRUE(has_contents(chunk_id, "abcdef"));
+}
+
 }  // namespace
 }  // namespace paldera

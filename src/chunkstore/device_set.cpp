@@ -75,6 +75,7 @@ DeviceSet::DeviceSet(Runtime runtime, ServerId server_id, ClusterView& view, Dev
       provider_(provider),
       wrap_disk_(options.wrap_disk),
       scrub_period_(options.scrub_period),
+      presumed_site_id_(options.presumed_site_id),
       table_(table),
       write_faults_(runtime.clock),
       slots_(create_slots(options)) {}
@@ -100,6 +101,7 @@ Task<Status> DeviceSet::open_devices() {
   for (Slot& slot : slots_) inspections.push_back(inspect_at_startup(slot));
   const std::vector<Status> statuses = co_await wait_for_all(std::move(inspections));
   CO_RETURN_IF_ERROR(check_startup_errors(statuses));
+  site_id_ = choose_site_id();
   // A host that has been replaced has only blank devices.
   const bool is_new_host =
       !has_started_before() || (!has_own_device() && std::ranges::all_of(statuses, &Status::is_ok));
@@ -213,6 +215,38 @@ Status DeviceSet::check_identity(const Slot& slot, const pb::DeviceSuperblock& s
   return {};
 }
 
+std::uint64_t DeviceSet::choose_site_id() const {
+  std::map<std::uint64_t, int> scores;
+  for (const Slot& slot : slots_) {
+    if (slot.superblock && slot.superblock->site_id() != 0) scores[slot.superblock->site_id()] += 2;
+  }
+  if (scores.empty()) return 0;
+  // More than one device, and less than two.
+  if (presumed_site_id_ != 0) scores[presumed_site_id_] += 3;
+  return std::ranges::max_element(scores, {}, [](const auto& entry) { return entry.second; })->first;
+}
+
+Status DeviceSet::check_site_id(const Slot& slot) const {
+  const std::uint64_t site_id = slot.superblock ? slot.superblock->site_id() : 0;
+  if (site_id == 0 || site_id_ == 0 || site_id == site_id_) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "device {} belongs to another installation of this site: it has site_id={:016x}, expected {:016x}",
+                    slot.info.path(), site_id, site_id_);
+}
+
+Status DeviceSet::adopt_site_id(std::uint64_t site_id) {
+  if (site_id_ != 0 && site_id_ != site_id) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the devices belong to another installation of this site: they have site_id={:016x}, but etcd "
+                      "has {:016x}",
+                      site_id_, site_id);
+  }
+  site_id_ = site_id;
+  if (std::exchange(is_site_id_confirmed_, true)) return {};
+  for (Slot& slot : slots_) slot.wakeup.notify_all();
+  return {};
+}
+
 Task<Status> DeviceSet::format_device(Slot& slot) {
   if (slot.device->is_block_device() && !slot.may_format_block_device) {
     co_return make_error(ErrorCode::kConflict,
@@ -226,6 +260,7 @@ Task<Status> DeviceSet::format_device(Slot& slot) {
   superblock.set_site_name(settings.site_name());
   superblock.set_server_id(to_integer(server_id_));
   superblock.set_device_id(std::max<std::uint64_t>(1, runtime_.random.generate_uint64()));
+  if (is_site_id_confirmed_) superblock.set_site_id(site_id_);
   superblock.set_tier(slot.configured_tier);
   choose_geometry(superblock, slot.device->get_size_bytes(), settings.chunk_size_bytes());
   CO_ASSIGN_OR_RETURN(const Buffer block, encode_superblock(superblock));
@@ -235,7 +270,9 @@ Task<Status> DeviceSet::format_device(Slot& slot) {
 }
 
 Task<Status> DeviceSet::attach_device(Slot& slot) {
+  CO_RETURN_IF_ERROR(check_site_id(slot));
   if (!slot.superblock) CO_RETURN_IF_ERROR(co_await format_device(slot));
+  if (site_id_ == 0) site_id_ = slot.superblock->site_id();
   CO_RETURN_IF_ERROR(co_await write_faults_.check_device(DeviceId{slot.superblock->device_id()}, *slot.device));
   const auto volume = std::make_shared<Volume>(runtime_, slot.device, *slot.superblock, wrap_disk_);
   CO_ASSIGN_OR_RETURN(const std::vector<CopyPointer> copies, co_await recover_copies(volume));
@@ -285,6 +322,7 @@ Task<Status> DeviceSet::watch_volume(Slot& slot) {
   Scrubber scrubber(table_, slot.volume, runtime_.random);
   while (volume.get_status().is_ok() && !slot.is_removed) {
     co_await slot.wakeup.wait();
+    if (is_site_id_confirmed_) volume.set_site_id(site_id_);
     CO_RETURN_IF_ERROR(co_await volume.check_health());
     co_await volume.check_backing_space();
     // The backing space of an evicted chunk returns to a full file system, where the shard logs need it.

@@ -22,6 +22,10 @@ class DeviceSet {
   // See ChunkStore::reconfigure_devices().
   Task<Status> reconfigure_devices(ChunkStoreOptions options);
 
+  std::uint64_t get_site_id() const { return site_id_; }
+  // See ChunkStore::adopt_site_id().
+  Status adopt_site_id(std::uint64_t site_id);
+
   // The attached volumes, including any that has failed in the current iteration of the event loop.
   const std::vector<VolumePointer>& get_volumes(pb::Tier tier) const { return volumes_[tier]; }
   std::size_t get_configured_count(pb::Tier tier) const;
@@ -54,6 +58,9 @@ class DeviceSet {
   Task<Status> inspect_at_startup(Slot& slot);
   Task<Result<bool>> is_device_blank(Device& device, const Buffer& first_blocks);
   Status check_identity(const Slot& slot, const pb::DeviceSuperblock& superblock) const;
+  // The site that most of the inspected devices name; 0 if none names one.
+  std::uint64_t choose_site_id() const;
+  Status check_site_id(const Slot& slot) const;
   bool has_own_device() const;
   bool has_started_before() const;
   Status check_startup_errors(const std::vector<Status>& statuses) const;
@@ -72,6 +79,9 @@ class DeviceSet {
   DeviceProvider& provider_;
   DeviceWrapper wrap_disk_;
   Duration scrub_period_;
+  std::uint64_t presumed_site_id_;
+  std::uint64_t site_id_ = 0;
+  bool is_site_id_confirmed_ = false;  // Only then is it written to devices.
   ChunkTable& table_;
   WriteFaultHistory write_faults_;
   std::list<Slot> slots_;

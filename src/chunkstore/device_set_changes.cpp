@@ -46,7 +46,8 @@ Task<Status> DeviceSet::reconfigure_devices(ChunkStoreOptions options) {
   }
   new_slots.remove_if([&](const Slot& slot) { return contains_slot(slots_, slot); });
   for (Slot& slot : new_slots) {
-    const Status status = co_await inspect_device(slot);
+    Status status = co_await inspect_device(slot);
+    if (status.is_ok()) status = check_site_id(slot);
     if (!status.is_ok()) co_return Error{ErrorCode::kConflict, status.get_error().message};
   }
   for (const auto& slot : obsolete_slots) CO_RETURN_IF_ERROR(check_removal(*slot));
@@ -68,10 +69,12 @@ Task<Status> DeviceSet::reconfigure_devices(ChunkStoreOptions options) {
     // It joins the list only after its attachment, so that no heartbeat reports it as failed.
     Slot& slot = new_slots.front();
     log_info("adding device {}", slot.info.path());
-    slot.may_format_block_device = !slot.superblock;
+    slot.may_format_block_device = !slot.superblock && slot.info.path() == options.replaced_path;
+    // Such a device stays failed until a request names it, and must not keep another one from being added.
+    const bool awaits_request = !slot.superblock && slot.device->is_block_device() && !slot.may_format_block_device;
     const Status status = co_await attach_device(slot);
     if (!status.is_ok()) {
-      outcome = status;
+      if (!awaits_request) outcome = status;
       co_await detach_device(slot, status.get_error());
     }
     slots_.splice(slots_.end(), new_slots, new_slots.begin());

@@ -246,5 +246,37 @@ TEST_F(DeviceSetTest, PauseOfTheProcessFailsNoDevice) {
   EXPECT_TRUE(has_contents(chunk_id, bytes + "x"));
 }
 
+TEST_F(DeviceSetTest, FormatsAddedBlockDeviceOnlyOnRequest) {
+  start_with_chunk();
+  for (const char* path : {"added0", "added1"}) {
+    devices.create_medium(path, 32 * kMiB).is_block_device = true;
+    options.capacity_paths.emplace_back(path);
+  }
+  options.replaced_path = "added1";
+  ASSERT_TRUE(is_ok(world.run_task(store->reconfigure_devices(options))));
+  world.run_for(10s);
+  EXPECT_TRUE(devices.get_medium("added0").contents.empty());
+  EXPECT_EQ(std::ranges::count_if(store->get_devices(), &pb::DeviceInfo::is_failed), 1);
+}
+
+TEST_F(DeviceSetTest, RefusesDeviceOfAnotherInstallationOfTheSite) {
+  const auto install_site = [&](std::uint64_t site_id) {
+    set_devices(1, 8 * kMiB, 2, 32 * kMiB);
+    start_with_chunk();
+    ASSERT_TRUE(is_ok(store->adopt_site_id(site_id)));
+    world.run_for(3s);
+    stop_server();
+  };
+  install_site(1);
+  const SimulatedMedium::Contents former_contents = devices.get_medium("flash0").contents;
+  install_site(2);
+  devices.get_medium("flash0").contents = former_contents;
+  ASSERT_TRUE(is_ok(start_server()));
+  EXPECT_EQ(store->get_site_id(), 2);
+  EXPECT_TRUE(get_flash_info().is_failed());
+  EXPECT_FALSE(store->find_chunk(chunk_id));
+  EXPECT_TRUE(has_error(store->adopt_site_id(1), ErrorCode::kInvalidArgument));
+}
+
 }  // namespace
 }  // namespace paldera

@@ -54,7 +54,8 @@ Task<Status> StoredCopy::wait_for_appends() {
 }
 
 void StoredCopy::mark_sealed(std::uint64_t length) {
-  if (metadata_.is_sealed && metadata_.length == length) return;
+  // A smaller length comes from metadata that was rolled back, and newer metadata may still return.
+  if (metadata_.is_sealed && metadata_.length >= length) return;
   metadata_.is_sealed = true;
   metadata_.is_damaged |= metadata_.length < length;
   metadata_.length = std::min(metadata_.length, length);

@@ -52,6 +52,7 @@ class StoredCopy {
   virtual Task<Status> finish_appends(IoPriority priority) = 0;
 
   // These changes are durable after the volume's next commit. A copy that is shorter than `length` becomes damaged.
+  // A sealed copy is never shortened.
   void mark_sealed(std::uint64_t length);
   void mark_damaged();
 

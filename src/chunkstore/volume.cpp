@@ -320,15 +320,28 @@ Task<Status> Volume::check_health() {
     device_->mark_failed(blocks.get_error());
     co_return get_status();
   }
+  pb::DeviceSuperblock unstamped_superblock = superblock_;
+  unstamped_superblock.clear_site_id();
   CO_ASSIGN_OR_RETURN(const Buffer expected, encode_superblock(superblock_));
-  const bool is_first_intact = blocks->bytes.as_string_view().starts_with(expected.as_string_view());
-  const bool is_second_intact = blocks->bytes.as_string_view().ends_with(expected.as_string_view());
-  if (!is_first_intact && !is_second_intact) {
+  CO_ASSIGN_OR_RETURN(const Buffer unstamped, encode_superblock(unstamped_superblock));
+  // A damaged copy is rewritten first, so that a torn write always leaves an intact one.
+  std::vector<std::uint64_t> outdated_offsets;
+  std::uint64_t damaged_count = 0;
+  for (std::uint64_t offset = 0; offset < kSuperblockCopyCount * kBlockSize; offset += kBlockSize) {
+    const std::string_view block = blocks->bytes.as_string_view().substr(offset, kBlockSize);
+    if (block == expected.as_string_view()) continue;
+    const bool is_damaged = block != unstamped.as_string_view();
+    outdated_offsets.insert(is_damaged ? outdated_offsets.begin() : outdated_offsets.end(), offset);
+    damaged_count += is_damaged ? 1 : 0;
+  }
+  if (damaged_count == kSuperblockCopyCount) {
     device_->mark_failed({ErrorCode::kIoError, "the superblock was overwritten or is unreadable"});
-  } else if (!is_first_intact || !is_second_intact) {
-    log_warning("device {}: rewriting a damaged copy of the superblock", get_device_id());
-    const Status status = co_await device_->write_blocks(is_first_intact ? kBlockSize : 0, {expected});
-    if (status.is_ok()) std::ignore = co_await commit_writes();
+  } else if (const Semaphore::Permit permit = superblock_mutex_.try_acquire_permit()) {
+    if (damaged_count > 0) log_warning("device {}: rewriting a damaged copy of the superblock", get_device_id());
+    for (const std::uint64_t offset : outdated_offsets) {
+      const Status status = co_await device_->write_blocks(offset, {expected});
+      if (!status.is_ok() || !(co_await commit_writes()).is_ok()) break;
+    }
   }
   co_return get_status();
 }

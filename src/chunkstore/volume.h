@@ -112,6 +112,8 @@ class Volume {
 
   // Fails the volume if its medium is dead, truncated, replaced, overwritten or rolled back.
   Task<Status> check_health();
+  // The next check_health() writes it to the superblock.
+  void set_site_id(std::uint64_t site_id) { superblock_.set_site_id(site_id); }
   // Call it periodically. Once the backing file system has space, restores the reserve and repeats a failed commit.
   Task<void> check_backing_space();
   // Rewrites the journal from memory if any of its blocks is damaged.
@@ -136,6 +138,7 @@ class Volume {
   IoLoops& io_loops_;
   std::shared_ptr<MonitoredDevice> device_;
   pb::DeviceSuperblock superblock_;
+  Semaphore superblock_mutex_{1};
   std::shared_ptr<Device> transfer_device_;  // For chunk bytes: device_, or a wrapper of it.
   UnitAllocator allocator_;
   BackingReserve backing_reserve_;

@@ -21,9 +21,13 @@ class DeviceChange {
       : site_(site), options_(options), device_name_(options.device_name) {}
 
   Task<Status> add_device() {
-    CO_RETURN_IF_ERROR(co_await reload_server());
+    CO_RETURN_IF_ERROR(co_await refresh_device());
+    // A path that has had a device is formatted only by `device replace`.
+    const bool is_new = device_ == nullptr || device_->info().device_id() == 0;
+    CO_RETURN_IF_ERROR(co_await reload_server(is_new ? device_name_ : std::string()));
     CO_RETURN_IF_ERROR(co_await wait_for_report(true));
-    if (device_->info().is_failed()) {
+    if (is_new) co_await wait_for_attachment();
+    if (device_ == nullptr || device_->info().is_failed()) {
       co_return make_error(ErrorCode::kConflict,
                            "{} is failed; see the server's log. `device replace` formats a blank one",
                            describe_device());
@@ -112,16 +116,28 @@ class DeviceChange {
 
   // After a reload, the server's next heartbeat shows whether its configuration lists the device.
   Task<Status> wait_for_report(bool expects_device) {
-    constexpr int kReportTimeoutFactor = 10;  // In failure timeouts.
     const auto describe_wait = [&]() -> Task<Result<std::string>> {
       CO_RETURN_IF_ERROR(co_await refresh_device());
       if ((device_ != nullptr) == expects_device) co_return std::string();
       co_return fmt::format("{} {} {} the configuration file on server {} first", expects_device ? "add" : "delete",
                             device_name_, expects_device ? "to" : "from", options_.server_name);
     };
-    const Duration failure_timeout = site_.get_session().get_client().get_view().get_failure_timeout();
-    co_return co_await site_.wait_until("the server reports the change", describe_wait,
-                                        kReportTimeoutFactor * failure_timeout);
+    co_return co_await site_.wait_until("the server reports the change", describe_wait, get_report_timeout());
+  }
+
+  // A blank block device that an earlier reload has listed is reported as failed until it has been formatted.
+  Task<void> wait_for_attachment() {
+    const auto describe_wait = [&]() -> Task<Result<std::string>> {
+      CO_RETURN_IF_ERROR(co_await find_device());
+      co_return std::string(device_->info().is_failed() ? "it is failed" : "");
+    };
+    // The caller reports a device that stays failed.
+    std::ignore = co_await site_.wait_until("the server attaches the device", describe_wait, get_report_timeout());
+  }
+
+  Duration get_report_timeout() {
+    constexpr int kReportTimeoutFactor = 10;  // In failure timeouts.
+    return kReportTimeoutFactor * site_.get_session().get_client().get_view().get_failure_timeout();
   }
 
   Task<Status> set_evacuation(bool is_evacuating) {

@@ -36,6 +36,8 @@ class ModelChunkStore final : public ChunkStore {
   Task<std::vector<ChunkId>> take_changed_chunks() override { co_return std::vector<ChunkId>{}; }
   std::uint64_t get_device_set_version() const override { return 0; }
   Task<Status> reconfigure_devices(ChunkStoreOptions) override { co_return Status{}; }
+  std::uint64_t get_site_id() const override { return 0; }
+  Status adopt_site_id(std::uint64_t) override { return {}; }
   std::vector<pb::DeviceInfo> get_devices() const override { return devices; }
   std::vector<DeviceStatistics> get_device_statistics() const override { return {statistics}; }
   TimePoint get_last_ingest_time() const override { return {}; }

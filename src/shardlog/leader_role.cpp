@@ -155,6 +155,14 @@ Task<Status> LeaderRole::publish_segment(LogChunks chunks, Buffer tail, std::uin
   co_return co_await update_record(std::move(record));
 }
 
+// Precedes the first commit in the new log segment. If etcd forgets its publication, the seals keep a takeover from
+// continuing the previous one. Servers that do not answer delay it by one tick.
+Task<void> LeaderRole::seal_previous_segment(LogChunks chunks) {
+  const auto sealed = std::make_shared<Trigger>();
+  tasks_.spawn_task(seal_log_chunks(host_, std::move(chunks), [sealed] { sealed->request_work(); }));
+  co_await sealed->wait_for_request(host_.clock, host_.clock.get_deadline(host_.peers.get_tick_interval()));
+}
+
 Task<Status> LeaderRole::complete_takeover() {
   const Deadline deadline = host_.clock.get_deadline(stall_timeout_ * 3 / 4);
   const LogPosition position = state_.get_store().get_applied_position();
@@ -172,6 +180,7 @@ Task<Status> LeaderRole::complete_takeover() {
   }
   stall_time_.reset();
   CO_RETURN_IF_ERROR(co_await publish_segment(std::move(chunks), tail, host_.log_limits.segment_bytes));
+  if (fence) co_await seal_previous_segment(fence->list_replying_chunks());
   if (state_.get_store().get_applied_position() == position)
     CO_RETURN_IF_ERROR(co_await state_.get_store().apply_entries(tail));
 
@@ -218,6 +227,7 @@ Task<Status> LeaderRole::replace_open_segment() {
   OpenSegmentFence fence(host_, state_.get_shard_id(), *record_.chain().rbegin(), deadline);
   CO_RETURN_IF_ERROR(co_await fence.wait_for_replies());
   CO_RETURN_IF_ERROR(co_await publish_segment(std::move(chunks), tail, writer_->get_segment_flash_bytes()));
+  co_await seal_previous_segment(fence.list_replying_chunks());
   writer_->open_segment(*record_.chain().rbegin());
   writer_->set_closed_flash_bytes(get_closed_flash_bytes());
   next_lag_move_time_ = host_.clock.get_deadline(host_.peers.get_tick_interval() / 2);
@@ -375,7 +385,10 @@ void LeaderRole::process_reply(ServerId server_id, const pb::ShardHeartbeat::Sha
       if (ServerId{chunk.server_id()} != server_id) continue;
       const pb::ShardHeartbeat::ChunkStatus& status = reply.chunks(chunk_index++);
       if (segment_index + 1 < record_.chain_size()) {
-        const bool is_intact = status.is_intact() && status.length() >= get_closed_length(record_, segment_index);
+        // An older program reports no device.
+        const bool is_on_device = status.device_id() == 0 || status.device_id() == chunk.device_id();
+        const bool is_intact =
+            status.is_intact() && is_on_device && status.length() >= get_closed_length(record_, segment_index);
         if (!is_intact) damaged_chunks_.insert(from_proto(chunk.chunk_id()));
       } else if (!status.is_open()) {
         writer_->fail_segment(make_error(ErrorCode::kSealed, "the log chunk on server {} is not open", server_id));

@@ -42,6 +42,7 @@ class LeaderRole {
   Task<Status> raise_own_epoch();
   Task<Status> copy_tail(LogChunks chunks, Buffer tail);
   Task<Status> publish_segment(LogChunks chunks, Buffer tail, std::uint64_t closed_flash_bytes);
+  Task<void> seal_previous_segment(LogChunks chunks);
   Task<Status> complete_takeover();
   Task<Status> replace_open_segment();
   bool needs_new_segment() const;

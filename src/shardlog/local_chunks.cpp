@@ -17,6 +17,7 @@ pb::ShardHeartbeat::Response read_chunk_statuses(const ChunkStore& chunk_store,
       status.set_is_intact(true);
       status.set_is_open(chunk->accepts_appends);
       status.set_length(chunk->length);
+      status.set_device_id(to_integer(chunk->device_id));
     }
   }
   return response;

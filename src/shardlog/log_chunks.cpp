@@ -14,6 +14,10 @@ namespace {
 // In failure timeouts.
 constexpr int kReadTimeout = 8;
 constexpr int kDeleteTimeout = 4;
+constexpr int kSealTimeout = 4;
+
+// A takeover after a power failure has the replies of all chunks but one.
+constexpr int kMinSealedChunkCount = 2;
 
 // Runs attempts until `needed_count` have succeeded. A failed attempt is replaced at once; slow ones get competitors
 // after growing delays. `start_attempt` returns nothing when it has no candidate left.
@@ -115,6 +119,7 @@ Task<Result<Buffer>> read_chunk(HostContext& host, const pb::LogChunk& chunk, st
   *request.mutable_chunk_id() = chunk.chunk_id();
   request.set_offset(offset);
   request.set_length(length);
+  request.set_device_id(chunk.device_id());
   CO_ASSIGN_OR_RETURN(const auto reply, co_await host.rpc_client.call_with_payload<pb::ReadChunk>(
                                             ServerId{chunk.server_id()}, request,
                                             {host.clock.get_deadline(kReadTimeout * host.get_failure_timeout())}));
@@ -193,6 +198,25 @@ Task<Result<Buffer>> read_from_chunks(HostContext& host, LogChunks chunks, std::
   };
   CO_ASSIGN_OR_RETURN(const auto buffers, co_await run_hedged<Buffer>(host, 1, start_attempt));
   co_return buffers.front();
+}
+
+Task<void> seal_log_chunks(HostContext& host, LogChunks chunks, std::function<void()> on_sealed) {
+  const Deadline deadline = host.clock.get_deadline(kSealTimeout * host.get_failure_timeout());
+  int sealed_count = 0;
+  TaskGroup calls;
+  for (const pb::LogChunk& chunk : chunks) {
+    calls.spawn_task([&]() -> Task<void> {
+      pb::FenceChunk::Request request;
+      *request.mutable_chunk_id() = chunk.chunk_id();
+      request.set_device_id(chunk.device_id());
+      request.set_seals(true);
+      const auto reply =
+          co_await host.rpc_client.call_method<pb::FenceChunk>(ServerId{chunk.server_id()}, request, deadline);
+      if (reply.is_ok() && reply->is_sealed() && ++sealed_count == kMinSealedChunkCount) on_sealed();
+    });
+  }
+  co_await calls.join_tasks();
+  if (sealed_count < kMinSealedChunkCount) on_sealed();
 }
 
 Task<void> delete_log_chunks(HostContext& host, LogChunks chunks) {

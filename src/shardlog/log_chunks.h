@@ -34,6 +34,10 @@ Task<Status> copy_to_chunks(HostContext& host, LogChunks chunks, std::uint64_t o
 // Reads from any one of `chunks`: the local one first, and others if it fails or is slow.
 Task<Result<Buffer>> read_from_chunks(HostContext& host, LogChunks chunks, std::uint64_t offset, std::uint64_t length);
 
+// Records on the chunks that their log segment has a published successor. Calls `on_sealed` once: when enough are
+// sealed for a takeover to notice, or else when all calls have ended.
+Task<void> seal_log_chunks(HostContext& host, LogChunks chunks, std::function<void()> on_sealed);
+
 // Best effort: each server also collects its own garbage chunks.
 Task<void> delete_log_chunks(HostContext& host, LogChunks chunks);
 

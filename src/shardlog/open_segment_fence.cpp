@@ -84,7 +84,19 @@ Task<Status> OpenSegmentFence::wait_for_replies() {
   if (tasks_.get_task_count() > 0 && std::ranges::none_of(replies_, is_continuous)) {
     co_await host_.clock.wait_for_notification(replied_, host_.clock.get_deadline(host_.peers.get_tick_interval()));
   }
-  co_return Status{};
+  if (std::ranges::none_of(replies_, [](auto& reply) { return reply && reply->is_sealed(); })) co_return Status{};
+  co_return make_error(ErrorCode::kDataLoss,
+                       "the open log segment at position {} is sealed: another server has taken over, or etcd lacks "
+                       "the newest chain",
+                       segment_.begin_position());
+}
+
+LogChunks OpenSegmentFence::list_replying_chunks() const {
+  LogChunks chunks;
+  for (int index = 0; index < segment_.chunks_size(); ++index) {
+    if (holds_chunk(replies_[index])) *chunks.Add() = segment_.chunks(index);
+  }
+  return chunks;
 }
 
 std::uint64_t OpenSegmentFence::select_tail_length() const {

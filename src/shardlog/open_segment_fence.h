@@ -13,10 +13,13 @@ class OpenSegmentFence {
  public:
   OpenSegmentFence(HostContext& host, ShardId shard_id, pb::LogSegment segment, Deadline deadline);
 
-  // Completes when one chunk that has not restarted has replied, or m chunks of which at least one exists.
+  // Completes when one chunk that has not restarted has replied, or m chunks of which at least one exists. Fails
+  // if a chunk is sealed, because a later log segment has then been published.
   Task<Status> wait_for_replies();
   // Returns the complete entries of the longest tail from `position`, which is known to be committed.
   Task<Result<Buffer>> read_longest_tail(LogPosition position);
+  // The chunks that have replied that they exist.
+  LogChunks list_replying_chunks() const;
 
  private:
   using FenceReply = pb::FenceChunk::Response;

@@ -283,13 +283,15 @@ class ReplicaHost final : public ShardHost {
     }
   }
 
-  Task<void> collect_chunk(ChunkId chunk_id) {
+  Task<void> collect_chunk(LocalChunk chunk) {
+    const ChunkId chunk_id = chunk.chunk_id;
     const std::uint32_t shard_index = to_integer(get_segment_shard(chunk_id.segment_id));
     if (shard_index >= replicas_.size()) co_return;
     ShardState& state = replicas_[shard_index].get_state();
     // The leader sends heartbeats to every server that holds a referenced chunk.
     co_await replicas_[shard_index].refresh_stale_record(kGarbageCollectionInterval * host_.get_failure_timeout());
-    if (!state.get_halt_error() && is_chunk_garbage(state.get_record(), chunk_id)) {
+    if (!state.get_halt_error() && is_chunk_garbage(state.get_record(), chunk_id) &&
+        !may_belong_to_lost_record(state.get_record(), chunk)) {
       (void)co_await host_.local_chunks.delete_chunk(chunk_id);  // The next pass repeats a failure.
     }
   }
@@ -301,7 +303,7 @@ class ReplicaHost final : public ShardHost {
       snapshots_.release_expired_snapshots();
       for (ChunkId first_id{make_log_segment_id(ShardId{0}, 0)};;) {
         const std::vector<LocalChunk> chunks = co_await host_.local_chunks.list_chunks(first_id, kChunkListPageSize);
-        for (const LocalChunk& chunk : chunks) co_await collect_chunk(chunk.chunk_id);
+        for (const LocalChunk& chunk : chunks) co_await collect_chunk(chunk);
         if (chunks.size() < kChunkListPageSize) break;
         first_id = chunks.back().chunk_id;
       }

@@ -87,6 +87,14 @@ bool is_chunk_garbage(const pb::ShardLogRecord& record, ChunkId chunk_id) {
          });
 }
 
+// A chunk that accepts appends was created while this process ran, and its server remembers the records since then.
+bool may_belong_to_lost_record(const pb::ShardLogRecord& record, const LocalChunk& chunk) {
+  const std::uint64_t epoch = get_segment_serial(chunk.chunk_id.segment_id);
+  const std::uint64_t published_epoch = get_published_epoch(record);
+  return !chunk.accepts_appends &&
+         (epoch > published_epoch || (epoch == published_epoch && chunk.chunk_id.generation > 0));
+}
+
 Task<Result<pb::ShardLogRecord>> read_record(ClusterView& view, Coordinator& coordinator, ShardId shard_id,
                                              Deadline deadline) {
   CO_ASSIGN_OR_RETURN(const CoordinatorEntry entry, co_await coordinator.get_entry(get_shard_key(shard_id), deadline));

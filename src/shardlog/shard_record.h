@@ -29,6 +29,9 @@ LogPosition get_open_position(const pb::ShardLogRecord& record);
 std::uint64_t get_published_epoch(const pb::ShardLogRecord& record);
 // True if neither `record` nor any later record of the shard references the log chunk.
 bool is_chunk_garbage(const pb::ShardLogRecord& record, ChunkId chunk_id);
+// True if a record that follows `record` in a history that etcd has lost may reference the log chunk. Failed takeovers
+// raise the epoch without end, so only a publication shows that `record` is current.
+bool may_belong_to_lost_record(const pb::ShardLogRecord& record, const LocalChunk& chunk);
 
 Task<Result<pb::ShardLogRecord>> read_record(ClusterView& view, Coordinator& coordinator, ShardId shard_id,
                                              Deadline deadline);

@@ -29,6 +29,17 @@ bool is_older(const pb::ShardLogRecord& record, const pb::ShardLogRecord& other)
          get_published_epoch(record) < get_published_epoch(other);
 }
 
+// Earlier versions stored the revision that a damaged etcd member reported. A higher epoch alone would not tell that
+// from a rollback after which takeovers have failed, so `current` must also have the open log segment of `seen`.
+bool has_inflated_revision(const pb::ShardLogRecord& seen, const pb::ShardLogRecord& current) {
+  if (seen.revision() <= current.revision() || seen.chain().empty()) return false;
+  if (current.write_id() == seen.write_id()) return true;
+  const std::string open_segment = seen.chain().rbegin()->chunks(0).SerializeAsString();
+  return current.epoch() > seen.epoch() && std::ranges::any_of(current.chain(), [&](const pb::LogSegment& segment) {
+           return segment.chunks(0).SerializeAsString() == open_segment;
+         });
+}
+
 }  // namespace
 
 ShardState::ShardState(HostContext& host, ShardId shard_id)
@@ -51,7 +62,7 @@ void ShardState::load_state() {
     log_error("{}", load_error_->message);
     return;
   }
-  if (*stored_record && (*stored_record)->revision() > record_.revision()) record_ = **stored_record;
+  if (*stored_record && is_older(record_, **stored_record)) record_ = **stored_record;
   // It may come from memory or from a set-aside store.
   if (record_.revision() > 0) store_.save_record(record_);
 }
@@ -78,6 +89,14 @@ Task<Status> ShardState::refresh_record() {
   const pb::ShardLogRecord seen = record_;
   CO_ASSIGN_OR_RETURN(const pb::ShardLogRecord current,
                       co_await read_record(host_.view, host_.coordinator, get_shard_id(), deadline));
+  if (has_inflated_revision(seen, current)) {
+    if (record_.revision() != seen.revision()) co_return Status{};
+    log_warning("shard {} replaces the stored revision {} with etcd's revision {}", get_shard_id(), seen.revision(),
+                current.revision());
+    record_.set_revision(0);
+    observe_record(current);
+    co_return Status{};
+  }
   if (!is_older(current, seen)) {
     coordinator_error_.reset();
     observe_record(current);
