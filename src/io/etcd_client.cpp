@@ -44,6 +44,7 @@ struct EtcdClient::ClusterCall {
   std::list<bool> sent_flags;  // One for each attempt.
   std::set<std::string> pending_addresses;
   std::optional<Result<EtcdReply>> outcome;
+  std::string outcome_address;
   Condition attempt_finished;
 };
 
@@ -170,23 +171,59 @@ Task<void> EtcdClient::send_attempts(std::shared_ptr<ClusterCall> call) {
       }
       // Paces a request that keeps failing although probes succeed.
       if (!call->sent_flags.empty()) next_send_time = suspicion_time;
-      start_attempt(call);
+      start_attempt(call, current_address_);
     }
     co_await clock.wait_for_notification(call->attempt_finished, suspicion_time);
     if (!call->outcome) start_search();
   }
 }
 
-void EtcdClient::start_attempt(const std::shared_ptr<ClusterCall>& call) {
-  ++attempt_counts_[current_address_];
-  call->pending_addresses.insert(current_address_);
+// Adds one voter after another. The one that replied last is first: it has open connections.
+Task<EtcdMemberReply> EtcdClient::call_other_member(std::string target, nlohmann::json request,
+                                                    std::set<std::string> excluded_addresses, Deadline deadline) {
+  Clock& clock = runtime_.clock;
+  const auto call = std::make_shared<ClusterCall>();
+  call->target = std::move(target);
+  call->body = request.dump();
+  const auto is_waiting = [&] { return !call->outcome && clock.get_time() < deadline; };
+  while (is_waiting()) {
+    const Deadline next_round_time = std::min(deadline, clock.get_deadline(get_suspicion_delay()));
+    std::vector<std::string> addresses = member_addresses_.empty() ? options_.addresses : member_addresses_;
+    runtime_.random.shuffle_elements(addresses);
+    std::ranges::partition(addresses, [&](const std::string& address) { return address == other_address_; });
+    for (const std::string& address : addresses) {
+      if (excluded_addresses.contains(address) || call->pending_addresses.contains(address)) continue;
+      const Deadline suspicion_time = std::min(deadline, clock.get_deadline(get_suspicion_delay()));
+      const auto is_busy = [&] { return attempt_counts_[address] >= kMaxAttemptsPerMember; };
+      while (is_waiting() && is_busy() && co_await clock.wait_for_notification(may_send_, suspicion_time)) {
+      }
+      if (!is_waiting() || is_busy()) continue;
+      start_attempt(call, address);
+      co_await clock.wait_for_notification(call->attempt_finished, suspicion_time);
+    }
+    while (is_waiting() && co_await clock.wait_for_notification(call->attempt_finished, next_round_time)) {
+    }
+  }
+  if (!call->outcome) co_return EtcdMemberReply{Error{ErrorCode::kTimeout, last_error_}};
+  if (!call->outcome->is_ok()) co_return EtcdMemberReply{call->outcome->get_error(), call->outcome_address};
+  other_address_ = call->outcome_address;
+  co_return EtcdMemberReply{Result<nlohmann::json>(std::move((*call->outcome)->body)), call->outcome_address};
+}
+
+void EtcdClient::replace_member(const std::string& address, const std::string& replacement_address) {
+  if (current_address_ == address) current_address_ = replacement_address;
+}
+
+void EtcdClient::start_attempt(const std::shared_ptr<ClusterCall>& call, const std::string& address) {
+  ++attempt_counts_[address];
+  call->pending_addresses.insert(address);
   // Released with the task, even if that is cancelled before it starts.
-  const std::shared_ptr<void> registration(nullptr, [this, call, address = current_address_](void*) {
+  const std::shared_ptr<void> registration(nullptr, [this, call, address](void*) {
     --attempt_counts_[address];
     call->pending_addresses.erase(address);
     may_send_.notify_all();
   });
-  attempts_.spawn_task([this, call, registration, address = current_address_] { return run_attempt(*call, address); });
+  attempts_.spawn_task([this, call, registration, address] { return run_attempt(*call, address); });
 }
 
 Task<void> EtcdClient::run_attempt(ClusterCall& call, std::string address) {
@@ -195,6 +232,7 @@ Task<void> EtcdClient::run_attempt(ClusterCall& call, std::string address) {
       co_await run_with_deadline(runtime_.clock, runtime_.clock.get_deadline(kAttemptTimeout),
                                  send_request(address, call.target, call.body, was_sent));
   if (call.outcome) co_return;
+  call.outcome_address = address;
   if (reply.is_ok()) {
     call.outcome = EtcdReply{.body = *std::move(reply), .address = std::move(address)};
   } else if (is_transient(reply.get_error().code)) {
@@ -224,8 +262,19 @@ Task<Result<nlohmann::json>> EtcdClient::send_request(std::string address, std::
   if (reply->status_code != kHttpOk || !parsed.is_object()) {
     co_return describe_error(convert_gateway_error(parsed, reply->status_code));
   }
+  if (const std::uint64_t cluster_id = get_etcd_cluster_id(parsed);
+      cluster_id != 0 && cluster_id_ != 0 && cluster_id != cluster_id_) {
+    last_error_ = fmt::format(
+        "etcd at {} has site_id={:016x}, but this server's devices or state directory belong to site_id={:016x}",
+        address, cluster_id, cluster_id_);
+    co_return Error{ErrorCode::kUnavailable, last_error_};
+  }
   last_latency_ = runtime_.clock.get_time() - start_time;
   co_return Result<nlohmann::json>(std::move(parsed));
+}
+
+std::uint64_t get_etcd_cluster_id(const nlohmann::json& reply) {
+  return std::strtoull(get_json_string(get_json_field(reply, "header"), "cluster_id").c_str(), nullptr, 10);
 }
 
 const nlohmann::json& get_json_field(const nlohmann::json& object, const char* field) {

@@ -30,6 +30,11 @@ struct EtcdReply {
   bool was_sent_twice = false;  // Another copy of the request may have taken effect.
 };
 
+struct EtcdMemberReply {
+  Result<nlohmann::json> body;
+  std::string address;  // Empty if no member replied.
+};
+
 // Calls the JSON gateway of an etcd 3.4 cluster, through one member at a time.
 //
 // A late or failed reply starts a search, in which each member has at most one linearizable read outstanding. Requests
@@ -44,7 +49,17 @@ class EtcdClient {
   // Sends the request once. A request that etcd rejects is kInvalidArgument, a compacted revision kExpired.
   Task<Result<nlohmann::json>> call_member(std::string address, std::string target, nlohmann::json request,
                                            Deadline deadline);
+  // Returns the first reply of a voter that is not at one of `excluded_addresses`. The request must only read.
+  Task<EtcdMemberReply> call_other_member(std::string target, nlohmann::json request,
+                                          std::set<std::string> excluded_addresses, Deadline deadline);
+  // If call_cluster() uses the member at `address`, it continues with the one at `replacement_address`.
+  void replace_member(const std::string& address, const std::string& replacement_address);
 
+  // From now on, a reply of another etcd cluster is kUnavailable. 0: any cluster.
+  void set_cluster_id(std::uint64_t cluster_id) { cluster_id_ = cluster_id; }
+  bool has_single_voter() const {
+    return (member_addresses_.empty() ? options_.addresses : member_addresses_).size() == 1;
+  }
   // The addresses of the voting members. They are tried before all others.
   void set_member_addresses(std::vector<std::string> addresses);
 
@@ -59,7 +74,7 @@ class EtcdClient {
   Task<void> probe_member(std::string address, bool is_repeated);
   void start_search();
   Task<void> send_attempts(std::shared_ptr<ClusterCall> call);
-  void start_attempt(const std::shared_ptr<ClusterCall>& call);
+  void start_attempt(const std::shared_ptr<ClusterCall>& call, const std::string& address);
   Task<void> run_attempt(ClusterCall& call, std::string address);
   Task<Result<nlohmann::json>> send_request(std::string address, std::string target, std::string body, bool& was_sent);
 
@@ -68,6 +83,8 @@ class EtcdClient {
   std::unique_ptr<EtcdConnectionPool> pool_;
   std::vector<std::string> member_addresses_;
   std::string current_address_;
+  std::string other_address_;  // Of the last reply to call_other_member().
+  std::uint64_t cluster_id_ = 0;
   bool is_searching_ = false;
   std::uint64_t search_serial_ = 0;
   TimePoint search_start_time_{};
@@ -81,6 +98,9 @@ class EtcdClient {
   TaskGroup attempts_;
   TaskGroup tasks_;
 };
+
+// From the header of a reply; 0 if it has none.
+std::uint64_t get_etcd_cluster_id(const nlohmann::json& reply);
 
 // The gateway omits fields that have their default value, writes 64-bit integers as strings and bytes as Base64.
 // These functions return the default value for a field that is absent or has another type.

@@ -4,15 +4,17 @@
 #include <memory>
 
 #include "io/coordinator.h"
-#include "io/etcd_client.h"
+#include "io/etcd_agreement.h"
 
 namespace paldera {
 
-// A stored value is one format byte, a random token that identifies the call that wrote it, and the caller's bytes.
-// The token lets a compare-and-swap that was sent to several members recognize its own write.
+// Every value, revision and outcome of a swap is confirmed by EtcdAgreement. The token of a stored value lets a
+// compare-and-swap that was sent to several members recognize its own write.
 class EtcdCoordinator final : public Coordinator {
  public:
   EtcdCoordinator(EtcdClient& client, Runtime runtime);
+
+  EtcdAgreement& get_agreement() { return agreement_; }
 
   Task<Result<CoordinatorEntry>> get_entry(std::string key, Deadline deadline) override;
   Task<Result<std::vector<CoordinatorEntry>>> list_entries(std::string prefix, Deadline deadline) override;
@@ -28,8 +30,11 @@ class EtcdCoordinator final : public Coordinator {
   Task<void> send_swap_batches();
   Swaps take_swap_batch();
   Task<void> send_swaps(Swaps swaps);
+  Task<Status> execute_swaps(const Swaps& swaps);
+  Task<Result<std::int64_t>> find_own_write(const Swap& swap);
 
   EtcdClient& client_;
+  EtcdAgreement agreement_{client_};
   Runtime runtime_;
   // Concurrent calls of get_entry() share one request, which is sent after all of them began.
   std::deque<std::shared_ptr<ReadBatch>> unsent_batches_;

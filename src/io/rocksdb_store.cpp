@@ -332,9 +332,11 @@ Task<void> write_in_background(EventLoop& loop, std::deque<std::shared_ptr<Pendi
 
 class RocksDbStore final : public KeyValueStore {
  public:
-  RocksDbStore(EventLoop& loop, std::filesystem::path directory, std::uint64_t memory_bytes)
+  RocksDbStore(EventLoop& loop, std::filesystem::path directory, std::uint64_t memory_bytes,
+               StoreDirectoryCheck check_directory)
       : loop_(loop),
         directory_(std::move(directory)),
+        check_directory_(std::move(check_directory)),
         memory_bytes_(memory_bytes),
         options_(make_options(memory_bytes)) {
     for (std::error_code ignored; std::filesystem::exists(get_next_set_aside_directory(), ignored);) {
@@ -348,7 +350,9 @@ class RocksDbStore final : public KeyValueStore {
     std::error_code ignored;  // Open() reports the same failure.
     std::filesystem::create_directories(directory_, ignored);
     rocksdb::DB* handle = nullptr;
-    rocksdb::Status outcome = rocksdb::DB::Open(options_, directory_, &handle);
+    const Status permission = check_directory_ ? check_directory_(directory_) : Status{};
+    rocksdb::Status outcome = permission.is_ok() ? rocksdb::DB::Open(options_, directory_, &handle)
+                                                 : rocksdb::Status::InvalidArgument(permission.get_error().message);
     database_ = std::make_shared<Database>();
     database_->handle.reset(handle);
     database_->may_have_range_tombstones = handle != nullptr && may_tables_have_range_tombstones(*handle);
@@ -505,6 +509,7 @@ class RocksDbStore final : public KeyValueStore {
 
   EventLoop& loop_;
   std::filesystem::path directory_;
+  StoreDirectoryCheck check_directory_;
   std::uint64_t memory_bytes_;
   rocksdb::Options options_;
   std::shared_ptr<Database> database_;
@@ -517,8 +522,9 @@ class RocksDbStore final : public KeyValueStore {
 }  // namespace
 
 Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(EventLoop& loop, const std::filesystem::path& directory,
-                                                          std::uint64_t memory_bytes) {
-  auto store = std::make_unique<RocksDbStore>(loop, directory, memory_bytes);
+                                                          std::uint64_t memory_bytes,
+                                                          StoreDirectoryCheck check_directory) {
+  auto store = std::make_unique<RocksDbStore>(loop, directory, memory_bytes, std::move(check_directory));
   const rocksdb::Status outcome = store->open_database();
   // RocksDB has no status code for a held lock.
   if (outcome.IsIOError() && outcome.ToString().find((directory / "LOCK").string() + ": ") != std::string::npos) {
