@@ -91,5 +91,20 @@ TEST(EtcdSupervisor, ReplacesMemberOfAbsentServerWhichThenStaysOut) {
   EXPECT_EQ(site.read_value("key"), "value");
 }
 
+TEST(EtcdSupervisor, MembersWhosePeerAddressChangesRejoin) {
+  EtcdSite site;
+  site.write_value("key", "value");
+  // The fixture starts no gateways, so their ports are free.
+  std::vector<ServerConfig>& servers = site.get_mutable_config().servers;
+  for (const std::size_t index : {0, 1}) {
+    EtcdSite::MemberIds before = site.wait_for_full_membership();
+    site.crash_host(index);
+    servers[index].etcd_peer_address = servers[5 + index].s3_address;
+    site.start_host(index);
+    site.wait_for_full_membership([&](EtcdSite::MemberIds& ids) { return ids[index] != before[index]; });
+  }
+  EXPECT_EQ(site.read_value("key"), "value");
+}
+
 }  // namespace
 }  // namespace paldera

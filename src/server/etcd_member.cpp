@@ -30,8 +30,23 @@ std::string generate_token(Random& random) { return fmt::format("{:016x}", rando
 bool is_blank_device(const std::string& device_path) {
   const Result<FileDescriptor> device = open_host_file(device_path, O_RDONLY);
   std::array<char, 4096> block{};
-  if (!device.is_ok()) return device.has_error(ErrorCode::kNotFound);
-  return ::read(device->get(), block.data(), block.size()) >= 0 && block == decltype(block){};
+  return device.is_ok() && ::read(device->get(), block.data(), block.size()) >= 0 && block == decltype(block){};
+}
+
+// A device that is missing proves nothing: its volume may be mounted later.
+bool has_only_blank_devices(const ServerConfig& server) {
+  std::vector<std::string> paths = server.flash_devices;
+  paths.insert(paths.end(), server.capacity_devices.begin(), server.capacity_devices.end());
+  std::erase_if(paths, [](const std::string& device_path) { return !is_existing_path(device_path); });
+  return !paths.empty() && std::ranges::all_of(paths, is_blank_device);
+}
+
+// The rename makes it atomic: a crash never leaves a write-ahead log without its snapshot.
+Status move_directory(const path& directory, const path& target) {
+  if (!is_existing_path(directory) && errno == ENOENT) return {};
+  RETURN_IF_ERROR(remove_host_tree(target));
+  if (::rename(directory.c_str(), target.c_str()) != 0 && errno != ENOENT) return make_errno_error("rename", directory);
+  return {};
 }
 
 // etcd listens only on numeric addresses.
@@ -68,7 +83,6 @@ void truncate_large_log(const path& log_path) {
 // Returns the arguments that need blocking calls.
 Result<std::vector<std::string>> prepare_start(const ServerConfig& server, const path& data_directory,
                                                const std::string& stamp) {
-  RETURN_IF_ERROR(create_host_directories(data_directory));
   if (::chmod(data_directory.c_str(), 0700) != 0) return make_errno_error("set the mode of", data_directory);
   truncate_large_log(get_log_path(data_directory));
   RETURN_IF_ERROR(remove_host_tree(data_directory / kStampName));
@@ -134,8 +148,7 @@ Result<std::unique_ptr<EtcdMember>> EtcdMember::open(EventLoop& loop, const Site
   std::unique_ptr<EtcdMember> member(new EtcdMember(loop, site, server, std::move(program)));
   if (Result<std::string> nonce = read_host_file(member->nonce_path_); nonce.is_ok()) {
     member->bootstrap_nonce_ = *std::move(nonce);
-  } else if (!member->get_state().has_directory() && std::ranges::all_of(server.flash_devices, is_blank_device) &&
-             std::ranges::all_of(server.capacity_devices, is_blank_device)) {
+  } else if (!member->get_state().has_directory() && has_only_blank_devices(server)) {
     member->bootstrap_nonce_ = generate_token(loop.get_runtime().random);
     RETURN_IF_ERROR(replace_host_file(member->nonce_path_, member->bootstrap_nonce_, FileAccess::kOwnerOnly));
   }
@@ -172,7 +185,7 @@ Task<Status> EtcdMember::join_cluster(std::vector<const ServerConfig*> members) 
 Task<Status> EtcdMember::start_from_directory() {
   std::vector<const ServerConfig*> members{&server_};
   const Status status = co_await join_cluster(std::move(members));
-  is_cold_starting_ = true;
+  is_cold_starting_ = has_started_from_directory_ = true;
   co_return status;
 }
 
@@ -186,7 +199,10 @@ Task<Status> EtcdMember::start_process(std::vector<const ServerConfig*> members,
   directory_stamp_ = generate_token(loop_.get_runtime().random);
   CO_ASSIGN_OR_RETURN(
       std::vector<std::string> arguments,
-      co_await loop_.run_blocking([server = server_, directory = data_directory_, stamp = directory_stamp_] {
+      co_await loop_.run_blocking([server = server_, directory = data_directory_, stamp = directory_stamp_,
+                                   check = directory_check_]() -> Result<std::vector<std::string>> {
+        RETURN_IF_ERROR(create_host_directories(directory));
+        if (check) RETURN_IF_ERROR(check(directory));
         return prepare_start(server, directory, stamp);
       }));
   std::vector<std::string> peers;
@@ -218,17 +234,19 @@ Task<void> EtcdMember::stop_process() {
   while (process && !process->has_exited()) co_await loop_.get_runtime().clock.sleep_for(5ms);
 }
 
-// The rename makes it atomic: a crash never leaves a write-ahead log without its snapshot.
 Task<Status> EtcdMember::erase_directory() {
   co_await stop_process();
   co_return co_await loop_.run_blocking([directory = data_directory_]() -> Status {
     const path discarded = directory.string() + ".discarded";
-    RETURN_IF_ERROR(remove_host_tree(discarded));
-    if (::rename(directory.c_str(), discarded.c_str()) != 0 && errno != ENOENT) {
-      return make_errno_error("rename", directory);
-    }
+    RETURN_IF_ERROR(move_directory(directory, discarded));
     return remove_host_tree(discarded);
   });
+}
+
+Task<Status> EtcdMember::set_directory_aside() {
+  co_await stop_process();
+  co_return co_await loop_.run_blocking(
+      [directory = data_directory_] { return move_directory(directory, directory.string() + ".set-aside"); });
 }
 
 Task<void> EtcdMember::erase_bootstrap_nonce() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -25,6 +26,11 @@ class EtcdMember {
 
   pb::EtcdHostState get_state();
   bool is_running();
+  bool has_started_from_directory() const { return has_started_from_directory_; }
+  // `check` runs on a worker thread before every start, with the directory, which exists. Its error prevents the start.
+  void set_directory_check(std::function<Status(const std::filesystem::path&)> check) {
+    directory_check_ = std::move(check);
+  }
 
   // These four require that the process is not running.
   Task<Status> bootstrap_cluster(std::vector<const ServerConfig*> members, std::string token);
@@ -38,6 +44,8 @@ class EtcdMember {
   Task<void> stop_process();
   // Stops the process first.
   Task<Status> erase_directory();
+  // Stops the process, and renames the directory to `etcd.set-aside`, in place of an earlier one.
+  Task<Status> set_directory_aside();
   Task<void> erase_bootstrap_nonce();
   void end_cold_start() { is_cold_starting_ = false; }
 
@@ -58,6 +66,8 @@ class EtcdMember {
   std::filesystem::path data_directory_;
   std::filesystem::path nonce_path_;
   std::string bootstrap_nonce_;
+  std::function<Status(const std::filesystem::path&)> directory_check_;
+  bool has_started_from_directory_ = false;
   bool is_cold_starting_ = false;
   bool is_directory_intact_ = true;
   std::string directory_stamp_;  // Rewritten in the directory by every check.

@@ -52,7 +52,7 @@ std::vector<ServerId> EtcdMembership::list_server_ids() const {
 }
 
 EtcdMemberList EtcdMembership::parse_member_list(const json& reply, std::string source_address) const {
-  EtcdMemberList list{.source_address = std::move(source_address)};
+  EtcdMemberList list{.source_address = std::move(source_address), .cluster_id = get_etcd_cluster_id(reply)};
   for (const json& entry : get_json_field(reply, "members")) {
     const json& peer_urls = get_json_field(entry, "peerURLs");
     // A new server, with a higher id, may have the addresses of one that was removed.
@@ -60,6 +60,14 @@ EtcdMemberList EtcdMembership::parse_member_list(const json& reply, std::string 
     for (const auto& [server_id, candidate] : servers_) {
       if (std::count(peer_urls.begin(), peer_urls.end(), get_etcd_url(candidate.etcd_peer_address)) > 0)
         server = candidate;
+    }
+    if (!server && !peer_urls.empty() && peer_urls.front().is_string()) {
+      // The configuration has changed the peer address of its server.
+      for (const auto& [server_id, candidate] : servers_) {
+        if (candidate.name == get_json_string(entry, "name")) server = candidate;
+      }
+      const std::string url = peer_urls.front();
+      if (server) server->etcd_peer_address = url.substr(std::min(url.size(), get_etcd_url("").size()));
     }
     list.members.push_back({.member_id = get_json_string(entry, "ID"),
                             .server = std::move(server),

@@ -13,7 +13,8 @@ namespace paldera {
 
 struct EtcdMemberRecord {
   std::string member_id;
-  std::optional<ServerConfig> server;  // Unset if no configured server has its peer address.
+  // Unset if no configured server has its peer address or its name. The peer address is the member's.
+  std::optional<ServerConfig> server;
   bool is_learner = false;
   bool has_started = false;
 
@@ -23,6 +24,7 @@ struct EtcdMemberRecord {
 struct EtcdMemberList {
   std::vector<EtcdMemberRecord> members;
   std::string source_address;  // A voter that was in touch with a quorum.
+  std::uint64_t cluster_id = 0;
 
   const EtcdMemberRecord* find_member(ServerId server_id) const;
   // A voter that no configured server hosts appears as ServerId{0}.

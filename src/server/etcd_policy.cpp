@@ -77,6 +77,36 @@ ColdStartVerdict assess_cold_start(const EtcdHostStates& host_states, std::size_
   return can_others_form_quorum ? ColdStartVerdict::kPossible : ColdStartVerdict::kNecessary;
 }
 
+bool is_stale_and_running(const pb::EtcdHostState& state) {
+  return state.is_stale() && state.is_running() && !state.is_healthy_voter();
+}
+
+StaleQuorumAction choose_stale_quorum_action(const EtcdHostStates& host_states, ServerId own_id,
+                                             const std::vector<ServerId>& stale_voters, std::size_t server_count,
+                                             std::size_t member_count) {
+  std::vector<ServerId> other_directory_ids;
+  bool has_stale_directory = false;
+  for (const auto& [server_id, state] : host_states) {
+    has_stale_directory |= state.is_stale();
+    if (state.has_directory() && !state.is_stale()) other_directory_ids.push_back(server_id);
+  }
+  if (!has_stale_directory) return StaleQuorumAction::kNone;
+  const std::size_t majority = get_majority(member_count);
+  if (other_directory_ids.empty()) {
+    // A server that does not reply may have the current directory.
+    const auto has_replied = [&](ServerId server_id) {
+      return server_id == ServerId{0} || host_states.contains(server_id);
+    };
+    const bool has_all_replies =
+        std::ranges::all_of(stale_voters, has_replied) && host_states.size() + majority > server_count;
+    return has_all_replies ? StaleQuorumAction::kAccept : StaleQuorumAction::kNone;
+  }
+  const bool must_recover =
+      other_directory_ids.front() == own_id && other_directory_ids.size() < majority &&
+      std::ranges::none_of(host_states, [](auto& entry) { return is_stale_and_running(entry.second); });
+  return must_recover ? StaleQuorumAction::kRecover : StaleQuorumAction::kNone;
+}
+
 bool has_quorum_without(const EtcdHostStates& host_states, const std::vector<ServerId>& voters,
                         ServerId leaving_server) {
   const auto running_count = std::ranges::count_if(voters, [&](ServerId server_id) {

@@ -47,6 +47,21 @@ enum class ColdStartVerdict {
 // Whether a member that sees no quorum should start from its directory, which may have been rolled back.
 ColdStartVerdict assess_cold_start(const EtcdHostStates& host_states, std::size_t member_count);
 
+// True for a member that has been found stale and may still be part of a quorum, unless the site continues with it.
+bool is_stale_and_running(const pb::EtcdHostState& state);
+
+enum class StaleQuorumAction {
+  kNone,
+  kRecover,  // Too few other directories remain for a quorum, so start a new cluster from this server's.
+  kAccept,   // Every directory is stale, so continue with them.
+};
+
+// What `own_id`, which has a directory and no usable quorum, does about stale members. `stale_voters` are those of the
+// quorum in which its own member was found stale.
+StaleQuorumAction choose_stale_quorum_action(const EtcdHostStates& host_states, ServerId own_id,
+                                             const std::vector<ServerId>& stale_voters, std::size_t server_count,
+                                             std::size_t member_count);
+
 // True if the `voters` other than `leaving_server` that are running form a majority of all `voters`.
 bool has_quorum_without(const EtcdHostStates& host_states, const std::vector<ServerId>& voters,
                         ServerId leaving_server);

@@ -9,16 +9,17 @@ namespace paldera {
 namespace {
 
 // One letter for each server from id 1: '-' silent, 'e' empty, 'n' new (has a nonce), 's' stopped with a directory,
-// 'r' running, 'c' cold-starting.
+// 'r' running, 'c' cold-starting, 'x' stale and stopped, 'X' stale and running.
 EtcdHostStates make_host_states(std::string_view letters) {
   EtcdHostStates host_states;
   for (std::uint32_t index = 0; index < letters.size(); ++index) {
     const char letter = letters[index];
     if (letter == '-') continue;
     pb::EtcdHostState& state = host_states[ServerId{index + 1}];
-    state.set_is_running(letter == 'r' || letter == 'c');
+    state.set_is_running(letter == 'r' || letter == 'c' || letter == 'X');
+    state.set_is_stale(letter == 'x' || letter == 'X');
     state.set_is_cold_starting(letter == 'c');
-    state.set_has_directory(state.is_running() || letter == 's');
+    state.set_has_directory(state.is_running() || state.is_stale() || letter == 's');
     if (letter == 'n') state.set_bootstrap_nonce(std::to_string(index));
   }
   return host_states;
@@ -85,6 +86,23 @@ TEST(EtcdPolicy, MembersAreSpreadOverRacks) {
   EXPECT_EQ(rank_etcd_candidates(view, make_ids({1, 2, 6, 7, 36}), spread_ids, 7, ServerId{2}), make_ids({7, 36, 2}));
   EXPECT_EQ(find_crowded_etcd_voter(view.get_domains(), first_ids, ServerId{1}, ServerId{11}), ServerId{2});
   EXPECT_EQ(find_crowded_etcd_voter(view.get_domains(), spread_ids, ServerId{1}, ServerId{36}), std::nullopt);
+}
+
+TEST(EtcdPolicy, StaleQuorumGivesWayToAnyOtherDirectory) {
+  const auto choose_action = [](const char* letters, std::uint32_t own_id, std::uint32_t voter_count = 5) {
+    std::vector<ServerId> voters;
+    for (std::uint32_t id = 1; id <= voter_count; ++id) voters.push_back(ServerId{id});
+    return choose_stale_quorum_action(make_host_states(letters), ServerId{own_id}, voters, 8, 5);
+  };
+  EXPECT_EQ(choose_action("xxxsseee", 4), StaleQuorumAction::kRecover);
+  EXPECT_EQ(choose_action("xxxsseee", 5), StaleQuorumAction::kNone);
+  EXPECT_EQ(choose_action("xxxsseee", 1), StaleQuorumAction::kNone);
+  EXPECT_EQ(choose_action("xxXsseee", 4), StaleQuorumAction::kNone);
+  EXPECT_EQ(choose_action("xxssseee", 3), StaleQuorumAction::kNone);
+  EXPECT_EQ(choose_action("eeesseee", 4), StaleQuorumAction::kNone);
+  EXPECT_EQ(choose_action("xxxx-eee", 1), StaleQuorumAction::kNone);
+  EXPECT_EQ(choose_action("x---eeee", 1, 1), StaleQuorumAction::kNone);
+  EXPECT_EQ(choose_action("xxxxee-e", 1), StaleQuorumAction::kAccept);
 }
 
 }  // namespace

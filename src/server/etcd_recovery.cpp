@@ -24,6 +24,8 @@ constexpr Duration kCopyStartTimeout = 60s;
 constexpr Duration kSnapshotPollInterval = 100ms;
 // In failure timeouts.
 constexpr int kEvidenceTimeoutFactor = 4;
+constexpr int kVerificationEvidenceTimeoutFactor = 2;
+constexpr int kVerificationReadTimeoutFactor = 8;
 constexpr int kRecoverySettleFactor = 40;
 constexpr std::size_t kChunkListPageSize = 256;
 constexpr const char* kRecoveryKey = "etcd/recovery";
@@ -97,7 +99,7 @@ Task<Status> force_snapshot(Clock& clock, EtcdClient& client, Coordinator& coord
   co_return co_await overwrite_entry(coordinator, kRecoveryKey, server.name, deadline);
 }
 
-Task<Result<EtcdContents>> read_contents(Coordinator& coordinator, Deadline deadline) {
+Task<Result<EtcdContents>> read_contents(Coordinator& coordinator, std::uint32_t shard_count, Deadline deadline) {
   EtcdContents contents;
   CO_ASSIGN_OR_RETURN(const auto site_entries, co_await coordinator.list_entries("site/", deadline));
   for (const CoordinatorEntry& entry : site_entries) {
@@ -105,13 +107,14 @@ Task<Result<EtcdContents>> read_contents(Coordinator& coordinator, Deadline dead
     if (record.has_map()) contents.map = record.map();
     if (record.has_key()) contents.key_revision = std::max(contents.key_revision, entry.revision);
   }
-  for (std::uint32_t index = 0; index < contents.map.settings().shard_count(); ++index) {
-    CO_ASSIGN_OR_RETURN(const CoordinatorEntry entry,
-                        co_await coordinator.get_entry(shardlog::get_shard_key(ShardId{index}), deadline));
+  CO_ASSIGN_OR_RETURN(const auto shard_entries, co_await coordinator.list_entries(shardlog::kShardKeyPrefix, deadline));
+  for (std::uint32_t index = 0; index < shard_count; ++index) {
+    const auto entry =
+        std::ranges::find(shard_entries, shardlog::get_shard_key(ShardId{index}), &CoordinatorEntry::key);
     pb::ShardLogRecord& record = contents.records.emplace_back();
-    if (entry.revision == 0) continue;
-    CO_ASSIGN_OR_RETURN(record, shardlog::parse_record(entry.value));
-    record.set_revision(entry.revision);
+    if (entry == shard_entries.end()) continue;
+    CO_ASSIGN_OR_RETURN(record, shardlog::parse_record(entry->value));
+    record.set_revision(entry->revision);
   }
   co_return contents;
 }
@@ -131,7 +134,7 @@ EtcdRecovery::EtcdRecovery(Components components) : components_(components), nod
       [this](CallContext& call, pb::RecoverEtcd::Request request) -> Task<Result<pb::RecoverEtcd::Response>> {
         const ServerId server_id{request.server_id()};
         if (server_id == node_.get_server_id()) {
-          CO_RETURN_IF_ERROR(co_await recover_cluster());
+          CO_RETURN_IF_ERROR(co_await recover_cluster(Cause::kOperator));
           co_return pb::RecoverEtcd::Response();
         }
         const auto response =
@@ -161,6 +164,7 @@ Task<Result<pb::EtcdEvidence>> EtcdRecovery::collect_own_evidence() {
       pb::EtcdEvidence::Shard& shard = *evidence.mutable_shards(index);
       const std::uint64_t epoch = get_segment_serial(chunk.chunk_id.segment_id);
       shard.set_newest_chunk_epoch(std::max(shard.newest_chunk_epoch(), epoch));
+      if (chunk.is_sealed) shard.set_newest_sealed_epoch(std::max(shard.newest_sealed_epoch(), epoch));
       // Later generations are copies of closed log segments. A damaged chunk may have had any length.
       if (chunk.chunk_id.generation > 0 || (chunk.length == 0 && !chunk.is_damaged)) continue;
       shard.set_newest_written_epoch(std::max(shard.newest_written_epoch(), epoch));
@@ -170,29 +174,53 @@ Task<Result<pb::EtcdEvidence>> EtcdRecovery::collect_own_evidence() {
   }
 }
 
-Task<Result<SiteEvidence>> EtcdRecovery::collect_site_evidence() {
-  const Deadline deadline =
-      node_.get_runtime().clock.get_deadline(kEvidenceTimeoutFactor * node_.get_view().get_failure_timeout());
+Task<Status> EtcdRecovery::collect_site_evidence(SiteEvidence& evidence, Duration timeout) {
+  const Deadline deadline = node_.get_runtime().clock.get_deadline(timeout);
   const auto servers = node_.get_view().get_map().servers();
   std::vector<Task<Result<pb::GetEtcdEvidence::Response>>> calls;
   for (const pb::ServerInfo& server : servers) {
     calls.push_back(
         node_.get_rpc_client().call_method<pb::GetEtcdEvidence>(ServerId{server.server_id()}, {}, deadline));
   }
-  SiteEvidence evidence;
+  Status status;
   for (int index = 0; const auto& response : co_await wait_for_all(std::move(calls))) {
     const pb::ServerInfo& server = servers[index++];
-    if (!response.is_ok()) {
-      co_return make_error(ErrorCode::kConflict,
-                           "every server must run, if necessary with blank devices, but {} does not answer: {}",
-                           server.name(), response.get_error().message);
+    if (response.is_ok()) {
+      evidence[ServerId{server.server_id()}] = response->evidence();
+    } else if (status.is_ok()) {
+      status = make_error(ErrorCode::kConflict,
+                          "every server must run, if necessary with blank devices, but {} does not answer: {}",
+                          server.name(), response.get_error().message);
     }
-    evidence[ServerId{server.server_id()}] = response->evidence();
   }
-  co_return evidence;
+  co_return status;
 }
 
-Task<Status> EtcdRecovery::recover_cluster() {
+Result<std::unique_ptr<EtcdClient>> EtcdRecovery::create_member_client(const std::string& address) {
+  return EtcdClient::create(components_.loop, {.addresses = {address}, .tls = components_.inputs.secrets.cluster_tls});
+}
+
+Task<Status> EtcdRecovery::verify_own_member(bool needs_most_servers) {
+  const ClusterView& view = node_.get_view();
+  SiteEvidence evidence;
+  const Status replies =
+      co_await collect_site_evidence(evidence, kVerificationEvidenceTimeoutFactor * view.get_failure_timeout());
+  if (needs_most_servers && !replies.is_ok() &&
+      std::cmp_less(evidence.size() + view.get_settings().parity_chunk_count(), view.get_map().servers_size())) {
+    co_return make_error(ErrorCode::kUnavailable, "only {} servers reply", evidence.size());
+  }
+  CO_ASSIGN_OR_RETURN(const auto client, create_member_client(components_.inputs.get_server().etcd_client_address));
+  EtcdCoordinator coordinator(*client, node_.get_runtime());
+  const Deadline deadline =
+      node_.get_runtime().clock.get_deadline(kVerificationReadTimeoutFactor * view.get_failure_timeout());
+  const Result<EtcdContents> contents =
+      co_await read_contents(coordinator, view.get_settings().shard_count(), deadline);
+  if (contents.is_ok()) co_return check_no_update_is_lost(evidence, *contents);
+  // A value that is damaged or has a later format is no sign of a rollback, and the reader of its key reports it.
+  co_return contents.has_error(ErrorCode::kTimeout) ? to_status(contents) : Status{};
+}
+
+Task<Status> EtcdRecovery::recover_cluster(Cause cause) {
   const Semaphore::Permit permit = co_await recovery_mutex_.acquire_permit();
   Clock& clock = node_.get_runtime().clock;
   if (clock.get_time() < recovery_end_time_) co_return Status{};
@@ -201,13 +229,15 @@ Task<Status> EtcdRecovery::recover_cluster() {
   // Set before the others are asked, so that of two concurrent recoveries at least one sees the other.
   is_checking_ = true;
   const ScopeExit end_check([this] { is_checking_ = false; });
-  CO_ASSIGN_OR_RETURN(SiteEvidence evidence, co_await collect_site_evidence());
+  SiteEvidence evidence;
+  CO_RETURN_IF_ERROR(
+      co_await collect_site_evidence(evidence, kEvidenceTimeoutFactor * node_.get_view().get_failure_timeout()));
   const std::size_t member_count =
       get_etcd_member_count(node_.get_view().get_settings().parity_chunk_count(), evidence.size());
   CO_RETURN_IF_ERROR(check_quorum_is_lost(evidence, node_.get_server_id(), member_count));
 
   components_.supervisor.suspend_supervision();
-  const Status status = co_await replace_directory(std::move(evidence));
+  const Status status = co_await replace_directory(std::move(evidence), cause);
   components_.supervisor.resume_supervision();
   if (status.is_ok()) {
     recovery_end_time_ = clock.get_deadline(kRecoverySettleFactor * node_.get_view().get_failure_timeout());
@@ -224,15 +254,14 @@ Task<Result<EtcdContents>> EtcdRecovery::read_forced_copy(ServerConfig server) {
   CO_ASSIGN_OR_RETURN(server.etcd_peer_address, choose_private_address(loop, server.etcd_peer_address));
   CO_ASSIGN_OR_RETURN(const auto copy, EtcdMember::open(loop, components_.inputs.site, server));
   CO_RETURN_IF_ERROR(co_await copy->force_new_cluster());
-  CO_ASSIGN_OR_RETURN(const auto client, EtcdClient::create(loop, {.addresses = {server.etcd_client_address},
-                                                                   .tls = components_.inputs.secrets.cluster_tls}));
+  CO_ASSIGN_OR_RETURN(const auto client, create_member_client(server.etcd_client_address));
   EtcdCoordinator coordinator(*client, node_.get_runtime());
   const Deadline deadline = node_.get_runtime().clock.get_deadline(kCopyStartTimeout);
   CO_RETURN_IF_ERROR(co_await force_snapshot(node_.get_runtime().clock, *client, coordinator, server, deadline));
-  co_return co_await read_contents(coordinator, deadline);
+  co_return co_await read_contents(coordinator, node_.get_view().get_settings().shard_count(), deadline);
 }
 
-Task<Status> EtcdRecovery::replace_directory(SiteEvidence evidence) {
+Task<Status> EtcdRecovery::replace_directory(SiteEvidence evidence, Cause cause) {
   ServerConfig copy_server = components_.inputs.get_server();
   const path directory = copy_server.state_directory / "etcd";
   copy_server.state_directory /= "etcd-recovery";
@@ -240,7 +269,8 @@ Task<Status> EtcdRecovery::replace_directory(SiteEvidence evidence) {
   co_await components_.member.stop_process();
   CO_RETURN_IF_ERROR(co_await components_.loop.run_blocking([=] { return copy_directory(directory, copy_state); }));
   CO_ASSIGN_OR_RETURN(const EtcdContents contents, co_await read_forced_copy(copy_server));
-  CO_RETURN_IF_ERROR(check_contents_are_current(evidence, contents));
+  CO_RETURN_IF_ERROR(cause == Cause::kOperator ? check_contents_are_current(evidence, contents)
+                                               : check_no_update_is_lost(evidence, contents));
   CO_RETURN_IF_ERROR(
       co_await components_.loop.run_blocking([=] { return exchange_directories(directory, copy_state / "etcd"); }));
   log_warning("started a new etcd cluster from {}; its previous contents are in {}", directory.string(),

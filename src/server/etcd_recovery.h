@@ -20,16 +20,27 @@ class EtcdRecovery {
     const ServerInputs& inputs;
   };
 
+  enum class Cause {
+    kOperator,
+    kStaleQuorum,  // The directory needs to meet only the standard of a cold start.
+  };
+
   // The RPC server must stop serving before the event loop runs again after this object is destroyed.
   explicit EtcdRecovery(Components components);
 
+  Task<Status> recover_cluster(Cause cause);
+  // kDataLoss if a server proves that the running member lacks an update. With `needs_most_servers`, kUnavailable if
+  // more than m servers do not reply. Any other error is transient too.
+  Task<Status> verify_own_member(bool needs_most_servers);
+
  private:
   Task<Result<pb::EtcdEvidence>> collect_own_evidence();
-  Task<Result<SiteEvidence>> collect_site_evidence();
-  Task<Status> recover_cluster();
+  // Adds the replies to `evidence`. Fails if a server does not reply.
+  Task<Status> collect_site_evidence(SiteEvidence& evidence, Duration timeout);
+  Result<std::unique_ptr<EtcdClient>> create_member_client(const std::string& address);
   // Leaves the forced copy in `server.state_directory`.
   Task<Result<EtcdContents>> read_forced_copy(ServerConfig server);
-  Task<Status> replace_directory(SiteEvidence evidence);
+  Task<Status> replace_directory(SiteEvidence evidence, Cause cause);
 
   Components components_;
   Node& node_;

@@ -20,8 +20,19 @@ bool is_witness(const SiteEvidence& evidence, const pb::ServerInfo& server) {
 // An entry is acknowledged only in a published log segment, whose m+1 chunks carry the epoch of its publication. Empty
 // chunks of the record's own epoch belong to a takeover that was in progress, and hold nothing.
 bool is_shard_ahead(const pb::EtcdEvidence::Shard& shard, const pb::ShardLogRecord& record) {
-  return shard.revision() > record.revision() || shard.newest_chunk_epoch() > record.epoch() ||
+  return shard.newest_chunk_epoch() > record.epoch() ||
          shard.newest_written_epoch() > shardlog::get_published_epoch(record);
+}
+
+// Unlike the chunks of a later epoch, which a failed takeover also leaves, these two exist only after an update.
+bool has_lost_update(const pb::EtcdEvidence::Shard& shard, const pb::ShardLogRecord& record) {
+  return shard.revision() > record.revision() ||
+         (shard.newest_sealed_epoch() > 0 && shard.newest_sealed_epoch() >= shardlog::get_published_epoch(record));
+}
+
+Error make_stale_error(const std::string& subject, ServerId server_id) {
+  return make_error(ErrorCode::kDataLoss, "its directory lacks an update of {} that server_id={} has seen", subject,
+                    server_id);
 }
 
 }  // namespace
@@ -35,7 +46,8 @@ Status check_quorum_is_lost(const SiteEvidence& evidence, ServerId recovering_id
     if (server.is_recovering() && server_id != recovering_id) {
       return make_error(ErrorCode::kConflict, "server_id={} is already recovering etcd", server_id);
     }
-    survivor_count += server.state().has_directory() || server.state().is_running() ? 1 : 0;
+    survivor_count +=
+        (server.state().has_directory() && !server.state().is_stale()) || server.state().is_running() ? 1 : 0;
   }
   if (survivor_count < get_majority(member_count)) return {};
   return make_error(ErrorCode::kConflict,
@@ -43,18 +55,27 @@ Status check_quorum_is_lost(const SiteEvidence& evidence, ServerId recovering_id
                     member_count);
 }
 
-Status check_contents_are_current(const SiteEvidence& evidence, const EtcdContents& contents) {
+Status check_no_update_is_lost(const SiteEvidence& evidence, const EtcdContents& contents) {
   for (const auto& [server_id, server] : evidence) {
-    const auto make_stale_error = [&](const std::string& subject) {
-      return make_error(ErrorCode::kDataLoss, "its directory lacks an update of {} that server_id={} has seen", subject,
-                        server_id);
-    };
-    if (server.map_version() > contents.map.version()) return make_stale_error("the cluster map");
-    if (server.key_revision() > contents.key_revision) return make_stale_error("the access keys");
-    if (std::cmp_not_equal(server.shards_size(), contents.records.size())) return make_stale_error("the shard count");
+    if (server.map_version() > contents.map.version()) return make_stale_error("the cluster map", server_id);
+    if (server.key_revision() > contents.key_revision) return make_stale_error("the access keys", server_id);
+    for (int index = 0; index < server.shards_size() && std::cmp_less(index, contents.records.size()); ++index) {
+      if (has_lost_update(server.shards(index), contents.records[index])) {
+        return make_stale_error(fmt::format("shard {}", index), server_id);
+      }
+    }
+  }
+  return {};
+}
+
+Status check_contents_are_current(const SiteEvidence& evidence, const EtcdContents& contents) {
+  RETURN_IF_ERROR(check_no_update_is_lost(evidence, contents));
+  for (const auto& [server_id, server] : evidence) {
+    if (std::cmp_not_equal(server.shards_size(), contents.records.size()))
+      return make_stale_error("the shard count", server_id);
     for (int index = 0; index < server.shards_size(); ++index) {
       if (is_shard_ahead(server.shards(index), contents.records[index]))
-        return make_stale_error(fmt::format("shard {}", index));
+        return make_stale_error(fmt::format("shard {}", index), server_id);
     }
   }
   const auto missing_count = std::ranges::count_if(

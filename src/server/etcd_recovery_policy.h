@@ -26,7 +26,10 @@ struct EtcdContents {
 // cover every configured server.
 Status check_quorum_is_lost(const SiteEvidence& evidence, ServerId recovering_id, std::size_t member_count);
 
-// kDataLoss if a server proves that `contents` lacks an update. kConflict if too few servers could prove it.
+// kDataLoss if a server proves that `contents` lacks an update. `evidence` must be older than `contents`.
+Status check_no_update_is_lost(const SiteEvidence& evidence, const EtcdContents& contents);
+
+// Also kDataLoss for a log chunk that may belong to a lost update. kConflict if too few servers could prove it.
 Status check_contents_are_current(const SiteEvidence& evidence, const EtcdContents& contents);
 
 }  // namespace paldera

@@ -76,5 +76,15 @@ TEST_F(EtcdRecoveryPolicy, NeedsOneWitnessOfEveryPossibleLogSegment) {
   EXPECT_TRUE(check_contents_are_current(evidence_, contents_).has_error(ErrorCode::kConflict));
 }
 
+TEST_F(EtcdRecoveryPolicy, ChunksOfFailedTakeoversAreNoProofButASealIs) {
+  pb::EtcdEvidence::Shard& shard = *evidence_[ServerId{8}].mutable_shards(0);
+  shard.set_newest_chunk_epoch(6);
+  shard.set_newest_written_epoch(6);
+  shard.set_newest_sealed_epoch(3);
+  EXPECT_TRUE(is_ok(check_no_update_is_lost(evidence_, contents_)));
+  shard.set_newest_sealed_epoch(4);
+  EXPECT_TRUE(has_error(check_no_update_is_lost(evidence_, contents_), ErrorCode::kDataLoss));
+}
+
 }  // namespace
 }  // namespace paldera

@@ -42,6 +42,16 @@ EtcdSupervisor::EtcdSupervisor(Clock& clock, ClusterView& view, RpcServer& rpc_s
         *response.mutable_state() = get_host_state();
         co_return response;
       });
+  rpc_server_.register_method<pb::ReportEtcdOutlier>(
+      Access::kServer,
+      [this](CallContext&, pb::ReportEtcdOutlier::Request request) -> Task<Result<pb::ReportEtcdOutlier::Response>> {
+        const EtcdMemberRecord* const own_record = last_list_.find_member(server_.id);
+        if (own_record != nullptr && own_record->member_id == request.member_id()) {
+          outlier_member_id_ = request.member_id();
+          is_healthy_voter_ = false;
+        }
+        co_return pb::ReportEtcdOutlier::Response();
+      });
   rpc_server_.register_method<pb::ListEtcdMembers>(
       Access::kAdmin, [this](CallContext&, const pb::ListEtcdMembers::Request&) { return list_members(); });
   tasks_.spawn_task(run_supervision());
@@ -50,7 +60,22 @@ EtcdSupervisor::EtcdSupervisor(Clock& clock, ClusterView& view, RpcServer& rpc_s
 pb::EtcdHostState EtcdSupervisor::get_host_state() {
   pb::EtcdHostState state = member_.get_state();
   state.set_is_healthy_voter(is_healthy_voter_ && state.is_running());
+  state.set_is_stale(quorum_check_ != nullptr && quorum_check_->is_stale());
   return state;
+}
+
+// A report that is lost is repeated at the next wrong answer.
+void EtcdSupervisor::report_outlier(const std::string& address) {
+  for (const EtcdMemberRecord& record : last_list_.members) {
+    if (!record.server || record.server->etcd_client_address != address) continue;
+    if (outlier_reports_.get_task_count() >= member_count_) return;
+    pb::ReportEtcdOutlier::Request request;
+    request.set_member_id(record.member_id);
+    outlier_reports_.spawn_task([this, request, server_id = record.get_server_id()]() -> Task<void> {
+      const Deadline deadline = clock_.get_deadline(2 * failure_timeout_);
+      std::ignore = co_await rpc_client_.call_method<pb::ReportEtcdOutlier>(server_id, request, deadline);
+    });
+  }
 }
 
 Task<Result<pb::ListEtcdMembers::Response>> EtcdSupervisor::list_members() {
@@ -77,10 +102,10 @@ Task<Result<pb::ListEtcdMembers::Response>> EtcdSupervisor::list_members() {
 }
 
 Task<void> EtcdSupervisor::run_supervision() {
-  while (true) {
+  for (bool has_seen_quorum = false;;) {
     const pb::EtcdHostState state = member_.get_state();
     const bool may_bootstrap = !state.bootstrap_nonce().empty() && std::ranges::count(initial_members_, server_.id) > 0;
-    if (no_quorum_since_ && !state.is_running() && (state.has_directory() || may_bootstrap)) {
+    if (no_quorum_since_ && !has_seen_quorum && !state.is_running() && (state.has_directory() || may_bootstrap)) {
       const EtcdHostStates host_states = co_await collect_host_states(membership_.list_server_ids());
       const Status status = co_await start_without_quorum(host_states);
       if (!status.is_ok()) log_error("cannot start etcd: {}", status.get_error().message);
@@ -92,13 +117,24 @@ Task<void> EtcdSupervisor::run_supervision() {
       }
     }
     Result<EtcdMemberList> list = co_await membership_.fetch_members();
-    if (list.is_ok()) {
+    has_seen_quorum = list.is_ok();
+    // Any other error comes from a single member.
+    if (list.has_error(ErrorCode::kTimeout) && quorum_check_ != nullptr) quorum_check_->report_quorum_loss();
+    const Status status = list.is_ok() ? co_await verify_quorum(*list) : to_status(list);
+    if (status.is_ok()) {
       co_await wait_for_next_step(co_await supervise_with_quorum(*std::move(list)));
     } else {
-      report_missing_quorum(list.get_error().message);
+      report_missing_quorum(status.get_error().message);
       co_await clock_.sleep_for(failure_timeout_ / 10);
     }
   }
+}
+
+Task<Status> EtcdSupervisor::verify_quorum(const EtcdMemberList& list) {
+  last_list_ = list;
+  member_.end_cold_start();
+  if (quorum_check_ == nullptr) co_return Status{};
+  co_return co_await quorum_check_->verify_quorum(list);
 }
 
 std::vector<ServerId> EtcdSupervisor::list_inactive_servers() const {
@@ -141,7 +177,7 @@ void EtcdSupervisor::report_missing_quorum(std::string_view cause) {
   log_warning("no etcd quorum for {:.0f} s: {}", to_seconds(now - *no_quorum_since_), cause);
 }
 
-Task<Status> EtcdSupervisor::start_without_quorum(const EtcdHostStates& host_states) {
+Task<Status> EtcdSupervisor::start_without_quorum(EtcdHostStates host_states) {
   if (!member_.get_state().has_directory()) {
     const std::optional<std::string> token = compute_bootstrap_token(host_states, initial_members_);
     if (!token) co_return Status{};
@@ -153,6 +189,7 @@ Task<Status> EtcdSupervisor::start_without_quorum(const EtcdHostStates& host_sta
     log_info("bootstrapping etcd with {} members", members.size());
     co_return co_await member_.bootstrap_cluster(std::move(members), *token);
   }
+  if (quorum_check_ != nullptr && !quorum_check_->prepare_cold_start(host_states)) co_return Status{};
   const ColdStartVerdict verdict = assess_cold_start(host_states, member_count_);
   const Duration waited = clock_.get_time() - *no_quorum_since_;
   if (verdict == ColdStartVerdict::kPossible && waited < kQuorumWait * failure_timeout_) co_return Status{};
@@ -161,6 +198,7 @@ Task<Status> EtcdSupervisor::start_without_quorum(const EtcdHostStates& host_sta
     co_return Status{};
   }
   log_info("cold start of etcd from its directory");
+  if (quorum_check_ != nullptr) quorum_check_->report_quorum_loss();
   co_return co_await member_.start_from_directory();
 }
 
@@ -178,7 +216,6 @@ Task<void> EtcdSupervisor::wait_for_bootstrap_delay() {
 
 Task<Duration> EtcdSupervisor::supervise_with_quorum(EtcdMemberList list) {
   no_quorum_since_.reset();
-  member_.end_cold_start();
   co_await member_.erase_bootstrap_nonce();
 
   std::optional<std::string> replaced_member_id;
@@ -198,7 +235,7 @@ Task<Duration> EtcdSupervisor::supervise_with_quorum(EtcdMemberList list) {
     replaced_member_id.emplace();
   } else {
     is_healthy_voter_ = false;
-    if (member_.is_running() || member_.get_state().has_directory()) status = co_await member_.erase_directory();
+    if (member_.is_running() || member_.get_state().has_directory()) status = co_await member_.set_directory_aside();
     if (status.is_ok()) replaced_member_id = co_await find_member_to_replace(list);
   }
 
@@ -213,12 +250,14 @@ Task<Duration> EtcdSupervisor::supervise_with_quorum(EtcdMemberList list) {
 Task<void> EtcdSupervisor::watch_healthy_member() {
   for (int step = 0; step < kMembershipPollPeriod && is_healthy_voter_ && view_.is_server_active(server_.id); ++step) {
     co_await wait_for_next_step(failure_timeout_);
-    is_healthy_voter_ = member_.is_running() && co_await member_.check_directory();
+    if (!member_.is_running() || !co_await member_.check_directory()) is_healthy_voter_ = false;
   }
 }
 
 Task<bool> EtcdSupervisor::must_rejoin(const EtcdMemberRecord& own_record) {
-  if (own_record.is_learner || !member_.is_running() || !co_await member_.check_directory()) {
+  const bool is_replaced =
+      own_record.member_id == outlier_member_id_ || own_record.server->etcd_peer_address != server_.etcd_peer_address;
+  if (own_record.is_learner || is_replaced || !member_.is_running() || !co_await member_.check_directory()) {
     is_healthy_voter_ = false;
     co_return true;
   }
@@ -321,9 +360,10 @@ std::size_t EtcdSupervisor::get_candidate_rank(const EtcdMemberList& list) const
   return std::ranges::find(candidates, server_.id) - candidates.begin();
 }
 
-Task<EtcdHostStates> EtcdSupervisor::collect_host_states(std::vector<ServerId> server_ids) {
+Task<EtcdHostStates> EtcdSupervisor::collect_host_states(std::vector<ServerId> server_ids,
+                                                         std::optional<Duration> timeout) {
   EtcdHostStates host_states;
-  const Deadline deadline = clock_.get_deadline(2 * failure_timeout_);
+  const Deadline deadline = clock_.get_deadline(timeout.value_or(2 * failure_timeout_));
   TaskGroup calls;
   for (const ServerId server_id : server_ids) {
     if (server_id == server_.id || server_id == ServerId{0}) continue;

@@ -14,6 +14,19 @@
 
 namespace paldera {
 
+// Decides whether a supervisor may act on a quorum, or start its member without one.
+class EtcdQuorumCheck {
+ public:
+  virtual ~EtcdQuorumCheck() = default;
+
+  virtual Task<Status> verify_quorum(const EtcdMemberList& list) = 0;
+  virtual void report_quorum_loss() = 0;
+  // False if the member must not start now. Removes from `host_states` the servers whose members will not start.
+  virtual bool prepare_cold_start(EtcdHostStates& host_states) = 0;
+  // See EtcdHostState.is_stale.
+  virtual bool is_stale() const = 0;
+};
+
 // Runs on every server and keeps the site's etcd cluster at full size, and spread over hosts and racks.
 //
 // etcd cannot tell an old directory from a clean restart. A member whose process has ended therefore rejoins under a
@@ -26,7 +39,15 @@ class EtcdSupervisor {
                  const ServerConfig& server);
 
   void add_servers(const std::vector<ServerConfig>& servers) { membership_.add_servers(servers); }
+  // Without a check, every quorum is trusted.
+  void set_quorum_check(EtcdQuorumCheck* check) { quorum_check_ = check; }
+  // Asks the server whose member has the client address `address` to replace that member.
+  void report_outlier(const std::string& address);
+  std::vector<ServerId> list_server_ids() const { return membership_.list_server_ids(); }
+  std::size_t get_member_count() const { return member_count_; }
   pb::EtcdHostState get_host_state();
+  // Includes this server. The default `timeout` is two failure timeouts.
+  Task<EtcdHostStates> collect_host_states(std::vector<ServerId> server_ids, std::optional<Duration> timeout = {});
   // In between, the caller may stop, start and replace the member.
   void suspend_supervision() { tasks_.cancel_tasks(); }
   void resume_supervision() { tasks_.spawn_task(run_supervision()); }
@@ -35,7 +56,7 @@ class EtcdSupervisor {
   Task<Result<pb::ListEtcdMembers::Response>> list_members();
   Task<void> run_supervision();
   // Bootstraps or cold-starts the member if `host_states` permit it.
-  Task<Status> start_without_quorum(const EtcdHostStates& host_states);
+  Task<Status> start_without_quorum(EtcdHostStates host_states);
   Task<void> wait_for_bootstrap_delay();
   // Returns the delay before the next step.
   Task<Duration> supervise_with_quorum(EtcdMemberList list);
@@ -45,6 +66,7 @@ class EtcdSupervisor {
   std::vector<ServerId> list_inactive_servers() const;
   Task<Status> hand_over_leadership(const EtcdMemberList& list);
   void report_missing_quorum(std::string_view cause);
+  Task<Status> verify_quorum(const EtcdMemberList& list);
 
   Task<bool> must_rejoin(const EtcdMemberRecord& own_record);
   Task<Status> rejoin_cluster(std::string replaced_member_id);
@@ -53,7 +75,6 @@ class EtcdSupervisor {
   Task<std::optional<std::string>> find_member_to_replace(const EtcdMemberList& list);
   Task<std::optional<std::string>> find_crowded_member(const EtcdMemberList& list);
   std::size_t get_candidate_rank(const EtcdMemberList& list) const;
-  Task<EtcdHostStates> collect_host_states(std::vector<ServerId> server_ids);
 
   ClusterView& view_;
   RpcServer& rpc_server_;
@@ -66,12 +87,16 @@ class EtcdSupervisor {
   Duration failure_timeout_;
   std::size_t member_count_;
   std::vector<ServerId> initial_members_;
+  EtcdQuorumCheck* quorum_check_ = nullptr;
+  EtcdMemberList last_list_;
+  std::string outlier_member_id_;  // This server's member, if others have contradicted it.
   bool is_healthy_voter_ = false;
   std::optional<TimePoint> no_quorum_since_;
   std::optional<TimePoint> unhealthy_since_;  // The site has had a quorum, but this member has not served.
   TimePoint next_warning_time_;
   // Since when each member has been down, by member id. The empty id stands for a vacancy.
   std::map<std::string, TimePoint> down_since_;
+  TaskGroup outlier_reports_;
   TaskGroup tasks_;
 };
 

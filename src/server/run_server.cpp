@@ -14,7 +14,7 @@
 #include "s3/gateway.h"
 #include "security/audit_log.h"
 #include "server/etcd_policy.h"
-#include "server/etcd_recovery.h"
+#include "server/etcd_quorum_guard.h"
 #include "server/loop_count.h"
 #include "server/process_service.h"
 #include "server/state_space_monitor.h"
@@ -25,6 +25,7 @@ namespace {
 
 // The kernel can hold the devices of a killed process for a moment, until its last I/O has completed.
 constexpr Duration kDeviceReleaseTimeout = 3s;
+constexpr Duration kVolumePollInterval = 250ms;
 
 enum class ServerExit { kStop, kRestart };
 
@@ -81,25 +82,49 @@ Task<Result<std::unique_ptr<Node>>> start_node(NodeEnvironment environment, Node
   }
 }
 
+// A server with neither a device nor a store would create its state under the mount point of a late volume.
+Task<void> wait_for_volumes(Clock& clock, const ServerConfig& server) {
+  const auto has_volume = [&] {
+    return is_existing_path(server.state_directory / "metadata") ||
+           std::ranges::any_of(server.flash_devices, is_existing_path) ||
+           std::ranges::any_of(server.capacity_devices, is_existing_path);
+  };
+  if (!has_volume()) log_error("server {} waits, because none of its devices exists", server.name);
+  while (!has_volume()) co_await clock.sleep_for(kVolumePollInterval);
+}
+
 // Runs until it fails, is cancelled or is asked to restart.
 Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
   const Runtime runtime = loop.get_runtime();
+  co_await wait_for_volumes(runtime.clock, setup.server);
   CO_RETURN_IF_ERROR(create_host_directories(setup.server.state_directory));
+  const auto identity = std::make_shared<StateIdentity>(setup.server.state_directory, setup.site.settings);
+  const auto claim_directory = std::bind_front(&StateIdentity::claim_directory, identity);
+  CO_RETURN_IF_ERROR(identity->claim_all_directories());
   // Before the store opens. The monitor repeats it after a failure.
   std::ignore = adjust_state_reserve(setup.server.state_directory, setup.site.metadata_memory_bytes);
   FileAuditLog audit_log(loop, setup.server.state_directory / "audit.log");
   EventLoop& store_loop = runtime.io_loops.get_loop_count() > 0 ? loop.start_owner_loop("metadata") : loop;
   CO_ASSIGN_OR_RETURN(const auto store, open_rocksdb_store(store_loop, setup.server.state_directory / "metadata",
-                                                           setup.site.metadata_memory_bytes));
+                                                           setup.site.metadata_memory_bytes, claim_directory));
   CO_ASSIGN_OR_RETURN(const auto etcd_member, EtcdMember::open(loop, setup.site, setup.server));
+  etcd_member->set_directory_check(claim_directory);
   CO_ASSIGN_OR_RETURN(const auto etcd_client, EtcdClient::create(loop, make_etcd_client_options(setup)));
   EtcdCoordinator coordinator(*etcd_client, runtime);
+  CoordinatorGate gate(runtime.clock, coordinator);
   CO_ASSIGN_OR_RETURN(const auto device_provider, create_file_device_provider(loop));
-  NodeEnvironment environment{runtime, *device_provider, *store, coordinator, audit_log};
+  NodeEnvironment environment{runtime, *device_provider, *store, gate, audit_log};
   if (&store_loop != &loop) {
     environment.metadata_loop.emplace(store_loop, std::bind_front(call_synchronously, std::ref(store_loop)));
   }
-  CO_ASSIGN_OR_RETURN(const auto node, co_await start_node(environment, make_node_options(setup.inputs)));
+  NodeOptions options = make_node_options(setup.inputs);
+  options.chunk_store.presumed_site_id = identity->get_site_id();
+  CO_ASSIGN_OR_RETURN(const auto node, co_await start_node(environment, std::move(options)));
+  if (const std::uint64_t site_id = node->get_chunk_store().get_site_id(); site_id != 0) {
+    identity->set_site_id(site_id);
+    CO_RETURN_IF_ERROR(identity->claim_all_directories());
+  }
+  etcd_client->set_cluster_id(identity->get_site_id());
 
   // The components beside the node start here, and are destroyed before it. A front end finds its address in
   // setup.server (s3_address, status_address) and its certificate in setup.secrets.s3_tls.
@@ -107,9 +132,14 @@ Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
                                  node->get_rpc_client(), coordinator, *etcd_client, *etcd_member, setup.site,
                                  setup.server);
   EtcdRecovery etcd_recovery({loop, *node, *etcd_member, etcd_supervisor, setup.inputs});
+  EtcdQuorumGuard etcd_guard({loop, *node, *etcd_client, *etcd_member, etcd_supervisor, etcd_recovery, gate, identity});
+  coordinator.get_agreement().set_outlier_handler(std::bind_front(&EtcdSupervisor::report_outlier, &etcd_supervisor));
   ProcessService process_service(loop, *node, etcd_supervisor, setup.invocation, setup.inputs);
-  // Requests in progress hold locks of the three components above.
-  const ScopeExit stop_serving([&] { node->get_rpc_server().stop_serving(); });
+  // Requests in progress hold locks of the components above.
+  const ScopeExit stop_serving([&] {
+    node->get_rpc_server().stop_serving();
+    coordinator.get_agreement().set_outlier_handler({});
+  });
   CO_ASSIGN_OR_RETURN(const auto gateway, start_gateway(loop, *node, setup));
   CO_ASSIGN_OR_RETURN(const auto status_server, start_status_server(loop, *node, setup.server));
 

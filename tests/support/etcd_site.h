@@ -66,6 +66,7 @@ class EtcdSite {
   Clock& get_clock() { return loop_->get_runtime().clock; }
   Deadline get_deadline() { return get_clock().get_deadline(kRealTimeTestTimeout); }
   const SiteConfig& get_config() const { return site_; }
+  SiteConfig& get_mutable_config() { return site_; }
   Coordinator& get_coordinator() { return *coordinator_; }
   EtcdMember& get_member(std::size_t index) { return *hosts_[index]->member; }
   std::filesystem::path get_state_directory(std::size_t index) const { return site_.servers[index].state_directory; }

@@ -1,0 +1,22 @@
+# A state directory or flash device of another site destroyed shards
+
+**Found by:** two independent tests, of one site's core and of partitions, by models that wrote none of the code.
+
+**Symptom:** one server started with the state directory of another cluster or site, and all replicas of its shards re-seeded from it. One flash device from before a site was created anew replaced the log of a shard with the former site's.
+
+**Cause:** a state directory named no owner. A superblock named cluster, site and server, which a site that is created again from one `site.toml` shares with its predecessor. Log chunk ids start again at epoch 1, and a read did not say which device it meant.
+
+**Fix:**
+
+- `metadata` and `etcd` each hold a file `site-identity`, which is checked before every opening or start. A server that starts with a foreign one exits with 2. A store that is exchanged under a running server stays failed.
+- The cluster id of etcd is the site id. It exists in released sites and survives `recover-etcd`, whereas a new key in etcd could be lost in a rollback. Superblocks and the two files get it once the server has a verified quorum.
+- Devices are attached before etcd answers, so the server takes the id that most of its devices name, with the state directory counting for one and a half. It leaves the others failed and untouched.
+- A read of a log chunk names the chain's device, and a leader counts a chunk on another device as lost. That also covers devices without a site id.
+
+The file has no server id: the servers of one site may exchange their directories, and a test requires that.
+
+**Not covered:** a directory that only an earlier version has used has no mark, and gets that of the first site that opens it. The simulator has no directories, so it does not model a foreign one.
+
+**Cost:** each superblock is rewritten once, one copy at a time. A server with a foreign state directory is down until it gets another.
+
+**Tests:** `tests/regressions/test_foreign_state_directory_destroys_shard.py`, `test_flash_of_former_site_replaces_shard_log.py`, `StateIdentityTest`, `DeviceSetTest.RefusesDeviceOfAnotherInstallationOfTheSite`, `StaleStateTest.IgnoresLogChunkWithTheSameIdOnAnotherDevice`.

@@ -1,0 +1,72 @@
+#include "server/state_identity.h"
+
+#include <charconv>
+#include <optional>
+
+#include "base/buffer.h"
+#include "base/checksum.h"
+#include "base/log.h"
+#include "server/host_files.h"
+
+namespace paldera {
+namespace {
+
+constexpr const char* kMarkName = "site-identity";
+constexpr std::size_t kNumberLineBytes = 17;
+
+struct Mark {
+  std::string owner;
+  std::uint64_t site_id = 0;
+};
+
+std::string encode_mark(const Mark& mark) {
+  const std::string body = fmt::format("{}\n{:016x}\n", mark.owner, mark.site_id);
+  return fmt::format("{}{:016x}\n", body, compute_checksum(as_byte_span(body)));
+}
+
+// A damaged mark proves nothing, and counts as absent.
+std::optional<Mark> decode_mark(const std::string& text) {
+  if (text.size() <= 2 * kNumberLineBytes) return std::nullopt;
+  const std::size_t site_id_offset = text.size() - 2 * kNumberLineBytes;
+  Mark mark{.owner = text.substr(0, site_id_offset - 1)};
+  std::from_chars(text.data() + site_id_offset, text.data() + text.size(), mark.site_id, 16);
+  return encode_mark(mark) == text ? std::optional(mark) : std::nullopt;
+}
+
+}  // namespace
+
+StateIdentity::StateIdentity(std::filesystem::path state_directory, const pb::SiteSettings& settings)
+    : state_directory_(std::move(state_directory)),
+      owner_(fmt::format("site {} of cluster {}", settings.site_name(), settings.cluster_id())) {}
+
+Status StateIdentity::claim_directory(const std::filesystem::path& directory) {
+  const Result<std::string> text = read_host_file(directory / kMarkName);
+  const std::optional<Mark> stored = text.is_ok() ? decode_mark(*text) : std::nullopt;
+  if (stored && stored->owner != owner_) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} belongs to {}, not to {}; give the server its own or an empty state_directory",
+                      directory.string(), stored->owner, owner_);
+  }
+  std::uint64_t site_id = 0;
+  site_id_.compare_exchange_strong(site_id, stored ? stored->site_id : 0);
+  site_id = site_id_;
+  if (stored && stored->site_id == site_id) return {};
+  if (stored && stored->site_id != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} belongs to another installation of {}: it has site_id={:016x}, expected {:016x}; give the "
+                      "server its own or an empty state_directory",
+                      directory.string(), owner_, stored->site_id, site_id);
+  }
+  // The users of the directory report that it is full or has failed.
+  const Status status =
+      replace_host_file(directory / kMarkName, encode_mark({owner_, site_id}), FileAccess::kOwnerOnly);
+  if (!status.is_ok()) log_debug("{}", status.get_error().message);
+  return {};
+}
+
+Status StateIdentity::claim_all_directories() {
+  RETURN_IF_ERROR(claim_directory(state_directory_ / "metadata"));
+  return claim_directory(state_directory_ / "etcd");
+}
+
+}  // namespace paldera

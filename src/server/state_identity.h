@@ -1,0 +1,32 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <string>
+
+#include "base/result.h"
+#include "proto/topology.pb.h"
+
+namespace paldera {
+
+// Marks the metadata store and the etcd directory of a state directory with their site, so that no other site uses
+// them. The servers of one site may exchange them. The methods block, and may be called on any thread.
+class StateIdentity {
+ public:
+  StateIdentity(std::filesystem::path state_directory, const pb::SiteSettings& settings);
+
+  // See ChunkStore::get_site_id(). Taken from the first directory that has one, unless it is set earlier.
+  std::uint64_t get_site_id() const { return site_id_; }
+  void set_site_id(std::uint64_t site_id) { site_id_ = site_id; }
+
+  // kInvalidArgument if `directory` belongs to another site. Otherwise marks it, if it exists and can be written.
+  Status claim_directory(const std::filesystem::path& directory);
+  Status claim_all_directories();
+
+ private:
+  std::filesystem::path state_directory_;
+  std::string owner_;
+  std::atomic<std::uint64_t> site_id_ = 0;
+};
+
+}  // namespace paldera
