@@ -5,6 +5,7 @@
 #include "base/buffer.h"
 #include "base/checksum.h"
 #include "manager/site_roles.h"
+#include "topology/beamline_depths.h"
 #include "topology/datasets.h"
 #include "topology/map_entries.h"
 
@@ -17,10 +18,6 @@ Status check_setting(std::string_view name, const Value& stored, const Value& co
   return make_error(ErrorCode::kInvalidArgument,
                     "the configuration has {}={}, but the site was created with {}; this setting cannot change", name,
                     configured, stored);
-}
-
-std::size_t get_effective_depth(const pb::BeamlineSettings& beamline) {
-  return beamline.dataset_depth() == 0 ? kDefaultDatasetDepth : beamline.dataset_depth();
 }
 
 }  // namespace
@@ -41,24 +38,29 @@ pb::ClusterMap make_initial_map(const pb::ClusterMap& configured_map) {
   return map;
 }
 
-Status check_fixed_settings(const pb::SiteSettings& stored, const pb::SiteSettings& configured) {
+Status check_fixed_settings(const pb::ClusterMap& map, const pb::SiteSettings& configured) {
+  const pb::SiteSettings& stored = map.settings();
   RETURN_IF_ERROR(check_setting("cluster_id", stored.cluster_id(), configured.cluster_id()));
   RETURN_IF_ERROR(check_setting("site_name", stored.site_name(), configured.site_name()));
   RETURN_IF_ERROR(check_setting("data_chunk_count", stored.data_chunk_count(), configured.data_chunk_count()));
   RETURN_IF_ERROR(check_setting("parity_chunk_count", stored.parity_chunk_count(), configured.parity_chunk_count()));
   RETURN_IF_ERROR(check_setting("shard_count", stored.shard_count(), configured.shard_count()));
   RETURN_IF_ERROR(check_setting("chunk_size", stored.chunk_size_bytes(), configured.chunk_size_bytes()));
+  // These depths came from the primary site.
+  if (map.role() == pb::SITE_ROLE_REPLICA || map.role() == pb::SITE_ROLE_PROMOTED) return {};
   for (const pb::BeamlineSettings& beamline : configured.beamlines()) {
     if (const pb::BeamlineSettings* existing = find_beamline_settings(stored, beamline.name())) {
-      RETURN_IF_ERROR(check_setting(fmt::format("beamline {} dataset_depth", beamline.name()),
-                                    get_effective_depth(*existing), get_effective_depth(beamline)));
+      const std::size_t depth =
+          existing->pending_dataset_depth() != 0 ? existing->pending_dataset_depth() : get_effective_depth(*existing);
+      RETURN_IF_ERROR(check_setting(fmt::format("beamline {} dataset_depth", beamline.name()), depth,
+                                    get_effective_depth(beamline)));
     }
   }
   return {};
 }
 
 Status apply_server_configuration(pb::ClusterMap& map, const pb::ClusterMap& configured_map, ServerId server_id) {
-  RETURN_IF_ERROR(check_fixed_settings(map.settings(), configured_map.settings()));
+  RETURN_IF_ERROR(check_fixed_settings(map, configured_map.settings()));
   RETURN_IF_ERROR(check_configured_role(map, configured_map.role()));
   RETURN_IF_ERROR(check_not_removed(map, server_id));
   const auto configured =
@@ -82,11 +84,15 @@ Status apply_server_configuration(pb::ClusterMap& map, const pb::ClusterMap& con
 
 void apply_shared_configuration(pb::ClusterMap& map, const pb::ClusterMap& configuration) {
   pb::SiteSettings settings = configuration.settings();
+  for (pb::BeamlineSettings& beamline : *settings.mutable_beamlines()) {
+    if (get_effective_depth(beamline) == kDefaultDatasetDepth) continue;
+    beamline.set_pending_dataset_depth(beamline.dataset_depth());
+    beamline.clear_dataset_depth();
+  }
   for (const pb::BeamlineSettings& existing : map.settings().beamlines()) {
-    const auto found = std::ranges::find(*settings.mutable_beamlines(), existing.name(), &pb::BeamlineSettings::name);
-    pb::BeamlineSettings& beamline = found == settings.mutable_beamlines()->end() ? *settings.add_beamlines() : *found;
-    beamline.set_name(existing.name());
+    pb::BeamlineSettings& beamline = ensure_beamline(settings, existing.name());
     beamline.set_dataset_depth(existing.dataset_depth());
+    beamline.set_pending_dataset_depth(existing.pending_dataset_depth());
   }
   *map.mutable_settings() = std::move(settings);
   const bool has_current_role = configuration.role() == get_configurable_role(map.role());

@@ -16,14 +16,14 @@ pb::ClusterMap extract_shared_configuration(const pb::ClusterMap& configured_map
 pb::ClusterMap make_initial_map(const pb::ClusterMap& configured_map);
 
 // kInvalidArgument, naming the setting, if `configured` contradicts a setting that is fixed for the life of the site.
-Status check_fixed_settings(const pb::SiteSettings& stored, const pb::SiteSettings& configured);
+Status check_fixed_settings(const pb::ClusterMap& map, const pb::SiteSettings& configured);
 
 // Applies what one starting server decides alone, because it cannot flap: its own entry, and the irreversible change of
 // a standalone or promoted site into a primary.
 Status apply_server_configuration(pb::ClusterMap& map, const pb::ClusterMap& configured_map, ServerId server_id);
 
 // Takes the changeable settings and the peer from a result of extract_shared_configuration(). Beamlines that the map
-// lists keep their dataset_depth.
+// lists keep their dataset_depth, and the depth of a new one is pending unless it is the default.
 void apply_shared_configuration(pb::ClusterMap& map, const pb::ClusterMap& configuration);
 
 // kInvalidArgument if an operator has removed the server from the site.

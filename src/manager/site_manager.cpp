@@ -1,8 +1,10 @@
 #include "manager/site_manager.h"
 
 #include "base/log.h"
+#include "manager/depth_adoption.h"
 #include "manager/map_configuration.h"
 #include "proto/namespace.pb.h"
+#include "topology/beamline_depths.h"
 #include "topology/connection_allowance.h"
 #include "topology/datasets.h"
 #include "topology/map_entries.h"
@@ -25,10 +27,6 @@ constexpr int kCoordinatorLossFactor = 6;
 constexpr int kShardQueryFactor = 4;
 constexpr int kTermCheckFactor = 8;
 constexpr int kMapChangeFactor = 20;
-
-void record_beamline(pb::ClusterMap& map, const std::string& name) {
-  if (find_beamline_settings(map.settings(), name) == nullptr) map.mutable_settings()->add_beamlines()->set_name(name);
-}
 
 }  // namespace
 
@@ -54,6 +52,7 @@ SiteManager::SiteManager(Clock& clock, ServerId server_id, ClusterView& view, Ke
   }
   tasks_.spawn_task(run_decision_loop());
   tasks_.spawn_task(run_map_loop());
+  tasks_.spawn_task(run_depth_loop());
   tasks_.spawn_task(run_coordinator_check_loop());
   tasks_.spawn_task(run_status_loop());
   tasks_.spawn_task(run_history_loop());
@@ -184,7 +183,7 @@ Task<Status> SiteManager::store_map_changes() {
       if (state_.can_raise_format(map, clock_.get_time())) {
         for (pb::ServerInfo& server : *map.mutable_servers()) server.set_format_version(kProgramFormatVersion);
       }
-      for (const std::string& name : beamline_names) record_beamline(map, name);
+      for (const std::string& name : beamline_names) ensure_beamline(*map.mutable_settings(), name);
       return Status{};
     };
     co_return co_await map_store_.change_map(change, get_deadline(kMapChangeFactor));
@@ -196,35 +195,23 @@ Task<Status> SiteManager::store_map_changes() {
 }
 
 Task<Status> SiteManager::adopt_configuration(pb::ClusterMap configuration) {
-  std::vector<std::string> existing_names;
-  for (const pb::BeamlineSettings& beamline : configuration.settings().beamlines()) {
-    if (beamline.dataset_depth() == 0 || beamline.dataset_depth() == kDefaultDatasetDepth ||
-        find_beamline_settings(view_.get_settings(), beamline.name()) != nullptr) {
-      continue;
-    }
-    CO_ASSIGN_OR_RETURN(const bool exists, co_await check_beamline_exists(beamline.name()));
-    if (exists) existing_names.push_back(beamline.name());
-  }
   const MapStore::MapChange change = [&](pb::ClusterMap& map) {
-    for (const std::string& name : existing_names) record_beamline(map, name);
     apply_shared_configuration(map, configuration);
     return Status{};
   };
   CO_RETURN_IF_ERROR(co_await map_store_.change_map(change, get_deadline(kMapChangeFactor)));
   log_info("adopted the settings in the configuration of most servers");
-  const Status check = check_fixed_settings(view_.get_settings(), configuration.settings());
+  const Status check = check_fixed_settings(view_.get_map(), configuration.settings());
   if (!check.is_ok()) log_error("{}", check.get_error().message);
   co_return Status{};
 }
 
-Task<Result<bool>> SiteManager::check_beamline_exists(std::string beamline_name) {
-  pb::LookUp::Request request;
-  request.set_shard_id(to_integer(get_dataset_shard(view_.get_settings(), "/")));
-  request.set_path("/" + beamline_name);
-  const auto response = co_await router_.call_leader<pb::LookUp>(request, get_deadline(1));
-  if (response.has_error(ErrorCode::kNotFound)) co_return false;
-  CO_RETURN_IF_ERROR(response);
-  co_return true;
+// It is apart from the map loop, which must not wait for a shard that needs a change of the map.
+Task<void> SiteManager::run_depth_loop() {
+  for (;; co_await map_check_due_.wait()) {
+    const Status status = co_await advance_pending_depth(view_, router_, map_store_, get_deadline(kMapChangeFactor));
+    if (!status.is_ok()) log_debug("cannot adopt a dataset_depth: {}", status.get_error().message);
+  }
 }
 
 void SiteManager::log_server_changes() {

@@ -43,13 +43,13 @@ class SiteManager final : public ActiveManager {
 
   Task<void> run_decision_loop();
   Task<void> run_map_loop();
+  Task<void> run_depth_loop();
   Task<void> run_coordinator_check_loop();
   Task<void> run_status_loop();
   Task<void> run_history_loop();
 
   Task<Status> store_map_changes();
   Task<Status> adopt_configuration(pb::ClusterMap configuration);
-  Task<Result<bool>> check_beamline_exists(std::string beamline_name);
   Task<std::uint32_t> refresh_shard_summaries();
 
   // Without what needs the shards' answers or the history.

@@ -70,7 +70,7 @@ void SiteState::fill_shard_status(pb::SiteStatus& status) const {
   status.set_shards_total(settings.shard_count());
   std::map<std::string, pb::BeamlineStatus> beamlines;
   for (const pb::BeamlineSettings& beamline : settings.beamlines()) {
-    beamlines[beamline.name()].set_quota_bytes(beamline.quota_bytes());
+    if (beamline.pending_dataset_depth() == 0) beamlines[beamline.name()].set_quota_bytes(beamline.quota_bytes());
   }
   for (const auto& [shard_id, summary] : shard_summaries_) {
     status.set_undrained_bytes(status.undrained_bytes() + summary.undrained_bytes());

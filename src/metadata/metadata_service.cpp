@@ -13,6 +13,7 @@
 #include "metadata/service/segment_methods.h"
 #include "metadata/service/shard_maintenance.h"
 #include "metadata/state/metadata_state_machine.h"
+#include "topology/beamline_depths.h"
 
 namespace paldera::metadata {
 namespace {
@@ -135,8 +136,19 @@ class MetadataServiceImpl final : public MetadataService {
     return session->second;
   }
 
+  // A leader with an older map than its predecessor's would assign paths to other datasets.
+  Task<void> wait_for_stored_depths(ShardLeader& leader) {
+    const auto shard = read_record<pb::ShardRecord>(leader.get_state(), make_key(Table::kShard));
+    ClusterView& view = dependencies_.view;
+    while (shard && shard->format_version() >= 3 && view.get_map().version() < shard->map_version() &&
+           !are_depths_equal(shard->beamline_depths(), extract_beamline_depths(view.get_settings()))) {
+      co_await view.get_map_change_condition().wait();
+    }
+  }
+
   Task<void> lead_shard(std::shared_ptr<ShardLeader> leader) {
     co_await proposal_table_.wait_until_loaded();
+    co_await wait_for_stored_depths(*leader);
     const ShardId shard_id = leader->get_shard_id();
     const auto session =
         std::make_shared<ShardSession>(dependencies_.runtime, dependencies_.server_id, dependencies_.view,

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "metadata/state/site_role_checks.h"
+#include "replication/depth_replication.h"
 #include "replication/link_shares.h"
 #include "replication/peer_site_monitor.h"
 
@@ -42,6 +43,10 @@ PeerSiteService::PeerSiteService(Runtime runtime, ServerId server_id, ClusterVie
   });
   manager_service.add_manager_task(
       [this](ActiveManager& manager) { return monitor_peer_site(runtime_.clock, view_, clients_, manager); });
+  manager_service.add_manager_task([this](ActiveManager& /*manager*/) {
+    return run_in_role(view_, pb::SITE_ROLE_REPLICA,
+                       [this] { return replicate_dataset_depths(runtime_.clock, view_, clients_, manager_service_); });
+  });
   manager_service.add_manager_task(std::bind_front(&PeerSiteService::report_held_back_datasets, this));
 }
 

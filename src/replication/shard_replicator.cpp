@@ -1,6 +1,7 @@
 #include "replication/shard_replicator.h"
 
 #include "base/log.h"
+#include "replication/depth_replication.h"
 #include "topology/datasets.h"
 
 namespace paldera {
@@ -121,6 +122,8 @@ Task<void> ShardReplicator::run_dataset(std::string dataset_path) {
 }
 
 Task<Result<std::optional<Dependency>>> ShardReplicator::attempt_replication(std::string dataset_path) {
+  CO_RETURN_IF_ERROR(
+      co_await wait_for_primary_depth(resources_.view, resources_.local_client, resources_.peer_client, dataset_path));
   LinkShares& shares = resources_.link_shares;
   DatasetReplicator replicator(resources_, dataset_path, shares.find_failure_code(dataset_path));
   const std::uint64_t& awaited_sequence = awaited_sequences_.at(dataset_path);

@@ -87,7 +87,7 @@ class NodeImpl final : public Node {
     return metadata_host_->read_shard_revisions();
   }
   Task<Status> reconfigure_node(NodeOptions options) override {
-    CO_RETURN_IF_ERROR(check_fixed_settings(view_.get_settings(), options.configured_map.settings()));
+    CO_RETURN_IF_ERROR(check_fixed_settings(view_.get_map(), options.configured_map.settings()));
     CO_RETURN_IF_ERROR(co_await chunk_store_->reconfigure_devices(std::move(options.chunk_store)));
     manager_service_->update_configured_map(std::move(options.configured_map));
     co_return Status{};

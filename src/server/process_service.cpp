@@ -186,7 +186,7 @@ Task<Result<pb::RestartServer::Response>> ProcessService::check_restart(pb::Rest
   CO_RETURN_IF_ERROR(co_await check_installed_program(deadline));
   // A newer program may accept keys that this one rejects.
   if (const Result<ServerInputs> loaded = co_await load_inputs(); loaded.is_ok()) {
-    CO_RETURN_IF_ERROR(check_fixed_settings(node_.get_view().get_settings(), loaded->site.settings));
+    CO_RETURN_IF_ERROR(check_fixed_settings(node_.get_view().get_map(), loaded->site.settings));
     CO_RETURN_IF_ERROR(check_configured_role(node_.get_view().get_map(), loaded->site.role));
     CO_RETURN_IF_ERROR(check_devices_remain(*loaded));
   }

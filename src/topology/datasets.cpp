@@ -15,9 +15,13 @@ const pb::BeamlineSettings* find_beamline_settings(const pb::SiteSettings& setti
   return nullptr;
 }
 
+std::size_t get_effective_depth(const pb::BeamlineSettings& beamline) {
+  return beamline.dataset_depth() == 0 ? kDefaultDatasetDepth : beamline.dataset_depth();
+}
+
 std::size_t get_dataset_depth(const pb::SiteSettings& settings, std::string_view path) {
   const pb::BeamlineSettings* beamline = find_beamline_settings(settings, get_beamline_name(path));
-  return beamline != nullptr && beamline->dataset_depth() != 0 ? beamline->dataset_depth() : kDefaultDatasetDepth;
+  return beamline != nullptr ? get_effective_depth(*beamline) : kDefaultDatasetDepth;
 }
 
 std::string_view get_directory_dataset(const pb::SiteSettings& settings, std::string_view directory) {

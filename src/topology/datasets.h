@@ -15,6 +15,7 @@ inline constexpr std::uint64_t kMaxFileBytes = std::uint64_t{1} << 40;
 std::string_view get_beamline_name(std::string_view path);
 // Null if the beamline has only default settings.
 const pb::BeamlineSettings* find_beamline_settings(const pb::SiteSettings& settings, std::string_view beamline_name);
+std::size_t get_effective_depth(const pb::BeamlineSettings& beamline);
 std::size_t get_dataset_depth(const pb::SiteSettings& settings, std::string_view path);
 
 // The dataset that holds the entries of the directory `directory`.

@@ -164,6 +164,13 @@ Status check_symlink_target(std::string_view target) {
   return check_limit("the length of the symbolic link's target", target.size(), kMaxPathBytes);
 }
 
+Status check_depth_is_adopted(const pb::SiteSettings& settings, std::string_view beamline_name) {
+  const pb::BeamlineSettings* const beamline = find_beamline_settings(settings, beamline_name);
+  if (beamline == nullptr || beamline->pending_dataset_depth() == 0) return {};
+  return make_error(ErrorCode::kUnavailable, "the site is still adopting dataset_depth={} for beamline {}",
+                    beamline->pending_dataset_depth(), beamline_name);
+}
+
 Status normalize_operation(const pb::SiteSettings& settings, pb::Mutation& mutation) {
   const std::string& dataset_path = mutation.dataset_path();
   const std::string& path = get_target_path(mutation);
@@ -173,6 +180,7 @@ Status normalize_operation(const pb::SiteSettings& settings, pb::Mutation& mutat
       return normalize_write(settings, dataset_path, *mutation.mutable_write_file());
     case pb::Mutation::kMakeDirectory:
       RETURN_IF_ERROR(check_entry_path(settings, dataset_path, path));
+      if (dataset_path == "/") RETURN_IF_ERROR(check_depth_is_adopted(settings, get_beamline_name(path)));
       return normalize_request_attributes(*mutation.mutable_make_directory());
     case pb::Mutation::kMakeSymlink:
       RETURN_IF_ERROR(check_file_path(settings, dataset_path, path));

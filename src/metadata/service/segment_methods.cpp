@@ -7,6 +7,7 @@
 #include "metadata/state/removed_segments.h"
 #include "metadata/state/segment_operations.h"
 #include "metadata/state/staged_reader.h"
+#include "topology/beamline_depths.h"
 
 namespace paldera::metadata {
 namespace {
@@ -207,6 +208,14 @@ Task<Result<pb::ListSegmentFiles::Response>> serve_list_segment_files(ShardSessi
 Task<Result<pb::GetShardSummary::Response>> serve_get_shard_summary(ShardSession& session, const CallContext& call,
                                                                     pb::GetShardSummary::Request request) {
   CO_RETURN_IF_ERROR(co_await session.wait_for_map_version(request.min_map_version(), call.deadline));
+  // The command binds later leaders to the depths, and follows the mutations that were admitted with the previous ones.
+  if (request.min_map_version() != 0 && session.get_format_version() >= 3 &&
+      !are_depths_equal(session.read_shard().beamline_depths(), extract_beamline_depths(session.get_settings()))) {
+    pb::Operation operation;
+    operation.set_records_header(true);
+    CO_RETURN_IF_ERROR(
+        co_await session.submit_operation(std::move(operation), CommandPriority::kIngest, call.deadline));
+  }
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
   pb::GetShardSummary::Response response;
   *response.mutable_summary() = read_shard_summary(session);

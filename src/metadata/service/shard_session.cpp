@@ -6,6 +6,7 @@
 #include "metadata/state/limits.h"
 #include "metadata/state/staged_reader.h"
 #include "rpc/conversions.h"
+#include "topology/beamline_depths.h"
 #include "topology/datasets.h"
 
 namespace paldera::metadata {
@@ -101,6 +102,7 @@ pb::MetadataCommand ShardSession::make_command(std::uint64_t key_id) const {
   if (const pb::RoleState& state = view_.get_map().role_state(); state.has_dataset_origin()) {
     *command.mutable_dataset_origin() = state.dataset_origin();
   }
+  if (command.format_version() >= 3) *command.mutable_beamline_depths() = extract_beamline_depths(get_settings());
   command.set_key_id(key_id);
   command.set_leadership_id(leadership_id_);
   command.set_history_retention_ns(get_settings().history_retention_ns());

@@ -172,7 +172,12 @@ std::string MetadataStateMachine::apply_command(ShardId shard_id, std::string_vi
   }
   CHECK(is_supported);  // Skipping a committed command would make this replica diverge.
 
-  ShardUpdate update(shard_id, view_.get_settings(), command, transaction);
+  pb::SiteSettings command_settings;
+  command_settings.set_data_chunk_count(view_.get_settings().data_chunk_count());
+  command_settings.set_parity_chunk_count(view_.get_settings().parity_chunk_count());
+  *command_settings.mutable_beamlines() = command.beamline_depths();
+  ShardUpdate update(shard_id, command.format_version() >= 3 ? command_settings : view_.get_settings(), command,
+                     transaction);
   pb::CommandOutcome command_outcome;
   for (const pb::Operation& operation : command.operations()) {
     pb::OperationOutcome& outcome = *command_outcome.add_outcomes();

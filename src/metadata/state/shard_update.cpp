@@ -60,6 +60,7 @@ ShardUpdate::ShardUpdate(ShardId shard_id, const pb::SiteSettings& settings, con
   if (command.map_version() >= shard_.map_version()) {
     shard_.set_map_version(command.map_version());
     shard_.set_role(command.role());
+    if (command.format_version() >= 3) *shard_.mutable_beamline_depths() = command.beamline_depths();
   }
   if (command.dataset_origin().serial() > shard_.dataset_origin().serial()) {
     *shard_.mutable_dataset_origin() = command.dataset_origin();

@@ -46,7 +46,7 @@ class ShardUpdate {
               ShardTransaction& transaction);
 
   ShardId get_shard_id() const { return shard_id_; }
-  // Only the fields that are fixed for the life of the site may be used.
+  // Only the erasure code and the dataset depths may be used.
   const pb::SiteSettings& get_settings() const { return settings_; }
   // The newest format of any command so far. Until it is 2, a replica may run a program of format 1, so a command must
   // have exactly the changes and outcomes that it has there.

@@ -1,0 +1,13 @@
+# A beamline with its own depth never replicated if North was reloaded second
+
+**Found by** three independent tests, of the two sites, of the operator's tools and under load, by models that wrote none of the code.
+
+**How it showed.** A beamline with `dataset_depth = 4` was added at the primary and written. North fixed the default depth for it when the first events arrived, refused the right value for good, and `get -r` there called an empty tree complete.
+
+**Cause.** Each site took the depth from its own configuration, or from the default once the beamline held data. Nothing compared the two.
+
+**Fix.** The manager of a replica site copies the depth of each beamline that the primary lists, over its own, which also releases a North that is already in this state. A dataset is replicated only once the depths agree. The cached map of the primary can be a second older than a new beamline, so it is fetched again for a beamline that it does not list. A replica or promoted site no longer compares its configuration's depths with the stored ones.
+
+**Cost.** The first replication of such a beamline needs North's etcd, and starts up to two failure timeouts later.
+
+**Tests.** `src/topology/beamline_depths_test.cpp`, `test_new_beamline_never_replicates.py` and `test_beamline_depth_reloaded_at_primary_never_replicates.py`.

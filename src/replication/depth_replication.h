@@ -1,0 +1,17 @@
+#pragma once
+
+#include "manager/manager_service.h"
+#include "replication/site_clients.h"
+
+// A replica site gives each beamline the dataset_depth that it has at the primary, whatever its own configuration says.
+namespace paldera {
+
+// Runs on the manager of a replica site until it is cancelled.
+Task<void> replicate_dataset_depths(Clock& clock, const ClusterView& view, SiteClients& clients,
+                                    ManagerService& manager_service);
+
+// Returns once the beamline of `dataset_path` has the primary's depth in `view` and for both clients.
+Task<Status> wait_for_primary_depth(const ClusterView& view, Client& local_client, Client& peer_client,
+                                    std::string dataset_path);
+
+}  // namespace paldera
