@@ -18,9 +18,16 @@ from pathlib import Path
 from typing import Any, Iterator
 
 from local_cluster import REPOSITORY, LocalCluster
+from local_mount import open_mount
 
 FIXTURE_DIRECTORY = REPOSITORY / "tests/fixtures"
 DATASET = "/tomo/p1/scan"
+# This beamline holds what changes after the start: staging datasets and the drafts of a killed mount.
+MUTABLE_BEAMLINE = "/work"
+STAGED_DATASET = f"{MUTABLE_BEAMLINE}/p3/staged"
+DRAFT_DATASET = f"{MUTABLE_BEAMLINE}/p3/scan"
+STAGED_FILES = {"replaced": b"second version", "appended": b"first, second", "directory/link": b"first, second"}
+DRAFT_CONTENT = b"synchronized" * 1000
 # etcd stores the addresses of its members, so a fixture keeps its ports. They lie below those of the other tests.
 PORT_RANGE = "9600-9799"
 CLUSTER_OPTIONS = "--servers 5 --code 2+3 --disks-per-server 1 --shards 2 --flash-size 32MiB --disk-size 32MiB"
@@ -42,6 +49,8 @@ def describe_site(cluster: LocalCluster, site: str) -> Any:
     """Return what a user can read of the site's entries, file contents and history."""
     entries = {}
     for entry in cluster.run_json_lines_command("ls", "-r", "/", site=site):
+        if entry["path"].startswith(MUTABLE_BEAMLINE):
+            continue
         entries[entry["path"]] = {name: entry.get(name) for name in ("type", "size", "checksum", "sequence")}
         if entry["type"] == "file":
             entries[entry["path"]]["sha256"] = hashlib.sha256(cluster.get_bytes(entry["path"], site=site)).hexdigest()
@@ -67,6 +76,40 @@ def write_replicated_data(cluster: LocalCluster, source_directory: Path) -> None
     cluster.run_command("wait", "/", "--remote-safe")
 
 
+def write_staged_files(cluster: LocalCluster) -> None:
+    cluster.run_command("stage", STAGED_DATASET)
+    cluster.run_command("mkdir", DRAFT_DATASET)
+    for content in (b"first version", STAGED_FILES["replaced"]):
+        cluster.put_bytes(f"{STAGED_DATASET}/replaced", content)
+    with open_mount(cluster) as mount:
+        dataset = mount.get_path(STAGED_DATASET)
+        for part in (b"first", b", second"):
+            with open(dataset / "appended", "ab") as file:
+                file.write(part)
+        (dataset / "directory").mkdir()
+        os.link(dataset / "appended", dataset / "directory/link")
+
+
+def leave_drafts(cluster: LocalCluster) -> None:
+    with open_mount(cluster) as mount, contextlib.suppress(OSError), contextlib.ExitStack() as files:
+        for dataset in (STAGED_DATASET, DRAFT_DATASET):
+            file = files.enter_context(open(mount.get_path(f"{dataset}/open"), "wb", buffering=0))
+            file.write(DRAFT_CONTENT)
+            os.fsync(file.fileno())
+        mount.process.kill()
+        mount.process.wait()
+
+
+def create_proposal_rules(cluster: LocalCluster) -> Any:
+    cluster.run_command("admin", "proposal", "quota", "/mx1/p2", "1GiB")
+    cluster.run_command("admin", "proposal", "close", "/tomo/p1")
+    return list_proposal_rules(cluster, "primary")
+
+
+def list_proposal_rules(cluster: LocalCluster, site: str) -> Any:
+    return cluster.run_json_lines_command("admin", "proposal", "list", site=site)
+
+
 def create_keys(cluster: LocalCluster) -> Any:
     keys = {name: cluster.run_json_command("key", "create", "--read", "/tomo") for name in ("valid", "revoked")}
     cluster.run_command("key", "revoke", keys["revoked"]["access_key"])
@@ -83,11 +126,14 @@ def create_fixture(archive: Path) -> None:
             cluster.start_cluster(*CLUSTER_OPTIONS.split(), *TIME_OPTIONS.split())
             keys = create_keys(cluster)
             write_replicated_data(cluster, root / "data")
+            write_staged_files(cluster)
             cluster.wait_until_drained()
             # The last file stays in an open segment on flash, and in the backlog.
             cluster.cut_wan()
             cluster.put_bytes("/mx1/p2/open/unreplicated", b"undrained" * 1000)
             expected = {"site": describe_site(cluster, "primary"), "keys": keys}
+            expected["proposals"] = create_proposal_rules(cluster)
+            leave_drafts(cluster)
         (root / "expected.json").write_text(json.dumps(expected, indent=1))
         excluded = [
             f"--exclude={pattern}" for pattern in ("server.log", "etcd.log", "wan*.log", "LOG*", "cluster.json")
