@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/formatting.h"
 #include "cli/session.h"
+#include "client/key_listing.h"
 #include "proto/admin.pb.h"
 #include "rpc/conversions.h"
 
@@ -74,9 +75,9 @@ Task<Status> store_and_print_key(Session& session, pb::CreateKey::Request reques
 }
 
 Task<Status> reissue_key(Session& session, std::string access_key) {
-  CO_ASSIGN_OR_RETURN(const auto response, co_await session.get_client().call_site<pb::ListKeys>({}));
-  const auto key = std::ranges::find(response.keys(), access_key, &pb::AccessKey::access_key);
-  if (key == response.keys().end()) co_return make_error(ErrorCode::kNotFound, "no access key {}", access_key);
+  CO_ASSIGN_OR_RETURN(const auto keys, co_await list_all_keys(session.get_client()));
+  const auto key = std::ranges::find(keys, access_key, &pb::AccessKey::access_key);
+  if (key == keys.end()) co_return make_error(ErrorCode::kNotFound, "no access key {}", access_key);
   if (key->is_revoked()) co_return make_error(ErrorCode::kConflict, "access key {} was revoked", access_key);
   pb::CreateKey::Request request;
   *request.mutable_key() = *key;
@@ -114,16 +115,16 @@ Task<Status> revoke_key(Session& session, const RevokeKeyOptions& options) {
     if (peer_status.is_ok()) co_return peer_status;
     co_await clock.sleep_until(std::min(deadline, clock.get_deadline(kRevocationRetryDelay)));
   } while (clock.get_time() < deadline);
-  co_return make_error(
-      ErrorCode::kNotReplicated,
-      "access key {} is revoked at {}, but the other site may still accept it ({}); run this command there too, or "
-      "repeat it when the sites are connected",
-      options.request.access_key(), client.get_settings().site_name(), peer_status.get_error().message);
+  co_return make_error(ErrorCode::kNotReplicated,
+                       "access key {} is revoked at {}, but {}; repeat this command when those servers are connected, "
+                       "or run it at their site",
+                       options.request.access_key(), client.get_settings().site_name(),
+                       peer_status.get_error().message);
 }
 
 Task<Status> list_keys(Session& session) {
-  CO_ASSIGN_OR_RETURN(const auto response, co_await session.get_client().call_site<pb::ListKeys>({}));
-  for (const pb::AccessKey& key : response.keys()) co_await session.print_result(describe_key(key), format_key(key));
+  CO_ASSIGN_OR_RETURN(const auto keys, co_await list_all_keys(session.get_client()));
+  for (const pb::AccessKey& key : keys) co_await session.print_result(describe_key(key), format_key(key));
   co_return Status{};
 }
 
@@ -159,7 +160,7 @@ void add_key_commands(Command parent) {
   Command revoke = key.add_command("revoke", "Revoke a key at both sites");
   auto& options = revoke.create_options<RevokeKeyOptions>();
   revoke.add_argument("ACCESS_KEY", "The key to revoke", store_text(*options.request.mutable_access_key()));
-  revoke.add_option("--timeout", "DURATION", "Time for the other site to confirm (default: 10s)",
+  revoke.add_option("--timeout", "DURATION", "Time for all servers to confirm (default: 10s)",
                     store_parsed(options.timeout, parse_duration));
   revoke.set_client_action([&options](Session& session) { return revoke_key(session, options); });
 

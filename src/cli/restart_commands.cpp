@@ -125,6 +125,19 @@ class RollingRestart {
     co_return std::string(healthy_count < voter_count ? "its etcd member is rejoining" : "");
   }
 
+  // Ends the maintenance in which an earlier command restarted the server. An operator's own maintenance continues.
+  Task<Status> complete_interrupted_restart(const pb::ServerStatus& server, pb::ServerProcess& process) {
+    const pb::ServerInfo* info = session_.get_client().get_view().find_server(ServerId{server.server_id()});
+    if (server.mode() != pb::SERVER_MODE_MAINTENANCE || info == nullptr) co_return Status{};
+    const std::uint64_t old_incarnation = info->restarting_incarnation();
+    if (old_incarnation == 0 || old_incarnation == process.incarnation()) co_return Status{};
+    CO_ASSIGN_OR_RETURN(const std::size_t voter_count, co_await count_healthy_voters());
+    CO_RETURN_IF_ERROR(co_await site_.wait_until(
+        server.name() + " is back",
+        [&] { return describe_recovery(server.name(), old_incarnation, voter_count, process); }, get_server_timeout()));
+    co_return co_await site_.activate_server(server, pb::SERVER_MODE_MAINTENANCE);
+  }
+
   Task<Status> restart_server(std::string name) {
     CO_ASSIGN_OR_RETURN(const pb::ServerStatus server, co_await site_.fetch_server(name));
     if (server.state() == pb::SERVER_STATE_DOWN) {
@@ -134,6 +147,7 @@ class RollingRestart {
     CO_ASSIGN_OR_RETURN(const auto before, co_await site_.call_for_server<pb::GetServerProcess>(server));
     pb::ServerProcess process = before.process();
     if (options_.only_if_changed && process.changed_inputs().empty()) {
+      CO_RETURN_IF_ERROR(co_await complete_interrupted_restart(server, process));
       co_await print_process(session_, name, process, "unchanged");
       co_return Status{};
     }

@@ -26,6 +26,10 @@ void HealthTracker::add_server(ServerId server_id, pb::ServerState stored_state,
   if (!position->second.has_decided_state) position->second.state = stored_state;
 }
 
+void HealthTracker::restore_down_time(ServerId server_id, TimePoint down_time) {
+  if (const auto found = servers_.find(server_id); found != servers_.end()) found->second.down_since = down_time;
+}
+
 void HealthTracker::record_heartbeat(ServerId server_id, HealthReport report, TimePoint now) {
   Server& server = servers_.at(server_id);
   if (report.incarnation != server.report.incarnation) {

@@ -26,6 +26,8 @@ class HealthTracker {
   // `silent_since`. If that is in the future, it is a connection allowance, which then follows the first reports of
   // the other servers.
   void add_server(ServerId server_id, pb::ServerState stored_state, TimePoint silent_since);
+  // For a server that was already down under an earlier manager.
+  void restore_down_time(ServerId server_id, TimePoint down_time);
   void remove_server(ServerId server_id) { servers_.erase(server_id); }
   void record_heartbeat(ServerId server_id, HealthReport report, TimePoint now);
   // Call it at least every failure_timeout / 2. A longer gap counts as a pause of this process, not as silence.

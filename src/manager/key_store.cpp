@@ -1,5 +1,7 @@
 #include "manager/key_store.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/log.h"
@@ -14,6 +16,8 @@ namespace {
 
 constexpr char kKeyPrefix[] = "site/keys/";
 constexpr std::size_t kMaxKeyRecordBytes = 64 * kKiB;
+// Of the keys in one response. A heartbeat's response must also hold the map.
+constexpr std::size_t kMaxKeyBatchBytes = 2 * kMiB;
 // Unauthenticated callers can request reloads by naming unknown keys, so their rate is bounded.
 constexpr Duration kMinReloadInterval = 50ms;
 constexpr const char* kBarrierKey = "etcd/commit_barrier";
@@ -72,8 +76,8 @@ KeyStore::KeyStore(Runtime runtime, ClusterView& view, KeyRing& key_ring, RpcSer
         key_ring_.update_key(request.key());
         co_return pb::ApplyRevocation::Response{};
       });
-  rpc_server.register_method<pb::ListKeys>(Access::kAdmin,
-                                           [this](CallContext& call, const auto&) { return list_keys(call.deadline); });
+  rpc_server.register_method<pb::ListKeys>(
+      Access::kAdmin, [this](CallContext& call, const auto& request) { return list_keys(request, call.deadline); });
 }
 
 Deadline KeyStore::get_attempt_deadline() const {
@@ -113,8 +117,15 @@ Task<Status> KeyStore::reload_keys(Deadline deadline) {
 
 void KeyStore::export_changes(std::int64_t known_revision, pb::SendHeartbeat::Response& response) const {
   if (known_revision >= records_revision_) return;
+  std::multimap<std::int64_t, const pb::AccessKey*> changes;
   for (const auto& [access_key, record] : records_) {
-    if (record.revision > known_revision) *response.add_keys() = record.key;
+    if (record.revision > known_revision) changes.emplace(record.revision, &record.key);
+  }
+  for (std::size_t size_bytes = 0; const auto& [revision, key] : changes) {
+    if (size_bytes >= kMaxKeyBatchBytes && revision != response.key_revision()) return;
+    *response.add_keys() = *key;
+    response.set_key_revision(revision);
+    size_bytes += key->ByteSizeLong();
   }
   response.set_key_revision(records_revision_);
 }
@@ -188,21 +199,31 @@ Task<Result<pb::AccessKey>> KeyStore::find_key(std::string access_key, Deadline 
   co_return found->second.key;
 }
 
-// A server that is down learns of the revocation from its first heartbeat.
+// A server that the map has as down may be cut off from the others and still serve clients, so it must confirm too.
+// Otherwise it learns of the revocation from its first heartbeat.
 Task<Status> KeyStore::apply_revocation_at_servers(const pb::AccessKey& key, Deadline deadline) {
   pb::ApplyRevocation::Request request;
   *request.mutable_key() = key;
-  const auto apply_at_server = [&](ServerId server_id) -> Task<Status> {
-    const auto response = co_await run_until_server_down(
+  std::vector<std::string> unconfirmed_names;
+  const auto apply_at_server = [&](ServerId server_id, std::string name) -> Task<Status> {
+    auto response = co_await run_until_server_down(
         view_, server_id, rpc_client_.call_method<pb::ApplyRevocation>(server_id, request, deadline));
-    co_return view_.is_server_down(server_id) ? Status{} : to_status(response);
+    if (!response.is_ok()) {
+      response = co_await rpc_client_.call_method<pb::ApplyRevocation>(server_id, request,
+                                                                       std::min(deadline, get_attempt_deadline()));
+    }
+    if (!response.is_ok()) unconfirmed_names.push_back(std::move(name));
+    co_return Status{};
   };
   std::vector<Task<Status>> calls;
   for (const pb::ServerInfo& server : view_.get_map().servers()) {
-    if (server.format_version() >= 2) calls.push_back(apply_at_server(ServerId{server.server_id()}));
+    calls.push_back(apply_at_server(ServerId{server.server_id()}, server.name()));
   }
-  for (const Status& status : co_await wait_for_all(std::move(calls))) CO_RETURN_IF_ERROR(status);
-  co_return Status{};
+  co_await wait_for_all(std::move(calls));
+  if (unconfirmed_names.empty()) co_return Status{};
+  std::ranges::sort(unconfirmed_names);
+  co_return make_error(ErrorCode::kUnavailable, "servers that have not confirmed may still accept it: {}",
+                       fmt::join(unconfirmed_names, ", "));
 }
 
 Task<Result<pb::RevokeKey::Response>> KeyStore::revoke_key(pb::RevokeKey::Request request, bool is_from_peer,
@@ -217,20 +238,32 @@ Task<Result<pb::RevokeKey::Response>> KeyStore::revoke_key(pb::RevokeKey::Reques
   // member's directory would drop the revocation. A conflict means that another write has followed.
   (void)co_await overwrite_entry(coordinator_, kBarrierKey, key.access_key(),
                                  std::min(deadline, get_attempt_deadline()));
-  CO_RETURN_IF_ERROR(co_await apply_revocation_at_servers(key, deadline));
-  pb::RevokeKey::Response response;
+  // The caller must still be waiting when a server or the peer turns out to be silent.
+  const TimePoint start_time = runtime_.clock.get_time();
+  Status status = co_await apply_revocation_at_servers(key, start_time + (deadline - start_time) / 2);
   if (!is_from_peer && revoke_at_peer_) {
-    // The caller must still be waiting when the peer turns out to be silent.
     const TimePoint now = runtime_.clock.get_time();
-    *response.mutable_peer_status() = to_proto(co_await revoke_at_peer_(key, now + (deadline - now) * 3 / 4));
+    const Status peer_status = co_await revoke_at_peer_(key, now + (deadline - now) * 3 / 4);
+    if (!peer_status.is_ok()) {
+      const Error error = add_context(peer_status.get_error(), "the other site may still accept it");
+      status = status.is_ok() ? error : add_context(error, status.get_error().message);
+    }
   }
+  pb::RevokeKey::Response response;
+  *response.mutable_peer_status() = to_proto(status);
   co_return response;
 }
 
-Task<Result<pb::ListKeys::Response>> KeyStore::list_keys(Deadline deadline) {
+Task<Result<pb::ListKeys::Response>> KeyStore::list_keys(pb::ListKeys::Request request, Deadline deadline) {
   CO_RETURN_IF_ERROR(co_await reload_keys(deadline));
   pb::ListKeys::Response response;
-  for (const auto& [access_key, record] : records_) *response.add_keys() = record.key;
+  std::size_t size_bytes = 0;
+  for (auto record = records_.upper_bound(request.start_after()); record != records_.end(); ++record) {
+    response.set_has_more(request.is_paged() && size_bytes >= kMaxKeyBatchBytes);
+    if (response.has_more()) break;
+    *response.add_keys() = record->second.key;
+    size_bytes += record->second.key.ByteSizeLong();
+  }
   co_return response;
 }
 

@@ -50,7 +50,7 @@ class KeyStore {
                                                    Deadline deadline);
   Task<Result<pb::AccessKey>> find_key(std::string access_key, Deadline deadline);
   Task<Status> apply_revocation_at_servers(const pb::AccessKey& key, Deadline deadline);
-  Task<Result<pb::ListKeys::Response>> list_keys(Deadline deadline);
+  Task<Result<pb::ListKeys::Response>> list_keys(pb::ListKeys::Request request, Deadline deadline);
   Task<Status> reload_keys(Deadline deadline);
   // Stores `key` unless its record exists and `key` does not revoke it.
   Task<Status> store_key(pb::AccessKey key, Deadline deadline);

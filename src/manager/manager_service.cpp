@@ -156,6 +156,7 @@ class ManagerServiceImpl final : public ManagerService {
 
   Task<void> join_and_serve(HeartbeatSources sources) {
     if (!(co_await map_store_.join_site()).is_ok()) co_return;
+    tasks_.spawn_task(track_down_times(dependencies_.runtime.clock, dependencies_.view, down_times_));
     tasks_.spawn_task(election_.run_election_loop());
     tasks_.spawn_task(prober_.run_probe_loop());
     tasks_.spawn_task(sender_.run_heartbeat_loop(std::move(sources), heartbeat_));
@@ -175,7 +176,7 @@ class ManagerServiceImpl final : public ManagerService {
       log_info("became the manager: term={}", term);
       site_manager_ = std::make_unique<SiteManager>(dependencies_.runtime.clock, dependencies_.server_id,
                                                     dependencies_.view, dependencies_.key_ring, router_, map_store_,
-                                                    key_store_, election_, history_, manager_tasks_);
+                                                    key_store_, election_, history_, down_times_, manager_tasks_);
     }
     heartbeat_.request_execution();
   }
@@ -282,6 +283,7 @@ class ManagerServiceImpl final : public ManagerService {
   ShardRouter& router_;
   CoalescedOperation heartbeat_;
   SiteHistory history_;
+  DownTimes down_times_;
   MapStore map_store_;
   KeyStore key_store_;
   Election election_;

@@ -237,6 +237,37 @@ TEST(Configuration, SettingsChangeOnceMostServersHaveThem) {
   EXPECT_EQ(site.get_map(0).settings().backlog_limit_bytes(), kGiB);
 }
 
+TEST(Configuration, NewDepthIsPendingUntilEveryShardHasIt) {
+  ModelSite site;
+  site.shards.unavailable_shard_count = 1;
+  pb::ClusterMap map = site.options.map;
+  pb::BeamlineSettings& beamline = *map.mutable_settings()->add_beamlines();
+  beamline.set_name("new");
+  beamline.set_dataset_depth(2);
+  for (const ModelSite::Server& server : site.servers) server.service->update_configured_map(map);
+  site.world.run_for(3s);
+  EXPECT_EQ(site.get_map(0).settings().beamlines(0).pending_dataset_depth(), 2);
+  EXPECT_EQ(site.get_map(0).settings().beamlines(0).dataset_depth(), 0);
+  EXPECT_EQ(site.get_status().beamlines_size(), 0);
+
+  site.shards.unavailable_shard_count = 0;
+  site.world.run_for(3s);
+  EXPECT_EQ(site.get_map(0).settings().beamlines(0).pending_dataset_depth(), 0);
+  EXPECT_EQ(site.get_map(0).settings().beamlines(0).dataset_depth(), 2);
+  EXPECT_EQ(site.get_status().beamlines_size(), 1);
+}
+
+TEST(ManagerService, NewManagerKeepsTheDownDuration) {
+  ModelSite site;
+  const std::size_t down_index = get_follower_index(site, 6);
+  site.kill_server(down_index);
+  site.world.run_for(30s);
+  const std::size_t observer_index = get_follower_index(site, 3);
+  site.kill_server(site.get_manager_index());
+  site.world.run_for(3s);
+  EXPECT_GT(site.get_status(observer_index).servers(static_cast<int>(down_index)).down_seconds(), 30);
+}
+
 TEST(Configuration, AddedServerJoins) {
   ModelSite site;
   site.add_server();
@@ -300,6 +331,28 @@ TEST_F(KeyTest, KeyWorksAtOnceAndRevocationReachesEveryServer) {
   }
   ASSERT_TRUE(is_ok(site_.world.run_task(site_.servers[0].service->merge_keys({key}, kNoDeadline))));
   EXPECT_TRUE(require_value(site_.call_server<pb::ListKeys>(3, {})).keys(0).is_revoked());
+}
+
+TEST_F(KeyTest, RevocationNamesServerThatHasNotConfirmed) {
+  pb::RevokeKey::Request request;
+  request.set_access_key(require_value(create_key("/a")).key().access_key());
+  site_.kill_server(7);
+  site_.world.run_for(5s);
+  const auto response = require_value(site_.call_server<pb::RevokeKey>(5, request));
+  EXPECT_THAT(response.peer_status().message(), testing::EndsWith(": " + site_.options.map.servers(7).name()));
+}
+
+TEST_F(KeyTest, RestartedServerGetsMoreKeysThanOneFrameHolds) {
+  std::vector<pb::AccessKey> keys(300);
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    keys[index].set_access_key(fmt::format("KEY{}", index));
+    keys[index].set_description(std::string(60'000, 'x'));
+  }
+  ASSERT_TRUE(is_ok(site_.world.run_task(site_.servers[0].service->merge_keys(keys, kNoDeadline))));
+  const std::size_t index = get_follower_index(site_, 4);
+  ASSERT_TRUE(is_ok(restart_server(site_, index, site_.options.map)));
+  site_.world.run_for(10s);
+  EXPECT_EQ(site_.servers[index].service->get_key_revision(), site_.servers[0].service->get_key_revision());
 }
 
 TEST_F(KeyTest, RefusesBadRequests) {

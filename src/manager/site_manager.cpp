@@ -32,7 +32,7 @@ constexpr int kMapChangeFactor = 20;
 
 SiteManager::SiteManager(Clock& clock, ServerId server_id, ClusterView& view, KeyRing& key_ring, ShardRouter& router,
                          MapStore& map_store, KeyStore& key_store, Election& election, SiteHistory& history,
-                         const std::vector<ManagerTask>& manager_tasks)
+                         const DownTimes& down_times, const std::vector<ManagerTask>& manager_tasks)
     : clock_(clock),
       server_id_(server_id),
       view_(view),
@@ -46,6 +46,7 @@ SiteManager::SiteManager(Clock& clock, ServerId server_id, ClusterView& view, Ke
       history_(history),
       recorder_(history),
       coordinator_response_time_(clock.get_time()) {
+  for (const auto& [down_server_id, down_time] : down_times) state_.restore_down_time(down_server_id, down_time);
   log_server_changes();
   for (const ManagerTask& function : manager_tasks) {
     tasks_.spawn_task([this, &function]() { return function(*this); });

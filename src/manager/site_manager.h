@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "io/clock.h"
+#include "manager/down_times.h"
 #include "manager/election.h"
 #include "manager/manager_service.h"
 #include "manager/site_history.h"
@@ -20,7 +21,7 @@ class SiteManager final : public ActiveManager {
  public:
   SiteManager(Clock& clock, ServerId server_id, ClusterView& view, KeyRing& key_ring, ShardRouter& router,
               MapStore& map_store, KeyStore& key_store, Election& election, SiteHistory& history,
-              const std::vector<ManagerTask>& manager_tasks);
+              const DownTimes& down_times, const std::vector<ManagerTask>& manager_tasks);
   ~SiteManager() override;
 
   const std::map<ShardId, pb::ShardSummary>& get_shard_summaries() const override;

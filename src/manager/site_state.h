@@ -24,6 +24,8 @@ class SiteState {
   // Adds the map, the loads and the shares.
   void fill_response(const pb::SendHeartbeat::Request& request, pb::SendHeartbeat::Response& response, TimePoint now);
 
+  void restore_down_time(ServerId server_id, TimePoint down_time) { health_.restore_down_time(server_id, down_time); }
+
   // Call it several times per failure timeout.
   void update_health(TimePoint now);
   void update_admission(TimePoint now);

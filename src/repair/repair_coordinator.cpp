@@ -104,6 +104,7 @@ Task<void> RepairCoordinator::watch_map() {
 void RepairCoordinator::update_hardware() {
   const pb::ClusterMap& map = view_.get_map();
   map_version_ = map.version();
+  scheduler_.set_grace_period(make_repair_options(view_).grace_period);
   scheduler_.update_domains(view_.get_domains());
   scheduler_.update_health(get_server_health());
   scheduler_changed_.notify_all();

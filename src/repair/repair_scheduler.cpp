@@ -23,6 +23,10 @@ RepairScheduler::RepairScheduler(const RepairOptions& options)
       precedence_ends_(options.parity_chunk_count),
       retry_precedence_ends_(options.parity_chunk_count) {}
 
+void RepairScheduler::set_grace_period(Duration grace_period) {
+  if (std::exchange(options_.grace_period, grace_period) != grace_period) start_sort();
+}
+
 void RepairScheduler::update_health(const std::vector<ServerHealth>& servers) {
   if (!resources_.update_health(servers)) return;
   std::erase_if(tasks_, [&](const auto& element) {

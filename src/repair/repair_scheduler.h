@@ -47,6 +47,7 @@ class RepairScheduler {
   RepairScheduler(RepairScheduler&&) = delete;
 
   void update_health(const std::vector<ServerHealth>& servers);
+  void set_grace_period(Duration grace_period);
   void update_domains(const FailureDomains& domains);
   // Adds, updates or, if it is healthy or empty, drops the segment. A chunk never goes back to an older generation.
   void update_segment(const pb::Segment& segment, TimePoint now);

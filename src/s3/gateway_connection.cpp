@@ -35,7 +35,10 @@ Result<GatewayConnection> GatewayConnection::create(EventLoop& loop, GatewayClie
 }
 
 GatewayConnection::GatewayConnection(EventLoop& loop, GatewayClientOptions options, std::vector<http::Url> endpoints)
-    : loop_(loop), options_(std::move(options)), endpoints_(std::move(endpoints)) {}
+    : loop_(loop),
+      options_(std::move(options)),
+      endpoints_(std::move(endpoints)),
+      probe_timeout_(options_.probe_timeout) {}
 
 Task<Result<GatewayResponse>> GatewayConnection::send_request(GatewayRequest request, Deadline deadline) {
   const bool is_probed = options_.probe_timeout != Duration{} && endpoints_.size() > 1;
@@ -74,7 +77,7 @@ Task<Result<GatewayResponse>> GatewayConnection::send_until_silent(const Gateway
                            endpoints_[endpoint_index % endpoints_.size()].authority);
     }
     if (endpoint_index == endpoint_index_ && clock.get_time() >= next_probe_time_) {
-      next_probe_time_ = clock.get_deadline(2 * options_.probe_timeout);
+      next_probe_time_ = clock.get_deadline(2 * probe_timeout_);
       tasks.spawn_task(probe_endpoint());
     }
   }
@@ -85,9 +88,16 @@ Task<Result<GatewayResponse>> GatewayConnection::send_until_silent(const Gateway
 Task<void> GatewayConnection::probe_endpoint() {
   const std::size_t endpoint_index = endpoint_index_;
   const GatewayRequest request{.target = {"/", {{kSettingsParameter, ""}}}};
+  const TimePoint start_time = get_clock().get_time();
   const Result<GatewayResponse> response =
-      co_await run_with_deadline(get_clock(), get_clock().get_deadline(options_.probe_timeout), send_once(request));
-  if (response.has_error(ErrorCode::kTimeout)) silent_end_index_ = std::max(silent_end_index_, endpoint_index + 1);
+      co_await run_with_deadline(get_clock(), start_time + probe_timeout_, send_once(request));
+  // Abandoned requests are repeated, so with a fixed timeout busy gateways would only become busier.
+  if (response.has_error(ErrorCode::kTimeout)) {
+    silent_end_index_ = std::max(silent_end_index_, endpoint_index + 1);
+    probe_timeout_ = std::min(2 * probe_timeout_, options_.operation_timeout);
+  } else if (response.is_ok() && get_clock().get_time() - start_time < probe_timeout_ / 8) {
+    probe_timeout_ = std::max(probe_timeout_ / 2, options_.probe_timeout);
+  }
 }
 
 Task<Result<GatewayResponse>> GatewayConnection::send_once(const GatewayRequest& request) {

@@ -60,6 +60,7 @@ class GatewayConnection {
   EventLoop& loop_;
   GatewayClientOptions options_;
   std::vector<http::Url> endpoints_;
+  Duration probe_timeout_;
   std::size_t endpoint_index_ = 0;
   std::size_t silent_end_index_ = 0;  // Requests sent at a lower endpoint_index_ are abandoned once they are overdue.
   TimePoint next_probe_time_;

@@ -56,13 +56,15 @@ EtcdClientOptions make_etcd_client_options(const ServerSetup& setup) {
 // Null if the server has no gateway.
 Result<std::unique_ptr<s3::Gateway>> start_gateway(EventLoop& loop, Node& node, const ServerSetup& setup) {
   if (setup.server.s3_address.empty()) return nullptr;
+  s3::GatewayLimits limits = setup.site.s3_limits;
+  limits.connection_count = limit_connection_count(limits.connection_count);
   return s3::Gateway::start(loop, node.get_key_ring(),
                             {.address = setup.server.s3_address,
                              .tls = setup.secrets.s3_tls,
                              .seed_addresses = {setup.server.address},
                              .cluster_secrets = setup.secrets.cluster_secrets,
                              .read_bytes_per_second = setup.site.s3_read_bytes_per_second,
-                             .limits = setup.site.s3_limits});
+                             .limits = std::move(limits)});
 }
 
 // Null if the server has no status_address.

@@ -71,13 +71,16 @@ NodeOptions make_node_options(const ServerInputs& inputs) {
                                       .wrap_disk = make_disk_emulator(inputs.site.disk_model),
                                       .scrub_period = inputs.site.scrub_period}};
   options.rpc_limits = inputs.site.rpc_limits;
-  // Clients must leave descriptors for servers, devices and the metadata store.
-  if (rlimit descriptors{}; ::getrlimit(RLIMIT_NOFILE, &descriptors) == 0) {
-    options.rpc_limits.connection_count = std::min(options.rpc_limits.connection_count, descriptors.rlim_max / 4);
-  }
+  options.rpc_limits.connection_count = limit_connection_count(options.rpc_limits.connection_count);
   options.redirect_bytes_per_second = inputs.site.redirect_bytes_per_second;
   options.supervises_etcd = true;
   return options;
+}
+
+std::uint64_t limit_connection_count(std::uint64_t connection_count) {
+  rlimit descriptors{};
+  CHECK(::getrlimit(RLIMIT_NOFILE, &descriptors) == 0);
+  return std::min(connection_count, descriptors.rlim_max / 4);
 }
 
 std::string compute_secret_fingerprint(const SiteSecrets& secrets) {

@@ -31,6 +31,8 @@ struct ServerInputs {
 // Blocks. Every error is kInvalidArgument.
 Result<ServerInputs> load_server_inputs(const ServerInvocation& invocation);
 NodeOptions make_node_options(const ServerInputs& inputs);
+// The clients of each listener must leave descriptors for servers, devices and the metadata store.
+std::uint64_t limit_connection_count(std::uint64_t connection_count);
 
 // Equal for equal contents. They reveal nothing about the secrets.
 std::string compute_secret_fingerprint(const SiteSecrets& secrets);

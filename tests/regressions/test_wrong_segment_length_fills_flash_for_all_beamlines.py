@@ -6,14 +6,14 @@ import os
 import subprocess
 import time
 
-import common
+import native_client
 from guard_scenarios import create_key, open_cluster
 from native_client import NativeClient, RpcError
 from verdict import IS_CONTROL, require_promise
 
 DATASET = "/bl/p1/scan1"
-common.compute_checksum = functools.cache(common.compute_checksum)
-common.encode_row = functools.cache(common.encode_row)
+native_client.compute_checksum = functools.cache(native_client.compute_checksum)
+native_client.encode_row = functools.cache(native_client.encode_row)
 
 
 def write_segment(client, row, name):

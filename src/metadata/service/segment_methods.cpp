@@ -190,7 +190,8 @@ Task<Result<pb::ListSegmentFiles::Response>> serve_list_segment_files(ShardSessi
     listed.set_path(file->path);
     listed.set_file_id(file_id);
   };
-  for (std::size_t count = 0; count + file_ids.size() < 2 * kMaxStepItemCount; ++count) {
+  for (std::size_t count = 0;
+       count + std::max<std::size_t>(file_ids.size(), response.files_size()) < 2 * kMaxStepItemCount; ++count) {
     const std::optional<SegmentOwner> owner = find_next_owner(session.get_state(), request.segment_id(), cursor);
     if (!owner) co_return response;
     cursor = get_prefix_end(owner->key_prefix);
@@ -199,7 +200,9 @@ Task<Result<pb::ListSegmentFiles::Response>> serve_list_segment_files(ShardSessi
     const std::uint64_t staged_id = owner->files.staged_id();
     if (staged_id == 0 || !dataset->dataset().has_staging() || !staged_ids.insert(staged_id).second) continue;
     const pb::StagedNode node = read_staged_node(session.get_state(), staged_id);
-    if (!node.links().empty()) response.add_files()->set_path(list_staged_paths(session.get_state(), node).front());
+    if (node.links().empty()) continue;
+    for (std::string& path : list_staged_paths(session.get_state(), node))
+      response.add_files()->set_path(std::move(path));
   }
   response.set_cursor(std::move(cursor));
   co_return response;
