@@ -228,12 +228,12 @@ class ManagerServiceImpl final : public ManagerService {
 
   Task<Result<pb::ReportWriterActivity::Response>> report_writer_activity(CallContext& call,
                                                                           pb::ReportWriterActivity::Request request) {
-    for (const pb::WriterActivity& activity : request.beamlines()) {
-      const std::string& name = activity.beamline_name();
-      if (find_beamline_settings(dependencies_.view.get_settings(), name) != nullptr &&
-          may_write_in_beamline(*call.principal, name)) {
-        sender_.add_writer_activity(activity);
-      }
+    for (pb::WriterActivity& activity : *request.mutable_beamlines()) {
+      if (!may_write_in_beamline(*call.principal, activity.beamline_name())) continue;
+      // The map lists a beamline only after its first file. Sharing the empty name bounds what a caller can add.
+      if (find_beamline_settings(dependencies_.view.get_settings(), activity.beamline_name()) == nullptr)
+        activity.clear_beamline_name();
+      sender_.add_writer_activity(activity);
     }
     co_return pb::ReportWriterActivity::Response();
   }

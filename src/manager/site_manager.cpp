@@ -286,10 +286,20 @@ void SiteManager::fill_present_status(pb::SiteStatus& status, bool includes_devi
 
 Task<void> SiteManager::run_history_loop() {
   for (;;) {
+    const TimePoint start_time = clock_.get_time();
+    const TransferTotals before = state_.get_admission().get_totals();
     co_await clock_.sleep_for(kHistoryInterval);
     if (!state_.is_warmed_up()) continue;
     pb::SiteStatus status;
     fill_present_status(status, false);
+    // The rates of one instant would miss every transfer between two samples.
+    const auto get_mean_rate = [&](double TransferTotals::* total) {
+      return std::max(0.0, state_.get_admission().get_totals().*total - before.*total) /
+             to_seconds(clock_.get_time() - start_time);
+    };
+    status.set_ingest_bytes_per_second(get_mean_rate(&TransferTotals::ingested_bytes));
+    status.set_drain_bytes_per_second(get_mean_rate(&TransferTotals::drained_bytes));
+    status.set_replication_bytes_per_second(get_mean_rate(&TransferTotals::replicated_bytes));
     recorder_.add_sample(status);
   }
 }

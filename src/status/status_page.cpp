@@ -262,8 +262,10 @@ Html render_lag_report(const LagReport& report) {
     content += render_line("warning", fmt::format("Unknown for {} shards of the primary site, which do not answer",
                                                   report.unavailable_shard_count));
   }
-  return content.get_markup().empty() ? render_line("ok", "Every dataset that this key can read is remote-safe")
-                                      : content;
+  if (content.get_markup().empty()) content = render_line("muted", "No dataset that this key can read has a backlog");
+  content +=
+      render_line("muted", "Staged files are in no backlog, and not remote-safe until their dataset is finished");
+  return content;
 }
 
 Html render_lags(const pb::SiteStatus& status, const std::optional<Result<LagReport>>& lags) {

@@ -94,6 +94,15 @@ TEST(StatusPageTest, DoesNotReportZeroBacklogWhileShardsAreUnavailable) {
   const std::string page = format_status_page(status, make_settings(), LagReport{.unavailable_shard_count = 2});
   EXPECT_THAT(page, HasSubstr("<p class=\"figure\">unknown</p>"));
   EXPECT_THAT(page, Not(HasSubstr("is remote-safe")));
+  EXPECT_THAT(page, Not(HasSubstr("has a backlog")));
+}
+
+TEST(StatusPage, EmptyLagReportDoesNotCallStagedFilesRemoteSafe) {
+  pb::SiteStatus status;
+  status.set_role(pb::SITE_ROLE_PRIMARY);
+  const std::string page = format_status_page(status, make_settings(), LagReport{});
+  EXPECT_THAT(page, HasSubstr("not remote-safe until their dataset is finished"));
+  EXPECT_THAT(page, Not(HasSubstr("is remote-safe")));
 }
 
 }  // namespace

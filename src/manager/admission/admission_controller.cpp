@@ -70,8 +70,10 @@ void AdmissionController::record_demands(ServerId server_id,
     unpublished_rate_.add_bytes(static_cast<double>(demand.admitted_bytes()), now);
     unpolled_bytes_ += static_cast<double>(demand.admitted_bytes());
     const auto size_bytes = static_cast<double>(demand.admitted_bytes() + demand.exempt_bytes());
-    ingested_bytes_ += size_bytes;
-    ingest_rates_[demand.name()].add_bytes(size_bytes, now);
+    if (!has_too_few_servers_) {
+      totals_.ingested_bytes += size_bytes;
+      ingest_rates_[demand.name()].add_bytes(size_bytes, now);
+    }
     if (has_decided_ || !demand.has_freeing_rates()) continue;
     flash_.set_freeing_rate(demand.freeing_rates().drain_bytes_per_second(), now);
     backlog_.set_freeing_rate(demand.freeing_rates().replication_bytes_per_second(), now);
@@ -103,11 +105,13 @@ void AdmissionController::update_decisions(const SiteUsage& usage, const pb::Clu
   for (std::size_t index = 0; index < trends_.size(); ++index) {
     // Open chunks leave flash when they are sealed, however fast drain is.
     const TierUsage& tier = list_governors()[index]->get_usage();
-    trends_[index].add_sample((tier.level - tier.open_level) * tier.size_bytes, ingested_bytes_, now);
+    trends_[index].add_sample((tier.level - tier.open_level) * tier.size_bytes, totals_.ingested_bytes, now);
   }
   allocator_.update_shares(find_limiting_governor().get_limit(now), map.settings(), now);
 
   segment_server_count_ = map.settings().data_chunk_count() + map.settings().parity_chunk_count();
+  has_too_few_servers_ = usage.writable_server_count && *usage.writable_server_count < segment_server_count_;
+  if (has_too_few_servers_) ingest_rates_.clear();
   common_shares_.Clear();
   is_refusing_for_state_ = usage.has_too_many_full_state_directories;
   if (is_refusing_for_state_) add_refusal("", kStateRefusal, true);
@@ -200,7 +204,8 @@ void AdmissionController::fill_status(pb::SiteStatus& status, TimePoint now) con
   if (is_refusing_for_state_) set_refusing(status, "state", kStateRefusal);
   // The shards enforce these two. Writers wait for servers until their timeout, so a short outage fails no file.
   const auto up_count = std::ranges::count_if(status.servers(), [](const pb::ServerStatus& server) {
-    return server.state() != pb::SERVER_STATE_DOWN && server.mode() != pb::SERVER_MODE_EVACUATING;
+    return server.state() != pb::SERVER_STATE_DOWN && server.mode() != pb::SERVER_MODE_EVACUATING &&
+           (!server.has_load() || server.load().flash_total_bytes() > 0);
   });
   if (std::cmp_less(up_count, segment_server_count_)) {
     set_refusing(

@@ -19,10 +19,18 @@ struct SiteUsage {
   std::uint64_t backlog_bytes = 0;
   std::map<std::string, std::uint64_t> quota_used_bytes;  // Of the beamlines that have a quota.
   bool has_too_many_full_state_directories = false;
+  std::optional<std::size_t> writable_server_count;  // Those that are up and have working flash.
 };
 
 // 0: none. Only a primary has a backlog limit.
 std::uint64_t get_backlog_limit(const pb::ClusterMap& map);
+
+// Cumulative over one term of the manager, in bytes of user data.
+struct TransferTotals {
+  double ingested_bytes = 0;
+  double drained_bytes = 0;
+  double replicated_bytes = 0;
+};
 
 // The site's admission decisions, from the servers' reports to each gate's shares. No I/O. Sizes are user data.
 class AdmissionController {
@@ -33,9 +41,11 @@ class AdmissionController {
                       TimePoint now);
   void record_published_bytes(double size_bytes, TimePoint now);
   void record_drained_bytes(double size_bytes, double allocated_bytes, TimePoint now) {
+    totals_.drained_bytes += size_bytes;
     flash_.record_freed_bytes(size_bytes, allocated_bytes, now);
   }
   void record_replicated_bytes(double size_bytes, TimePoint now) {
+    totals_.replicated_bytes += size_bytes;
     backlog_.record_freed_bytes(size_bytes, size_bytes, now);
   }
   void record_replication_reads(double size_bytes, TimePoint now) { backlog_.record_progress(size_bytes, now); }
@@ -46,6 +56,7 @@ class AdmissionController {
   bool take_poll_request();
 
   pb::AdmissionShares get_shares(ServerId server_id) const;
+  const TransferTotals& get_totals() const { return totals_; }
   int get_refusal_count() const { return common_shares_.refusals_size(); }
   // Fills in the admission fields and the rates, also of the beamlines that `status` already lists. Its role and
   // its servers must be set.
@@ -65,11 +76,12 @@ class AdmissionController {
   TierGovernor capacity_;
   TierGovernor backlog_;
   std::map<std::string, BurstRateMeter> ingest_rates_;  // By beamline.
-  double ingested_bytes_ = 0;
+  TransferTotals totals_;
   std::array<LevelTrend, 3> trends_;  // In the order of list_governors().
   RateEstimator unpublished_rate_;    // Admitted less published.
   double unpolled_bytes_ = 0;
   FairAllocator allocator_;
+  bool has_too_few_servers_ = false;  // No write can be saved, whatever is admitted.
   bool is_refusing_for_state_ = false;
   std::uint32_t segment_server_count_ = 0;  // k+m
   bool has_decided_ = false;

@@ -46,6 +46,26 @@ TEST(LevelTrendTest, SawtoothOfATierThatKeepsUpIsNoTrend) {
   }
 }
 
+TEST(LevelTrendTest, FollowsABurstAfterAnIdleMinute) {
+  LevelTrend trend;
+  TimePoint now{};
+  double used_bytes = 0;
+  double ingested_bytes = 0;
+  const auto add_samples = [&](int sample_count, double ingest_rate, double drain_rate) {
+    for (int index = 0; index < sample_count; ++index) {
+      used_bytes += ingest_rate - drain_rate;
+      ingested_bytes += ingest_rate;
+      trend.add_sample(used_bytes, ingested_bytes, now += 1s);
+    }
+  };
+  add_samples(60, 0, 0);
+  add_samples(15, 10e6, 4e6);
+  EXPECT_EQ(trend.get_fill_bytes_per_second(), 6e6);
+  add_samples(30, 10e6, 4e6);
+  add_samples(3, 0, 4e6);
+  EXPECT_EQ(trend.get_fill_bytes_per_second(), std::nullopt);
+}
+
 TEST(LevelTrendTest, ReportsAStableRateWhileTheTierFallsBehind) {
   const auto fill_rates = record_fill_rates(3, 18e6);
   for (std::size_t index = 60; index < fill_rates.size(); ++index) {
