@@ -45,7 +45,8 @@ TEST(SiteStatus, HistoryHasTheMeanRateOfEachInterval) {
     write_file(site);
   }
   site.world.run_for(2 * kHistoryInterval);
-  const pb::SiteStatus status = get_status_with_history(site);
+  pb::SiteStatus status = get_status_with_history(site);
+  status.mutable_history()->RemoveLast();  // It has the present rates, of an interval that has not ended.
   double ingested_bytes = 0;
   for (const pb::HistorySample& sample : status.history())
     ingested_bytes += sample.ingest_bytes_per_second() * to_seconds(kHistoryInterval);
