@@ -1,10 +1,12 @@
 #include "replication/peer_site_service.h"
 
 #include "base/log.h"
+#include "client/key_listing.h"
 #include "metadata/state/site_role_checks.h"
 #include "replication/depth_replication.h"
 #include "replication/link_shares.h"
 #include "replication/peer_site_monitor.h"
+#include "rpc/conversions.h"
 
 namespace paldera {
 namespace {
@@ -111,14 +113,15 @@ Task<Status> PeerSiteService::revoke_key_at_peer(pb::AccessKey key) {
   request.set_access_key(key.access_key());
   *request.mutable_peer_record() = std::move(key);
   CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
-  co_return to_status(co_await peer_client->call_site<pb::RevokeKey>(request));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await peer_client->call_site<pb::RevokeKey>(request));
+  co_return from_proto(response.peer_status());
 }
 
 Task<Status> PeerSiteService::copy_keys_and_proposals() {
   CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
-  CO_ASSIGN_OR_RETURN(const pb::ListKeys::Response response, co_await peer_client->call_site<pb::ListKeys>({}));
-  CO_RETURN_IF_ERROR(co_await manager_service_.merge_keys({response.keys().begin(), response.keys().end()},
-                                                          runtime_.clock.get_deadline(kKeyCopyTimeout)));
+  CO_ASSIGN_OR_RETURN(std::vector<pb::AccessKey> keys, co_await list_all_keys(*peer_client));
+  CO_RETURN_IF_ERROR(
+      co_await manager_service_.merge_keys(std::move(keys), runtime_.clock.get_deadline(kKeyCopyTimeout)));
   // A site that rejoins has older rules than this one.
   if (view_.get_map().role() != pb::SITE_ROLE_REPLICA) co_return Status{};
   if (view_.get_format_version() < 2 || peer_client->get_view().get_format_version() < 2) co_return Status{};
