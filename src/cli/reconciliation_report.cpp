@@ -20,6 +20,7 @@ Task<void> print_reconciliation(Session& session, std::string dataset_path, pb::
     notes.push_back(JsonObject()
                         .add_string("path", note.path())
                         .add_string("stored_path", note.stored_path())
+                        .add_boolean("incomplete", note.is_incomplete())
                         .add_string("unrepeated_change", note.unrepeated_change()));
   }
   if (std::cmp_less(notes.size(), outcome.set_aside_count() + outcome.unrepeated_count())) {

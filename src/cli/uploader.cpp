@@ -194,7 +194,9 @@ Task<Status> Uploader::compare_with_stored_file(const UploadItem& item) {
   BlockReader reader(loop, std::move(source));
   const auto read_block = [&] { return reader.read_block(); };
   const auto size = static_cast<std::uint64_t>(reader.get_status().st_size);
-  CO_RETURN_IF_ERROR(co_await client_.confirm_repeated_write(item.store_path, size, std::nullopt, read_block));
+  CO_ASSIGN_OR_RETURN(const pb::Entry entry,
+                      co_await client_.confirm_repeated_write(item.store_path, size, std::nullopt, read_block));
+  if (entry.is_lost()) co_return Error{ErrorCode::kConflict, "the file was recorded as lost during the comparison"};
   // This read also fails if the source has changed.
   CO_ASSIGN_OR_RETURN(const Buffer excess, co_await read_block());
   if (!excess.empty()) co_return make_error(ErrorCode::kIoError, "{} grew while it was read", item.local_path);

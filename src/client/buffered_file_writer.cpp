@@ -20,7 +20,9 @@ BufferedFileWriter::BufferedFileWriter(WriteContext& context, ReadContext& read_
       read_context_(read_context),
       options_(std::move(options)),
       committer_(context, std::move(path), std::move(options_.on_progress)),
-      encoder_(context.site, std::bind_front(&BufferedFileWriter::store_encoded_row, this)) {}
+      encoder_(context.site, std::bind_front(&BufferedFileWriter::store_encoded_row, this)) {
+  committer_.set_caller_check(std::move(options_.check_caller));
+}
 
 BufferedFileWriter::~BufferedFileWriter() {
   while (!dirty_rows_.empty()) erase_dirty_row(dirty_rows_.begin());
@@ -381,8 +383,11 @@ Task<Result<pb::Entry>> BufferedFileWriter::close_file() {
   if (entry.has_error(ErrorCode::kAlreadyExists) && options_.accepts_identical) {
     entry = co_await confirm_repeated_write(context_.site, committer_.get_path(), size_, compute_file_checksum(),
                                             read_block);
-    // An unused draft expires by itself.
-    if (entry.is_ok()) (void)co_await discard_file();
+    if (entry.is_ok() && entry->is_lost()) {
+      entry = co_await commit_file(committer_.get_draft_kind(), true, entry->sequence());
+    } else if (entry.is_ok()) {
+      (void)co_await discard_file();  // An unused draft expires by itself.
+    }
   }
   if (entry.is_ok()) is_closed_ = true;
   co_return entry;

@@ -39,6 +39,9 @@ struct ClientOptions {
   bool hides_open_files = false;
 };
 
+// Returns an error if nobody waits for a mutation any more. The mutation is then not sent.
+using CallerCheck = std::function<Status()>;
+
 struct CreateOptions {
   pb::Attributes attributes;
   bool creates_parents = true;
@@ -52,6 +55,7 @@ struct CreateOptions {
   // that still has the bytes can turn this off.
   bool recovers_after_finish = true;
   std::uint64_t inode_number = 0;  // Stored for the mount.
+  CallerCheck check_caller;        // Optional. For the close.
 };
 
 struct ReservedRows {
@@ -93,7 +97,9 @@ class Client : public StoreReader {
   virtual Task<Result<ReservedRows>> reserve_rows(std::string dataset_path, std::vector<BufferList> rows) = 0;
 
   // Succeeds if the closed file `path` has the `size` bytes of `read_block` and is saved; a server compares them with
-  // every stored cell, and stores damaged rows again. kAlreadyExists for other bytes. Needs only the write grant.
+  // every stored cell, and stores damaged rows again. kAlreadyExists for other bytes. The key that stored the
+  // file needs only the write grant. If the result `is_lost`, nothing is saved yet: the caller must publish the bytes
+  // with its sequence number as WriteFile.identical_file_id.
   virtual Task<Result<pb::Entry>> confirm_repeated_write(std::string path, std::uint64_t size,
                                                          std::optional<Checksum> checksum, BlockSource read_block) = 0;
 
@@ -110,7 +116,10 @@ class Client : public StoreReader {
 
   // Fills in the request id, and the dataset if it is empty and the operation has a path. Batched with other mutations
   // of the same shard and retried; a status other than success is returned as the error.
-  virtual Task<Result<pb::MutationResult>> apply_mutation(pb::Mutation mutation) = 0;
+  virtual Task<Result<pb::MutationResult>> apply_checked_mutation(pb::Mutation mutation, CallerCheck check_caller) = 0;
+  Task<Result<pb::MutationResult>> apply_mutation(pb::Mutation mutation) {
+    return apply_checked_mutation(std::move(mutation), {});
+  }
   Task<Result<pb::Entry>> make_directory(std::string path, bool creates_parents, pb::Attributes attributes = {});
   Task<Result<pb::Entry>> make_symlink(std::string path, std::string target, pb::Attributes attributes = {});
   // Replaces an entry only in a staging dataset, and not with `keeps_target`.

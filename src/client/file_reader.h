@@ -23,6 +23,11 @@ struct VerifyReport {
   std::uint64_t damaged_cell_count = 0;  // Cells, parity included, that were unreadable or wrong.
 };
 
+struct DataRange {
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+};
+
 // A closed file. Every byte returned has been verified against the file's record. Calls may overlap.
 class FileReader {
  public:
@@ -41,6 +46,10 @@ class FileReader {
   // Passes the range to `consumer` in order, reading ahead in bounded memory. If the range is the whole file, the
   // file's checksum is verified before the last buffer is passed.
   virtual Task<Status> stream_range(std::uint64_t offset, std::uint64_t size, Consumer consumer) = 0;
+  // The parts of a range within the file that may be other than zeros, in order. The rest is proven to be holes.
+  virtual Task<Result<std::vector<DataRange>>> list_data_ranges(std::uint64_t offset, std::uint64_t size) {
+    co_return std::vector(1, DataRange{offset, size});
+  }
   // Reads all k+m cells of every row. Fails only if the file cannot be reconstructed.
   virtual Task<Result<VerifyReport>> verify_file() = 0;
   virtual Task<Result<FileHealth>> get_health() = 0;

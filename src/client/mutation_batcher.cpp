@@ -1,6 +1,7 @@
 #include "client/mutation_batcher.h"
 
 #include "base/log.h"
+#include "client/guarded_mutation.h"
 #include "client/stall_log.h"
 #include "rpc/conversions.h"
 #include "shardlog/command_limits.h"
@@ -17,7 +18,16 @@ constexpr Duration kMaxRetryDuration = 5min;
 
 }  // namespace
 
-Task<Result<pb::MutationResult>> MutationBatcher::submit_mutation(pb::Mutation mutation) {
+Task<Result<pb::MutationResult>> MutationBatcher::submit_mutation(pb::Mutation mutation, CallerCheck check_caller) {
+  if (site_.get_view().get_format_version() >= 3 && needs_guard(mutation)) {
+    co_return co_await send_guarded_mutation(site_, std::move(mutation), std::move(check_caller),
+                                             std::bind_front(&MutationBatcher::send_with_retries, this));
+  }
+  if (check_caller) CO_RETURN_IF_ERROR(check_caller());
+  co_return co_await send_with_retries(std::move(mutation));
+}
+
+Task<Result<pb::MutationResult>> MutationBatcher::send_with_retries(pb::Mutation mutation) {
   mutation.set_client_id(site_.get_client_id());
   mutation.set_request_serial(site_.allocate_request_serial());
   const std::uint32_t shard_id = site_.get_shard_id(mutation.dataset_path());

@@ -13,8 +13,8 @@ class MutationBatcher {
   explicit MutationBatcher(SiteConnection& site) : site_(site) {}
 
   // Gives the mutation a request id and retries it. An error means that the outcome is unknown or that the request was
-  // refused; the outcome itself is the status inside the result.
-  Task<Result<pb::MutationResult>> submit_mutation(pb::Mutation mutation);
+  // refused; the outcome itself is the status inside the result. See also send_guarded_mutation().
+  Task<Result<pb::MutationResult>> submit_mutation(pb::Mutation mutation, CallerCheck check_caller = {});
   // Submits the mutation in the background and ignores its outcome.
   void post_mutation(pb::Mutation mutation);
 
@@ -30,6 +30,7 @@ class MutationBatcher {
     bool has_starting_sender = false;
   };
 
+  Task<Result<pb::MutationResult>> send_with_retries(pb::Mutation mutation);
   void start_sender(std::uint32_t shard_id);
   Task<void> run_sender(std::uint32_t shard_id);
   Task<void> send_batch(std::uint32_t shard_id, std::vector<QueuedMutation> batch);

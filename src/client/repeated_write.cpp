@@ -20,7 +20,10 @@ Task<Result<pb::Entry>> find_similar_file(SiteConnection& site, const std::strin
   CO_RETURN_IF_ERROR(response);
   const pb::Entry& entry = response->entry();
   if (entry.type() != pb::ENTRY_TYPE_FILE) co_return make_error(ErrorCode::kAlreadyExists, "'{}' already exists", path);
-  if (entry.size() == size && entry.checksum() == checksum.value_or(entry.checksum())) co_return entry;
+  // A concealed checksum is 0, and the server then explains why it refuses the comparison.
+  const bool may_match =
+      entry.checksum() == checksum.value_or(entry.checksum()) || (entry.checksum() == 0 && !entry.has_staged());
+  if (entry.size() == size && may_match) co_return entry;
   co_return make_other_bytes_error(path);
 }
 
@@ -38,6 +41,7 @@ Task<Result<pb::Entry>> compare_file(SiteConnection& site, std::string path, pb:
   pb::ConfirmFileRange::Request request;
   request.set_path(path);
   request.set_file_id(entry.sequence());
+  request.set_compares_lost_file(entry.is_lost());
   BufferList buffers;  // The bytes from request.offset() on.
   while (request.offset() < size) {
     const std::uint64_t length = std::min(window_bytes, size - request.offset());
@@ -83,7 +87,7 @@ Task<std::uint64_t> find_identical_deleted_file(SiteConnection& site, std::strin
   request.set_path(path);
   request.set_checks_creation(true);
   const auto response = co_await site.call_dataset<pb::LookUp>(get_entry_dataset(site.get_settings(), path), request);
-  if (!response.is_ok() || !response->has_deleted_entry()) co_return 0;
+  if (!response.is_ok() || !response->has_deleted_entry() || response->deleted_entry().is_lost()) co_return 0;
   const pb::Entry& entry = response->deleted_entry();
   if (entry.size() != size || entry.checksum() != checksum) co_return 0;
   co_return (co_await compare_file(site, std::move(path), entry, std::move(read_block))).is_ok() ? entry.sequence() : 0;

@@ -261,7 +261,9 @@ pb::Mutation RowCommitter::make_commit(pb::WriteFile write, const RowList& rows)
 Task<std::optional<Result<pb::Entry>>> RowCommitter::send_commit(pb::WriteFile write, RowList rows) {
   const bool publishes = write.publishes();
   const std::uint64_t size = write.size();
-  auto result = co_await context_.mutations.submit_mutation(make_commit(std::move(write), rows));
+  CallerCheck check_caller = publishes ? check_caller_ : CallerCheck{};
+  auto result =
+      co_await context_.mutations.submit_mutation(make_commit(std::move(write), rows), std::move(check_caller));
   if (!result.is_ok()) {
     fail_file(result.get_error());
     co_return status_.get_error();

@@ -23,6 +23,7 @@ class RowCommitter {
 
   const std::string& get_path() const { return path_; }
   void set_path(std::string path) { path_ = std::move(path); }
+  void set_caller_check(CallerCheck check_caller) { check_caller_ = std::move(check_caller); }
   const std::string& get_dataset_path() const { return dataset_path_; }
   // 0 until a commit into a draft has been sent.
   std::uint64_t get_draft_id() const { return draft_id_; }
@@ -120,6 +121,7 @@ class RowCommitter {
   std::map<std::uint64_t, RowList> fragments_;                 // By the file offset of their row.
   std::set<std::uint64_t> fragment_offsets_;                   // Of the draft's extents that do not start a row.
   std::function<void(pb::WriteFile&)> describe_draft_;
+  CallerCheck check_caller_;  // Of the publication.
   TimePoint open_time_;
   bool was_open_at_finish_ = false;
   std::uint64_t requested_size_ = 0;

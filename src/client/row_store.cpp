@@ -11,7 +11,10 @@ constexpr Duration kStallLogInterval = 200ms;
 }  // namespace
 
 RowStore::RowStore(SiteConnection& site)
-    : site_(site), health_(10 * site.get_view().get_failure_timeout()), rewrite_policy_(site.get_view()) {}
+    : site_(site),
+      health_(10 * site.get_view().get_failure_timeout()),
+      rewrite_policy_(site.get_view()),
+      wan_window_(site.get_view().get_failure_timeout(), site.get_options().memory_budget_bytes) {}
 
 RowStore::~RowStore() = default;
 
@@ -74,9 +77,10 @@ Task<Result<std::shared_ptr<SegmentWriter>>> RowStore::open_segment(pb::OpenSegm
                                      [this, dataset_path](const std::shared_ptr<PendingRow>& row, const Error& error) {
                                        get_dataset_appender(dataset_path).retry_row(row, error);
                                      }};
+  WanWindow* const wan_window = site_.get_options().remote_site ? &wan_window_ : nullptr;
   auto segment =
-      std::make_shared<SegmentWriter>(site_, health_, rewrite_policy_, request, std::move(*response.mutable_location()),
-                                      request_time, std::move(callbacks));
+      std::make_shared<SegmentWriter>(site_, health_, rewrite_policy_, wan_window, request,
+                                      std::move(*response.mutable_location()), request_time, std::move(callbacks));
   segment_tasks_.spawn_task([segment] { return segment->run_until_released(); });
   co_return segment;
 }

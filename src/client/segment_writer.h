@@ -8,6 +8,7 @@
 #include "client/chunk_server_health.h"
 #include "client/rewrite_policy.h"
 #include "client/site_connection.h"
+#include "client/wan_window.h"
 #include "erasure/row_layout.h"
 
 namespace paldera {
@@ -56,7 +57,7 @@ class SegmentWriter : public std::enable_shared_from_this<SegmentWriter> {
     std::function<void(const std::shared_ptr<PendingRow>&, const Error&)> on_row_failure;
   };
 
-  SegmentWriter(SiteConnection& site, ChunkServerHealth& health, RewritePolicy& rewrite_policy,
+  SegmentWriter(SiteConnection& site, ChunkServerHealth& health, RewritePolicy& rewrite_policy, WanWindow* wan_window,
                 const pb::OpenSegment::Request& request, pb::SegmentLocation location, TimePoint request_time,
                 Callbacks callbacks);
 
@@ -106,6 +107,7 @@ class SegmentWriter : public std::enable_shared_from_this<SegmentWriter> {
   SiteConnection& site_;
   ChunkServerHealth& health_;
   RewritePolicy& rewrite_policy_;
+  WanWindow* wan_window_;  // Null for a client within the site.
   pb::ReleaseSegment::Request release_request_;
   pb::SegmentLocation location_;
   TimePoint request_time_;

@@ -145,7 +145,7 @@ Task<Result<ReservedRows>> SiteClient::reserve_rows(std::string dataset_path, st
   return paldera::reserve_rows(write_context_, std::move(dataset_path), std::move(rows));
 }
 
-Task<Result<pb::MutationResult>> SiteClient::apply_mutation(pb::Mutation mutation) {
+Task<Result<pb::MutationResult>> SiteClient::apply_checked_mutation(pb::Mutation mutation, CallerCheck check_caller) {
   CO_RETURN_IF_ERROR(normalize_mutation(site_->get_settings(), mutation));
   // A fenced site accepts the record of a lost file, and the deletion of a staged one.
   const bool is_checked_by_shard =
@@ -155,7 +155,7 @@ Task<Result<pb::MutationResult>> SiteClient::apply_mutation(pb::Mutation mutatio
     CO_RETURN_IF_ERROR(site_->check_writable());
   }
   CO_ASSIGN_OR_RETURN(pb::MutationResult result,
-                      co_await write_context_.mutations.submit_mutation(std::move(mutation)));
+                      co_await write_context_.mutations.submit_mutation(std::move(mutation), std::move(check_caller)));
   CO_RETURN_IF_ERROR(from_proto(result.status()));
   co_return result;
 }

@@ -265,6 +265,26 @@ Task<Status> StoredFileReader::stream_range(std::uint64_t offset, std::uint64_t 
   });
 }
 
+Task<Result<std::vector<DataRange>>> StoredFileReader::list_data_ranges(std::uint64_t offset, std::uint64_t size) {
+  if (entry_.is_lost()) co_return add_file_context({ErrorCode::kDataLoss, "the file is recorded as lost"});
+  std::vector<DataRange> ranges;
+  for (const std::uint64_t end_offset = std::min(offset + size, entry_.size()); offset < end_offset;) {
+    const auto page = co_await layout_.get_page(offset);
+    if (!page.is_ok()) co_return add_file_context(page.get_error());
+    const Span span = find_span(**page, offset, end_offset, size);
+    if (span.extents.empty()) {
+      const Status proof = co_await layout_.prove_hole(offset, span.end_offset);
+      if (!proof.is_ok()) co_return add_file_context(proof.get_error());
+    } else if (!ranges.empty() && ranges.back().offset + ranges.back().size == offset) {
+      ranges.back().size += span.end_offset - offset;
+    } else {
+      ranges.push_back({offset, span.end_offset - offset});
+    }
+    offset = span.end_offset;
+  }
+  co_return ranges;
+}
+
 Task<Result<VerifyReport>> StoredFileReader::verify_file() {
   VerifyReport report;
   CO_RETURN_IF_ERROR(co_await stream_spans(0, entry_.size(), true, [&](FetchedRange range) -> Task<Status> {

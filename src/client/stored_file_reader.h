@@ -27,6 +27,7 @@ class StoredFileReader final : public FileReader {
   Task<Result<BufferList>> read_range(std::uint64_t offset, std::uint64_t size) override;
   std::optional<Duration> get_last_disk_wait() const override { return last_disk_wait_; }
   Task<Status> stream_range(std::uint64_t offset, std::uint64_t size, Consumer consumer) override;
+  Task<Result<std::vector<DataRange>>> list_data_ranges(std::uint64_t offset, std::uint64_t size) override;
   Task<Result<VerifyReport>> verify_file() override;
   Task<Result<FileHealth>> get_health() override;
 

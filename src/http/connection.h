@@ -47,6 +47,8 @@ class Connection {
   // the peer could lose the last response.
   virtual Task<void> drain_input(Deadline deadline) = 0;
 
+  // Whether the peer has closed or reset its side, even if input is still unread. Thread-safe.
+  virtual bool is_peer_disconnected() const = 0;
   virtual const std::string& get_peer_address() const = 0;
 };
 

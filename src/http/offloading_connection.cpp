@@ -47,6 +47,7 @@ class OffloadingConnection final : public Connection {
 
   bool is_body_complete() const override { return is_body_complete_; }
   bool is_persistent() const override { return is_persistent_; }
+  bool is_peer_disconnected() const override { return connection_->is_peer_disconnected(); }
   const std::string& get_peer_address() const override { return peer_address_; }
 
   void require_minimum_rate(std::function<bool()> is_required) override {

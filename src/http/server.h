@@ -22,6 +22,11 @@ class Exchange {
 
   const Request& get_request() const { return request_; }
   const std::string& get_peer_address() const { return connection_.get_peer_address(); }
+  // kUnavailable if the client has disconnected. It may have repeated the request elsewhere and continued.
+  Status check_client_connected() const {
+    if (!connection_.is_peer_disconnected()) return {};
+    return make_error(ErrorCode::kUnavailable, "the client {} has closed its connection", get_peer_address());
+  }
   // The next piece of the request's body; empty at its end. The first call answers "Expect: 100-continue".
   // `size_bytes` is that of Connection::read_body_piece().
   Task<Result<Buffer>> read_body_piece(std::size_t size_bytes);

@@ -1,5 +1,7 @@
 #include "http/socket_connection.h"
 
+#include <poll.h>
+
 #include <bit>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/beast/http/empty_body.hpp>
@@ -107,6 +109,11 @@ class SocketConnection final : public MovableConnection {
   void require_minimum_rate(std::function<bool()> is_required) override { minimum_rate_ = {std::move(is_required)}; }
   bool is_persistent() const override { return is_persistent_; }
   const std::string& get_peer_address() const override { return peer_address_; }
+
+  bool is_peer_disconnected() const override {
+    pollfd request{.fd = descriptor_, .events = POLLRDHUP};
+    return ::poll(&request, 1, 0) > 0;
+  }
 
   Task<Status> write_buffers(BufferList buffers) override {
     // TLS would send a record for each buffer.
@@ -249,8 +256,9 @@ class SocketConnection final : public MovableConnection {
   }
 
   Clock* clock_;
-  std::shared_ptr<TlsStream> tls_;     // Null without TLS.
-  std::shared_ptr<TcpSocket> socket_;  // Shares the ownership of tls_.
+  std::shared_ptr<TlsStream> tls_;                   // Null without TLS.
+  std::shared_ptr<TcpSocket> socket_;                // Shares the ownership of tls_.
+  const int descriptor_ = socket_->native_handle();  // The same on every loop.
   DetachedSocket detached_socket_;
   Duration io_timeout_;
   std::string peer_address_;

@@ -44,7 +44,10 @@ class FrameSender : public std::enable_shared_from_this<FrameSender<Stream>> {
     pending_.push_back({.buffer = std::move(buffer), .is_spliced = is_spliced});
   }
 
+  void record_request(std::uint64_t serial) { unconfirmed_serial_ = std::max(unconfirmed_serial_, serial); }
+
   void release_spliced_buffers(std::uint64_t last_serial) {
+    if (last_serial >= unconfirmed_serial_) unconfirmed_serial_ = 0;
     while (!spliced_buffers_.empty() && spliced_buffers_.front().first <= last_serial) spliced_buffers_.pop_front();
   }
 
@@ -155,8 +158,9 @@ class FrameSender : public std::enable_shared_from_this<FrameSender<Stream>> {
 
   void close_stream() {
     boost::system::error_code ignored;
-    // The reset discards the kernel's send queue, which would otherwise transmit memory that has been reused.
-    if (!spliced_buffers_.empty())
+    // The reset discards the kernel's send queue, which would otherwise transmit memory that has been reused, or a
+    // request whose caller has given up.
+    if (unconfirmed_serial_ != 0)
       stream_->lowest_layer().set_option(boost::asio::socket_base::linger(true, 0), ignored);
     stream_->lowest_layer().close(ignored);
     writes_ended_.notify_all();
@@ -166,6 +170,7 @@ class FrameSender : public std::enable_shared_from_this<FrameSender<Stream>> {
   std::vector<Piece> pending_;
   std::vector<Piece> writing_;
   std::deque<std::pair<std::uint64_t, Buffer>> spliced_buffers_;  // With their serials, ascending.
+  std::uint64_t unconfirmed_serial_ = 0;                          // Of the last request, until the peer confirms it.
   std::size_t piece_index_ = 0;
   std::size_t piece_offset_ = 0;
   std::atomic<std::size_t> queued_bytes_ = 0;

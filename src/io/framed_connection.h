@@ -38,6 +38,7 @@ class FramedConnection final : public AsioConnection {
         boost::endian::native_to_little(static_cast<std::uint32_t>(get_total_size(payload)))};
     sender_->queue_bytes({reinterpret_cast<const char*>(sizes.data()), kPrefixBytes});
     sender_->queue_bytes(header);
+    sender_->record_request(serial);
     for (Buffer& buffer : payload) sender_->queue_buffer(std::move(buffer), serial);
     sender_->schedule_write();
   }

@@ -6,7 +6,7 @@ namespace {
 class ReplicationTest : public testing::Test, protected SitePair {};
 
 TEST_F(ReplicationTest, DatasetIsInvisibleUntilItsAncestorsArePublished) {
-  primary.require_mutations({make_close("/b/p/d/f", 300)});
+  primary.require_mutations({make_close("/b/p/d/f", 300, 1, {make_extent(0, primary.open_segment_id(kDataset), 0)})});
   const pb::Extent extent = make_extent(0, replica.open_segment_id(kDataset), 0);
   replica.require_mutations({make_draft_write("/b/p/d/f", 5, pb::DRAFT_KIND_UPLOAD, 300, {extent})});
   pb::Mutation publication = make_apply_event(kDataset, require_value(primary.read_events(kDataset)).events(0));
@@ -178,7 +178,12 @@ TEST_F(ReplicationTest, LostFileIsNeverRemoteSafeOrReadAsZeros) {
 }
 
 TEST_F(ReplicationTest, PromotedSiteAcceptsOnlyNewDatasets) {
-  primary.require_mutations({make_close("/b/p/d/f"), make_mkdir("/b/p/unwritten")});
+  primary.require_mutations({make_close("/b/p/d/f", 300), make_mkdir("/b/p/unwritten")});
+  for (const char* path : {"/", "/b", "/b/p"}) replicate_dataset(path, true);
+  pb::Mutation publication = make_apply_event(kDataset, require_value(primary.read_events(kDataset)).events(0));
+  *publication.mutable_apply_event()->add_extents() = make_extent(0, replica.open_segment_id(kDataset), 0);
+  replica.require_mutations({publication});
+  replicate_dataset(kDataset, true);
   replicate_backlog();
   MetadataCaller admin(replica_site);
   EXPECT_TRUE(has_error(admin.apply_mutation(make_close("/b/p/new/f")), ErrorCode::kReadOnlySite));
@@ -200,7 +205,7 @@ TEST_F(ReplicationTest, PromotedSiteAcceptsOnlyNewDatasets) {
   EXPECT_EQ(admin.get_summary(kDataset).backlog_event_count(), 0U);
   replica_site.set_role(pb::SITE_ROLE_PRIMARY);
   EXPECT_EQ(admin.get_dataset(kDataset).remote_safe_sequence(), 0U);
-  EXPECT_EQ(admin.get_dataset(kDataset).backlog_bytes(), 1U);
+  EXPECT_EQ(admin.get_dataset(kDataset).backlog_bytes(), 300U);
 
   primary_site.set_role(pb::SITE_ROLE_FENCED);
   EXPECT_TRUE(has_error(primary.apply_mutation(make_close("/b/p/d/g")), ErrorCode::kReadOnlySite));

@@ -5,6 +5,7 @@
 #include "base/path.h"
 #include "client/repeated_write.h"
 #include "erasure/row_layout.h"
+#include "metadata/service/authorization.h"
 #include "metadata/state/limits.h"
 #include "proto/relocation.pb.h"
 #include "relocation/row_relocation.h"
@@ -83,7 +84,7 @@ class RangeConfirmation {
     return client_.get_router().call_leader<Method>(request, call_.deadline);
   }
 
-  Task<Result<pb::Layout>> read_layout() const {
+  Task<Result<pb::Layout>> read_layout() {
     pb::GetLayout::Request request;
     request.set_dataset_path(dataset_path_);
     request.set_file_id(request_.file_id());
@@ -91,10 +92,19 @@ class RangeConfirmation {
     Result<pb::GetLayout::Response> response = co_await call_shard<pb::GetLayout>(request);
     if (!response.is_ok() && is_transient(response.get_error().code)) co_return response.get_error();
     // One answer for all cases, because the id may be that of a file outside the caller's grants.
-    if (!response.is_ok() || response->entry().path() != request_.path() || response->entry().is_lost()) {
+    if (!response.is_ok() || response->entry().path() != request_.path() ||
+        (response->entry().is_lost() && !request_.compares_lost_file())) {
       co_return make_error(ErrorCode::kConflict, "'{}' is no longer the readable file with id {}", request_.path(),
                            request_.file_id());
     }
+    // The answer confirms a guess of the bytes. A leader of an older version does not name the writer.
+    if (!call_.principal->has_permission(pb::PERMISSION_READ, request_.path()) && response->has_writer_key_id() &&
+        response->writer_key_id() != metadata::get_key_id(*call_.principal)) {
+      co_return make_error(ErrorCode::kAlreadyExists,
+                           "'{}' already exists, and access key {} needs a read grant to compare another key's file",
+                           request_.path(), call_.principal->get_access_key());
+    }
+    is_lost_ = response->entry().is_lost();
     co_return std::move(*response->mutable_layout());
   }
 
@@ -102,6 +112,7 @@ class RangeConfirmation {
   Task<Result<bool>> compare_row(const pb::Layout& layout, const pb::Extent& extent) const {
     const EncodedRow expected = encode_row(code_, {get_bytes(extent.file_offset(), extent.length())});
     if (!std::ranges::equal(expected.cell_checksums, extent.cell_checksums())) co_return make_difference_error();
+    if (is_lost_) co_return true;
     const auto location = std::ranges::find(layout.segments(), extent.segment_id(),
                                             [](const auto& candidate) { return candidate.segment().segment_id(); });
     if (location == layout.segments().end()) co_return Error{ErrorCode::kInternal, "the layout lacks a segment"};
@@ -149,6 +160,7 @@ class RangeConfirmation {
   pb::ConfirmFileRange::Request request_;
   std::string dataset_path_;
   ErasureCode code_;
+  bool is_lost_ = false;
   std::map<std::uint64_t, std::map<std::uint64_t, pb::ExtentReference>> references_;  // By segment id and offset.
 };
 

@@ -41,14 +41,12 @@ class BatchCopy {
     attach_segment_locations(segments_, *file.mutable_layout());
     const auto reader =
         peer_client_.open_file_with_layout(request_.dataset_path(), file.entry(), std::move(*file.mutable_layout()));
-    CO_ASSIGN_OR_RETURN(BufferList data, co_await reader->read_range(file.part_offset(), get_copy_size(file)));
-    if (const std::optional<Duration> disk_wait = reader->get_last_disk_wait()) {
-      outcome.set_disk_wait_ns(disk_wait->count());
-    }
+    CO_ASSIGN_OR_RETURN(PieceData data, co_await read_piece_data(*reader, file.part_offset(), get_copy_size(file)));
+    if (data.disk_wait) outcome.set_disk_wait_ns(data.disk_wait->count());
     const bool is_whole_file = file.part_size() == 0;
-    if (request_.accepts_extents() && is_whole_file &&
+    if (request_.accepts_extents() && is_whole_file && !data.has_holes() &&
         file.entry().size() <= get_full_row_size(local_client_.get_settings())) {
-      row_files_.emplace(file.entry().sequence(), RowFile{file.entry(), outcome, std::move(data)});
+      row_files_.emplace(file.entry().sequence(), RowFile{file.entry(), outcome, std::move(data.blocks[0])});
       co_return Status{};
     }
     FilePiece piece;

@@ -145,13 +145,37 @@ void DatasetReplicator::complete_copy(PendingEvent& pending, Result<CopiedFile> 
   changed_.notify_all();
 }
 
-// An event is published without bytes only if the primary says that the file was purged or recorded as lost. Any other
-// failure ends this attempt, after the events that precede the file have been published and acknowledged.
+Task<Result<bool>> DatasetReplicator::may_skip_content(const pb::Event& event, ErrorCode code) {
+  if (is_transient(code) && !last_failure_) co_return false;
+  // A server can open a purged file until the purge is acknowledged.
+  pb::ReadEvents::Request request;
+  request.set_dataset_path(dataset_path_);
+  request.set_from_sequence(event.sequence());
+  request.set_limit(1);
+  request.set_includes_layouts(true);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await read_history(resources_.peer_client, std::move(request)));
+  if (response.layouts().empty() || response.events(0).digest() != event.digest()) co_return false;
+  if (response.layouts(0).is_purged()) co_return true;
+  if (code != ErrorCode::kDataLoss && code != ErrorCode::kChecksumMismatch) co_return false;
+  // The parent's later events, and so its new datasets, wait for all events of a removed dataset.
+  pb::Mutation mutation;
+  mutation.set_dataset_path(dataset_path_);
+  mutation.mutable_waive_remote_copy()->set_file_id(event.sequence());
+  mutation.mutable_waive_remote_copy()->set_digest(event.digest());
+  if (resources_.peer_client.get_view().get_format_version() < 3) co_return false;
+  co_return (co_await resources_.peer_client.apply_mutation(std::move(mutation))).is_ok();
+}
+
+// An event is published without bytes only if the primary has none, or has purged the file or waived its copy. Any
+// other failure ends this attempt, after the events that precede the file have been published and acknowledged.
 Task<Status> DatasetReplicator::handle_failed_copy(PendingEvent& pending, Error error) {
   const auto current = co_await resources_.peer_client.open_file_by_id(dataset_path_, pending.event.sequence());
   // A primary that was rolled back has answered for another file, or for none.
   CO_RETURN_IF_ERROR(co_await check_peer_has_event(resources_.peer_client, dataset_path_, pending.event));
-  if (current.has_error(ErrorCode::kNotFound) || (current.is_ok() && (*current)->get_entry().is_lost())) {
+  Result<bool> skips_content = current.has_error(ErrorCode::kNotFound) || current.has_error(ErrorCode::kDataLoss) ||
+                               (current.is_ok() && (*current)->get_entry().is_lost());
+  if (!*skips_content && current.is_ok()) skips_content = co_await may_skip_content(pending.event, error.code);
+  if (skips_content.is_ok() && *skips_content) {
     pending.is_ready = true;
     co_return Status{};
   }

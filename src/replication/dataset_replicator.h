@@ -43,6 +43,8 @@ class DatasetReplicator {
   std::size_t get_max_pending_count();
   void complete_copy(PendingEvent& pending, Result<CopiedFile> copied);
   Task<Status> handle_failed_copy(PendingEvent& pending, Error error);
+  // For a file that the peer still has, and whose copy has failed with `code`.
+  Task<Result<bool>> may_skip_content(const pb::Event& event, ErrorCode code);
   Task<Status> publish_events();
   Task<Status> acknowledge_events();
   void spawn_stage(Task<Status> stage);

@@ -39,19 +39,30 @@ void FileCopier::add_copy(const pb::Event& event, pb::Layout layout, std::shared
   const std::uint64_t segment_id = layout.extents().empty() ? 0 : layout.extents(0).segment_id();
   const auto copy = std::make_shared<Copy>(SourceFile{make_file_entry(event), std::move(layout), std::move(segments)},
                                            std::move(on_completion));
-  scheduler_.add_file(segment_id, event.size(), std::bind_front(&FileCopier::start_local_transfer, this, copy),
+  const std::uint64_t hole_bytes = count_known_hole_bytes(copy->source);
+  copy->is_mostly_holes = hole_bytes > event.size() / 2;
+  const std::uint64_t size =
+      copy->is_mostly_holes ? std::max<std::uint64_t>(event.size() - hole_bytes, 1) : event.size();
+  scheduler_.add_file(segment_id, size, std::bind_front(&FileCopier::start_local_transfer, this, copy),
                       std::bind_front(&FileCopier::delegate_transfer, this, copy));
+}
+
+DataRange FileCopier::get_file_range(const Copy& copy, const Transfer& transfer) {
+  if (!copy.is_mostly_holes) return {transfer.file_offset, transfer.size};
+  const std::uint64_t offset = transfer.file_offset == 0 ? 0 : find_file_offset(copy.source, transfer.file_offset);
+  return {offset, find_file_offset(copy.source, transfer.file_offset + transfer.size) - offset};
 }
 
 bool FileCopier::can_end_part(const Copy& copy, const Transfer& transfer) const {
   const std::uint64_t file_size = copy.source.entry.size();
-  if (transfer.file_offset + transfer.size == file_size) return true;
-  return delegator_.has_format_2() && transfer.size >= std::max(kMinDelegatedPartBytes, get_min_part_bytes(file_size));
+  if (const DataRange range = get_file_range(copy, transfer); range.offset + range.size == file_size) return true;
+  return !copy.is_mostly_holes && delegator_.has_format_2() &&
+         transfer.size >= std::max(kMinDelegatedPartBytes, get_min_part_bytes(file_size));
 }
 
 bool FileCopier::delegate_transfer(const std::shared_ptr<Copy>& copy, const Transfer& transfer,
                                    Semaphore::Permit& memory) {
-  return !copy->has_failed && !copy->open_part && can_end_part(*copy, transfer) &&
+  return !copy->has_failed && !copy->is_mostly_holes && !copy->open_part && can_end_part(*copy, transfer) &&
          delegator_.add_range(copy->source, transfer.file_offset, transfer.size, memory,
                               std::bind_front(&FileCopier::complete_delegation, this, copy, transfer));
 }
@@ -106,9 +117,12 @@ FilePiece FileCopier::start_piece(const std::shared_ptr<Copy>& copy, const Trans
   return piece;
 }
 
-Task<void> FileCopier::read_piece(std::shared_ptr<Copy> copy, Transfer transfer, Promise<Result<BufferList>> data) {
-  data.set_value(co_await copy->reader->read_range(transfer.file_offset, transfer.size));
-  scheduler_.end_transfer(transfer, copy->reader->get_last_disk_wait());
+Task<void> FileCopier::read_piece(std::shared_ptr<Copy> copy, Transfer transfer, Promise<Result<PieceData>> data) {
+  const DataRange range = get_file_range(*copy, transfer);
+  Result<PieceData> piece = co_await read_piece_data(*copy->reader, range.offset, range.size);
+  const std::optional<Duration> disk_wait = piece.is_ok() ? piece->disk_wait : std::nullopt;
+  data.set_value(std::move(piece));
+  scheduler_.end_transfer(transfer, disk_wait);
 }
 
 Task<void> FileCopier::write_part(std::shared_ptr<Copy> copy, std::uint64_t offset,

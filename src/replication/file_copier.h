@@ -56,8 +56,11 @@ class FileCopier {
     std::uint64_t copied_bytes = 0;
     CopiedFile copied;
     bool has_failed = false;
+    // Its transfers count only the bytes outside the known holes. This server copies it, as one part.
+    bool is_mostly_holes = false;
   };
 
+  static DataRange get_file_range(const Copy& copy, const Transfer& transfer);
   // Whether a part of the file may end with this piece, or consist of it.
   bool can_end_part(const Copy& copy, const Transfer& transfer) const;
   bool delegate_transfer(const std::shared_ptr<Copy>& copy, const Transfer& transfer, Semaphore::Permit& memory);
@@ -66,7 +69,7 @@ class FileCopier {
   bool start_local_transfer(const std::shared_ptr<Copy>& copy, const Transfer& transfer, Semaphore::Permit memory);
   Task<void> repeat_transfer(std::shared_ptr<Copy> copy, Transfer transfer);
   FilePiece start_piece(const std::shared_ptr<Copy>& copy, const Transfer& transfer, Semaphore::Permit memory);
-  Task<void> read_piece(std::shared_ptr<Copy> copy, Transfer transfer, Promise<Result<BufferList>> data);
+  Task<void> read_piece(std::shared_ptr<Copy> copy, Transfer transfer, Promise<Result<PieceData>> data);
   Task<void> write_part(std::shared_ptr<Copy> copy, std::uint64_t offset, std::shared_ptr<PieceQueue> pieces);
   void complete_part(Copy& copy, std::uint64_t offset, const SavedDraft& draft);
   static void fail_copy(Copy& copy, const Error& error);

@@ -16,7 +16,8 @@ Task<Result<std::uint64_t>> merge_history_into_primary(Client& local_client, Cli
                                                        std::string dataset_path, std::uint64_t min_common_sequence,
                                                        pb::ReconcileDataset::Response& progress);
 
-// At a fenced site: merges the dataset into the peer's, and then discards this site's history.
+// At a fenced site: merges the dataset into the peer's, and then discards this site's history. The peer's users
+// are not refused meanwhile, so nothing is stored in its staging datasets.
 Task<Status> return_fenced_dataset(Client& local_client, Client& peer_client, std::string dataset_path,
                                    pb::ReconcileDataset::Response& progress);
 

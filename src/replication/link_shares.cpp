@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/path.h"
+#include "topology/datasets.h"
 
 namespace paldera {
 namespace {
@@ -52,6 +53,9 @@ bool LinkShares::record_failure(const std::string& dataset_path, std::uint64_t n
   failure.dataset.set_path(dataset_path);
   failure.dataset.set_next_sequence(next_sequence);
   failure.dataset.set_cause(error.message);
+  if (get_path_depth(dataset_path) < get_dataset_depth(view_.get_settings(), dataset_path)) {
+    *failure.dataset.mutable_cause() += "; the datasets that were made below it since then wait too";
+  }
   became_active_.notify_all();
   return is_new;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "client/sparse_copy.h"
 #include "replication/dataset_positions.h"
 
 namespace paldera {
@@ -24,8 +25,7 @@ Task<Status> restore_file(Client& local_client, Client& peer_client, std::string
   }
   CO_ASSIGN_OR_RETURN(const auto writer,
                       co_await local_client.create_file(file.path(), {.relocated_file_id = file.file_id()}));
-  CO_RETURN_IF_ERROR(co_await reader->stream_range(0, reader->get_entry().size(),
-                                                   [&](Buffer data) { return writer->append_data(std::move(data)); }));
+  CO_RETURN_IF_ERROR(co_await copy_file_content(*reader, *writer));
   CO_RETURN_IF_ERROR(co_await writer->close_file());
   log_warning("restored {} from the peer site", file.path());
   co_return Status{};

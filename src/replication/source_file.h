@@ -24,4 +24,9 @@ struct SourceFile {
   std::shared_ptr<const SegmentLocations> segments;
 };
 
+// The size of the holes in the first page of the file's layout.
+std::uint64_t count_known_hole_bytes(const SourceFile& file);
+// The file offset of the byte that has `data_offset` if those holes are left out.
+std::uint64_t find_file_offset(const SourceFile& file, std::uint64_t data_offset);
+
 }  // namespace paldera

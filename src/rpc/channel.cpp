@@ -2,6 +2,7 @@
 
 #include "base/scope_exit.h"
 #include "io/io_loops.h"
+#include "proto/namespace.pb.h"
 #include "rpc/envelope.h"
 #include "rpc/handshake.h"
 
@@ -10,6 +11,8 @@ namespace {
 
 // A request stays in its send queue after a timeout or a cancellation. This limit is for all channels of a thread.
 constexpr std::size_t kMaxAbandonedBytes = 128 * kMiB;
+// A shorter timeout says too little about the connection to fail its other calls.
+constexpr Duration kMinSilenceDuration = 500ms;
 thread_local std::size_t total_abandoned_bytes = 0;
 
 void confirm_answered_requests(Connection& connection, const Frame& response) {
@@ -25,7 +28,8 @@ Channel::~Channel() { total_abandoned_bytes -= abandoned_bytes_; }
 Task<Result<Reply<Buffer>>> Channel::call_method(MethodId method_id, std::string request, CallOptions options) {
   CO_RETURN_IF_ERROR(check_frame_size(request.size(), options.payload));
   const std::uint64_t call_id = next_call_id_++;
-  const Duration timeout = std::max(options.deadline - runtime_.clock.get_time(), Duration::zero());
+  const TimePoint start_time = runtime_.clock.get_time();
+  const Duration timeout = std::max(options.deadline - start_time, Duration::zero());
   const RequestEnvelope envelope{call_id, method_id, static_cast<std::uint64_t>(timeout.count())};
   Call call{encode_header(envelope, request), std::move(options.payload)};
   calls_.emplace_hint(calls_.end(), call_id, &call);
@@ -48,6 +52,12 @@ Task<Result<Reply<Buffer>>> Channel::call_method(MethodId method_id, std::string
   }
   co_await runtime_.clock.wait_for_notification(call.finished, options.deadline);
   if (call.result) co_return std::move(*call.result);
+  // TCP would deliver the mutation once a partition heals, and its timeout would start again there.
+  if (method_id == get_method_id<pb::Mutate>() && connection_ && timeout >= kMinSilenceDuration &&
+      last_receive_time_ <= start_time) {
+    close_connection(
+        make_error(ErrorCode::kUnavailable, "{} has been silent for {:.3f} s", address_, to_seconds(timeout)));
+  }
   co_return make_error(ErrorCode::kTimeout, "no reply from {} within {:.3f} s", address_, to_seconds(timeout));
 }
 

@@ -95,6 +95,7 @@ class RpcServerImpl final : public RpcServer {
     FairBudget::Permit connection_permit;
     std::optional<ResponseBudget::Account> responses;  // Set from the handshake until the connection ends.
     Semaphore request_memory{kConnectionRequestBytes};
+    std::shared_ptr<std::atomic<bool>> disconnection_flag = std::make_shared<std::atomic<bool>>(false);
     TaskGroup handlers;
   };
 
@@ -121,6 +122,7 @@ class RpcServerImpl final : public RpcServer {
     receiver.spawn_task([&]() -> Task<void> { end.set_value((co_await receive_requests(session, end)).get_error()); });
     const Error error = co_await end.take_value();
     receiver.cancel_tasks();
+    *session.disconnection_flag = true;
     if (!is_transient(error.code)) {
       log_warning("closing the connection from {}: {}", peer_address, error.message);
     }
@@ -205,6 +207,7 @@ class RpcServerImpl final : public RpcServer {
                         .request_checksums = std::move(frame.payload_checksums),
                         .audit_log = &audit_log_,
                         .client_format_version = session.client_format_version};
+    context.disconnection_flag = session.disconnection_flag;
     const Result<const Method*> method = authorize_call(session, request, context);
     Result<std::string> response = std::string();
     if (method.is_ok()) {

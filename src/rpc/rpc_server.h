@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -25,6 +26,9 @@ struct CallContext {
   BufferList response_payload;
   AuditLog* audit_log;
   std::uint32_t client_format_version;  // The newest stored-data format that the caller's program knows.
+  std::shared_ptr<const std::atomic<bool>> disconnection_flag;  // Set when the connection ends. May be null.
+
+  bool is_caller_disconnected() const { return disconnection_flag && *disconnection_flag; }
 };
 
 // docs/sizing.md has the shares of `memory_bytes`.

@@ -15,9 +15,9 @@ Task<Status> send_empty_configuration(Call& call, std::string root_name) {
 }
 
 // Directories are not objects, so they do not keep a bucket from being deleted.
-Task<Status> remove_empty_tree(Client& client, std::string path) {
+Task<Status> remove_empty_tree(const Call& call, std::string path) {
   std::vector<std::string> directories{path};
-  CO_RETURN_IF_ERROR(co_await client.walk_tree(path, [&](pb::Entry entry) -> Task<Status> {
+  CO_RETURN_IF_ERROR(co_await call.get_client().walk_tree(path, [&](pb::Entry entry) -> Task<Status> {
     if (entry.type() != pb::ENTRY_TYPE_DIRECTORY || directories.size() > kMaxRemovedDirectoryCount) {
       co_return make_error(ErrorCode::kNotEmpty, "{} contains {}", path, entry.path());
     }
@@ -25,7 +25,7 @@ Task<Status> remove_empty_tree(Client& client, std::string path) {
     co_return Status{};
   }));
   for (; !directories.empty(); directories.pop_back())
-    CO_RETURN_IF_ERROR(co_await client.remove_directory(directories.back()));
+    CO_RETURN_IF_ERROR(co_await call.remove_entry(directories.back(), true));
   co_return Status{};
 }
 
@@ -82,8 +82,8 @@ Task<Status> create_bucket(Call& call) {
 }
 
 Task<Status> delete_bucket(Call& call) {
-  Status status = co_await call.get_client().remove_directory(call.get_path());
-  if (status.has_error(ErrorCode::kNotEmpty)) status = co_await remove_empty_tree(call.get_client(), call.get_path());
+  Status status = co_await call.remove_entry(call.get_path(), true);
+  if (status.has_error(ErrorCode::kNotEmpty)) status = co_await remove_empty_tree(call, call.get_path());
   if (status.has_error(ErrorCode::kNotFound)) co_return Error{kNoSuchBucket, status.get_error().message};
   if (status.has_error(ErrorCode::kNotEmpty)) co_return Error{kBucketNotEmpty, status.get_error().message};
   CO_RETURN_IF_ERROR(status);

@@ -52,6 +52,19 @@ struct Call {
   std::string get_bucket_name() const;
   std::string get_object_key() const;
   pb::SiteRole get_site_role() const { return get_client().get_view().get_map().role(); }
+  // A client that has disconnected may have repeated the request elsewhere, and made later changes since.
+  CallerCheck get_caller_check() const {
+    return [&current_exchange = exchange] { return current_exchange.check_client_connected(); };
+  }
+  Task<Result<pb::MutationResult>> apply_mutation(pb::Mutation mutation) const {
+    return get_client().apply_checked_mutation(std::move(mutation), get_caller_check());
+  }
+  Task<Status> remove_entry(std::string path, bool is_directory) const {
+    pb::Mutation mutation;
+    *(is_directory ? mutation.mutable_remove_directory()->mutable_path()
+                   : mutation.mutable_delete_file()->mutable_path()) = std::move(path);
+    co_return to_status(co_await apply_mutation(std::move(mutation)));
+  }
   // An early check, before a body is read, or a stricter one than that of the shards.
   Status check_permission(pb::Permission permission) const;
   // kInvalidArgument unless the parameter is absent or a number.

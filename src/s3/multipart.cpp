@@ -144,18 +144,24 @@ Task<Result<pb::Entry>> publish_parts(Call& call, const std::vector<Part>& reque
   write.set_accepts_identical(accepts_identical && tag.size > 0);
   *write.mutable_attributes() = make_object_attributes(upload);
   for (const Part& part : parts) write.add_part_draft_ids(part.draft_id);
-  auto result = co_await call.get_client().apply_mutation(mutation);
+  auto result = co_await call.apply_mutation(mutation);
   if (result.has_error(ErrorCode::kAlreadyExists) && accepts_identical && tag.size == 0) {
     write.clear_part_draft_ids();
     write.set_accepts_identical(true);
-    result = co_await call.get_client().apply_mutation(mutation);
+    result = co_await call.apply_mutation(mutation);
   }
   const std::set<std::uint64_t> consumed_ids(write.part_draft_ids().begin(), write.part_draft_ids().end());
   Result<pb::Entry> entry = result.is_ok() ? Result<pb::Entry>(result->entry()) : result.get_error();
+  if (result.has_error(ErrorCode::kAlreadyExists) && accepts_identical) {
+    entry = co_await confirm_repeated_parts(call, parts, tag);
+    if (entry.is_ok() && entry->is_lost()) {
+      write.set_identical_file_id(entry->sequence());
+      result = co_await call.apply_mutation(mutation);
+      entry = result.is_ok() ? Result<pb::Entry>(result->entry()) : result.get_error();
+    }
+  }
   if (result.is_ok()) {
     std::erase_if(upload.parts, [&](const Part& part) { return consumed_ids.contains(part.draft_id); });
-  } else if (result.has_error(ErrorCode::kAlreadyExists) && accepts_identical) {
-    entry = co_await confirm_repeated_parts(call, parts, tag);
   }
   if (entry.has_error(ErrorCode::kExpired)) co_return Error{kNoSuchUpload, entry.get_error().message};
   if (!entry.is_ok()) co_return co_await conclude_close(call, entry.get_error(), {});

@@ -19,7 +19,8 @@ Task<Result<std::unique_ptr<FileWriter>>> create_object(Call& call, const pb::At
   return call.get_client().create_file(call.get_path(),
                                        {.attributes = metadata,
                                         .accepts_identical = !call.get_fields().has_field("if-none-match"),
-                                        .recovers_after_finish = false});
+                                        .recovers_after_finish = false,
+                                        .check_caller = call.get_caller_check()});
 }
 
 // kAlreadyExists for any entry at `path`. MakeDirectory with creates_parents would accept a directory.
@@ -38,6 +39,7 @@ Task<Result<pb::Entry>> make_directory_exclusively(Client& client, std::string p
 }
 
 Task<Result<pb::Entry>> store_directory_marker(Call& call, pb::Attributes metadata) {
+  CO_RETURN_IF_ERROR(call.exchange.check_client_connected());
   Client& client = call.get_client();
   Result<pb::Entry> entry = co_await (call.get_fields().has_field("if-none-match")
                                           ? make_directory_exclusively(client, call.get_path(), metadata)
@@ -75,6 +77,7 @@ Task<Result<pb::Entry>> copy_file(Call& call, FileReader& source, pb::Attributes
     }
     std::optional<pb::Attributes> change = plan_metadata_change(entry.attributes(), metadata);
     if (!change) co_return entry;
+    CO_RETURN_IF_ERROR(call.exchange.check_client_connected());
     co_return co_await call.get_client().set_attributes(call.get_path(), *std::move(change));
   }
   std::vector<std::pair<std::string, Digest>> digests;
@@ -143,11 +146,11 @@ Task<Status> refuse_linked_object(Client& client, std::string path) {
 }
 
 // As in S3, deleting a key that names no object succeeds.
-Task<Status> delete_resource(Client& client, Result<Resource> resource) {
+Task<Status> delete_resource(const Call& call, Result<Resource> resource) {
   CO_RETURN_IF_ERROR(resource);
-  const Status status = co_await (resource->names_directory ? client.remove_directory(resource->path)
-                                                            : client.delete_file(resource->path));
-  if (status.has_error(ErrorCode::kNotFound)) co_return co_await refuse_linked_object(client, resource->path);
+  const Status status = co_await call.remove_entry(resource->path, resource->names_directory);
+  if (status.has_error(ErrorCode::kNotFound))
+    co_return co_await refuse_linked_object(call.get_client(), resource->path);
   const bool is_absent = status.has_error(ErrorCode::kIsDirectory) || status.has_error(ErrorCode::kNotDirectory);
   co_return is_absent ? Status{} : status;
 }
@@ -188,7 +191,7 @@ Task<Status> put_object(Call& call) {
 }
 
 Task<Status> delete_object(Call& call) {
-  CO_RETURN_IF_ERROR(co_await delete_resource(call.get_client(), call.resource));
+  CO_RETURN_IF_ERROR(co_await delete_resource(call, call.resource));
   CO_RETURN_IF_ERROR(co_await remove_implicit_directories(call.get_client(), {call.get_path()}));
   co_return co_await call.exchange.send_response({204});
 }
@@ -200,7 +203,7 @@ Task<Status> delete_objects(Call& call) {
   std::vector<Result<Resource>> resources;
   for (XmlRecord& object : request.records) {
     resources.push_back(parse_deleted_object(call, object));
-    deletions.push_back(delete_resource(call.get_client(), resources.back()));
+    deletions.push_back(delete_resource(call, resources.back()));
   }
   const std::vector<Status> outcomes = co_await wait_for_all(std::move(deletions));
   std::vector<std::string> deleted_paths;

@@ -301,10 +301,10 @@ TEST_F(HandoverTest, RejoinReturnsOrReportsEveryUnreplicatedFileAndCopiesOnlyDif
 
   rejoin_primary();
   EXPECT_LT(count_wan_bytes() - initial_bytes, kLargeFileBytes / 4);
-  EXPECT_THAT(notes_, testing::UnorderedElementsAre("/b/p/aborted/late /reconciled/b/p/aborted/late",
-                                                    "/b/p/both/file /reconciled/b/p/both/file",
-                                                    "/b/p/open/.recovered/draft /reconciled/b/p/open/.recovered/draft",
-                                                    "/b/p/open/new name rename", "/b/p/open/purged delete"));
+  EXPECT_THAT(notes_, testing::UnorderedElementsAre(
+                          "/b/p/aborted/late /reconciled/b/p/aborted/late", "/b/p/both/file /reconciled/b/p/both/file",
+                          "/b/p/open/.recovered/draft /reconciled/b/p/open/.recovered/draft",
+                          "/b/p/open/new name rename", "/b/p/open/purged delete", "/b/p/open/purged purge"));
   // The discarded histories are released meanwhile, and must not take the reused content with them.
   world_.run_for(3min);
   expect_files_at_both_sites(large_paths);

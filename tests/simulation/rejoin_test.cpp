@@ -178,8 +178,10 @@ TEST_F(RejoinTest, UnreadableDeletedFileStopsTheRejoinUntilItIsRecordedAsLost) {
   ASSERT_TRUE(has_error(rejoin_primary(), ErrorCode::kDataLoss));
   ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(record))));
   ASSERT_TRUE(is_ok(rejoin_primary()));
-  EXPECT_THAT(notes_, testing::IsSupersetOf(
-                          {"/b/p/d/deleted: not repeated: lost_file", "/b/p/d/purged: not repeated: lost_file"}));
+  EXPECT_THAT(notes_, testing::ElementsAre("/b/p/d/deleted: not repeated: lost_file"));
+  for (const char* path : {"/b/p/d/purged", "/reconciled/b/p/d/purged"}) {
+    EXPECT_FALSE(run_task(north_->look_up_local_entry(path)).is_ok()) << path;
+  }
 }
 
 TEST_F(RejoinTest, UnreadableStagedFileStopsTheRejoinUntilItIsDeleted) {
@@ -197,6 +199,39 @@ TEST_F(RejoinTest, UnreadableStagedFileStopsTheRejoinUntilItIsDeleted) {
   ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/staged/lost"))));
   ASSERT_TRUE(is_ok(rejoin_primary()));
   EXPECT_THAT(notes_, testing::Contains("/b/p/staged/intact is stored as /reconciled/b/p/staged/intact"));
+}
+
+TEST_F(RejoinTest, StagingDatasetsOfThePromotedSiteGainNoEntry) {
+  put_file("/b/p/common/f", 1000);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  put_file("/b/p/d/directory/f", 1000);
+  ASSERT_TRUE(is_ok(run_task(primary_->make_symlink("/b/p/d/link", "directory"))));
+  promote_north();
+  for (const char* path : {"/b/p/d", "/reconciled/b/p"}) ASSERT_TRUE(is_ok(run_task(north_->stage_dataset(path))));
+
+  ASSERT_TRUE(is_ok(rejoin_primary()));
+  for (const char* path : {"/b/p/d", "/reconciled/b/p"}) {
+    EXPECT_TRUE(require_value(run_task(north_->list_directory({.path = path}))).entries().empty()) << path;
+  }
+  EXPECT_THAT(notes_, testing::IsSupersetOf({testing::StartsWith("/b/p/d/directory/f is stored as /reconciled/"),
+                                             testing::StartsWith("/b/p/d/link is stored as /reconciled/")}));
+}
+
+TEST_F(RejoinTest, DeletedLinkIsSetAsideAndPurgedEmptyFileIsNot) {
+  put_file("/b/p/d/common", 1000);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  put_file("/b/p/d/empty", 0);
+  ASSERT_TRUE(is_ok(run_task(primary_->make_symlink("/b/p/d/link", "common"))));
+  for (const char* path : {"/b/p/d/empty", "/b/p/d/link"}) ASSERT_TRUE(is_ok(run_task(primary_->delete_file(path))));
+  pb::Mutation purge;
+  purge.mutable_purge_files()->set_path("/b/p/d/empty");
+  ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(purge))));
+  promote_north();
+
+  ASSERT_TRUE(is_ok(rejoin_primary()));
+  EXPECT_THAT(notes_, testing::ElementsAre("/b/p/d/link is stored as /reconciled/b/p/d/link"));
 }
 
 }  // namespace

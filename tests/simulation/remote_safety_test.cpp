@@ -158,7 +158,8 @@ TEST_F(RemoteSafetyTest, LostFileThatNorthHasAcceptsNoBytesDuringACut) {
   const pb::Entry lost = require_value(run_task(primary_->put_file("/a/p/d/f", old_bytes_)));
   cut_wan_when_remote_safe();
   record_lost_file(lost);
-  EXPECT_TRUE(has_error(run_task(primary_->put_file("/a/p/d/f", new_bytes_)), ErrorCode::kNameNotReleased));
+  EXPECT_TRUE(has_error(run_task(primary_->put_file("/a/p/d/f", new_bytes_)), ErrorCode::kAlreadyExists));
+  EXPECT_TRUE(has_error(run_task(primary_->put_file("/a/p/d/f", old_bytes_)), ErrorCode::kNameNotReleased));
 }
 
 TEST_F(RemoteSafetyTest, LostFileWhoseAcknowledgementWasLostAcceptsNoBytesDuringACut) {
@@ -166,10 +167,11 @@ TEST_F(RemoteSafetyTest, LostFileWhoseAcknowledgementWasLostAcceptsNoBytesDuring
   cut_wan_when_remote_safe();
   require_task(acknowledge_position(*north_, *connect_as_server(cluster_.get_primary()), "/a/p/d", 0, 0, true));
   record_lost_file(lost);
-  EXPECT_TRUE(has_error(run_task(primary_->put_file("/a/p/d/f", new_bytes_)), ErrorCode::kNameNotReleased));
+  EXPECT_TRUE(has_error(run_task(primary_->put_file("/a/p/d/f", new_bytes_)), ErrorCode::kAlreadyExists));
+  EXPECT_TRUE(has_error(run_task(primary_->put_file("/a/p/d/f", old_bytes_)), ErrorCode::kNameNotReleased));
 }
 
-TEST_F(RemoteSafetyTest, NorthStopsServingALostFileBeforeOtherBytesTakeItsName) {
+TEST_F(RemoteSafetyTest, NorthStopsServingALostFileBeforeAnotherFileTakesItsName) {
   const auto cut_wan_after_replication = [&] {
     cluster_.set_wan_cut(false);
     ASSERT_TRUE(cluster_.wait_for_status(
@@ -180,15 +182,18 @@ TEST_F(RemoteSafetyTest, NorthStopsServingALostFileBeforeOtherBytesTakeItsName) 
   wait_until_remote_safe("/");
   record_lost_file(lost);
   cut_wan_after_replication();
-  EXPECT_TRUE(has_error(run_task(primary_->put_file("/a/p/d/f", new_bytes_)), ErrorCode::kNameNotReleased));
+  EXPECT_TRUE(has_error(run_task(primary_->put_file("/a/p/d/f", new_bytes_)), ErrorCode::kAlreadyExists));
+  EXPECT_TRUE(has_error(run_task(primary_->put_file("/a/p/d/f", old_bytes_)), ErrorCode::kNameNotReleased));
   EXPECT_EQ(read_at_north("/a/p/d/f").as_string_view(), old_bytes_.as_string_view());
 
   cut_wan_after_replication();
-  require_task(primary_->put_file("/a/p/d/f", new_bytes_));
+  const pb::Entry rewritten = require_value(run_task(primary_->put_file("/a/p/d/f", old_bytes_)));
+  EXPECT_NE(rewritten.sequence(), lost.sequence());
   EXPECT_TRUE(has_error(run_task(north_->open_file("/a/p/d/f", RedirectPolicy::kRefuse)), ErrorCode::kNotReplicated));
   EXPECT_TRUE(has_error(run_task(north_->open_file_by_id("/a/p/d", lost.sequence())), ErrorCode::kNotReplicated));
   heal_wan();
-  EXPECT_EQ(read_at_north("/a/p/d/f").as_string_view(), new_bytes_.as_string_view());
+  EXPECT_EQ(require_value(run_task(north_->look_up_entry("/a/p/d/f"))).sequence(), rewritten.sequence());
+  EXPECT_EQ(read_at_north("/a/p/d/f").as_string_view(), old_bytes_.as_string_view());
 }
 
 TEST_F(RemoteSafetyTest, VacatedNameAcceptsEqualBytesButNotAnEqualChecksum) {

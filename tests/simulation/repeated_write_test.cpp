@@ -32,13 +32,14 @@ class RepeatedWrite : public ClientFixture {
   void expect_saved_file() {
     EXPECT_TRUE(has_contents(kPath, data_));
     EXPECT_EQ(require_value(run_task(open_file(kPath)->verify_file())).damaged_cell_count, 0);
-    EXPECT_EQ(open_file(kPath)->get_entry().sequence(), 1);
+    EXPECT_EQ(open_file(kPath)->get_entry().sequence(), file_id_);
   }
 
   void SetUp() override { world_.run_for(10s); }
 
   Buffer data_ = put_random_file(kPath, 2 * kRowBytes + 5000);
   pb::Layout layout_ = get_layout(kPath);
+  std::uint64_t file_id_ = 1;
 };
 
 TEST_F(RepeatedWrite, OtherBytesWithEqualChecksumsAreRefused) {
@@ -80,7 +81,6 @@ TEST_F(RepeatedWrite, NeverChangesRowsThatAreDecodableAlthoughTooManyChunksAreDa
 }
 
 TEST_F(RepeatedWrite, RestoresUndetectedCorruptionWithOnlyTheWriteGrant) {
-  for (int chunk_index = 0; chunk_index < 4; ++chunk_index) corrupt_cell(1, chunk_index);
   pb::CreateKey::Request request;
   pb::Grant& grant = *request.mutable_key()->add_grants();
   grant.set_permission(pb::PERMISSION_WRITE);
@@ -89,6 +89,13 @@ TEST_F(RepeatedWrite, RestoresUndetectedCorruptionWithOnlyTheWriteGrant) {
   world_.run_for(2s);
   const ClientOptions options = cluster_.get_primary().make_client_options(created.key().access_key());
   const std::unique_ptr<Client> writer = require_value(connect_client(options));
+  // Without a read grant, only the key that stored a file may compare it.
+  EXPECT_TRUE(has_error(run_task(writer->put_file(kPath, data_)), ErrorCode::kAlreadyExists));
+  ASSERT_TRUE(is_ok(run_task(client_->delete_file(kPath))));
+  file_id_ = require_value(run_task(writer->put_file(kPath, data_))).sequence();
+  world_.run_for(10s);
+  layout_ = get_layout(kPath);
+  for (int chunk_index = 0; chunk_index < 4; ++chunk_index) corrupt_cell(1, chunk_index);
   // The two parity cells that remain of the lost row still expose other bytes.
   EXPECT_TRUE(
       has_error(run_task(writer->put_file(kPath, make_collision(data_, kRowBytes))), ErrorCode::kAlreadyExists));

@@ -69,6 +69,7 @@ class StateMachineTest : public testing::Test {
   // Repeats a mutation that needs several steps, as the leader does. Checks that a failure changes no file or segment.
   Status apply_mutation(pb::Mutation mutation) {
     mutation.set_dataset_path(std::string(kDatasetPath));
+    mutation.set_client_id(1);
     mutation.set_request_serial(++last_serial_);
     pb::Operation operation;
     *operation.mutable_apply_mutation()->mutable_mutation() = std::move(mutation);

@@ -43,6 +43,12 @@ Status check_dataset_grant(const Principal& principal, const pb::SiteSettings& s
   return has_grant ? Status{} : principal.check_permission(permission.value_or(pb::PERMISSION_READ), dataset_path);
 }
 
+Status authorize_file_write(const Principal& principal, const pb::SiteSettings& settings,
+                            std::string_view dataset_path) {
+  if (!is_shallow_dataset(settings, dataset_path)) return {};
+  return principal.check_permission(pb::PERMISSION_WRITE, dataset_path);
+}
+
 Status authorize_mutation(const Principal& principal, const pb::Mutation& mutation) {
   const std::string& path = get_target_path(mutation);
   const bool is_beamline = get_path_depth(path) == 1;

@@ -17,6 +17,10 @@ std::uint64_t get_key_id(const Principal& principal);
 // Succeeds if a grant with `permission`, or any grant if it is unset, covers at least one entry of the dataset.
 Status check_dataset_grant(const Principal& principal, const pb::SiteSettings& settings, std::string_view dataset_path,
                            std::optional<pb::Permission> permission);
+// A file that cannot be replicated holds back its dataset, and with a shallow one all new datasets below it. So a grant
+// on one entry of a shallow dataset gives no right to write a file there.
+Status authorize_file_write(const Principal& principal, const pb::SiteSettings& settings,
+                            std::string_view dataset_path);
 // The mutation must be valid.
 Status authorize_mutation(const Principal& principal, const pb::Mutation& mutation);
 // True if a grant of any kind covers `path`, so that the key may look its entry up.

@@ -1,8 +1,10 @@
 #include "metadata/service/mutate_method.h"
 
 #include <algorithm>
+#include <set>
 
 #include "metadata/service/authorization.h"
+#include "metadata/service/file_writers.h"
 #include "metadata/service/history_checks.h"
 #include "metadata/service/identity_checks.h"
 #include "metadata/service/mutation_validation.h"
@@ -90,6 +92,11 @@ class MutateCall {
   Task<Result<std::string>> apply_mutations() {
     std::vector<int> pending_indexes = co_await admit_mutations();
     while (!pending_indexes.empty()) {
+      // Its caller may have repeated it elsewhere and continued. Only a mutation that has begun goes on.
+      if (call_.is_caller_disconnected()) {
+        std::erase_if(pending_indexes, [&](int index) { return !started_indexes_.contains(index); });
+        if (pending_indexes.empty()) co_return Error{ErrorCode::kUnavailable, "the caller has disconnected"};
+      }
       auto& outcomes = create_message<pb::CommandOutcome>();
       CO_RETURN_IF_ERROR(co_await submit_mutations(pending_indexes, outcomes));
       std::vector<int> blocked_indexes;
@@ -131,7 +138,13 @@ class MutateCall {
     if (needs_staging(mutation) && session_.get_format_version() < 2) {
       return Error{ErrorCode::kUnsupportedVersion, "a staging dataset needs format 2 on every server of the site"};
     }
+    if (mutation.has_waive_remote_copy() && session_.get_format_version() < 3) {
+      return Error{ErrorCode::kUnsupportedVersion, "waiving a remote copy needs format 3 on every server of the site"};
+    }
     RETURN_IF_ERROR(authorize_mutation(principal_, mutation));
+    if (mutation.has_write_file()) {
+      RETURN_IF_ERROR(authorize_file_write(principal_, session_.get_settings(), mutation.dataset_path()));
+    }
     return check_client_supports_dataset(session_, call_, mutation.dataset_path());
   }
 
@@ -142,6 +155,10 @@ class MutateCall {
     for (pb::Mutation& mutation : *request_.mutable_mutations()) {
       Status status = check_mutation(mutation);
       if (status.is_ok()) status = check_mutation_identities(session_, mutation);
+      if (status.is_ok() && (mutation.has_delete_file() || mutation.has_remove_directory()) &&
+          principal_.has_permission(pb::PERMISSION_ADMIN, mutation.dataset_path())) {
+        status = co_await force_finish(session_, mutation.dataset_path(), deadline_);
+      }
       if (status.is_ok() && mutation.has_apply_event() && session_.get_role() == pb::SITE_ROLE_REPLICA) {
         Status& dataset_status = event_errors[mutation.dataset_path()];
         if (dataset_status.is_ok()) {
@@ -187,6 +204,17 @@ class MutateCall {
     co_return co_await session_.commit_operations(operations, priority, deadline_, get_key_id(principal_), outcomes);
   }
 
+  // The result must not confirm a guess of the bytes of a file that the caller cannot read.
+  void conceal_comparison(const pb::Mutation& mutation, pb::MutationResult& result) const {
+    const std::string& path = get_target_path(mutation);
+    if (!mutation.has_write_file()) {
+      if (result.has_entry()) conceal_digests(session_, principal_, path, *result.mutable_entry());
+    } else if (from_proto(result.status()).has_error(ErrorCode::kAlreadyExists) &&
+               !principal_.has_permission(pb::PERMISSION_READ, path)) {
+      result.mutable_status()->set_message(fmt::format("'{}' already exists", path));
+    }
+  }
+
   // Returns whether the mutation has its final result. An error ends the call, which the client then repeats.
   Task<Result<bool>> handle_outcome(int index, pb::OperationOutcome& outcome) {
     const pb::Mutation& mutation = request_.mutations(index);
@@ -197,6 +225,7 @@ class MutateCall {
     if (result.has_entry() && session_.get_format_version() < 2) {
       result.mutable_entry()->clear_is_remote_safe();
     }
+    conceal_comparison(mutation, result);
     Status status;
     if (outcome.blocker() == pb::BLOCKER_DATASET) {
       status = co_await lifecycle_.ensure_dataset(session_, principal_, dataset_path, creates_dataset_entry(mutation),
@@ -212,6 +241,7 @@ class MutateCall {
     } else if (outcome.blocker() == pb::BLOCKER_NAME) {
       co_await wait_for_acknowledgement(dataset_path, outcome.awaited_sequence());
     } else if (outcome.blocker() == pb::BLOCKER_STEP_LIMIT) {
+      started_indexes_.insert(index);
       retries_[index].set_prior_affected_count(result.affected_count());
       retries_[index].set_resume_path(outcome.resume_path());
     } else if (result.status().code() == 0 && mutation.remove_directory().path() == dataset_path) {
@@ -246,6 +276,7 @@ class MutateCall {
   std::string audit_records_;
   std::optional<std::string> checked_dataset_path_;
   std::map<int, pb::Operation::ApplyMutation> retries_;  // What a mutation's next attempt carries, by its index.
+  std::set<int> started_indexes_;                        // Of the mutations that have committed one of several steps.
 };
 
 }  // namespace

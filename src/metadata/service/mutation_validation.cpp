@@ -6,6 +6,7 @@
 #include "base/ids.h"
 #include "base/path.h"
 #include "erasure/row_layout.h"
+#include "metadata/state/expected_entries.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
 #include "metadata/state/mutations.h"
@@ -15,6 +16,7 @@ namespace paldera::metadata {
 namespace {
 
 constexpr std::uint32_t kMaxMode = 07777;
+constexpr std::uint64_t kMaxExpectedEntryCount = 8;
 
 template <typename... Arguments>
 Error make_invalid_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -187,8 +189,10 @@ Status normalize_operation(const pb::SiteSettings& settings, pb::Mutation& mutat
       RETURN_IF_ERROR(check_symlink_target(mutation.make_symlink().target()));
       return normalize_request_attributes(*mutation.mutable_make_symlink());
     case pb::Mutation::kRename:
+      RETURN_IF_ERROR(normalize_request_attributes(*mutation.mutable_rename()));
       return check_rename(settings, dataset_path, mutation.rename());
     case pb::Mutation::kMakeHardLink:
+      RETURN_IF_ERROR(normalize_request_attributes(*mutation.mutable_make_hard_link()));
       return check_rename(settings, dataset_path, mutation.make_hard_link());
     case pb::Mutation::kOpenStagedFile:
       RETURN_IF_ERROR(check_file_path(settings, dataset_path, path));
@@ -220,12 +224,25 @@ Status normalize_operation(const pb::SiteSettings& settings, pb::Mutation& mutat
   }
 }
 
+Status validate_expected_entries(const pb::Mutation& mutation) {
+  RETURN_IF_ERROR(
+      check_limit("the number of expected entries", mutation.expected_entries_size(), kMaxExpectedEntryCount));
+  const std::string& old_path =
+      mutation.has_rename() ? mutation.rename().old_path() : mutation.make_hard_link().old_path();
+  for (const pb::ExpectedEntry& expected : mutation.expected_entries()) {
+    if (!old_path.empty() && validate_expected_entry(expected, mutation.dataset_path(), old_path).is_ok()) continue;
+    RETURN_IF_ERROR(validate_expected_entry(expected, mutation.dataset_path(), get_target_path(mutation)));
+  }
+  return {};
+}
+
 }  // namespace
 
 Status normalize_mutation(const pb::SiteSettings& settings, pb::Mutation& mutation) {
   // Unknown fields would be stored unchecked. Only servers send events, whose digest covers those of a newer peer.
   if (!mutation.has_apply_event()) mutation.DiscardUnknownFields();
   RETURN_IF_ERROR(normalize_operation(settings, mutation));
+  RETURN_IF_ERROR(validate_expected_entries(mutation));
   if (mutation.client_id() == 0 && has_stored_outcome(mutation)) return make_invalid_error("client_id must not be 0");
   return check_limit("the size of the mutation", mutation.ByteSizeLong(), kMaxMutationBytes);
 }

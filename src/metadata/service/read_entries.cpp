@@ -1,10 +1,12 @@
 #include "base/path.h"
 #include "metadata/service/authorization.h"
+#include "metadata/service/file_writers.h"
 #include "metadata/service/layout_builder.h"
 #include "metadata/service/proposal_checks.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/service/staged_reads.h"
 #include "metadata/state/drafts.h"
+#include "metadata/state/expected_entries.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/mutation_context.h"
 #include "metadata/state/site_role_checks.h"
@@ -22,6 +24,13 @@ Result<pb::DatasetRecord> read_dataset(const ShardSession& session, std::string_
   std::optional<pb::DatasetRecord> record = session.read_dataset(dataset_path);
   if (record && (accepts_removed || is_live_dataset(*record))) return std::move(*record);
   return make_error(ErrorCode::kNotFound, "'{}' does not exist", path);
+}
+
+template <typename Request>
+Status check_expected_directory(const ShardSession& session, const pb::DatasetRecord& dataset, const Request& request) {
+  if (!request.has_expected_directory()) return {};
+  RETURN_IF_ERROR(validate_expected_entry(request.expected_directory(), dataset.dataset().path(), request.path()));
+  return check_expected_entry(session.get_state(), dataset, session.get_role(), request.expected_directory());
 }
 
 // A key sees an entry outside its grants only if it is a directory that leads to one.
@@ -49,6 +58,7 @@ Result<bool> extend_listing(const ShardSession& session, const Principal& princi
   // The snapshots of a dataset outlive its removal.
   ASSIGN_OR_RETURN(pb::DatasetRecord dataset,
                    read_dataset(session, dataset_path, request.path(), request.has_at_sequence()));
+  RETURN_IF_ERROR(check_expected_directory(session, dataset, request));
   // Staged entries have no snapshots. A listing that began with them continues with what the finish made of them.
   const bool is_staged = serves_staged_entries(dataset, session.get_role());
   if (!request.has_at_sequence() || is_staged) request.set_at_sequence(dataset.dataset().last_sequence());
@@ -77,11 +87,20 @@ Result<bool> extend_listing(const ShardSession& session, const Principal& princi
         is_staged ? read_staged_entry(session, record, path, request.hides_open_files())
                   : reader.make_entry(std::move(record), path, session.get_role(), parent_binding);
     if (!entry) continue;
+    conceal_digests(session, principal, path, *entry);
     size_bytes += entry->ByteSizeLong();
     *response.add_entries() = *std::move(entry);
   }
   if (page.resume_after) request.set_start_after(*page.resume_after);
   return !page.resume_after;
+}
+
+// The path of a draft is whatever its writer has sent.
+bool may_read_staged_file(const ShardSession& session, const Principal& principal, std::uint64_t staged_id) {
+  const pb::StagedNode node = read_staged_node(session.get_state(), staged_id);
+  return std::ranges::any_of(list_staged_paths(session.get_state(), node), [&](const std::string& path) {
+    return principal.has_permission(pb::PERMISSION_READ, path);
+  });
 }
 
 Result<pb::GetLayout::Response> read_draft_layout(const ShardSession& session, const Principal& principal,
@@ -97,7 +116,7 @@ Result<pb::GetLayout::Response> read_draft_layout(const ShardSession& session, c
   const auto scan_extents = [&](const ExtentVisitor& visitor) {
     const KeyValueReader& state = session.get_state();
     if (draft.staged_id() == 0) return scan_extent_list(state, draft.list_id(), request.offset(), visitor);
-    scan_staged_draft(state, draft, principal.has_permission(pb::PERMISSION_READ, draft.path()), request.offset(),
+    scan_staged_draft(state, draft, may_read_staged_file(session, principal, draft.staged_id()), request.offset(),
                       visitor);
   };
   *response.mutable_layout() = LayoutBuilder(session, principal, dataset_path)
@@ -146,6 +165,7 @@ Task<Result<pb::LookUp::Response>> look_up_entry(ShardSession& session, const Ca
   }
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
   CO_ASSIGN_OR_RETURN(pb::DatasetRecord dataset, read_dataset(session, dataset_path, path));
+  CO_RETURN_IF_ERROR(check_expected_directory(session, dataset, request));
   const bool is_staged = serves_staged_entries(dataset, session.get_role());
   if (is_staged) dataset = make_staged_tree(dataset);
   const DatasetReader reader(session.get_state(), dataset);
@@ -171,6 +191,7 @@ Task<Result<pb::LookUp::Response>> look_up_entry(ShardSession& session, const Ca
     response.set_pending_sequence(reader.find_pending_sequence(*location.record, path));
   }
   *response.mutable_entry() = reader.make_entry(*location.record, path, session.get_role());
+  conceal_digests(session, principal, path, *response.mutable_entry());
   co_return response;
 }
 
@@ -192,6 +213,7 @@ Task<Result<pb::LookUp::Response>> serve_look_up(ShardSession& session, const Ca
   if (auto file =
           dataset ? DatasetReader(session.get_state(), *dataset).find_vacating_file(request.path()) : std::nullopt) {
     *response.mutable_deleted_entry() = std::move(*file->mutable_entry());
+    conceal_digests(session, *call.principal, request.path(), *response.mutable_deleted_entry());
   }
   co_return response;
 }
@@ -225,6 +247,7 @@ Task<Result<pb::GetLayout::Response>> serve_get_layout(ShardSession& session, co
   }
   *response.mutable_entry() = reader.make_entry(file.record, file.path, session.get_role());
   if (file.creation.inode().has_deletion()) response.mutable_entry()->clear_is_remote_safe();
+  if (principal.is_server()) response.set_writer_key_id(find_writer_key_id(session, file.creation.inode()));
   co_return response;
 }
 

@@ -340,6 +340,15 @@ Task<Result<pb::ExtendSegment::Response>> SegmentAllocator::extend_segment(Shard
 Task<Result<pb::ReleaseSegment::Response>> SegmentAllocator::release_segment(ShardSession& session,
                                                                              const CallContext& call,
                                                                              pb::ReleaseSegment::Request request) {
+  // Rows that were appended and never committed stay charged, although the segment's length omits them.
+  const std::optional<pb::SegmentRecord> record = session.read_segment(request.segment_id());
+  const auto state = session.open_segments.find(request.segment_id());
+  if (record && state != session.open_segments.end() && record->key_id() == get_key_id(*call.principal) &&
+      record->writer_client_id() == request.client_id() &&
+      record->writer_request_serial() == request.open_request_serial() &&
+      request.length() > record->segment().length()) {
+    return_unused_grant(session, state->second, request.length());
+  }
   // The state machine ignores a request from any key but the segment's.
   request.DiscardUnknownFields();
   pb::Operation operation;

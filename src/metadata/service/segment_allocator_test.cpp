@@ -21,6 +21,7 @@ class SegmentAllocatorTest : public MetadataServiceTest {
 
 TEST_F(SegmentAllocatorTest, ReleasedSegmentPassesToOneWriterAtItsLength) {
   const std::uint64_t segment_id = admin_.open_segment_id(kDataset);
+  admin_.require_mutations({make_close("/b/p/d/f", 1500, 1, {make_extent(0, segment_id, 0, 500)})});
   ASSERT_TRUE(is_ok(admin_.release_segment(kDataset, segment_id, 500, false)));
   EXPECT_EQ(site_.gate.charged_bytes, 3 * 500U);
 

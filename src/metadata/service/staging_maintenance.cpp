@@ -41,6 +41,17 @@ bool has_reader(const ShardSession& session, std::string_view retirement_key) {
   return false;
 }
 
+Task<Status> force_finish(ShardSession& session, std::string dataset_path, Deadline deadline) {
+  pb::Operation operation;
+  operation.set_finish_staging_path(dataset_path);
+  while (!is_read_only_site(session.get_role())) {
+    const pb::Dataset dataset = session.read_dataset(dataset_path).value_or(pb::DatasetRecord{}).dataset();
+    if (dataset.staging().final_state() == pb::DATASET_STATE_OPEN) break;
+    CO_RETURN_IF_ERROR(co_await session.submit_operation(operation, CommandPriority::kMaintenance, deadline));
+  }
+  co_return Status{};
+}
+
 Status check_finish_backlog(const ShardSession& session, std::string_view dataset_path) {
   const pb::Dataset dataset = session.read_dataset(dataset_path).value_or(pb::DatasetRecord{}).dataset();
   const std::uint64_t limit_bytes = session.get_settings().backlog_limit_bytes() / kFinishBacklogDivisor;

@@ -15,5 +15,8 @@ bool has_reader(const ShardSession& session, std::string_view retirement_key);
 // kFull while the finish of a staging dataset must wait for the replica site, because its events would otherwise fill
 // the backlog and delay the ingest of all beamlines.
 Status check_finish_backlog(const ShardSession& session, std::string_view dataset_path);
+// Completes a finish in progress, whatever the backlog. Its dataset accepts no deletion before, and a full replica
+// site or an unreadable file lets the backlog fall only after one.
+Task<Status> force_finish(ShardSession& session, std::string dataset_path, Deadline deadline);
 
 }  // namespace paldera::metadata

@@ -68,7 +68,9 @@ std::int64_t DatasetWriter::append_event(pb::Event event, std::optional<pb::Inod
     }
     event.set_digest(compute_checksum(as_byte_span(event.SerializeAsString()), dataset.last_digest()));
   }
-  const std::uint64_t new_bytes = inode ? event.size() : 0;
+  std::uint64_t new_bytes = inode ? event.size() : 0;
+  // Holes are not copied to the peer.
+  if (inode && update_.get_format_version() >= 3) new_bytes = count_stored_bytes(inode->content());
   record_.set_has_unpublished_parent_sequence(false);
   record_.set_published_bytes(record_.published_bytes() + new_bytes);
   dataset.set_backlog_bytes(dataset.backlog_bytes() + new_bytes);
@@ -223,6 +225,10 @@ pb::EntryRecord DatasetWriter::create_entry(pb::Event event, const PathLocation&
   pb::Inode inode;
   inode.set_directory_id(directory_id);
   if (entry.type() == pb::ENTRY_TYPE_DIRECTORY) extend_subtree_bounds(directory_id, path, inode);
+  // The events of a finish have the key of whoever finished the dataset.
+  const bool is_close =
+      event.sequence() == 0 && event.type() == pb::EVENT_TYPE_FILE && !record_.dataset().has_staging();
+  if (is_close && update_.get_format_version() >= 3) inode.set_key_id(update_.get_key_id());
   if (content) {
     attach_file_content(update_, *content, entry.sequence());
     *inode.mutable_content() = std::move(*content);
@@ -325,6 +331,25 @@ pb::EntryRecord DatasetWriter::restore_file(pb::Event event, LocatedFile file, c
   return std::move(file.record);
 }
 
+pb::EntryRecord DatasetWriter::restore_as_new_file(LocatedFile file, const PathLocation& location) {
+  const pb::Entry& entry = file.record.entry();
+  pb::Event event = make_event(entry.is_incomplete() ? pb::EVENT_TYPE_RECOVERED : pb::EVENT_TYPE_FILE, file.path);
+  if (entry.is_incomplete()) event.set_old_path(file.path);
+  event.set_size(entry.size());
+  event.set_checksum(entry.checksum());
+  *event.mutable_attributes() = entry.attributes();
+  pb::EntryRecord record = create_entry(std::move(event), location, file.creation.inode().content());
+  record_.set_last_rewrite_sequence(get_last_sequence());
+  pb::Event purge = make_event(pb::EVENT_TYPE_PURGE, file.path);
+  purge_file(std::move(purge), std::move(file));
+  return record;
+}
+
+void DatasetWriter::waive_remote_copy(LocatedFile file) {
+  file.record.set_lacks_remote_copy(true);
+  store_file_entry(file);
+}
+
 void DatasetWriter::purge_file(pb::Event event, LocatedFile file) {
   const std::uint64_t file_id = file.record.entry().sequence();
   append_entry_event(std::move(event), file.record.entry());
@@ -421,6 +446,8 @@ void DatasetWriter::change_state(pb::Event event) {
     record_.mutable_dataset()->set_end_clock_ns(update_.get_clock_ns());
   }
   record_.mutable_dataset()->set_state(state);
+  if (state == pb::DATASET_STATE_REMOVED && update_.get_format_version() >= 3)
+    record_.set_removal_sequence(get_last_sequence());
   // Also at a replica, which may be promoted before the parent's event arrives.
   if (state == pb::DATASET_STATE_REMOVED) record_.set_pending_removal_sequence(get_last_sequence());
 }

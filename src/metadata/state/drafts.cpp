@@ -9,6 +9,7 @@
 #include "metadata/state/row_reservations.h"
 #include "metadata/state/staged_files.h"
 #include "metadata/state/staged_writer.h"
+#include "topology/private_mode.h"
 
 namespace paldera::metadata {
 namespace {
@@ -122,11 +123,12 @@ void discard_draft(ShardUpdate& update, std::uint64_t draft_id, const pb::DraftR
 }
 
 void expire_draft(ShardUpdate& update, const pb::Operation::ExpireDraft& operation) {
-  const auto draft = read_record<pb::DraftRecord>(update.get_store(), make_key(Table::kDraft, operation.draft_id()));
+  auto draft = read_record<pb::DraftRecord>(update.get_store(), make_key(Table::kDraft, operation.draft_id()));
   if (!draft || draft->list_id() != operation.list_id() || draft->change_count() != operation.change_count()) return;
   if (draft->kind() != pb::DRAFT_KIND_ACKNOWLEDGED) {
     discard_draft(update, operation.draft_id(), *draft);
   } else if (update.get_role() != pb::SITE_ROLE_REPLICA) {
+    if (update.get_format_version() >= 3) restrict_to_owner(*draft->mutable_attributes());
     recover_draft(update, operation, *draft);
   }
 }

@@ -31,6 +31,12 @@ pb::Extent* find_inline_extent(pb::EventRecord& creation, std::uint64_t end_offs
   return nullptr;
 }
 
+bool is_assigned_to_client(const pb::SegmentRecord& record, const pb::Extent& extent, std::uint64_t client_id) {
+  // A segment that was assigned before format 3 knows only a writer that has not released it.
+  if (record.assigned_client_id() == 0) return record.writer_client_id() == client_id;
+  return record.assigned_client_id() == client_id && extent.chunk_offset() >= record.assigned_offset();
+}
+
 Error make_extent_error(const pb::Extent& extent, std::string_view problem) {
   return make_error(ErrorCode::kInvalidArgument, "the extent with file_offset={} length={} {}", extent.file_offset(),
                     extent.length(), problem);
@@ -85,11 +91,32 @@ pb::FileContent get_draft_content(const pb::DraftRecord& draft) {
   pb::FileContent::Part& part = *content.add_parts();
   part.set_list_id(draft.list_id());
   part.set_size(draft.size());
+  part.set_hole_bytes(draft.hole_bytes());
   return content;
 }
 
+std::uint64_t count_stored_bytes(const pb::FileContent& content) {
+  std::uint64_t stored_bytes = 0;
+  for (const pb::Extent& extent : content.inline_extents()) stored_bytes += extent.length();
+  for (const pb::FileContent::Part& part : content.parts()) {
+    stored_bytes += part.size() - std::min(part.size(), part.hole_bytes());
+  }
+  return stored_bytes;
+}
+
+// A change can fill or truncate holes that were never counted.
+std::uint64_t update_hole_bytes(std::uint64_t hole_bytes, std::int64_t size_change, std::int64_t extent_change) {
+  return std::max<std::int64_t>(static_cast<std::int64_t>(hole_bytes) + size_change - extent_change, 0);
+}
+
+std::int64_t sum_extent_lengths(const std::map<std::uint64_t, pb::Extent>& extents) {
+  std::int64_t length = 0;
+  for (const auto& [offset, extent] : extents) length += extent.length();
+  return length;
+}
+
 Status check_extent_segments(ShardUpdate& update, std::string_view dataset_path, const ExtentList& extents,
-                             pb::MutationResult& result) {
+                             pb::MutationResult& result, std::optional<std::uint64_t> client_id) {
   std::set<std::uint64_t> sealed_segment_ids;
   for (const pb::Extent& extent : extents) {
     if (extent.length() == 0) continue;
@@ -100,7 +127,8 @@ Status check_extent_segments(ShardUpdate& update, std::string_view dataset_path,
       return make_extent_error(extent, "lies in a segment of another dataset or access key");
     } else if (get_chunk_end(extent) > record->chunk_size_bytes()) {
       return make_extent_error(extent, fmt::format("ends past the chunk size {}", record->chunk_size_bytes()));
-    } else if (record->segment().is_sealed() && get_chunk_end(extent) > record->segment().length()) {
+    } else if ((record->segment().is_sealed() && get_chunk_end(extent) > record->segment().length()) ||
+               (client_id && !is_assigned_to_client(*record, extent, *client_id))) {
       sealed_segment_ids.insert(extent.segment_id());
     }
   }

@@ -21,10 +21,17 @@ void scan_extent_list(const KeyValueReader& store, std::uint64_t list_id, std::u
 void scan_file_content(const KeyValueReader& store, const pb::FileContent& content, std::uint64_t offset,
                        const ExtentVisitor& visitor);
 pb::FileContent get_draft_content(const pb::DraftRecord& draft);
+// The bytes of a file that have extents. It is an upper bound if the file got its holes before format 3.
+std::uint64_t count_stored_bytes(const pb::FileContent& content);
+// The count of hole bytes after the size has grown by `size_change` and the extents by `extent_change`.
+std::uint64_t update_hole_bytes(std::uint64_t hole_bytes, std::int64_t size_change, std::int64_t extent_change);
+std::int64_t sum_extent_lengths(const std::map<std::uint64_t, pb::Extent>& extents);
 
 // Checks that the caller may commit the extents (I2). With kSealed, `result` names the segments concerned.
+// With `client_id`, the extents must lie in what that client was assigned, so that a draft gives access to no other
+// rows.
 Status check_extent_segments(ShardUpdate& update, std::string_view dataset_path, const ExtentList& extents,
-                             pb::MutationResult& result);
+                             pb::MutationResult& result, std::optional<std::uint64_t> client_id = std::nullopt);
 
 // The stored extents that `write` replaces or truncates. `is_complete` is false if a truncation exceeds one step.
 struct ExtentRemovals {

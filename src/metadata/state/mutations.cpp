@@ -1,6 +1,7 @@
 #include "metadata/state/mutations.h"
 
 #include "metadata/state/drafts.h"
+#include "metadata/state/expected_entries.h"
 #include "metadata/state/extent_relocation.h"
 #include "metadata/state/mutation_context.h"
 #include "metadata/state/namespace_mutations.h"
@@ -21,6 +22,7 @@ Status dispatch_mutation(const MutationContext& context, const Mutation& mutatio
   if (Status refusal = from_proto(context.get_operation().refusal()); refusal.has_error(ErrorCode::kPermissionDenied)) {
     return refusal;
   }
+  RETURN_IF_ERROR(check_expected_entries(context, mutation));
   switch (mutation.operation_case()) {
     case Mutation::kWriteFile:
       RETURN_IF_ERROR(from_proto(context.get_operation().refusal()));
@@ -43,6 +45,8 @@ Status dispatch_mutation(const MutationContext& context, const Mutation& mutatio
       return record_md5(context, mutation.record_md5());
     case Mutation::kRecordLostFile:
       return record_lost_file(context, mutation.record_lost_file().file_id());
+    case Mutation::kWaiveRemoteCopy:
+      return waive_remote_copy(context, mutation.waive_remote_copy());
     case Mutation::kApplyEvent:
       return apply_replicated_event(context, mutation.apply_event());
     case Mutation::kAcknowledgeEvents:

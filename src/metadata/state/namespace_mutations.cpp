@@ -81,8 +81,10 @@ Status end_name_seal(const MutationContext& context, DatasetWriter& writer, cons
 
 Status rename_entry(const MutationContext& context, DatasetWriter& writer, const pb::DatasetRecord& dataset,
                     const Mutation::Rename& request) {
-  ASSIGN_OR_RETURN(const PathLocation source, writer.find_entry(request.old_path()));
+  ASSIGN_OR_RETURN(PathLocation source, writer.find_entry(request.old_path()));
   const pb::Entry& entry = source.record->entry();
+  const bool changes_attributes = request.has_attributes() && context.get_update().get_format_version() >= 3;
+  if (changes_attributes) RETURN_IF_ERROR(check_attribute_change(entry, request.attributes(), request.old_path()));
   if (entry.type() == pb::ENTRY_TYPE_DIRECTORY) {
     RETURN_IF_ERROR(check_directory_rename(context, writer, entry.sequence(), request));
   }
@@ -96,6 +98,11 @@ Status rename_entry(const MutationContext& context, DatasetWriter& writer, const
   if (dataset.dataset().state() != pb::DATASET_STATE_OPEN && writer.supports_name_seal()) {
     RETURN_IF_ERROR(end_name_seal(context, writer, dataset, request.old_path(), source));
     event.set_name_seal(pb::NAME_SEAL_BEGINS);
+  }
+  if (changes_attributes) {
+    pb::Event change = make_event(pb::EVENT_TYPE_SET_ATTRIBUTES, request.old_path());
+    *change.mutable_attributes() = request.attributes();
+    source.record = writer.set_attributes(std::move(change), source);
   }
   context.set_entry(writer, writer.rename_entry(std::move(event), source, destination), request.new_path());
   return {};
@@ -277,6 +284,14 @@ Status restore_file(const MutationContext& context, const std::string& path) {
   RETURN_IF_ERROR(context.find_live_dataset());
   ASSIGN_OR_RETURN(LocatedFile file, writer.find_file(file_ids.front()));
   ASSIGN_OR_RETURN(const PathLocation location, writer.resolve_path(path));
+  if (context.get_update().get_format_version() >= 3 && file.record.lacks_remote_copy() &&
+      !file.record.entry().is_lost()) {
+    pb::Entry new_file;
+    new_file.set_size(file.record.entry().size());
+    RETURN_IF_ERROR(context.check_binding(writer, path, location, true, &new_file));
+    context.set_entry(writer, writer.restore_as_new_file(std::move(file), location), path);
+    return {};
+  }
   RETURN_IF_ERROR(context.check_binding(writer, path, location, true, &file.record.entry()));
   context.set_entry(writer, writer.restore_file(make_event(pb::EVENT_TYPE_RESTORE, path), std::move(file), location),
                     path);
@@ -308,6 +323,21 @@ Status record_md5(const MutationContext& context, const Mutation::RecordMd5& req
   DatasetWriter writer(context.get_update(), *dataset);
   ASSIGN_OR_RETURN(LocatedFile file, writer.find_file(request.file_id()));
   if (!file.record.entry().is_lost()) writer.record_md5(std::move(file), request.md5());
+  return {};
+}
+
+Status waive_remote_copy(const MutationContext& context, const Mutation::WaiveRemoteCopy& request) {
+  ASSIGN_OR_RETURN(pb::DatasetRecord* const dataset, context.find_dataset());
+  DatasetWriter writer(context.get_update(), *dataset);
+  ASSIGN_OR_RETURN(LocatedFile file, writer.find_file(request.file_id()));
+  // The parent's entry is removed only after the last event of the dataset that had this file.
+  const bool was_dataset_removed = !is_live_dataset(*dataset) || request.file_id() < dataset->removal_sequence();
+  if (!was_dataset_removed || !file.creation.inode().has_deletion() ||
+      file.creation.event().digest() != request.digest()) {
+    return make_error(ErrorCode::kConflict, "file {} is not a deleted file of the removed dataset '{}'",
+                      request.file_id(), writer.get_path());
+  }
+  writer.waive_remote_copy(std::move(file));
   return {};
 }
 

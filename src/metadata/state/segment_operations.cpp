@@ -68,6 +68,10 @@ Result<pb::Segment> assign_segment(ShardUpdate& update, const pb::Operation::Ass
                                                                                 : find_idle_segment(update, operation));
   record->set_writer_client_id(operation.client_id());
   record->set_writer_request_serial(operation.request_serial());
+  if (update.get_format_version() >= 3) {
+    record->set_assigned_client_id(operation.client_id());
+    record->set_assigned_offset(record->segment().length());
+  }
   return record->segment();
 }
 
@@ -83,8 +87,10 @@ Status release_segment(ShardUpdate& update, const pb::ReleaseSegment::Request& r
                       record->chunk_size_bytes());
   }
   pb::Segment& segment = *record->mutable_segment();
-  segment.set_length(std::max(segment.length(), request.length()));
-  segment.set_is_sealed(request.seals() || segment.length() == record->chunk_size_bytes());
+  // A length that the chunks do not have would make all of them count as damaged, and no extent needs the excess.
+  const bool has_uncommitted_rows = update.get_format_version() >= 3 && request.length() > segment.length();
+  if (!has_uncommitted_rows) segment.set_length(std::max(segment.length(), request.length()));
+  segment.set_is_sealed(request.seals() || has_uncommitted_rows || segment.length() == record->chunk_size_bytes());
   record->clear_writer_client_id();
   record->clear_writer_request_serial();
   return {};

@@ -102,8 +102,13 @@ class VersionChange {
     if (pb::DatasetRecord* dataset = node_.links().empty() ? nullptr : update.find_dataset(node_.dataset_path())) {
       add_staged_usage(update, *dataset, static_cast<std::int64_t>(size_ - entry.size()) * node_.links_size(), 0);
     }
+    pb::FileContent::Part& part = *node_.mutable_content()->mutable_parts(0);
+    if (update.get_format_version() >= 3) {
+      part.set_hole_bytes(update_hole_bytes(part.hole_bytes(), static_cast<std::int64_t>(size_ - entry.size()),
+                                            sum_extent_lengths(added_) - sum_extent_lengths(displaced_)));
+    }
     entry.set_size(size_);
-    node_.mutable_content()->mutable_parts(0)->set_size(size_);
+    part.set_size(size_);
     entry.set_checksum(checksum);
     entry.set_creation_unix_ns(std::max(update.get_time_unix_ns(), entry.creation_unix_ns() + 1));
     entry.clear_md5();

@@ -49,6 +49,15 @@ class StagedMutation {
     return {};
   }
 
+  // For a rename or a hard link. The caller stores the node.
+  template <typename Request>
+  Status change_attached_attributes(pb::StagedNode& node, const Request& request) const {
+    if (!request.has_attributes() || update_.get_format_version() < 3) return {};
+    RETURN_IF_ERROR(check_attribute_change(node.entry(), request.attributes(), request.old_path()));
+    change_staged_attributes(update_, node, request.attributes());
+    return {};
+  }
+
   Status make_directory(const Mutation::MakeDirectory& request) {
     ASSIGN_OR_RETURN(const PathLocation location, names_.resolve_path(request.path()));
     if (location.record && request.creates_parents() && location.record->entry().type() == pb::ENTRY_TYPE_DIRECTORY) {
@@ -83,6 +92,7 @@ class StagedMutation {
       return make_error(ErrorCode::kLimitExceeded, "'{}' has {} links, which is the limit", request.old_path(),
                         node.links_size());
     }
+    RETURN_IF_ERROR(change_attached_attributes(node, request));
     record_staged_change(update_, node);
     writer_.link_node(node, request.new_path(), destination);
     return return_entry(node, request.new_path());
@@ -105,6 +115,7 @@ class StagedMutation {
       return return_entry(node, request.new_path());
     }
     RETURN_IF_ERROR(check_rename_target(request, is_directory, target));
+    RETURN_IF_ERROR(change_attached_attributes(node, request));
     node.mutable_entry()->clear_is_implicit();
     node.mutable_entry()->set_binding_unix_ns(update_.get_time_unix_ns());
     writer_.link_node(node, request.new_path(), target);

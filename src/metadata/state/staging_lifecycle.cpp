@@ -99,7 +99,7 @@ class FinishStep {
   // The new file shares the node's lists.
   void publish_file(pb::Event event, const PathLocation& location, const pb::StagedNode& node) {
     add_staged_usage(update_, record_, -static_cast<std::int64_t>(node.entry().size()), -1);
-    backlog_bytes_ += node.entry().size();
+    backlog_bytes_ += update_.get_format_version() >= 3 ? count_stored_bytes(node.content()) : node.entry().size();
     writer_.create_entry(std::move(event), location, node.content());
   }
 

@@ -61,20 +61,35 @@ class FileWrite {
 
   // The last check. A long truncation proceeds here in steps, once it is known that the mutation can succeed.
   Status check_extents() {
-    RETURN_IF_ERROR(
-        check_extent_segments(update_, context_.get_dataset_path(), write_.extents(), context_.get_result()));
+    std::optional<std::uint64_t> client_id;
+    if (update_.get_format_version() >= 3 && !context_.get_operation().is_server()) {
+      client_id = context_.get_operation().mutation().client_id();
+    }
+    RETURN_IF_ERROR(check_extent_segments(update_, context_.get_dataset_path(), write_.extents(), context_.get_result(),
+                                          client_id));
     if (!has_stored_draft()) return {};
     ASSIGN_OR_RETURN(removals_, plan_extent_removals(update_.get_store(), draft_, write_));
     if (removals_.is_complete) return {};
     for (const auto& [offset, extent] : removals_.truncated) remove_list_extent(update_, draft_.list_id(), extent);
+    count_holes(draft_.size(), -sum_extent_lengths(removals_.truncated));
     store_draft();
     return context_.request_next_step();
+  }
+
+  // Precedes the change of the draft's size. A staged file counts its holes itself.
+  void count_holes(std::uint64_t new_size, std::int64_t extent_change) {
+    if (update_.get_format_version() < 3 || draft_.kind() == pb::DRAFT_KIND_STAGED) return;
+    const auto size_change = static_cast<std::int64_t>(new_size - draft_.size());
+    draft_.set_hole_bytes(update_hole_bytes(draft_.hole_bytes(), size_change, extent_change));
   }
 
   void store_extents() {
     if (!has_stored_draft()) draft_.set_list_id(update_.allocate_serial());
     removals_.replaced.merge(removals_.truncated);
     for (const auto& [offset, extent] : removals_.replaced) remove_list_extent(update_, draft_.list_id(), extent);
+    std::int64_t extent_change = -sum_extent_lengths(removals_.replaced);
+    for (const pb::Extent& extent : write_.extents()) extent_change += extent.length();
+    count_holes(size_, extent_change);
     draft_.set_size(size_);
     draft_.set_extent_end(std::min(draft_.extent_end(), size_));
     for (const pb::Extent& extent : write_.extents()) {
@@ -223,11 +238,20 @@ class FileWrite {
                                      has_other_bytes ? " with other bytes, and a closed file cannot change" : "");
       return has_other_bytes ? context_.suggest_staging(error) : error;
     }
+    if (entry.is_lost() && update_.get_format_version() >= 3) RETURN_IF_ERROR(check_lost_file_compared(writer, entry));
     if (entry.is_lost() && update_.get_format_version() >= 2) return rewrite_lost_file(writer, dataset, location);
     if (entry.is_lost()) return replace_content(writer, entry.sequence());
     discard_drafts();
     context_.set_entry(writer, record, write_.path());
     return {};
+  }
+
+  // A lost file keeps the checksums of its cells, unless this site never had its bytes.
+  Status check_lost_file_compared(const DatasetWriter& writer, const pb::Entry& lost) const {
+    ASSIGN_OR_RETURN(const LocatedFile file, writer.find_file(lost.sequence()));
+    if (write_.identical_file_id() == lost.sequence() || lost.size() == 0 || !file.creation.inode().has_content())
+      return {};
+    return make_error(ErrorCode::kAlreadyExists, "'{}' already exists", write_.path());
   }
 
   // The replica site may serve a copy of the lost file, even one whose acknowledgement never arrived.
@@ -249,7 +273,7 @@ class FileWrite {
                              write_.path(), sequence));
   }
 
-  // The bytes cannot be compared with the lost ones, so they become another file, which replicates like any other.
+  // Only checksums can be compared with the lost bytes, so the new ones become another file.
   Status rewrite_lost_file(DatasetWriter& writer, const pb::Dataset& dataset, const PathLocation& location) {
     const pb::EntryRecord& lost = *location.record;
     RETURN_IF_ERROR(announce_rewrite(writer, dataset, lost));

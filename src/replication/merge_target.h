@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "client/client.h"
+#include "proto/replication.pb.h"
+
+namespace paldera {
+
+// Writes the entries of one merged dataset to the primary site. It replaces nothing, and a repetition writes nothing
+// twice. The primary's users can replace a staged entry, so a path in a staging dataset counts as taken.
+class MergeTarget {
+ public:
+  using NoteConsumer = std::function<void(pb::ReconciliationNote)>;
+
+  // With `are_users_refused`, the dataset itself may be a staging dataset. Its staged files then give way to the
+  // copies, which `on_displacement` reports, and finish_staging() must follow.
+  MergeTarget(Client& primary_client, std::string dataset_path, bool are_users_refused, NoteConsumer on_displacement)
+      : primary_(primary_client),
+        dataset_path_(std::move(dataset_path)),
+        are_users_refused_(are_users_refused),
+        on_displacement_(std::move(on_displacement)) {}
+
+  // Returns the path that the entry has at the primary: its own, or one below /reconciled. `reader` is for a file.
+  Task<Result<std::string>> store_entry(pb::Entry entry, FileReader* reader, bool tries_own_path);
+  // Makes the entries immutable that were stored as staged ones.
+  Task<Status> finish_staging(bool is_aborted);
+
+ private:
+  bool accepts_staging(std::string_view path) const;
+  Task<Result<bool>> is_staging_path(std::string path);
+  Task<Status> store_at_path(pb::Entry entry, FileReader* reader, std::string path);
+  // These return the entry that has `path` afterwards.
+  Task<Result<pb::Entry>> make_symlink(pb::Entry entry, std::string path);
+  Task<Result<pb::Entry>> copy_file(FileReader& reader, std::string path);
+  Task<Result<pb::Entry>> confirm_copy(FileReader& reader, pb::Entry existing);
+  Task<Status> move_staged_file_aside(pb::Entry existing);
+
+  Client& primary_;
+  std::string dataset_path_;
+  bool are_users_refused_;
+  NoteConsumer on_displacement_;
+  std::map<std::string, bool> is_staging_by_dataset_;
+  bool has_used_own_path_ = false;
+};
+
+}  // namespace paldera
