@@ -10,4 +10,4 @@
 
 **Cost:** the `device add` of an earlier version reports a new block device as failed; `device replace` then formats it.
 
-**Tests:** `DeviceSetTest.FormatsAddedBlockDeviceOnlyOnRequest`.
+**Tests:** `DeviceSetTest.FormatsAddedBlockDeviceOnlyOnRequest`, `test_new_block_device_is_formatted_only_by_the_command_that_names_it`.

@@ -20,4 +20,4 @@
 
 **Cost:** one round of calls from each member to all servers at a start and after a lost quorum. It waits up to two failure timeouts for silent servers, and at a start up to eight if more than m are silent.
 
-**Tests:** `tests/regressions/test_rolled_back_etcd_member_loses_site.py`, `test_recovered_etcd_directory_captures_site.py`, `EtcdPolicy.StaleQuorumGivesWayToAnyOtherDirectory`, `EtcdRecoveryPolicy.ChunksOfFailedTakeoversAreNoProofButASealIs`.
+**Tests:** `tests/regressions/test_rolled_back_etcd_member_loses_site.py`, `test_recovered_etcd_directory_captures_site.py`, `test_a_site_whose_etcd_directories_are_all_old_runs_halted_until_newer_ones_return`, `EtcdPolicy.StaleQuorumGivesWayToAnyOtherDirectory`, `EtcdRecoveryPolicy.ChunksOfFailedTakeoversAreNoProofButASealIs`.

@@ -98,3 +98,41 @@ def test_a_surviving_member_that_is_out_of_date_is_refused(create_cluster):
         server.state_directory.with_name("erased-state").rename(server.state_directory)
     cluster.start_cluster()
     assert_files_intact(cluster, files)
+
+
+def test_a_site_whose_etcd_directories_are_all_old_runs_halted_until_newer_ones_return(create_cluster):
+    cluster = create_cluster("--sites", 1, "--servers", 8, "--code", "3+3", "--disks-per-server", 1, "--shards", 1)
+    servers = cluster.get_servers()
+
+    def save_etcd_directories(name):
+        cluster.stop_cluster()
+        for server in servers:
+            if (server.state_directory / "etcd").exists():
+                copy_sparse(server.state_directory / "etcd", server.state_directory.with_name(name))
+
+    def restore_etcd_directories(name):
+        cluster.stop_cluster()
+        for server in servers:
+            shutil.rmtree(server.state_directory / "etcd", ignore_errors=True)
+            if server.state_directory.with_name(name).exists():
+                server.state_directory.with_name(name).rename(server.state_directory / "etcd")
+
+    files = store_files(cluster, "old")
+    save_etcd_directories("old-etcd")
+    cluster.start_cluster()
+    files |= store_files(cluster, "new")
+    save_etcd_directories("new-etcd")
+
+    restore_etcd_directories("old-etcd")
+    for server in servers:
+        server.start_process()
+    wait_until(
+        lambda: any("shard 0 is halted" in server.read_log() for server in servers),
+        "the servers use the old directories",
+        timeout_s=180,
+    )
+    assert any("no server has a newer etcd directory" in server.read_log() for server in servers)
+
+    restore_etcd_directories("new-etcd")
+    cluster.start_cluster()
+    assert_files_intact(cluster, files)

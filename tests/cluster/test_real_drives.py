@@ -16,7 +16,7 @@ from fault_helpers import (
     swap_paths,
     wait_until_protected,
 )
-from hardware_helpers import create_device, get_device_status
+from hardware_helpers import create_device, get_device_status, set_configured_devices
 from local_cluster import REPOSITORY, copy_sparse, kill_servers, pause_servers, run_paldera, wait_until
 from mount_helpers import requires_fuse, requires_root
 
@@ -173,6 +173,21 @@ def test_block_devices_survive_changes_of_their_names(tmp_path, cleanups, create
     wait_until_protected(cluster)
     assert_files_intact(cluster, files)
     assert_all_cells_intact(cluster)
+
+
+@requires_root
+def test_new_block_device_is_formatted_only_by_the_command_that_names_it(tmp_path, cleanups, create_cluster):
+    devices = [attach_loop_device(cleanups, tmp_path / f"image-{index}", 512) for index in range(2)]
+    cluster = create_cluster(*SMALL_SITE)
+    server = cluster.get_servers()[0]
+    set_configured_devices(cluster, server, "capacity_devices", [*server.capacity_devices, *devices])
+    cluster.run_command("admin", "device", "add", server.name, devices[0])
+    cluster.run_command("admin", "reload")
+    wait_until_protected(cluster, failed_device_count=1)
+    with open(devices[1], "rb") as file:
+        assert not any(file.read(1 << 20))
+    cluster.run_command("admin", "device", "add", server.name, devices[1])
+    wait_until_protected(cluster)
 
 
 def test_generate_needs_the_sizes_of_listed_devices(tmp_path):

@@ -130,6 +130,23 @@ def test_state_directories_swapped_between_servers_lose_nothing(create_cluster, 
     assert_files_intact(cluster, files)
 
 
+def test_state_directory_of_another_cluster_is_refused_by_a_running_server(create_cluster):
+    other_cluster = create_cluster(*SMALL_SITE)
+    store_files(other_cluster, "other", file_count=16)
+    other_cluster.stop_cluster()
+    cluster = create_cluster(*SMALL_SITE)
+    files = store_files(cluster, "before")
+    server = cluster.get_servers()[1]
+    swap_paths(server.state_directory, other_cluster.get_servers()[1].state_directory)
+    wait_until(lambda: "metadata belongs to" in server.read_log(), f"{server.name} has refused the store")
+    files.update(store_files(cluster, "between"))
+
+    cluster.stop_cluster()
+    shutil.rmtree(server.state_directory)
+    cluster.start_cluster()
+    assert_files_intact(cluster, files)
+
+
 def test_short_restart_under_load_starts_no_rebuild(create_cluster):
     cluster = create_cluster("--sites", 1, "--servers", 8, "--code", "4+3", "--repair-grace", "10m")
     files = store_files(cluster, "drained")
