@@ -81,6 +81,13 @@ groups:
         annotations:
           summary: "A state directory of {{ $labels.site }} is full"
           runbook: docs/runbooks.md#full-tier
+      - alert: PalderaEtcdQuorumLost
+        expr: max by (site) (paldera_health_condition{condition="etcd_quorum_lost"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Servers of {{ $labels.site }} reach no etcd quorum"
+          runbook: docs/runbooks.md#lost-etcd-quorum
       - alert: PalderaDatasetsDiverged
         expr: max by (site) (paldera_health_condition{condition="datasets_diverged"}) == 1
         labels: {severity: critical}
@@ -165,6 +172,13 @@ groups:
         annotations:
           summary: "A host or rack of {{ $labels.site }} holds more than its limit"
           runbook: docs/monitoring.md#paldera-status
+      - alert: PalderaStateDirectoryFailed
+        expr: max by (site) (paldera_health_condition{condition="state_directory_failed"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A state directory of {{ $labels.site }} has failed or hangs"
+          runbook: docs/integrity.md#failed-state-directories
       - alert: PalderaMetadataStoreDamaged
         expr: max by (site) (paldera_health_condition{condition="metadata_store_damaged"}) == 1
         labels: {severity: warning}

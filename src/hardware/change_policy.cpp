@@ -88,6 +88,11 @@ Status check_protection(const pb::ClusterMap& map, const pb::SiteStatus& status,
   if (status.shards_available() < status.shards_total()) {
     return make_refusal("only {} of {} shards are available", status.shards_available(), status.shards_total());
   }
+  for (const pb::ServerStatus& other : status.servers()) {
+    if (other.server_id() == server.server_id() || other.state() == pb::SERVER_STATE_DOWN) continue;
+    if (other.load().is_state_directory_failed())
+      return make_refusal("the state directory of {} has failed", other.name());
+  }
   if (server.state() == pb::SERVER_STATE_UP) {
     if (status.degraded_segment_count() == 0) return {};
     return make_refusal("{} segments are degraded", status.degraded_segment_count());

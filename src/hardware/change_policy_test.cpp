@@ -51,6 +51,12 @@ TEST_F(ChangePolicy, MaintenanceLeavesEtcdOneSpareVoter) {
   EXPECT_TRUE(is_ok(check_maintenance(map_, facts_, map_.servers(5))));
 }
 
+TEST_F(ChangePolicy, MaintenanceWaitsForAnotherServersFailedStateDirectory) {
+  facts_.status.mutable_servers(5)->mutable_load()->set_is_state_directory_failed(true);
+  EXPECT_THAT(describe_outcome(check_maintenance(map_, facts_, map_.servers(0))), HasSubstr("state directory"));
+  EXPECT_TRUE(is_ok(check_maintenance(map_, facts_, map_.servers(5))));
+}
+
 TEST_F(ChangePolicy, AServerThatIsDownEntersMaintenanceOnlyIfNothingElseIsMissing) {
   map_.mutable_servers(0)->set_state(pb::SERVER_STATE_DOWN);
   facts_.status.set_degraded_segment_count(7);

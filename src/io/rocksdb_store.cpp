@@ -526,8 +526,13 @@ Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(EventLoop& loop, const
                                                           StoreDirectoryCheck check_directory) {
   auto store = std::make_unique<RocksDbStore>(loop, directory, memory_bytes, std::move(check_directory));
   const rocksdb::Status outcome = store->open_database();
-  // RocksDB has no status code for a held lock.
-  if (outcome.IsIOError() && outcome.ToString().find((directory / "LOCK").string() + ": ") != std::string::npos) {
+  // RocksDB has no status code for a held lock. A directory that has failed only fails the store.
+  const auto has_text = [message = outcome.ToString()](const std::string& text) {
+    return message.find(text) != std::string::npos;
+  };
+  const auto has_cause = [&](int error_number) { return has_text(std::generic_category().message(error_number)); };
+  if (outcome.IsIOError() && has_text((directory / "LOCK").string() + ": ") && !has_cause(EIO) && !has_cause(EROFS) &&
+      !has_cause(ENOTDIR)) {
     return make_error(ErrorCode::kConflict, "cannot lock the metadata store {}: {}", directory.string(),
                       outcome.ToString());
   }

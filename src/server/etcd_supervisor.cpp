@@ -64,6 +64,10 @@ pb::EtcdHostState EtcdSupervisor::get_host_state() {
   return state;
 }
 
+bool EtcdSupervisor::has_lost_quorum() const {
+  return no_quorum_since_ && clock_.get_time() - *no_quorum_since_ > kQuorumWait * failure_timeout_;
+}
+
 // A report that is lost is repeated at the next wrong answer.
 void EtcdSupervisor::report_outlier(const std::string& address) {
   for (const EtcdMemberRecord& record : last_list_.members) {
@@ -80,10 +84,9 @@ void EtcdSupervisor::report_outlier(const std::string& address) {
 
 Task<Result<pb::ListEtcdMembers::Response>> EtcdSupervisor::list_members() {
   // Not a transient error, which the operator's client would retry for a minute.
-  const Duration outage = no_quorum_since_ ? clock_.get_time() - *no_quorum_since_ : Duration{};
-  if (outage > kQuorumWait * failure_timeout_) {
+  if (has_lost_quorum()) {
     co_return make_error(ErrorCode::kConflict, "server {} has seen no etcd quorum for {:.0f} s", server_.name,
-                         to_seconds(outage));
+                         to_seconds(clock_.get_time() - *no_quorum_since_));
   }
   CO_ASSIGN_OR_RETURN(const EtcdMemberList list, co_await membership_.fetch_members());
   CO_ASSIGN_OR_RETURN(const std::string leader_id, co_await membership_.fetch_leader_id(list));
@@ -172,7 +175,7 @@ void EtcdSupervisor::report_missing_quorum(std::string_view cause) {
   is_healthy_voter_ = false;
   unhealthy_since_.reset();
   if (!no_quorum_since_) no_quorum_since_ = now;
-  if (now - *no_quorum_since_ < kQuorumWait * failure_timeout_ || now < next_warning_time_) return;
+  if (!has_lost_quorum() || now < next_warning_time_) return;
   next_warning_time_ = now + kWarningPeriod;
   log_warning("no etcd quorum for {:.0f} s: {}", to_seconds(now - *no_quorum_since_), cause);
 }
@@ -250,14 +253,23 @@ Task<Duration> EtcdSupervisor::supervise_with_quorum(EtcdMemberList list) {
 Task<void> EtcdSupervisor::watch_healthy_member() {
   for (int step = 0; step < kMembershipPollPeriod && is_healthy_voter_ && view_.is_server_active(server_.id); ++step) {
     co_await wait_for_next_step(failure_timeout_);
-    if (!member_.is_running() || !co_await member_.check_directory()) is_healthy_voter_ = false;
+    if (!member_.is_running() || !co_await check_directory()) is_healthy_voter_ = false;
   }
+}
+
+Task<bool> EtcdSupervisor::check_directory() {
+  TaskGroup watchdog;
+  watchdog.spawn_task([this]() -> Task<void> {
+    co_await clock_.sleep_for(kUnhealthyMemberWait * failure_timeout_);
+    is_healthy_voter_ = false;
+  });
+  co_return co_await member_.check_directory();
 }
 
 Task<bool> EtcdSupervisor::must_rejoin(const EtcdMemberRecord& own_record) {
   const bool is_replaced =
       own_record.member_id == outlier_member_id_ || own_record.server->etcd_peer_address != server_.etcd_peer_address;
-  if (own_record.is_learner || is_replaced || !member_.is_running() || !co_await member_.check_directory()) {
+  if (own_record.is_learner || is_replaced || !member_.is_running() || !co_await check_directory()) {
     is_healthy_voter_ = false;
     co_return true;
   }

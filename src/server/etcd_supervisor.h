@@ -46,6 +46,8 @@ class EtcdSupervisor {
   std::vector<ServerId> list_server_ids() const { return membership_.list_server_ids(); }
   std::size_t get_member_count() const { return member_count_; }
   pb::EtcdHostState get_host_state();
+  // True if there has been no usable quorum for longer than an election takes.
+  bool has_lost_quorum() const;
   // Includes this server. The default `timeout` is two failure timeouts.
   Task<EtcdHostStates> collect_host_states(std::vector<ServerId> server_ids, std::optional<Duration> timeout = {});
   // In between, the caller may stop, start and replace the member.
@@ -68,6 +70,8 @@ class EtcdSupervisor {
   void report_missing_quorum(std::string_view cause);
   Task<Status> verify_quorum(const EtcdMemberList& list);
 
+  // See EtcdMember::check_directory(). The member is not healthy while the check hangs.
+  Task<bool> check_directory();
   Task<bool> must_rejoin(const EtcdMemberRecord& own_record);
   Task<Status> rejoin_cluster(std::string replaced_member_id);
   Task<Status> rejoin_under_lock(std::string replaced_member_id);

@@ -96,6 +96,10 @@ class NodeImpl final : public Node {
     return manager_service_->change_map(std::move(change), deadline);
   }
   void set_state_directory_full(bool is_full) override { is_state_directory_full_ = is_full; }
+  void set_state_directory_failed(bool is_failed) override { is_state_directory_failed_ = is_failed; }
+  void set_etcd_quorum_source(std::function<bool()> has_lost_quorum) override {
+    has_lost_etcd_quorum_ = std::move(has_lost_quorum);
+  }
   Task<Error> wait_for_fatal_error() override { return fatal_error_.take_value(); }
 
  private:
@@ -104,6 +108,9 @@ class NodeImpl final : public Node {
     repair_service_->fill_quarantine_usage(load);
     const StoreHealth& health = metadata_host_->get_report().store_health;
     load.set_set_aside_store_count(static_cast<std::uint32_t>(health.set_aside_store_count));
+    load.set_is_state_directory_failed(is_state_directory_failed_ ||
+                                       (health.has_failed_recovery && !is_state_directory_full_));
+    load.set_lacks_etcd_quorum(has_lost_etcd_quorum_ && has_lost_etcd_quorum_());
     load.set_store_damage_count(health.damage_count);
     for (const ServerId peer_id : metadata_host_->get_report().slow_peers) load.add_slow_peer_ids(to_integer(peer_id));
   }
@@ -145,6 +152,8 @@ class NodeImpl final : public Node {
   std::optional<ProposalService> proposal_service_;
   std::optional<PeerSiteService> peer_site_service_;
   bool is_state_directory_full_ = false;
+  bool is_state_directory_failed_ = false;
+  std::function<bool()> has_lost_etcd_quorum_;
   Promise<Error> fatal_error_;
   TaskGroup tasks_;
 };

@@ -78,6 +78,9 @@ class Node {
   virtual Task<Status> change_map(std::function<Status(pb::ClusterMap&)> change, Deadline deadline) = 0;
   // The heartbeats report it to admission control.
   virtual void set_state_directory_full(bool is_full) = 0;
+  // The heartbeats report these two for the site's health.
+  virtual void set_state_directory_failed(bool is_failed) = 0;
+  virtual void set_etcd_quorum_source(std::function<bool()> has_lost_quorum) = 0;
   // Completes if the node must not continue: its configuration contradicts the settings that the site has stored, or
   // the server was removed from the site.
   virtual Task<Error> wait_for_fatal_error() = 0;

@@ -13,6 +13,7 @@
 #include "io/tcp_sockets.h"
 #include "s3/gateway.h"
 #include "security/audit_log.h"
+#include "server/bounded_audit_log.h"
 #include "server/etcd_policy.h"
 #include "server/etcd_quorum_guard.h"
 #include "server/loop_count.h"
@@ -26,6 +27,7 @@ namespace {
 // The kernel can hold the devices of a killed process for a moment, until its last I/O has completed.
 constexpr Duration kDeviceReleaseTimeout = 3s;
 constexpr Duration kVolumePollInterval = 250ms;
+constexpr int kAuditTimeoutFactor = 20;  // In failure timeouts, like the timeout of a device.
 
 enum class ServerExit { kStop, kRestart };
 
@@ -99,13 +101,16 @@ Task<void> wait_for_volumes(Clock& clock, const ServerConfig& server) {
 Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
   const Runtime runtime = loop.get_runtime();
   co_await wait_for_volumes(runtime.clock, setup.server);
-  CO_RETURN_IF_ERROR(create_host_directories(setup.server.state_directory));
+  // The devices serve without it. A new server fails when it stores its bootstrap nonce.
+  std::ignore = create_host_directories(setup.server.state_directory);
   const auto identity = std::make_shared<StateIdentity>(setup.server.state_directory, setup.site.settings);
   const auto claim_directory = std::bind_front(&StateIdentity::claim_directory, identity);
   CO_RETURN_IF_ERROR(identity->claim_all_directories());
   // Before the store opens. The monitor repeats it after a failure.
   std::ignore = adjust_state_reserve(setup.server.state_directory, setup.site.metadata_memory_bytes);
-  FileAuditLog audit_log(loop, setup.server.state_directory / "audit.log");
+  FileAuditLog audit_file(loop, setup.server.state_directory / "audit.log");
+  BoundedAuditLog audit_log(runtime.clock, audit_file, get_text_audit_log(),
+                            kAuditTimeoutFactor * Duration(setup.site.settings.failure_timeout_ns()));
   EventLoop& store_loop = runtime.io_loops.get_loop_count() > 0 ? loop.start_owner_loop("metadata") : loop;
   CO_ASSIGN_OR_RETURN(const auto store, open_rocksdb_store(store_loop, setup.server.state_directory / "metadata",
                                                            setup.site.metadata_memory_bytes, claim_directory));
@@ -136,10 +141,12 @@ Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
   EtcdRecovery etcd_recovery({loop, *node, *etcd_member, etcd_supervisor, setup.inputs});
   EtcdQuorumGuard etcd_guard({loop, *node, *etcd_client, *etcd_member, etcd_supervisor, etcd_recovery, gate, identity});
   coordinator.get_agreement().set_outlier_handler(std::bind_front(&EtcdSupervisor::report_outlier, &etcd_supervisor));
+  node->set_etcd_quorum_source([&] { return etcd_supervisor.has_lost_quorum(); });
   ProcessService process_service(loop, *node, etcd_supervisor, setup.invocation, setup.inputs);
   // Requests in progress hold locks of the components above.
   const ScopeExit stop_serving([&] {
     node->get_rpc_server().stop_serving();
+    node->set_etcd_quorum_source({});
     coordinator.get_agreement().set_outlier_handler({});
   });
   CO_ASSIGN_OR_RETURN(const auto gateway, start_gateway(loop, *node, setup));

@@ -6,6 +6,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <cerrno>
 
 #include "base/log.h"
 #include "server/host_files.h"
@@ -16,6 +18,20 @@ namespace {
 constexpr std::uint64_t kReserveBytes = 4 * kMiB;
 constexpr std::uint64_t kReserveStepBytes = kMiB;
 constexpr std::uint64_t kWatermarkMarginBytes = 8 * kMiB;
+// In failure timeouts.
+constexpr int kWriteProbePeriod = 10;
+constexpr int kHangTimeout = 40;
+
+// A full file system is no failure.
+Status probe_writes(const std::filesystem::path& state_directory) {
+  const std::filesystem::path path = state_directory / "write-probe";
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (file.is_open() && ::write(file.get(), "\n", 1) == 1 && ::fdatasync(file.get()) == 0) return {};
+  // The store creates a directory that has been emptied again. A lack of descriptors proves nothing.
+  constexpr std::array kUnrelatedErrors{ENOSPC, EDQUOT, ENOENT, EMFILE, ENFILE};
+  if (std::ranges::count(kUnrelatedErrors, errno) > 0) return {};
+  return make_errno_error("write", path);
+}
 
 }  // namespace
 
@@ -44,16 +60,37 @@ Result<bool> adjust_state_reserve(const std::filesystem::path& state_directory, 
 
 Task<void> monitor_state_space(EventLoop& loop, Node& node, std::filesystem::path state_directory,
                                std::uint64_t metadata_memory_bytes) {
+  Clock& clock = loop.get_runtime().clock;
+  bool was_failed = false;
+  const auto report_probe = [&](const Status& status) {
+    if (!std::exchange(was_failed, !status.is_ok()) && was_failed) {
+      log_error("the state directory has failed: {}", status.get_error().message);
+    }
+    node.set_state_directory_failed(was_failed);
+  };
+  TimePoint probe_time = clock.get_time();
   for (bool was_full = false;;) {
+    const Duration failure_timeout = node.get_view().get_failure_timeout();
+    // One task makes all calls, so that a hung directory blocks only one worker thread.
+    TaskGroup watchdog;
+    watchdog.spawn_task([&]() -> Task<void> {
+      co_await clock.sleep_for(kHangTimeout * failure_timeout);
+      report_probe(make_error(ErrorCode::kTimeout, "{} does not answer", state_directory.string()));
+    });
+    if (was_failed || clock.get_time() >= probe_time) {
+      report_probe(co_await loop.run_blocking([=] { return probe_writes(state_directory); }));
+      probe_time = clock.get_deadline(kWriteProbePeriod * failure_timeout);
+    }
     const Result<bool> is_full =
         co_await loop.run_blocking([=] { return adjust_state_reserve(state_directory, metadata_memory_bytes); });
+    watchdog.cancel_tasks();
     if (!is_full.is_ok()) {
-      log_debug("{}", is_full.get_error().message);  // The store and etcd report an unusable directory.
+      log_debug("{}", is_full.get_error().message);  // The probe reports an unusable directory.
     } else if (std::exchange(was_full, *is_full) != *is_full) {
       log_warning("the state directory {} {}", state_directory.string(), was_full ? "is full" : "has space again");
       node.set_state_directory_full(was_full);
     }
-    co_await loop.get_runtime().clock.sleep_for(node.get_view().get_failure_timeout() / 2);
+    co_await clock.sleep_for(failure_timeout / 2);
   }
 }
 

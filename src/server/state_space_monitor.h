@@ -13,7 +13,7 @@ namespace paldera {
 // blocks.
 Result<bool> adjust_state_reserve(const std::filesystem::path& state_directory, std::uint64_t metadata_memory_bytes);
 
-// Repeats adjust_state_reserve() and passes its result to `node`, until it is cancelled.
+// Repeats adjust_state_reserve() and a synced write, and passes their results to `node`, until it is cancelled.
 Task<void> monitor_state_space(EventLoop& loop, Node& node, std::filesystem::path state_directory,
                                std::uint64_t metadata_memory_bytes);
 

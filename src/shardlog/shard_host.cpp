@@ -89,7 +89,7 @@ class ReplicaHost final : public ShardHost {
   }
 
   StoreHealth get_store_health() const override {
-    return {host_.damage_count, host_.store.list_set_aside_stores().size()};
+    return {host_.damage_count, host_.store.list_set_aside_stores().size(), has_failed_recovery_};
   }
 
   std::vector<ServerId> list_slow_peers() const override { return host_.peers.list_slow_peers(host_.server_id); }
@@ -212,9 +212,10 @@ class ReplicaHost final : public ShardHost {
     stop_store_users();
     const std::size_t set_aside_store_count = get_store_health().set_aside_store_count;
     while (!(co_await host_.store.recover_store()).is_ok()) {
+      has_failed_recovery_ = true;
       co_await host_.clock.sleep_for(kMediumCheckInterval * host_.get_failure_timeout());
     }
-    host_.is_store_recovering = false;
+    host_.is_store_recovering = has_failed_recovery_ = false;
     host_.damage_count += get_store_health().set_aside_store_count - set_aside_store_count;
     for (Replica& replica : replicas_) replica.start_replica();
   }
@@ -313,6 +314,7 @@ class ReplicaHost final : public ShardHost {
   RpcServer& rpc_server_;
   HostContext host_;
   std::uint64_t largest_flash_bytes_;
+  bool has_failed_recovery_ = false;
   bool is_stopped_ = false;
   Condition stopped_;
   std::deque<Replica> replicas_;

@@ -47,6 +47,8 @@ struct StoreHealth {
   std::uint64_t damage_count = 0;
   // Damaged stores whose replacement is not complete.
   std::size_t set_aside_store_count = 0;
+  // The store has failed, and so has the last attempt to reopen or replace it.
+  bool has_failed_recovery = false;
 };
 
 // The shard replicas of one server: it follows, takes over, trims, re-seeds and replaces lost replicas and log chunks.

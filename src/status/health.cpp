@@ -170,6 +170,13 @@ constexpr HealthCondition kConditions[] = {
        return describe_each(collect_space_alerts(status).full_server_names,
                             [](const std::string& name) { return "the state directory of " + name + " is full"; });
      }},
+    {"etcd_quorum_lost", Severity::kCritical,
+     [](const SiteStatus& status) {
+       const auto server_count = std::ranges::count_if(status.servers(), [](const pb::ServerStatus& server) {
+         return server.state() != pb::SERVER_STATE_DOWN && server.load().lacks_etcd_quorum();
+       });
+       return describe_count("Servers that reach no etcd quorum", server_count, "; shards stop at their next failure");
+     }},
     {"datasets_diverged", Severity::kCritical,
      [](const SiteStatus& status) {
        return describe_count("Datasets that have diverged between the sites", status.diverged_dataset_count(),
@@ -199,6 +206,13 @@ constexpr HealthCondition kConditions[] = {
     {"devices_failed", Severity::kWarning,
      [](const SiteStatus& status) {
        return describe_devices(status, "failed", status.failed_device_count(), &pb::DeviceInfo::is_failed);
+     }},
+    {"state_directory_failed", Severity::kWarning,
+     [](const SiteStatus& status) {
+       return describe_each(status.servers(), [](const pb::ServerStatus& server) {
+         const bool is_failed = server.state() != pb::SERVER_STATE_DOWN && server.load().is_state_directory_failed();
+         return is_failed ? "the state directory of " + server.name() + " has failed or hangs" : "";
+       });
      }},
     {"devices_slow", Severity::kWarning,
      [](const SiteStatus& status) {

@@ -114,3 +114,22 @@ def test_members_of_absent_servers_move_to_other_servers(create_cluster):
     assert len(wait_for_voters(cluster, bool, "etcd is complete").keys() & voters.keys()) >= 4
     files.update(store_files(cluster, "after"))
     assert_files_intact(cluster, files)
+
+
+def test_server_starts_with_a_failed_state_directory(create_cluster):
+    cluster = create_cluster("--sites", 1, "--servers", 7, "--code", "4+3", "--shards", 2)
+    files = store_files(cluster, "before")
+    server = cluster.get_servers()[1]
+    kill_servers([server])
+    server.state_directory.rename(server.state_directory.with_name("failed"))
+    server.state_directory.touch()
+    server.start_process()
+    cluster.wait_for_status(
+        lambda status: status["servers_up"] == 7 and f"state directory of {server.name}" in str(status["findings"]),
+        "the server is up and its directory is reported",
+    )
+    files.update(store_files(cluster, "between"))
+
+    server.state_directory.unlink()
+    cluster.wait_for_status(lambda status: "state directory" not in str(status["findings"]), "the directory works")
+    assert_files_intact(cluster, files)
