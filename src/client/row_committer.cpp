@@ -252,6 +252,7 @@ pb::Mutation RowCommitter::make_commit(pb::WriteFile write, const RowList& rows)
     draft_size_ = std::max(draft_size_, write.size());
   }
   if (has_draft_ || !write.publishes()) write.set_draft_id(draft_id_);
+  write.set_min_change_count(draft_change_count_);
   pb::Mutation mutation;
   mutation.set_dataset_path(dataset_path_);
   *mutation.mutable_write_file() = std::move(write);
@@ -280,6 +281,7 @@ Task<std::optional<Result<pb::Entry>>> RowCommitter::send_commit(pb::WriteFile w
   record_committed_rows(rows, size);
   activity_->record_progress(context_.site.get_clock().get_time());
   ++commit_count_;
+  draft_change_count_ = result->draft_change_count();
   needs_draft_ = false;
   has_draft_ = true;
   draft_size_ = size;

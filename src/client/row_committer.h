@@ -133,6 +133,7 @@ class RowCommitter {
   pb::DraftKind draft_kind_ = pb::DRAFT_KIND_UPLOAD;
   std::uint64_t draft_size_ = 0;
   std::uint64_t commit_count_ = 0;
+  std::uint64_t draft_change_count_ = 0;
   bool has_stored_row_ = false;
   bool has_fragment_waiter_ = false;
   Status status_;

@@ -48,6 +48,21 @@ TEST_F(BlockedEventTest, UnreadableFileOfARemovedDatasetHoldsNothingBackAndIsNev
   EXPECT_FALSE(run_task(primary_->wait_until_remote_safe("/b/p/d/f", get_deadline())).is_ok());
 }
 
+TEST_F(BlockedEventTest, FileWhoseDraftWasRolledBackCannotBeClosed) {
+  const std::unique_ptr<Client> client = cluster_.connect_client(cluster_.get_primary());
+  const auto writer = require_value(run_task(client->create_file("/b/p/d/f", {})));
+  const auto save_header = [&](std::string_view header) {
+    ASSERT_TRUE(is_ok(run_task(writer->write_data(0, Buffer::copy_from(header)))));
+    ASSERT_TRUE(is_ok(run_task(writer->save_draft(pb::DRAFT_KIND_ACKNOWLEDGED))));
+  };
+  save_header("header 1");
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  save_header("header 2");
+  roll_back_primary();
+  world_.run_for(10s);
+  EXPECT_TRUE(has_error(run_task(writer->close_file()), ErrorCode::kExpired));
+}
+
 TEST_F(BlockedEventTest, LostFileAcceptsOnlyBytesWithTheChecksumsOfItsCells) {
   const Buffer bytes = append_own_checksum(world_.get_random().generate_bytes(10'000));
   pb::Mutation record;

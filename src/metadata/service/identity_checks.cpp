@@ -47,6 +47,26 @@ Status check_peer_name(const ShardSession& session, std::string_view site_name) 
                     session.get_settings().site_name(), peer_name, site_name);
 }
 
+std::optional<std::uint64_t> read_draft_change_count(const ShardSession& session, std::uint64_t draft_id) {
+  const auto draft = read_record<pb::DraftRecord>(session.get_state(), make_key(Table::kDraft, draft_id));
+  return draft ? std::optional(draft->change_count()) : std::nullopt;
+}
+
+// Only its writer changes a draft, one commit at a time. The state machine refuses a draft that does not exist.
+Task<Status> check_draft_is_current(ShardSession& session, const pb::WriteFile& write, Deadline deadline) {
+  const auto is_current = [&] {
+    return read_draft_change_count(session, write.draft_id()).value_or(UINT64_MAX) >= write.min_change_count();
+  };
+  if (is_current()) co_return Status{};
+  // A deposed leader lacks the commits of its successor.
+  CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(deadline));
+  if (is_current()) co_return Status{};
+  co_return make_error(
+      ErrorCode::kExpired,
+      "the draft of '{}' has fewer than its {} changes, because the site was rolled back; write the file again",
+      write.path(), write.min_change_count());
+}
+
 Status check_mutation_identities(const ShardSession& session, const pb::Mutation& mutation) {
   switch (mutation.operation_case()) {
     case pb::Mutation::kRecordLostFile:

@@ -16,4 +16,9 @@ Status check_peer_name(const ShardSession& session, std::string_view site_name);
 // Checks the creation_unix_ns or site_name of `mutation`, if it has one.
 Status check_mutation_identities(const ShardSession& session, const pb::Mutation& mutation);
 
+// Nothing if the draft does not exist.
+std::optional<std::uint64_t> read_draft_change_count(const ShardSession& session, std::uint64_t draft_id);
+// See WriteFile.min_change_count.
+Task<Status> check_draft_is_current(ShardSession& session, const pb::WriteFile& write, Deadline deadline);
+
 }  // namespace paldera::metadata

@@ -155,6 +155,9 @@ class MutateCall {
     for (pb::Mutation& mutation : *request_.mutable_mutations()) {
       Status status = check_mutation(mutation);
       if (status.is_ok()) status = check_mutation_identities(session_, mutation);
+      if (status.is_ok() && mutation.write_file().min_change_count() != 0) {
+        status = co_await check_draft_is_current(session_, mutation.write_file(), deadline_);
+      }
       if (status.is_ok() && (mutation.has_delete_file() || mutation.has_remove_directory()) &&
           principal_.has_permission(pb::PERMISSION_ADMIN, mutation.dataset_path())) {
         status = co_await force_finish(session_, mutation.dataset_path(), deadline_);
@@ -226,6 +229,9 @@ class MutateCall {
       result.mutable_entry()->clear_is_remote_safe();
     }
     conceal_comparison(mutation, result);
+    if (const pb::WriteFile& write = mutation.write_file(); write.draft_id() != 0 && !write.publishes()) {
+      result.set_draft_change_count(read_draft_change_count(session_, write.draft_id()).value_or(0));
+    }
     Status status;
     if (outcome.blocker() == pb::BLOCKER_DATASET) {
       status = co_await lifecycle_.ensure_dataset(session_, principal_, dataset_path, creates_dataset_entry(mutation),
