@@ -31,6 +31,22 @@ DatasetAppender& RowStore::get_dataset_appender(const std::string& dataset_path)
 }
 
 void RowStore::store_row(const std::string& dataset_path, const std::shared_ptr<PendingRow>& row) {
+  if (!site_.get_options().remote_site) return get_dataset_appender(dataset_path).enqueue_row(row);
+  const std::uint64_t wire_bytes = row->encoded.get_cell_size() * site_.get_code().get_total_count();
+  window_tasks_.spawn_task(enqueue_remote_row(dataset_path, row, wire_bytes));
+}
+
+// Appends that queue in a slow link time out and are sent again, and segments that wait for their rows are sealed.
+Task<void> RowStore::enqueue_remote_row(std::string dataset_path, std::weak_ptr<PendingRow> weak_row,
+                                        std::uint64_t wire_bytes) {
+  co_await wan_window_.acquire_bytes(wire_bytes);
+  const TimePoint start_time = site_.get_clock().get_time();
+  std::shared_ptr<void> permit(&wan_window_, [this, wire_bytes, start_time](WanWindow* window) {
+    window->release_bytes(wire_bytes, site_.get_clock().get_time() - start_time);
+  });
+  const std::shared_ptr<PendingRow> row = weak_row.lock();
+  if (!row) co_return;
+  row->wan_permit = std::move(permit);
   get_dataset_appender(dataset_path).enqueue_row(row);
 }
 
@@ -77,10 +93,9 @@ Task<Result<std::shared_ptr<SegmentWriter>>> RowStore::open_segment(pb::OpenSegm
                                      [this, dataset_path](const std::shared_ptr<PendingRow>& row, const Error& error) {
                                        get_dataset_appender(dataset_path).retry_row(row, error);
                                      }};
-  WanWindow* const wan_window = site_.get_options().remote_site ? &wan_window_ : nullptr;
   auto segment =
-      std::make_shared<SegmentWriter>(site_, health_, rewrite_policy_, wan_window, request,
-                                      std::move(*response.mutable_location()), request_time, std::move(callbacks));
+      std::make_shared<SegmentWriter>(site_, health_, rewrite_policy_, request, std::move(*response.mutable_location()),
+                                      request_time, std::move(callbacks));
   segment_tasks_.spawn_task([segment] { return segment->run_until_released(); });
   co_return segment;
 }

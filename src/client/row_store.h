@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/segment_writer.h"
+#include "client/wan_window.h"
 
 namespace paldera {
 
@@ -25,6 +26,7 @@ class RowStore {
   friend class DatasetAppender;
 
   DatasetAppender& get_dataset_appender(const std::string& dataset_path);
+  Task<void> enqueue_remote_row(std::string dataset_path, std::weak_ptr<PendingRow> weak_row, std::uint64_t wire_bytes);
   pb::OpenSegment::Request make_open_request(const std::string& dataset_path, std::uint64_t minimum_length,
                                              std::uint64_t requested_length);
   Task<Result<std::shared_ptr<SegmentWriter>>> open_segment(pb::OpenSegment::Request request, Deadline deadline,
@@ -41,6 +43,7 @@ class RowStore {
   std::map<std::string, std::unique_ptr<DatasetAppender>> datasets_;
   TaskGroup segment_tasks_;
   TaskGroup dataset_tasks_;
+  TaskGroup window_tasks_;
 };
 
 }  // namespace paldera

@@ -35,12 +35,11 @@ struct SegmentWriter::Append {
 };
 
 SegmentWriter::SegmentWriter(SiteConnection& site, ChunkServerHealth& health, RewritePolicy& rewrite_policy,
-                             WanWindow* wan_window, const pb::OpenSegment::Request& request,
-                             pb::SegmentLocation location, TimePoint request_time, Callbacks callbacks)
+                             const pb::OpenSegment::Request& request, pb::SegmentLocation location,
+                             TimePoint request_time, Callbacks callbacks)
     : site_(site),
       health_(health),
       rewrite_policy_(rewrite_policy),
-      wan_window_(wan_window),
       location_(std::move(location)),
       request_time_(request_time),
       callbacks_(std::move(callbacks)),
@@ -134,21 +133,12 @@ bool SegmentWriter::append_row_part(const std::shared_ptr<PendingRow>& row) {
 }
 
 Task<void> SegmentWriter::run_append(std::unique_ptr<Append> append) {
-  // Appends that queued in a slow link would time out and be sent again. The window admits them in order.
-  const std::uint64_t wire_bytes = append->length * append->chunks.size();
-  if (wan_window_ != nullptr) co_await wan_window_->acquire_bytes(wire_bytes);
   append->send_time = site_.get_clock().get_time();
   TaskGroup calls;
-  {
-    const ScopeExit release_window([&] {
-      if (wan_window_ != nullptr)
-        wan_window_->release_bytes(wire_bytes, site_.get_clock().get_time() - append->send_time);
-    });
-    for (std::uint32_t index = 0; index < append->chunks.size(); ++index) {
-      calls.spawn_task(send_chunk_append(*append, index));
-    }
-    co_await wait_for_acknowledgements(*append);
+  for (std::uint32_t index = 0; index < append->chunks.size(); ++index) {
+    calls.spawn_task(send_chunk_append(*append, index));
   }
+  co_await wait_for_acknowledgements(*append);
   if (append->error) {
     fail_append(*append, *append->error);
   } else {
@@ -282,6 +272,7 @@ void SegmentWriter::complete_append(const Append& append) {
       row->stored_part_bytes = append.length * site_.get_code().get_data_count();
     } else {
       row->segment = this;
+      row->wan_permit.reset();
       row->chunk_offset = chunk_offset;
       row->store_time = site_.get_clock().get_time();
     }

@@ -8,7 +8,6 @@
 #include "client/chunk_server_health.h"
 #include "client/rewrite_policy.h"
 #include "client/site_connection.h"
-#include "client/wan_window.h"
 #include "erasure/row_layout.h"
 
 namespace paldera {
@@ -26,6 +25,7 @@ struct PendingRow {
   std::uint64_t file_offset = 0;
   Semaphore::Permit memory_permit;
   FairBudget::Permit shared_permit;
+  std::shared_ptr<void> wan_permit;  // Its share of a WanWindow, until it is stored.
   // Called when the row or a part of it is stored, and when `status` becomes an error.
   std::function<void(PendingRow&)> on_change;
   std::uint64_t unreported_bytes = 0;
@@ -57,7 +57,7 @@ class SegmentWriter : public std::enable_shared_from_this<SegmentWriter> {
     std::function<void(const std::shared_ptr<PendingRow>&, const Error&)> on_row_failure;
   };
 
-  SegmentWriter(SiteConnection& site, ChunkServerHealth& health, RewritePolicy& rewrite_policy, WanWindow* wan_window,
+  SegmentWriter(SiteConnection& site, ChunkServerHealth& health, RewritePolicy& rewrite_policy,
                 const pb::OpenSegment::Request& request, pb::SegmentLocation location, TimePoint request_time,
                 Callbacks callbacks);
 
@@ -107,7 +107,6 @@ class SegmentWriter : public std::enable_shared_from_this<SegmentWriter> {
   SiteConnection& site_;
   ChunkServerHealth& health_;
   RewritePolicy& rewrite_policy_;
-  WanWindow* wan_window_;  // Null for a client within the site.
   pb::ReleaseSegment::Request release_request_;
   pb::SegmentLocation location_;
   TimePoint request_time_;
