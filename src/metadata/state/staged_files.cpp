@@ -166,6 +166,10 @@ void end_write_lease(ShardUpdate& update, pb::StagedNode& node) {
     update.put_record(key, *old_version);
     schedule_retirement(update, get_staged_id(node), node.closed_version());
   }
+  // Last-Modified is this time, and S3 has returned the previous version until now.
+  if (update.get_format_version() >= 3 && get_staged_version(node) != node.closed_version()) {
+    node.mutable_entry()->set_creation_unix_ns(std::max(update.get_time_unix_ns(), node.entry().creation_unix_ns()));
+  }
   node.set_closed_version(get_staged_version(node));
   node.clear_draft_id();
   node.clear_writer_name();

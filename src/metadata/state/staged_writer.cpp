@@ -34,8 +34,12 @@ pb::StagedNode StagedWriter::make_node(pb::EntryType type, const pb::Attributes&
   entry.mutable_staged()->set_staged_id(update_.allocate_serial());
   entry.mutable_staged()->set_version(1);
   entry.set_has_versioned_tag(type == pb::ENTRY_TYPE_FILE);
+  // A CRC is linear, so as its seed an id can cancel the difference between two paths.
+  const auto path_bytes = as_byte_span(names_.get_path());
+  SeededRandom mixer(update_.get_format_version() >= 3
+                         ? SeededRandom(compute_checksum(path_bytes)).generate_uint64() + get_staged_id(node)
+                         : compute_checksum(path_bytes, get_staged_id(node)));
   // Some programs take an inode number for a signed integer.
-  SeededRandom mixer(compute_checksum(as_byte_span(names_.get_path()), get_staged_id(node)));
   entry.set_inode_number(mixer.generate_uint64() >> 1 | 2);
   return node;
 }

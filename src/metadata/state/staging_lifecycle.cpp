@@ -1,5 +1,7 @@
 #include "metadata/state/staging_lifecycle.h"
 
+#include <algorithm>
+
 #include "base/path.h"
 #include "metadata/state/drafts.h"
 #include "metadata/state/limits.h"
@@ -80,6 +82,11 @@ class FinishStep {
     *event.mutable_attributes() = entry.attributes();
     if (!entry.attributes().has_modification_unix_ns()) {
       event.mutable_attributes()->set_modification_unix_ns(entry.creation_unix_ns());
+    }
+    // A directory shows the last change of its names, unless its time was set afterwards.
+    if (update_.get_format_version() >= 3 &&
+        entry.content_change_unix_ns() > std::max(entry.creation_unix_ns(), entry.modification_set_unix_ns())) {
+      event.mutable_attributes()->set_modification_unix_ns(entry.content_change_unix_ns());
     }
     // Further links become files of their own.
     if (!node.has_event()) event.set_inode_number(entry.inode_number());

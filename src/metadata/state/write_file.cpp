@@ -161,8 +161,11 @@ class FileWrite {
     return entry.type() == pb::ENTRY_TYPE_FILE && entry.size() == size_ && entry.checksum() == write_.checksum();
   }
 
+  bool is_incomplete() const { return write_.is_incomplete() && update_.get_format_version() >= 3; }
+
   pb::Event make_close_event() const {
-    pb::Event event = make_event(pb::EVENT_TYPE_FILE, write_.path());
+    pb::Event event = make_event(is_incomplete() ? pb::EVENT_TYPE_RECOVERED : pb::EVENT_TYPE_FILE, write_.path());
+    if (is_incomplete()) event.set_old_path(write_.path());
     event.set_size(size_);
     event.set_checksum(write_.checksum());
     if (update_.get_format_version() >= 2) event.set_inode_number(write_.inode_number());
@@ -188,6 +191,7 @@ class FileWrite {
     RETURN_IF_ERROR(check_extents());
     pb::StagedNode node = writer.make_file(take_content(false), write_.checksum(), make_close_event().attributes());
     if (write_.inode_number() != 0) node.mutable_entry()->set_inode_number(write_.inode_number());
+    node.mutable_entry()->set_is_incomplete(is_incomplete());
     writer.link_node(node, write_.path(), location);
     *context_.get_result().mutable_entry() = make_staged_entry(node, write_.path());
     return {};
