@@ -1,5 +1,6 @@
 #include "client/buffered_file_writer.h"
 
+#include "base/log.h"
 #include "base/path.h"
 #include "client/repeated_write.h"
 #include "topology/datasets.h"
@@ -180,10 +181,19 @@ Task<void> BufferedFileWriter::flush_row(std::uint64_t row_index) {
 
 Task<void> BufferedFileWriter::evict_dirty_rows() {
   const auto& eviction_order = context_.dirty_rows;
+  // Storing a saved row of a staged file again would make a version without a write.
+  const auto drop_oldest_row_if_saved = [&] {
+    BufferedFileWriter& writer = *eviction_order.front().writer;
+    const auto row = writer.dirty_rows_.find(eviction_order.front().row_index);
+    const bool is_saved = writer.is_staged() && row->second.save_time == kNoDeadline;
+    if (is_saved) writer.drop_saved_row(row);
+    return is_saved;
+  };
   while (context_.needs_eviction()) {
+    if (drop_oldest_row_if_saved()) continue;
     const WriteContext::DirtyRowKey evicted_row = eviction_order.front();
     Semaphore::Permit permit = co_await evicted_row.writer->acquire_row_memory(evicted_row.row_index);
-    if (!context_.needs_eviction()) break;
+    if (!context_.needs_eviction() || drop_oldest_row_if_saved()) continue;
     eviction_order.front().writer->submit_row(eviction_order.front().row_index, std::move(permit));
   }
 }
@@ -276,6 +286,7 @@ Task<Result<pb::Entry>> BufferedFileWriter::commit_file(pb::DraftKind kind, bool
     write.set_relocated_file_id(options_.relocated_file_id);
     write.set_relocated_staged_id(options_.relocated_staged_id);
     write.set_inode_number(options_.inode_number);
+    write.set_is_incomplete(is_incomplete_);
   }
   co_return co_await committer_.commit_rows(std::move(write));
 }
@@ -350,6 +361,10 @@ Task<void> BufferedFileWriter::save_fragments(std::uint64_t row_index) {
   if (!fragments.empty()) fragments.front()->memory_permit = std::move(permit);
   committer_.add_fragments(row_offset, std::move(fragments), [this, row_index](const Error& error) {
     if (is_staged()) return committer_.fail_file(error);
+    if (!std::exchange(has_failed_save_, true)) {
+      log_warning("the last writes to {} are not yet in its draft, and are sent again: {}", committer_.get_path(),
+                  error.message);
+    }
     if (const auto failed = dirty_rows_.find(row_index); failed != dirty_rows_.end()) {
       failed->second.fragments = RowFragments();
       schedule_save(failed->second.save_time);

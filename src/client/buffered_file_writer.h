@@ -26,6 +26,7 @@ class BufferedFileWriter final : public FileWriter {
   Task<Result<Buffer>> read_data(std::uint64_t offset, std::size_t size) override;
   Task<Status> truncate_file(std::uint64_t size) override;
   void set_attributes(pb::Attributes attributes) override { options_.attributes = std::move(attributes); }
+  void mark_incomplete() override { is_incomplete_ = true; }
   Status set_path(std::string path) override;
   Task<Result<SavedDraft>> save_draft(pb::DraftKind kind) override;
   void keep_draft_current(std::function<void()> before_commit) override;
@@ -36,7 +37,7 @@ class BufferedFileWriter final : public FileWriter {
   // Fails if the file is closed or has failed, or if the range exceeds the limit of its size.
   Status check_open(std::uint64_t offset = 0, std::uint64_t size = 0) const;
   // For a staged file (buffered_file_writer_staging.cpp). The first must precede all other calls.
-  Task<Result<pb::Entry>> open_staged_file(pb::Mutation::OpenStagedFile request);
+  Task<Result<pb::Entry>> open_staged_file(pb::Mutation mutation);
   // Makes everything written so far the file's next version. The attributes are a change.
   Task<Result<pb::Entry>> commit_version(bool closes_file);
 
@@ -93,6 +94,8 @@ class BufferedFileWriter final : public FileWriter {
   // The same from the client's cache. The last row becomes dirty, without a change to save.
   Task<Status> adopt_closed_file(ClosedFile file);
   void cache_closed_file(const pb::Entry& entry, Buffer last_row);
+  // Removes a dirty row from memory, all of whose bytes are in fragments or in the last version.
+  void drop_saved_row(DirtyRowMap::iterator row);
   Task<void> store_unsaved_changes(bool closes_file);
 
   WriteContext& context_;
@@ -100,6 +103,7 @@ class BufferedFileWriter final : public FileWriter {
   CreateOptions options_;
   std::uint64_t size_ = 0;
   bool is_closed_ = false;
+  bool is_incomplete_ = false;
   DirtyRowMap dirty_rows_;
   // Of the last submitted version of every row, by index: 24 bytes for each row of the file. The checksum is valid once
   // the row is encoded.
@@ -109,6 +113,7 @@ class BufferedFileWriter final : public FileWriter {
   TileWriteHistory tile_history_;
   std::unique_ptr<FileReader> draft_reader_;
   std::uint64_t draft_reader_commit_count_ = 0;
+  bool has_failed_save_ = false;
   bool is_reopened_ = false;  // It is a staged file that had bytes.
   bool keeps_draft_current_ = false;
   Deadline size_save_time_ = kNoDeadline;  // Set by a truncation.

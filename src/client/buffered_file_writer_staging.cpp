@@ -5,12 +5,11 @@
 namespace paldera {
 
 // The committer has the draft before the shard does, so that its destructor ends a lease of unknown outcome.
-Task<Result<pb::Entry>> BufferedFileWriter::open_staged_file(pb::Mutation::OpenStagedFile request) {
-  request.set_draft_id(context_.site.get_runtime().random.generate_uint64() | 1);
-  committer_.adopt_staged_draft(request.draft_id());
-  pb::Mutation mutation;
+Task<Result<pb::Entry>> BufferedFileWriter::open_staged_file(pb::Mutation mutation) {
+  const std::uint64_t draft_id = context_.site.get_runtime().random.generate_uint64() | 1;
+  committer_.adopt_staged_draft(draft_id);
   mutation.set_dataset_path(committer_.get_dataset_path());
-  *mutation.mutable_open_staged_file() = std::move(request);
+  mutation.mutable_open_staged_file()->set_draft_id(draft_id);
   CO_ASSIGN_OR_RETURN(pb::MutationResult result, co_await context_.mutations.submit_mutation(std::move(mutation)));
   CO_RETURN_IF_ERROR(from_proto(result.status()));
   if (const Status status = co_await adopt_layout(result.entry()); !status.is_ok()) {
@@ -34,7 +33,8 @@ Task<Status> BufferedFileWriter::adopt_closed_file(ClosedFile file) {
 
 void BufferedFileWriter::cache_closed_file(const pb::Entry& entry, Buffer last_row) {
   const std::set<std::uint64_t>& offsets = committer_.get_fragment_offsets();
-  ClosedFile file{.inode_number = entry.inode_number(),
+  ClosedFile file{.dataset_path = committer_.get_dataset_path(),
+                  .staged_id = entry.staged().staged_id(),
                   .version = entry.staged().version(),
                   .checksum = entry.checksum(),
                   .fragment_offsets = {offsets.begin(), offsets.end()},
@@ -47,7 +47,9 @@ Task<Status> BufferedFileWriter::adopt_layout(const pb::Entry& entry) {
   size_ = entry.size();
   committer_.adopt_size(size_);
   is_reopened_ = size_ > 0;
-  if (auto file = context_.closed_files.take_file(entry)) co_return co_await adopt_closed_file(*std::move(file));
+  if (auto file = context_.closed_files.take_file(committer_.get_dataset_path(), entry)) {
+    co_return co_await adopt_closed_file(*std::move(file));
+  }
   pb::GetLayout::Request request;
   request.set_dataset_path(committer_.get_dataset_path());
   request.mutable_staged()->set_staged_id(entry.staged().staged_id());
@@ -76,6 +78,13 @@ Task<Status> BufferedFileWriter::adopt_layout(const pb::Entry& entry) {
   if (compute_file_checksum() == entry.checksum()) co_return Status{};
   co_return make_error(ErrorCode::kChecksumMismatch, "the layout is incomplete: it has the checksum {}; expected {}",
                        format_checksum(compute_file_checksum()), format_checksum(entry.checksum()));
+}
+
+void BufferedFileWriter::drop_saved_row(DirtyRowMap::iterator row) {
+  const RowBuffer& buffer = row->second.buffer;
+  summaries_[row->first] = {.length = static_cast<std::uint32_t>(buffer.get_size()),
+                            .checksum = compute_checksum(buffer.get_pieces())};
+  erase_dirty_row(row);
 }
 
 Task<void> BufferedFileWriter::store_unsaved_changes(bool closes_file) {
@@ -108,11 +117,7 @@ Task<Result<pb::Entry>> BufferedFileWriter::commit_version(bool closes_file) {
   *write.mutable_attributes() = options_.attributes;
   if (closes_file) {
     co_await encoder_.wait_for_rows();
-    for (; !dirty_rows_.empty(); erase_dirty_row(dirty_rows_.begin())) {
-      const RowBuffer& buffer = dirty_rows_.begin()->second.buffer;
-      summaries_[dirty_rows_.begin()->first] = {.length = static_cast<std::uint32_t>(buffer.get_size()),
-                                                .checksum = compute_checksum(buffer.get_pieces())};
-    }
+    while (!dirty_rows_.empty()) drop_saved_row(dirty_rows_.begin());
     write.set_publishes(true);
     write.set_checksum(compute_file_checksum());
   }

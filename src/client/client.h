@@ -112,7 +112,9 @@ class Client : public StoreReader {
   // As look_up_entry(), but kNotFound means only that this site does not have the name.
   virtual Task<Result<pb::Entry>> look_up_local_entry(std::string path) = 0;
   // As look_up_entry(), but a free name is not an error.
-  virtual Task<Result<NameState>> look_up_name(std::string path) = 0;
+  Task<Result<NameState>> look_up_name(std::string path) { return look_up_name_in(std::move(path), std::nullopt); }
+  // The same, but kExpired if the directory of `path` is not the expected one. Older servers do not check that.
+  virtual Task<Result<NameState>> look_up_name_in(std::string path, std::optional<pb::ExpectedEntry> directory) = 0;
 
   // Fills in the request id, and the dataset if it is empty and the operation has a path. Batched with other mutations
   // of the same shard and retried; a status other than success is returned as the error.

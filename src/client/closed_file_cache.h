@@ -20,7 +20,8 @@ struct ClosedFile {
     Checksum checksum = 0;
   };
 
-  std::uint64_t inode_number = 0;
+  std::string dataset_path;
+  std::uint64_t staged_id = 0;
   std::uint64_t version = 0;
   Checksum checksum = 0;
   std::vector<Row> rows;
@@ -44,8 +45,10 @@ class ClosedFileCache {
     }
   }
   // Removes the file, and returns it if it has the version of `entry`.
-  std::optional<ClosedFile> take_file(const pb::Entry& entry) {
-    const auto found = std::ranges::find(files_, entry.inode_number(), &ClosedFile::inode_number);
+  std::optional<ClosedFile> take_file(std::string_view dataset_path, const pb::Entry& entry) {
+    const auto found = std::ranges::find_if(files_, [&](const ClosedFile& file) {
+      return file.staged_id == entry.staged().staged_id() && file.dataset_path == dataset_path;
+    });
     if (found == files_.end()) return std::nullopt;
     used_bytes_ -= found->get_memory_bytes();
     ClosedFile file = std::move(*found);

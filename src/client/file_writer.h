@@ -34,6 +34,8 @@ class FileWriter {
   virtual Task<Status> truncate_file(std::uint64_t size) = 0;
 
   virtual void set_attributes(pb::Attributes attributes) = 0;
+  // In format 3. close_file() then marks the file incomplete.
+  virtual void mark_incomplete() = 0;
   // The new path must be in the same dataset.
   virtual Status set_path(std::string path) = 0;
 

@@ -197,8 +197,9 @@ Task<Result<pb::Entry>> SiteClient::look_up_entry(std::string path) {
   co_return entry;
 }
 
-Task<Result<NameState>> SiteClient::look_up_name(std::string path) {
+Task<Result<NameState>> SiteClient::look_up_name_in(std::string path, std::optional<pb::ExpectedEntry> directory) {
   pb::LookUp::Request request;
+  if (directory) *request.mutable_expected_directory() = *std::move(directory);
   request.set_checks_creation(true);
   CO_ASSIGN_OR_RETURN(pb::LookUp::Response response, co_await look_up_path(path, std::move(request)));
   if (response.has_entry()) co_return NameState{.entry = std::move(*response.mutable_entry())};

@@ -28,7 +28,7 @@ class SiteClient final : public Client {
 
   Task<Result<pb::Entry>> look_up_entry(std::string path) override;
   Task<Result<pb::Entry>> look_up_local_entry(std::string path) override;
-  Task<Result<NameState>> look_up_name(std::string path) override;
+  Task<Result<NameState>> look_up_name_in(std::string path, std::optional<pb::ExpectedEntry> directory) override;
   Task<Result<pb::ListDirectory::Response>> list_directory(ListRequest request) override;
   Task<Result<pb::MutationResult>> apply_checked_mutation(pb::Mutation mutation, CallerCheck check_caller) override;
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/result.h"
@@ -16,8 +17,9 @@ struct StagedOpenOptions {
   bool is_exclusive = false;  // O_EXCL
   bool truncates = false;     // O_TRUNC
   bool creates_parents = false;
-  pb::Attributes attributes;  // Of a new file.
-  std::string writer_name;    // Such as the host, for the error that a second writer gets.
+  pb::Attributes attributes;                        // Of a new file.
+  std::string writer_name;                          // Such as the host, for the error that a second writer gets.
+  std::vector<pb::ExpectedEntry> expected_entries;  // In format 3.
 };
 
 // The only writer of a staged file. Shortly after each change it publishes all changes so far as the file's next

@@ -1,5 +1,6 @@
 #include "client/staged_file_writer.h"
 
+#include <algorithm>
 #include <set>
 
 #include "client/buffered_file_writer.h"
@@ -15,6 +16,18 @@ constexpr std::size_t kMaxVersionExtentCount = 4096;
 constexpr std::size_t kOverwrittenRowExtentCount = 128;
 constexpr std::size_t kMaxAttributeBytes = 32 * kKiB;
 
+// The change that has the effect of both. It names each extended attribute once.
+pb::Attributes combine_changes(pb::Attributes first, const pb::Attributes& second) {
+  auto& extended = *first.mutable_extended();
+  const auto is_replaced = [&](const pb::ExtendedAttribute& attribute) {
+    return std::ranges::find(second.extended(), attribute.name(), &pb::ExtendedAttribute::name) !=
+           second.extended().end();
+  };
+  extended.erase(std::remove_if(extended.begin(), extended.end(), is_replaced), extended.end());
+  first.MergeFrom(second);
+  return first;
+}
+
 // A version must hold every write before it and none after it, so writes wait while it is stored.
 class PublishingWriter final : public StagedFileWriter {
  public:
@@ -22,8 +35,8 @@ class PublishingWriter final : public StagedFileWriter {
       : context_(context),
         file_(context, read_context, std::move(path), {.accepts_identical = false, .recovers_after_finish = false}) {}
 
-  Task<Status> open_file(pb::Mutation::OpenStagedFile request) {
-    CO_ASSIGN_OR_RETURN(entry_, co_await file_.open_staged_file(std::move(request)));
+  Task<Status> open_file(pb::Mutation mutation) {
+    CO_ASSIGN_OR_RETURN(entry_, co_await file_.open_staged_file(std::move(mutation)));
     co_return Status{};
   }
 
@@ -66,13 +79,18 @@ class PublishingWriter final : public StagedFileWriter {
 
   Status change_attributes(const pb::Attributes& change) override {
     RETURN_IF_ERROR(status_);
-    const std::size_t size_bytes =
-        entry_.attributes().ByteSizeLong() + attribute_change_.ByteSizeLong() + change.ByteSizeLong();
+    pb::Attributes merged_change = combine_changes(attribute_change_, change);
+    pb::Attributes result = combine_changes(combine_changes(entry_.attributes(), committing_change_), merged_change);
+    result.mutable_extended()->erase(
+        std::remove_if(result.mutable_extended()->begin(), result.mutable_extended()->end(),
+                       [](const pb::ExtendedAttribute& attribute) { return !attribute.has_value(); }),
+        result.mutable_extended()->end());
+    const std::size_t size_bytes = std::max(result.ByteSizeLong(), merged_change.ByteSizeLong());
     if (size_bytes > kMaxAttributeBytes) {
       return make_error(ErrorCode::kLimitExceeded, "the attributes of {} could have {} bytes; the limit is {}",
                         entry_.path(), size_bytes, kMaxAttributeBytes);
     }
-    attribute_change_.MergeFrom(change);
+    attribute_change_ = std::move(merged_change);
     schedule_publication();
     return {};
   }
@@ -124,9 +142,11 @@ class PublishingWriter final : public StagedFileWriter {
     has_changes_ = false;
     changed_rows_.clear();
     extent_count_ = 0;
-    file_.set_attributes(std::exchange(attribute_change_, {}));
+    committing_change_ = std::exchange(attribute_change_, {});
+    file_.set_attributes(committing_change_);
     Result<pb::Entry> entry = co_await file_.commit_version(closes_file);
     file_.set_attributes({});
+    committing_change_.Clear();
     status_ = to_status(entry);
     if (entry.is_ok()) entry_ = *std::move(entry);
     co_return status_;
@@ -136,6 +156,7 @@ class PublishingWriter final : public StagedFileWriter {
   BufferedFileWriter file_;
   pb::Entry entry_;
   Status status_;
+  pb::Attributes committing_change_;  // Of the version that is being published.
   // Since the last version.
   bool has_changes_ = false;
   pb::Attributes attribute_change_;
@@ -150,7 +171,9 @@ class PublishingWriter final : public StagedFileWriter {
 
 Task<Result<std::unique_ptr<StagedFileWriter>>> open_staged_writer(WriteContext& context, ReadContext& read_context,
                                                                    std::string path, StagedOpenOptions options) {
-  pb::Mutation::OpenStagedFile request;
+  pb::Mutation mutation;
+  mutation.mutable_expected_entries()->Add(options.expected_entries.begin(), options.expected_entries.end());
+  pb::Mutation::OpenStagedFile& request = *mutation.mutable_open_staged_file();
   request.set_path(path);
   request.set_creates_file(options.creates_file);
   request.set_is_exclusive(options.creates_file && options.is_exclusive);
@@ -159,7 +182,7 @@ Task<Result<std::unique_ptr<StagedFileWriter>>> open_staged_writer(WriteContext&
   *request.mutable_attributes() = std::move(options.attributes);
   request.set_writer_name(std::move(options.writer_name));
   auto writer = std::make_unique<PublishingWriter>(context, read_context, std::move(path));
-  CO_RETURN_IF_ERROR(co_await writer->open_file(std::move(request)));
+  CO_RETURN_IF_ERROR(co_await writer->open_file(std::move(mutation)));
   co_return writer;
 }
 
