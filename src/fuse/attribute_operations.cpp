@@ -123,18 +123,27 @@ void FileSystem::get_attributes(Request request, NodeId id) {
   const NodeState cached = nodes_.get_node(id);
   const Duration age = get_monotonic_time() - cached.fetch_time;
   const bool is_readable_by_id = cached.attributes.is_staged_file() && cached.attributes.entry_key != 0;
-  if (cached.file || (cached.is_detached && !is_readable_by_id)) return reply_attributes(request, cached);
-  if (const Duration lifetime = get_attribute_lifetime(cached.attributes); age < lifetime) {
+  const bool is_directory = S_ISDIR(cached.attributes.mode);
+  const bool is_final = cached.is_detached && (is_directory ? cached.attributes.link_count == 0 : !is_readable_by_id);
+  if (cached.file ? !cached.file->has_expired_attributes() : is_final) return reply_attributes(request, cached);
+  if (const Duration lifetime = get_attribute_lifetime(cached.attributes);
+      age < lifetime && !cached.file && !(is_directory && cached.is_detached)) {
     const struct stat status = to_file_status(cached.attributes);
     fuse_reply_attr(request.get_handle(), &status, to_seconds(lifetime - age));
     return;
   }
-  post_node_operation(id, [this, request](Worker& worker, NodeState node) -> Task<void> {
-    // A file that has lost its name keeps its attributes for those who have it open.
+  post_node_operation(id, [this, request, is_directory](Worker& worker, NodeState node) -> Task<void> {
     if (node.id == kRootNodeId) {
       co_await refresh_root(worker);
-    } else if (!node.file) {
-      static_cast<void>(co_await fetch_entry(worker, node));
+    } else if (node.file) {
+      co_await refresh_open_file(worker, node);
+    } else {
+      // A file that has lost its name keeps its attributes for those who have it open. Those of a directory would
+      // permit calls on the one that has its path now.
+      const Status status = to_status(co_await fetch_entry(worker, node));
+      if (is_directory && is_stale_path(status)) {
+        co_return request.refuse_operation(ESTALE, node.path, "another client has renamed or removed the directory");
+      }
     }
     reply_attributes(request, nodes_.get_node(node.id));
   });
@@ -142,16 +151,23 @@ void FileSystem::get_attributes(Request request, NodeId id) {
 
 Task<Status> FileSystem::change_attributes(Worker& worker, const NodeState& node, pb::Attributes change) {
   // A new owner or mode applies exactly, so the entry stops following its directory.
-  if (node.attributes.inherits_any() && (change.has_mode() || change.has_user_id() || change.has_group_id())) {
-    if (!change.has_mode()) change.set_mode(node.attributes.mode & ALLPERMS);
-    if (!change.has_user_id()) change.set_user_id(node.attributes.owner.user_id);
-    if (!change.has_group_id()) change.set_group_id(node.attributes.owner.group_id);
+  if (change.has_mode() || change.has_user_id() || change.has_group_id()) {
+    pb::Attributes inherited = to_inherited_attributes(node.attributes);
+    inherited.MergeFrom(change);
+    change = std::move(inherited);
   }
   if (node.file) co_return node.file->change_attributes(change);
   if (change.ByteSizeLong() == 0) co_return Status{};
-  if (node.is_detached) co_return Error{ErrorCode::kExpired, "the entry no longer has this name"};
   if (node.id == kRootNodeId) co_return Error{ErrorCode::kPermissionDenied, "the root has no stored attributes"};
-  CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await worker.get_client().set_attributes(node.path, std::move(change)));
+  const PathLocks::Lock lock = co_await lock_path(worker, node.id);
+  const NodeState locked_node = nodes_.get_node(node.id);
+  const auto store_change = [&](std::string path) {
+    pb::Mutation mutation;
+    mutation.mutable_set_attributes()->set_path(path);
+    *mutation.mutable_set_attributes()->mutable_attributes() = change;
+    return apply_expecting(worker.get_client(), std::move(mutation), path, {expect_entry(path, node.attributes)});
+  };
+  CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await change_entry(worker, locked_node, store_change));
   nodes_.refresh_node(node.id, convert_entry(worker, entry), get_monotonic_time());
   co_return Status{};
 }
@@ -174,7 +190,10 @@ void FileSystem::set_attributes(Request request, NodeId id, const struct stat& v
 }
 
 Task<Result<pb::Attributes>> FileSystem::fetch_extended_attributes(Worker& worker, const NodeState& node) {
-  if (node.file) co_return node.file->get_extended_attributes();
+  if (node.file) {
+    co_await refresh_open_file(worker, node);
+    co_return node.file->get_extended_attributes();
+  }
   CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await fetch_entry(worker, node));
   co_return entry.attributes();
 }

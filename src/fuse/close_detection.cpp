@@ -48,11 +48,15 @@ class HolderSearch {
   void collect_lineage(pid_t closer_process_id) {
     lineage_ids_ = {0, 1};
     std::vector<pid_t> ids(users_.writer_ids.begin(), users_.writer_ids.end());
+    ids.insert(ids.end(), users_.writer_parent_ids.begin(), users_.writer_parent_ids.end());
     for (ids.push_back(closer_process_id); !ids.empty();) {
       const pid_t id = ids.back();
       ids.pop_back();
       if (!lineage_ids_.insert(id).second) continue;
-      if (const std::optional<ThreadStatus> status = read_thread_status(id)) ids.push_back(status->parent_id);
+      const std::optional<ThreadStatus> status = read_thread_status(id);
+      if (status) ids.push_back(status->parent_id);
+      // Only the parents of writers are recorded, so the ancestors of any other process end with it.
+      has_unknown_ancestors_ |= !status && !is_writer(id);
     }
   }
 
@@ -60,6 +64,7 @@ class HolderSearch {
   bool may_have_inherited(pid_t id) const {
     std::optional<ThreadStatus> status = read_thread_status(id);
     if (!status) return false;
+    if (has_unknown_ancestors_) return true;
     while (status && !lineage_ids_.contains(status->parent_id)) {
       if (!new_ids_.contains(status->parent_id)) return false;
       status = read_thread_status(status->parent_id);
@@ -85,6 +90,10 @@ class HolderSearch {
     const bool is_table_small = closer.status.descriptor_capacity <= kMaxSmallTableCapacity;
     // Another thread could enter execve(), or lock the mappings while it waits for this mount.
     if (!may_block() && (!is_table_small || closer.status.thread_count != 1 || users_.may_be_mapped)) return true;
+    // Another thread can move a descriptor during a scan, also into a remembered number whose FLUSH has not arrived.
+    if (closer.status.thread_count != 1) {
+      return is_held_by_thread(closer.thread_id, closer.status) || is_held_by_thread(closer.thread_id, closer.status);
+    }
     if (is_table_small) return is_held_by_thread(closer.thread_id, closer.status);
     return has_reference(closer.thread_id, closer.status,
                          cache_->find_writable_descriptor(closer.table_id, closer.thread_id, users_.file));
@@ -108,6 +117,7 @@ class HolderSearch {
   DescriptorCache* cache_;
   std::set<pid_t> new_ids_;
   std::set<pid_t> lineage_ids_;  // The closer, the writers and their ancestors.
+  bool has_unknown_ancestors_ = users_.has_unknown_ancestors;
 };
 
 }  // namespace

@@ -14,6 +14,8 @@ struct FileUsers {
   ProcessEpoch creation_epoch;  // Only a process that is newer can have inherited a descriptor.
   bool may_be_mapped = false;   // It was opened for reading and writing.
   std::set<pid_t> writer_ids;   // The processes that opened it for writing, or wrote to it.
+  std::set<pid_t> writer_parent_ids;
+  bool has_unknown_ancestors = false;  // Exited processes were removed from `writer_parent_ids`.
 };
 
 struct CloseVerdict {

@@ -10,10 +10,12 @@ namespace {
 
 // Offsets 0 and 1 are "." and "..". The unpublished files follow, and then the entries of the site.
 constexpr std::uint64_t kDotEntryCount = 2;
+constexpr Duration kOpenCheckTimeout = 5s;
 
 struct DirectoryHandle {
   DirectoryStream stream;
   std::uint64_t removal_count = 0;  // Of the directory when the listing began.
+  TimePoint begin_time;
   // Sorted by name. They are collected first, so that a file which is published meanwhile cannot be missed.
   std::vector<std::pair<std::string, struct stat>> unpublished_files;
 
@@ -24,7 +26,7 @@ struct DirectoryHandle {
 };
 
 DirectoryHandle begin_listing(const NodeTable& nodes, const NodeState& directory) {
-  DirectoryHandle handle{.removal_count = directory.removal_count};
+  DirectoryHandle handle{.removal_count = directory.removal_count, .begin_time = get_monotonic_time()};
   for (const NodeState& child : nodes.list_unpublished_children(directory.id)) {
     handle.unpublished_files.emplace_back(get_base_name(child.path), to_file_status(child.attributes));
   }
@@ -66,24 +68,39 @@ class DirectoryReply {
 
 }  // namespace
 
-void FileSystem::open_directory(Request request, fuse_file_info info) {
-  info.fh = reinterpret_cast<std::uint64_t>(new DirectoryHandle);
-  fuse_reply_open(request.get_handle(), &info);
+// After ESTALE the kernel repeats an open with fresh lookups, but not a read. Any other error is left to the read.
+void FileSystem::open_directory(Request request, NodeId id, fuse_file_info info) {
+  post_node_operation(id, [=, this](Worker& worker, NodeState /*node*/) mutable -> Task<void> {
+    const PathLocks::Lock lock = co_await lock_path(worker, id);
+    const NodeState node = nodes_.get_node(id);
+    Clock& clock = worker.get_clock();
+    const Status status = co_await run_with_deadline(clock, clock.get_deadline(kOpenCheckTimeout),
+                                                     check_directory(worker.get_client(), node));
+    if (status.has_error(ErrorCode::kExpired)) co_return request.reply_status(status, node.path);
+    info.fh = reinterpret_cast<std::uint64_t>(new DirectoryHandle);
+    fuse_reply_open(request.get_handle(), &info);
+  });
 }
 
 // The kernel serializes the reads of one handle.
 void FileSystem::read_directory(Request request, NodeId id, const fuse_file_info& info, std::uint64_t offset,
                                 std::size_t size, bool includes_attributes) {
   post_node_operation(id, [=, this, &handle = get_handle(info)](Worker& worker, NodeState node) mutable -> Task<void> {
+    const PathLocks::Lock lock = co_await lock_path(worker, id);
+    node = nodes_.get_node(id);
     if (offset == 0) handle = begin_listing(nodes_, node);
     const std::uint64_t site_offset = kDotEntryCount + handle.unpublished_files.size();
     const std::uint64_t first_index = std::max(offset, site_offset) - site_offset;
-    Status status = co_await handle.stream.seek_entry(worker.get_client(), node.path, first_index);
+    Status status = co_await handle.stream.seek_entry(worker.get_client(), node, first_index);
     if (status.is_ok() && offset == 0 && handle.stream.find_entry(0) == nullptr) {
       status = co_await check_not_staged_at_primary(worker.get_client(), node.path);
     }
+    // readdir(3) takes ENOENT for the end of the directory.
+    if (is_stale_path(status)) co_return request.refuse_operation(ESTALE, node.path, status.get_error().message);
     if (!status.is_ok()) co_return request.reply_status(status, node.path);
 
+    // The attributes are as old as the listing.
+    const Duration lifetime = handle.begin_time + kAttributeLifetime - get_monotonic_time();
     DirectoryReply reply(request, size, includes_attributes);
     for (; offset < kDotEntryCount; ++offset) {
       reply.add_entry(offset == 0 ? "." : "..", {.attr = to_file_status(node.attributes)}, offset + 1);
@@ -102,12 +119,13 @@ void FileSystem::read_directory(Request request, NodeId id, const fuse_file_info
       if (!reply.has_room(name)) break;
       const NodeAttributes attributes = convert_entry(worker, *entry);
       // A listing lacks the times of a dataset's root, so the kernel must look it up, as it does a staged leaf.
-      const std::optional<NodeState> child =
-          includes_attributes && !attributes.is_staged_leaf() && !is_dataset_root(worker, *entry)
-              ? nodes_.bind_listed_child(id, name, attributes, handle.removal_count)
-              : std::nullopt;
-      reply.add_entry(name, child ? make_entry_reply(*child) : fuse_entry_param{.attr = to_file_status(attributes)},
-                      ++offset);
+      const std::optional<NodeState> child = includes_attributes && lifetime > Duration{} &&
+                                                     !attributes.is_staged_leaf() && !is_dataset_root(worker, *entry)
+                                                 ? nodes_.bind_listed_child(id, name, attributes, handle.removal_count)
+                                                 : std::nullopt;
+      fuse_entry_param listed = child ? make_entry_reply(*child) : fuse_entry_param{.attr = to_file_status(attributes)};
+      if (child) listed.attr_timeout = listed.entry_timeout = to_seconds(lifetime);
+      reply.add_entry(name, listed, ++offset);
     }
     // An empty reply would end the listing.
     if (reply.is_empty() && offset > site_offset + first_index)

@@ -2,9 +2,7 @@
 
 namespace paldera::mount {
 
-Task<Status> DirectoryStream::seek_entry(Client& client, std::string path, std::uint64_t index) {
-  // The snapshot has the directory under the name that it had then.
-  if (!next_request_.at_sequence) next_request_.path = std::move(path);
+Task<Status> DirectoryStream::seek_entry(Client& client, NodeState directory, std::uint64_t index) {
   if (index < first_index_) {
     next_request_.start_after.clear();
     page_.Clear();
@@ -12,11 +10,15 @@ Task<Status> DirectoryStream::seek_entry(Client& client, std::string path, std::
     has_more_ = true;
   }
   while (has_more_ && find_entry(index) == nullptr) {
+    // A snapshot has the directory under the name that it had then.
+    if (!has_snapshot_) next_request_.path = directory.path;
     CO_ASSIGN_OR_RETURN(pb::ListDirectory::Response page, co_await client.list_directory(next_request_));
+    if (!has_snapshot_) CO_RETURN_IF_ERROR(co_await check_directory(client, directory));
     first_index_ += page_.entries_size();
     page_ = std::move(page);
     has_more_ = page_.has_more();
     if (!page_.entries().empty()) {
+      has_snapshot_ = !page_.entries(0).has_staged();
       next_request_.select_snapshot(page_);
       next_request_.start_after = get_sort_key(*page_.entries().rbegin());
     }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/client.h"
+#include "fuse/expected_entries.h"
 
 namespace paldera::mount {
 
@@ -8,7 +8,7 @@ namespace paldera::mount {
 class DirectoryStream {
  public:
   // Loads the page with the entry at `index`, or the last page if there is no such entry.
-  Task<Status> seek_entry(Client& client, std::string path, std::uint64_t index);
+  Task<Status> seek_entry(Client& client, NodeState directory, std::uint64_t index);
   // Null if the entry is not in the current page.
   const pb::Entry* find_entry(std::uint64_t index) const;
 
@@ -17,6 +17,7 @@ class DirectoryStream {
   pb::ListDirectory::Response page_;
   std::uint64_t first_index_ = 0;
   bool has_more_ = true;
+  bool has_snapshot_ = false;  // A staged directory has none.
 };
 
 }  // namespace paldera::mount

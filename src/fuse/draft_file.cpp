@@ -41,11 +41,20 @@ Task<Status> DraftFile::save_changes() {
   co_return Status{};
 }
 
+// Before format 3 only a recovered file can have the mark, and the output of a pool must keep its name.
+bool DraftFile::prepare_doubtful_publication(WriterOutcome outcome) {
+  if (outcome == WriterOutcome::kInterrupted) return false;
+  if (get_worker().get_client().get_view().get_format_version() < 3) return outcome == WriterOutcome::kHelperKilled;
+  writer_->mark_incomplete();
+  return true;
+}
+
 Task<Status> DraftFile::publish_file() {
   if (get_node().is_detached) {
     co_await recover_file("it was unlinked");
     co_return Status{};
   }
+  const PathLocks::Lock lock = co_await lock_path();
   CO_RETURN_IF_ERROR(prepare_commit());
   CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await writer_->close_file());
   complete_file(entry);

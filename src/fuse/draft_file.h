@@ -24,6 +24,7 @@ class DraftFile final : public WritableFile {
   // Each commit takes all attributes from the node.
   Status store_attributes(const pb::Attributes& /*change*/) override { return {}; }
   bool has_content() const override { return is_written_ || !extended_attributes_.extended().empty(); }
+  bool prepare_doubtful_publication(WriterOutcome outcome) override;
   Task<Status> publish_file() override;
   Task<void> recover_file(std::string reason) override;
   Status prepare_commit();

@@ -7,6 +7,7 @@ namespace paldera::mount {
 
 // One open() of a file.
 struct FileHandle {
+  NodeId node_id = 0;
   std::uint64_t inode_number = 0;
   std::shared_ptr<WritableFile> file;  // Set if it was opened for writing.
   WriteHandle write_handle;

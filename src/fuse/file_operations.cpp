@@ -15,7 +15,7 @@ constexpr Duration kFreeNameLifetime = 100ms;
 // A smaller read is cheaper through the page cache, so it counts as this many bytes.
 constexpr std::uint64_t kMinDirectReadBytes = 128 * kKiB;
 
-bool is_writing_open(int flags) { return (flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC) != 0; }
+bool is_writing_open(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
 void refuse_change(Worker& worker, const Request& request, const NodeState& node) {
   const pb::SiteRole role = worker.get_client().get_view().get_map().role();
@@ -33,18 +33,18 @@ void refuse_foreign_writer(const Request& request, std::string_view path) {
 }  // namespace
 
 FileHandle& FileSystem::create_handle(Worker& worker, fuse_file_info& info, const NodeState& node) {
-  info.fh = reinterpret_cast<std::uint64_t>(new FileHandle{.inode_number = node.attributes.inode_number});
+  info.fh =
+      reinterpret_cast<std::uint64_t>(new FileHandle{.node_id = node.id, .inode_number = node.attributes.inode_number});
   FileHandle& handle = get_file_handle(info);
   if (node.attributes.is_staged()) hold_staged_file(worker, handle, node);
   return handle;
 }
 
-// Bypassing the page cache saves a writer the allocation of pages and a copy.
+// Writers use the page cache. Only then does the kernel update mapped pages, and send FSYNC for O_SYNC.
 void FileSystem::create_write_handle(fuse_file_info& info, const NodeState& node, const WriteHandle& write_handle) {
   FileHandle& handle = create_handle(node.file->get_worker(), info, node);
   handle.file = node.file;
   handle.write_handle = write_handle;
-  info.direct_io = has_coherent_direct_io_ && (info.flags & O_ACCMODE) != O_RDONLY;
 }
 
 void FileSystem::record_free_name(FreeName name) {
@@ -53,18 +53,22 @@ void FileSystem::record_free_name(FreeName name) {
   slot = std::move(name);
 }
 
-Task<Result<bool>> FileSystem::check_creation(Worker& worker, std::string path) {
+Task<Result<bool>> FileSystem::check_creation(Worker& worker, NodeId parent_id, std::string name) {
+  Client& client = worker.get_client();
+  if (!checks_expected_entries(client))
+    CO_RETURN_IF_ERROR(co_await check_directory(client, nodes_.get_node(parent_id)));
   {
+    const std::string path = get_child_path(parent_id, name);
     const std::lock_guard lock(mutex_);
-    FreeName& name = free_names_[std::hash<std::string>()(path) % free_names_.size()];
-    if (name.path == path && get_monotonic_time() - std::exchange(name.time, {}) < kFreeNameLifetime) {
-      co_return name.is_staging;
+    FreeName& slot = free_names_[std::hash<std::string>()(path) % free_names_.size()];
+    if (slot.parent_id == parent_id && slot.path == path &&
+        get_monotonic_time() - std::exchange(slot.time, {}) < kFreeNameLifetime) {
+      co_return slot.is_staging;
     }
   }
-  Client& client = worker.get_client();
   const Deadline deadline = worker.get_clock().get_deadline(kNameWaitFactor * client.get_view().get_failure_timeout());
   while (true) {
-    CO_ASSIGN_OR_RETURN(const NameState state, co_await client.look_up_name(path));
+    CO_ASSIGN_OR_RETURN(const NameState state, co_await look_up_child(worker, parent_id, name));
     if (state.entry) co_return Error{ErrorCode::kAlreadyExists, "the name exists"};
     if (state.creation_status.is_ok()) co_return state.is_staging;
     const bool is_final = !state.creation_status.has_error(ErrorCode::kNameNotReleased);
@@ -90,7 +94,7 @@ Task<Result<NodeState>> FileSystem::create_draft_file(Worker& worker, NodeId par
       .accepts_identical = false, .recovers_after_finish = false, .inode_number = attributes.inode_number};
   CO_ASSIGN_OR_RETURN(auto writer, co_await worker.get_client().create_file(get_child_path(parent_id, name), options));
   std::optional<NodeState> node = nodes_.add_open_file(parent_id, name, attributes, [&](NodeId id) {
-    return std::make_shared<DraftFile>(WritableFile::Dependencies{nodes_, descriptors_, worker}, id,
+    return std::make_shared<DraftFile>(make_file_dependencies(worker), id,
                                        FileIdentity{device_, attributes.inode_number}, std::move(writer));
   });
   if (!node) co_return Error{ErrorCode::kAlreadyExists, "another process is writing it"};
@@ -99,12 +103,12 @@ Task<Result<NodeState>> FileSystem::create_draft_file(Worker& worker, NodeId par
 }
 
 void FileSystem::create_file(Request request, NodeId parent_id, std::string name, mode_t mode, fuse_file_info info) {
-  const std::string path = get_child_path(parent_id, name);
-  if (request.get_caller().pid == 0) return refuse_foreign_writer(request, path);
+  if (request.get_caller().pid == 0) return refuse_foreign_writer(request, get_child_path(parent_id, name));
   Worker& worker = choose_writing_worker(parent_id);
   worker.post_task([=, this, &worker]() mutable -> Task<void> {
     const auto create_node = [&]() -> Task<Result<NodeState>> {
-      CO_ASSIGN_OR_RETURN(const bool is_staging, co_await check_creation(worker, path));
+      const PathLocks::Lock lock = co_await lock_path(worker, parent_id, name);
+      CO_ASSIGN_OR_RETURN(const bool is_staging, co_await check_creation(worker, parent_id, name));
       const NodeAttributes attributes = make_new_attributes(request, parent_id, mode);
       co_return co_await (is_staging ? create_staged_file(worker, parent_id, name, attributes)
                                      : create_draft_file(worker, parent_id, name, attributes));
@@ -113,7 +117,7 @@ void FileSystem::create_file(Request request, NodeId parent_id, std::string name
     // After ESTALE the kernel looks the name up again, and opens what it finds.
     if (node.has_error(ErrorCode::kAlreadyExists))
       co_return request.reply_error_number((info.flags & O_EXCL) != 0 ? EEXIST : ESTALE);
-    if (!node.is_ok()) co_return request.reply_status(node.get_error(), path);
+    if (!node.is_ok()) co_return request.reply_status(node.get_error(), get_child_path(parent_id, name));
     create_write_handle(info, *node,
                         node->file->add_handle(request.get_caller().pid, info.flags).value_or(WriteHandle{}));
     const fuse_entry_param entry = make_entry_reply(*node);
@@ -142,8 +146,6 @@ void FileSystem::open_for_writing(Request request, NodeId id, fuse_file_info inf
     }
     const std::optional<WriteHandle> write_handle = node.file->add_handle(request.get_caller().pid, info.flags);
     if (!write_handle) co_return open_for_writing(request, id, info);  // After the close that is waiting for the lock.
-    // The writer repeats the error of a truncation in every later call.
-    if ((info.flags & O_TRUNC) != 0) static_cast<void>(co_await node.file->truncate_file(0));
     create_write_handle(info, node, *write_handle);
     fuse_reply_open(request.get_handle(), &info);
   });
@@ -151,7 +153,8 @@ void FileSystem::open_for_writing(Request request, NodeId id, fuse_file_info inf
 
 // For a file that is open here or staged. The kernel has just looked its name up, so the node is current.
 void FileSystem::open_for_reading(Worker& worker, Request request, const NodeState& node, fuse_file_info info) {
-  create_handle(worker, info, node);
+  FileHandle& handle = create_handle(worker, info, node);
+  if (node.attributes.is_staged()) add_staged_reader(handle);
   // Cached pages would show the writes out of order.
   info.direct_io = node.file ? has_coherent_direct_io_.load() : node.attributes.is_live;
   info.keep_cache = !node.file && !node.attributes.is_live && !nodes_.take_written_flag(node.id);
@@ -160,6 +163,8 @@ void FileSystem::open_for_reading(Worker& worker, Request request, const NodeSta
 
 // Asks the site even if the kernel has the name and the pages, so that an open never shows a replaced file.
 Task<void> FileSystem::open_closed_file(Worker& worker, Request request, NodeState node, fuse_file_info info) {
+  const PathLocks::Lock lock = co_await lock_path(worker, node.id);
+  node.path = nodes_.get_node(node.id).path;
   auto reader = co_await worker.get_client().open_file(node.path, RedirectPolicy::kRefuse);
   const bool is_replaced = reader.is_ok()
                                ? !convert_entry(worker, (*reader)->get_entry()).is_same_entry(node.attributes)
@@ -229,7 +234,7 @@ Task<bool> FileSystem::resize_file(Worker& worker, Request request, const NodeSt
     refuse_change(worker, request, node);
   } else if (size > kMaxFileBytes) {
     request.refuse_operation(EFBIG, node.path, "a file has at most 1 TiB");
-  } else if (const Status status = co_await node.file->truncate_file(size); !status.is_ok()) {
+  } else if (const Status status = co_await node.file->truncate_file(size, request.get_caller().pid); !status.is_ok()) {
     request.reply_status(status, node.path);
   } else {
     co_return true;
@@ -245,9 +250,13 @@ void FileSystem::flush_file(Request request, const fuse_file_info& info) {
   file ? file->flush_file(request, handle.write_handle, table_id) : request.reply_error_number(0);
 }
 
-void FileSystem::synchronize_file(Request request, NodeId id) {
+// The file of a handle that writes may have ended with an error, and the node may have another by now.
+void FileSystem::synchronize_file(Request request, NodeId id, const fuse_file_info& info) {
+  if (const std::shared_ptr<WritableFile> file = get_file_handle(info).file) return file->synchronize_file(request);
   post_node_operation(id, [request](Worker& /*worker*/, NodeState node) -> Task<void> {
-    request.reply_status(node.file ? co_await node.file->save_changes() : Status{}, node.path);
+    if (node.file) co_return request.reply_status(co_await node.file->save_changes(), node.path);
+    if (node.attributes.entry_key == 0) co_return request.refuse_operation(ESTALE, node.path, "it was not published");
+    request.reply_error_number(0);
   });
 }
 

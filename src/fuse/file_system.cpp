@@ -65,22 +65,40 @@ void FileSystem::post_node_operation(NodeId id, NodeOperation operation) {
   });
 }
 
-void FileSystem::post_child_operation(Request request, NodeId parent_id, std::string_view name,
-                                      NodeOperation operation) {
-  // The kernel may hold an older node of this name, and forget this one meanwhile.
-  const std::optional<NodeState> child = nodes_.retain_child(parent_id, name);
-  if (const NodeState parent = child ? NodeState{} : nodes_.get_node(parent_id); parent.has_staged_children) {
-    // The node has moved to another of its hard links.
-    Worker& worker = get_next_worker();
-    return worker.post_task([&worker, owned = std::move(operation), path = join_path(parent.path, name)] {
-      return owned(worker, {.path = path});
-    });
-  }
-  if (!child) return request.reply_error_number(ESTALE);
-  post_node_operation(child->id, [this, owned = std::move(operation)](Worker& worker, NodeState node) -> Task<void> {
+void FileSystem::post_retained_operation(NodeId id, NodeOperation operation) {
+  post_node_operation(id, [this, owned = std::move(operation)](Worker& worker, NodeState node) -> Task<void> {
     co_await owned(worker, node);
     nodes_.forget_node(node.id, 1);
   });
+}
+
+void FileSystem::post_child_operation(Request request, NodeId parent_id, std::string_view name,
+                                      NodeOperation operation) {
+  // The kernel may hold an older node of this name, and forget this one meanwhile.
+  if (const std::optional<NodeState> child = nodes_.retain_child(parent_id, name)) {
+    return post_retained_operation(child->id, std::move(operation));
+  }
+  if (!nodes_.get_node(parent_id).has_staged_children) return request.reply_error_number(ESTALE);
+  // The node has moved to another of its hard links.
+  Worker& worker = get_next_worker();
+  worker.post_task([=, this, &worker, owned_name = std::string(name)]() -> Task<void> {
+    const PathLocks::Lock lock = co_await lock_path(worker, parent_id, owned_name);
+    const TimePoint time = get_monotonic_time();
+    const Result<NameState> state = co_await look_up_child(worker, parent_id, owned_name);
+    if (!state.is_ok()) co_return request.reply_status(state.get_error(), get_child_path(parent_id, owned_name));
+    if (!state->entry) co_return request.reply_error_number(ENOENT);
+    if (!state->entry->has_staged()) co_return request.reply_error_number(ESTALE);
+    post_retained_operation(nodes_.bind_child(parent_id, owned_name, convert_entry(worker, *state->entry), time).id,
+                            operation);
+  });
+}
+
+Task<PathLocks::Lock> FileSystem::lock_path(Worker& worker, NodeId id, std::string name) {
+  return path_locks_.lock_shared(worker.get_loop(), {id, std::move(name)});
+}
+
+WritableFile::Dependencies FileSystem::make_file_dependencies(Worker& worker) {
+  return {nodes_, path_locks_, descriptors_, worker, [this](NodeId id) { lease_closed_version(id); }};
 }
 
 std::string FileSystem::get_child_path(NodeId parent_id, std::string_view name) const {
@@ -130,6 +148,27 @@ Task<void> FileSystem::refresh_root(Worker& worker) {
   nodes_.refresh_node(kRootNodeId, attributes, get_monotonic_time());
 }
 
+// During an outage the file keeps its attributes.
+Task<void> FileSystem::refresh_open_file(Worker& worker, const NodeState& node) {
+  if (!node.file->has_expired_attributes()) co_return;
+  const std::unique_ptr<LiveFileReader> reader = open_live_reader(worker, node);
+  Clock& clock = worker.get_clock();
+  const Status status =
+      co_await run_with_deadline(clock, clock.get_deadline(kAttributeLifetime), reader->refresh_entry());
+  if (status.is_ok()) co_await node.file->adopt_site_attributes(reader->get_entry());
+}
+
+Task<Result<pb::Entry>> FileSystem::change_entry(Worker& worker, const NodeState& node,
+                                                 std::function<Task<Result<pb::Entry>>(std::string path)> change) {
+  Result<pb::Entry> entry = Error{ErrorCode::kExpired, "the entry no longer has this name"};
+  if (!node.is_detached) entry = co_await change(node.path);
+  if (!is_stale_path(to_status(entry)) || !node.attributes.is_staged_file()) co_return entry;
+  const std::unique_ptr<LiveFileReader> reader = open_live_reader(worker, node);
+  CO_RETURN_IF_ERROR(co_await reader->refresh_entry());
+  if (reader->get_entry().staged().link_count() == 0) co_return entry;
+  co_return co_await change(reader->get_entry().path());
+}
+
 NodeAttributes FileSystem::make_new_attributes(const Request& request, NodeId parent_id, mode_t mode) const {
   const std::int64_t now = get_current_unix_ns();
   NodeAttributes attributes{.mode = mode,
@@ -146,8 +185,9 @@ NodeAttributes FileSystem::make_new_attributes(const Request& request, NodeId pa
 
 Task<Result<pb::Entry>> FileSystem::fetch_entry(Worker& worker, const NodeState& node) {
   if (node.attributes.is_staged_file()) co_return co_await fetch_staged_entry(worker, node);
+  const PathLocks::Lock lock = co_await lock_path(worker, node.id);
   const TimePoint time = get_monotonic_time();
-  CO_ASSIGN_OR_RETURN(pb::Entry entry, co_await worker.get_client().look_up_local_entry(node.path));
+  CO_ASSIGN_OR_RETURN(pb::Entry entry, co_await worker.get_client().look_up_local_entry(nodes_.get_node(node.id).path));
   if (node.id == kRootNodeId) co_return entry;
   CO_RETURN_IF_ERROR(co_await fetch_content_change_time(worker, entry));
   const NodeAttributes attributes = convert_entry(worker, entry);

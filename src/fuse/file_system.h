@@ -4,13 +4,12 @@
 
 #include <array>
 
+#include "fuse/expected_entries.h"
 #include "fuse/file_handle.h"
 #include "io/monotonic_time.h"
 
 namespace paldera::mount {
 
-// How long the kernel and the node table use an entry without asking the site. A miss is never cached.
-inline constexpr Duration kAttributeLifetime = 1s;
 // Ends the message of each refusal that a staging dataset would not make.
 inline constexpr std::string_view kStagingHint = "a dataset that is created with `paldera stage` allows that";
 
@@ -23,7 +22,7 @@ struct FileSystemOptions {
 };
 
 // The FUSE operations. They are called on any thread and never block it: each replies at once or from a worker.
-// The definitions are in name_operations.cpp, file_operations.cpp, staged_operations.cpp,
+// The definitions are in name_operations.cpp, file_operations.cpp, staged_operations.cpp, staged_appends.cpp,
 // directory_operations.cpp and attribute_operations.cpp.
 class FileSystem {
  public:
@@ -54,10 +53,10 @@ class FileSystem {
   void write_data(Request request, const fuse_file_info& info, std::uint64_t offset, Buffer data);
   void allocate_range(Request request, NodeId id, int mode, std::uint64_t end_offset);
   void flush_file(Request request, const fuse_file_info& info);
-  void synchronize_file(Request request, NodeId id);
+  void synchronize_file(Request request, NodeId id, const fuse_file_info& info);
   void release_file(Request request, const fuse_file_info& info);
 
-  void open_directory(Request request, fuse_file_info info);
+  void open_directory(Request request, NodeId id, fuse_file_info info);
   void read_directory(Request request, NodeId id, const fuse_file_info& info, std::uint64_t offset, std::size_t size,
                       bool includes_attributes);
   void release_directory(Request request, const fuse_file_info& info);
@@ -77,6 +76,7 @@ class FileSystem {
 
   // A name that a lookup has just found free and creatable. The kernel looks a name up before it creates it.
   struct FreeName {
+    NodeId parent_id = 0;
     std::string path;
     TimePoint time;
     bool is_staging = false;
@@ -84,9 +84,12 @@ class FileSystem {
 
   Worker& get_next_worker() { return *workers_[next_worker_index_++ % workers_.size()]; }
   void post_node_operation(NodeId id, NodeOperation operation);
-  // Replies ESTALE if the name has no node, after which the kernel looks it up again. In a staging dataset the
-  // operation gets a state with only the path instead.
+  // The operation gets the node of the name, whose `path` may be that of another hard link. If there is none, this
+  // replies ESTALE, after which the kernel looks the name up again.
   void post_child_operation(Request request, NodeId parent_id, std::string_view name, NodeOperation operation);
+  void post_retained_operation(NodeId id, NodeOperation operation);
+  Task<PathLocks::Lock> lock_path(Worker& worker, NodeId id, std::string name = {});
+  WritableFile::Dependencies make_file_dependencies(Worker& worker);
   std::string get_child_path(NodeId parent_id, std::string_view name) const;
   bool has_unpublished_file(NodeId parent_id, std::string_view name) const;
   NodeAttributes make_new_attributes(const Request& request, NodeId parent_id, mode_t mode) const;
@@ -94,23 +97,34 @@ class FileSystem {
   // file is found by its id, and the result can be a newer version than the node's.
   Task<Result<pb::Entry>> fetch_entry(Worker& worker, const NodeState& node);
   Task<void> refresh_root(Worker& worker);
+  // Lets a locked, open file take the permissions and extended attributes that other hosts have set.
+  Task<void> refresh_open_file(Worker& worker, const NodeState& node);
+  // Calls `change` with the node's path, which must be locked. If that of a staged file is stale, calls it again with
+  // another name of the file.
+  Task<Result<pb::Entry>> change_entry(Worker& worker, const NodeState& node,
+                                       std::function<Task<Result<pb::Entry>>(std::string path)> change);
   Task<Status> change_attributes(Worker& worker, const NodeState& node, pb::Attributes change);
   Task<Result<pb::Attributes>> fetch_extended_attributes(Worker& worker, const NodeState& node);
   Task<Result<std::optional<std::string>>> fetch_extended_value(Worker& worker, const NodeState& node,
                                                                 std::string_view name);
 
   Task<void> look_up_at_site(Worker& worker, Request request, NodeId parent_id, std::string name);
-  void reply_found_entry(Request request, NodeId parent_id, std::string name, NodeAttributes attributes,
-                         TimePoint time);
+  // The path must be locked.
+  Task<Result<NameState>> look_up_child(Worker& worker, NodeId parent_id, std::string name);
+  void reply_found_entry(Request request, NodeId parent_id, std::string name, pb::Entry entry,
+                         NodeAttributes attributes, TimePoint time);
   void make_entry(Request request, NodeId parent_id, std::string name,
-                  std::function<Task<Result<pb::Entry>>(Client&, std::string path)> make);
-  Task<Status> rename_stored_entry(Worker& worker, const NodeState& node, NodeId parent_id, NodeId new_parent_id,
-                                   std::string new_path, bool keeps_target);
-  Task<Status> rename_open_file(Worker& worker, const NodeState& node, std::string new_path);
+                  std::function<pb::Mutation(std::string path)> make_mutation);
+  // Removes or renames the entry that `node` has at `source`. The paths must be locked.
+  Task<Result<pb::Entry>> vacate_name(Worker& worker, pb::Mutation mutation, const NodeState& node,
+                                      PathReference source, std::optional<PathReference> target);
+  Task<Status> rename_stored_entry(Worker& worker, const NodeState& node, PathReference source, PathReference target,
+                                   bool keeps_target);
+  Task<Status> rename_open_file(Worker& worker, const NodeState& node, PathReference target);
 
   void record_free_name(FreeName name);
-  // Returns whether the name lies in a staging dataset. kAlreadyExists if it is taken.
-  Task<Result<bool>> check_creation(Worker& worker, std::string path);
+  // Returns whether the name lies in a staging dataset. kAlreadyExists if it is taken. The path must be locked.
+  Task<Result<bool>> check_creation(Worker& worker, NodeId parent_id, std::string name);
   Worker& choose_writing_worker(NodeId parent_id) const;
   // Both count one lookup of the node.
   Task<Result<NodeState>> create_draft_file(Worker& worker, NodeId parent_id, std::string name,
@@ -134,11 +148,18 @@ class FileSystem {
   NodeState add_leased_file(Worker& worker, NodeId parent_id, std::string_view name,
                             std::unique_ptr<StagedFileWriter> writer);
   void hold_staged_file(Worker& worker, FileHandle& handle, const NodeState& node);
+  void add_staged_reader(FileHandle& handle);
   // Sets `handle.stream` to the node's closed version.
   void select_staged_version(FileHandle& handle, const NodeState& node);
+  // The same for every reader of the node.
+  void lease_closed_version(NodeId id);
   void read_staged_file(Request request, NodeId id, FileHandle& handle, std::uint64_t offset, std::size_t size);
-  void release_staged_file(const FileHandle& handle);
+  void release_staged_file(FileHandle& handle);
   Task<Result<pb::Entry>> fetch_staged_entry(Worker& worker, const NodeState& node);
+  // Returns whether the version of `reader` only appends to the node's, which then follows it.
+  Task<Result<bool>> follow_append(Worker& worker, const NodeState& node, LiveFileReader& reader, TimePoint time);
+  // `offset` lies before the end of the node's open append.
+  Task<void> read_open_append(Worker& worker, Request request, NodeState node, std::uint64_t offset, std::size_t size);
 
   EventLoop& owner_;
   const std::uint64_t min_direct_file_bytes_;
@@ -147,7 +168,10 @@ class FileSystem {
   dev_t device_ = 0;
   std::atomic<bool> has_coherent_direct_io_ = false;
   NodeTable nodes_;
+  PathLocks path_locks_{nodes_};
   DescriptorCache descriptors_;
+  std::mutex staged_readers_mutex_;
+  std::set<std::pair<NodeId, FileHandle*>> staged_readers_;  // The handles of staged files that only read.
   std::vector<std::unique_ptr<Worker>> workers_;
   std::atomic<std::size_t> next_worker_index_ = 0;
   ReadPath read_path_;
@@ -164,6 +188,7 @@ Duration get_attribute_lifetime(const NodeAttributes& attributes);
 fuse_entry_param make_entry_reply(const NodeState& node);
 NodeAttributes convert_entry(const Worker& worker, const pb::Entry& entry);
 std::shared_ptr<const StoredFile> make_stored_file(const Worker& worker, const NodeState& node);
+std::unique_ptr<LiveFileReader> open_live_reader(Worker& worker, const NodeState& node);
 bool is_dataset_root(Worker& worker, const pb::Entry& entry);
 // The entry of a dataset's root lies in the parent dataset, which does not know when the root's names have changed.
 Task<Status> fetch_content_change_time(Worker& worker, pb::Entry& entry);

@@ -7,6 +7,7 @@ namespace paldera::mount {
 void LeasedFile::set_writer(std::unique_ptr<StagedFileWriter> writer) {
   writer_ = std::move(writer);
   *extended_attributes_.mutable_extended() = writer_->get_entry().attributes().extended();
+  attribute_expiry_time_ = get_monotonic_time() + kAttributeLifetime;
 }
 
 Task<Status> LeasedFile::store_data(std::uint64_t offset, Buffer data) {
@@ -20,7 +21,10 @@ Task<Status> LeasedFile::store_size(std::uint64_t size) {
 }
 
 Status LeasedFile::store_attributes(const pb::Attributes& change) {
-  return change.ByteSizeLong() == 0 ? Status{} : writer_->change_attributes(change);
+  if (change.ByteSizeLong() == 0) return {};
+  has_attribute_change_ |=
+      change.has_mode() || change.has_user_id() || change.has_group_id() || change.extended_size() > 0;
+  return writer_->change_attributes(change);
 }
 
 // The file keeps the time that fstat() has shown, which git and make remember.
@@ -46,6 +50,18 @@ Task<void> LeasedFile::check_lease(std::uint64_t version) {
   if (!is_foreign()) co_return;
   final_status_ = make_error(ErrorCode::kExpired, "the write lease has ended, and the site has version {}", version);
   co_await recover_file(final_status_.get_error().message);
+}
+
+// Every change of a staged file's attributes advances its change time, which therefore orders the entries.
+Task<void> LeasedFile::adopt_site_attributes(pb::Entry entry) {
+  attribute_expiry_time_ = get_monotonic_time() + kAttributeLifetime;
+  if (entry.change_unix_ns() <= adopted_change_unix_ns_) co_return;
+  if (has_attribute_change_ && !(co_await save_changes()).is_ok()) co_return;
+  has_attribute_change_ = false;
+  if (writer_->get_entry().change_unix_ns() > entry.change_unix_ns()) entry = writer_->get_entry();
+  adopted_change_unix_ns_ = entry.change_unix_ns();
+  adopt_permissions(entry);
+  *extended_attributes_.mutable_extended() = entry.attributes().extended();
 }
 
 Task<Status> LeasedFile::publish_file() {

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <atomic>
+
 #include "fuse/writable_file.h"
+#include "io/monotonic_time.h"
 
 namespace paldera::mount {
 
@@ -19,6 +22,8 @@ class LeasedFile final : public WritableFile {
   }
   Task<Status> save_changes() override;
   Task<void> check_lease(std::uint64_t version) override;
+  bool has_expired_attributes() const override { return get_monotonic_time() >= attribute_expiry_time_.load(); }
+  Task<void> adopt_site_attributes(pb::Entry entry) override;
 
  private:
   Task<Status> store_data(std::uint64_t offset, Buffer data) override;
@@ -29,7 +34,10 @@ class LeasedFile final : public WritableFile {
   Status prepare_commit();
 
   std::unique_ptr<StagedFileWriter> writer_;
-  bool is_modified_ = false;  // Since the last call of prepare_commit().
+  bool is_modified_ = false;           // Since the last call of prepare_commit().
+  bool has_attribute_change_ = false;  // The site may not have it yet.
+  std::int64_t adopted_change_unix_ns_ = -1;
+  std::atomic<Deadline> attribute_expiry_time_ = kNoDeadline;
 };
 
 }  // namespace paldera::mount

@@ -28,41 +28,52 @@ void FileSystem::look_up_name(Request request, NodeId parent_id, std::string nam
 }
 
 // The entry of an open staged file does not say who has the lease, so this waits for a local open that is in progress.
-void FileSystem::reply_found_entry(Request request, NodeId parent_id, std::string name, NodeAttributes attributes,
-                                   TimePoint time) {
+void FileSystem::reply_found_entry(Request request, NodeId parent_id, std::string name, pb::Entry entry,
+                                   NodeAttributes attributes, TimePoint time) {
   const std::shared_ptr<WritableFile> file =
       attributes.is_staged() ? nodes_.find_staged_file(attributes.entry_key) : nullptr;
   if (!file) return reply_entry(request, nodes_.bind_child(parent_id, name, attributes, time));
   file->get_worker().post_task([=, this]() -> Task<void> {
     const Semaphore::Permit lock = co_await file->lock_file();
     if (file->is_open()) co_await file->check_lease(attributes.staged_version);
-    if (!file->is_open()) co_return reply_found_entry(request, parent_id, name, attributes, time);
+    if (!file->is_open()) co_return reply_found_entry(request, parent_id, name, entry, attributes, time);
+    co_await file->adopt_site_attributes(entry);
     reply_entry(request, nodes_.bind_child(parent_id, name, attributes, time));
   });
 }
 
+Task<Result<NameState>> FileSystem::look_up_child(Worker& worker, NodeId parent_id, std::string name) {
+  const NodeState parent = nodes_.get_node(parent_id);
+  return worker.get_client().look_up_name_in(join_path(parent.path, name), expect_directory(parent));
+}
+
 Task<void> FileSystem::look_up_at_site(Worker& worker, Request request, NodeId parent_id, std::string name) {
+  const PathLocks::Lock lock = co_await lock_path(worker, parent_id, name);
   const std::string path = get_child_path(parent_id, name);
   const TimePoint time = get_monotonic_time();
-  Result<NameState> state = co_await worker.get_client().look_up_name(path);
+  Result<NameState> state = co_await look_up_child(worker, parent_id, name);
   if (!state.is_ok()) co_return request.reply_status(state.get_error(), path);
   if (state->entry) {
     const Status status = co_await fetch_content_change_time(worker, *state->entry);
     if (!status.is_ok()) co_return request.reply_status(status, path);
-    co_return reply_found_entry(request, parent_id, name, convert_entry(worker, *state->entry), time);
+    co_return reply_found_entry(request, parent_id, name, *state->entry, convert_entry(worker, *state->entry), time);
   }
   nodes_.record_missing_child(parent_id, name, time);
-  if (state->creation_status.is_ok()) record_free_name({path, get_monotonic_time(), state->is_staging});
+  if (state->creation_status.is_ok()) record_free_name({parent_id, path, get_monotonic_time(), state->is_staging});
   request.reply_error_number(ENOENT);
 }
 
 void FileSystem::make_entry(Request request, NodeId parent_id, std::string name,
-                            std::function<Task<Result<pb::Entry>>(Client&, std::string path)> make) {
+                            std::function<pb::Mutation(std::string path)> make_mutation) {
   if (has_unpublished_file(parent_id, name)) return request.reply_error_number(EEXIST);
   Worker& worker = get_next_worker();
   worker.post_task([=, this, &worker]() -> Task<void> {
-    const std::string path = get_child_path(parent_id, name);
-    const Result<pb::Entry> entry = co_await make(worker.get_client(), path);
+    const PathLocks::Lock lock = co_await lock_path(worker, parent_id, name);
+    const NodeState parent = nodes_.get_node(parent_id);
+    const std::string path = join_path(parent.path, name);
+    const ExpectedEntries expected_entries{expect_entry(parent.path, parent.attributes)};
+    const Result<pb::Entry> entry =
+        co_await apply_expecting(worker.get_client(), make_mutation(path), path, expected_entries);
     if (entry.has_error(ErrorCode::kAlreadyExists)) co_return request.reply_error_number(EEXIST);
     if (!entry.is_ok()) co_return request.reply_status(entry.get_error(), path);
     nodes_.record_content_change(parent_id, entry->creation_unix_ns());
@@ -72,34 +83,55 @@ void FileSystem::make_entry(Request request, NodeId parent_id, std::string name,
 
 void FileSystem::make_directory(Request request, NodeId parent_id, std::string name, mode_t mode) {
   const pb::Attributes attributes = to_stored_attributes(make_new_attributes(request, parent_id, S_IFDIR | mode));
-  make_entry(request, parent_id, std::move(name), [attributes](Client& client, std::string path) {
-    return client.make_directory(std::move(path), false, attributes);
+  make_entry(request, parent_id, std::move(name), [attributes](std::string path) {
+    pb::Mutation mutation;
+    mutation.mutable_make_directory()->set_path(std::move(path));
+    *mutation.mutable_make_directory()->mutable_attributes() = attributes;
+    return mutation;
   });
 }
 
 void FileSystem::make_symlink(Request request, NodeId parent_id, std::string name, std::string target) {
   const pb::Attributes attributes = to_stored_attributes(make_new_attributes(request, parent_id, S_IFLNK | 0777));
-  make_entry(request, parent_id, std::move(name), [attributes, target](Client& client, std::string path) {
-    return client.make_symlink(std::move(path), target, attributes);
+  make_entry(request, parent_id, std::move(name), [attributes, target](std::string path) {
+    pb::Mutation mutation;
+    mutation.mutable_make_symlink()->set_path(std::move(path));
+    mutation.mutable_make_symlink()->set_target(target);
+    *mutation.mutable_make_symlink()->mutable_attributes() = attributes;
+    return mutation;
   });
 }
 
 void FileSystem::make_hard_link(Request request, NodeId id, NodeId parent_id, std::string name) {
-  const NodeState node = nodes_.get_node(id);
-  if (!node.attributes.is_staged()) {
+  if (!nodes_.get_node(id).attributes.is_staged()) {
     return refuse_name(request, parent_id, name, fmt::format("a file cannot have hard links; {}", kStagingHint));
   }
-  if (node.is_detached) return request.reply_error_number(ESTALE);
   Worker& worker = get_next_worker();
   worker.post_task([=, this, &worker]() -> Task<void> {
-    const std::string path = get_child_path(parent_id, name);
-    const Result<pb::Entry> entry = co_await worker.get_client().make_hard_link(node.path, path);
+    const PathReference target{parent_id, name};
+    const PathLocks::Lock lock = co_await path_locks_.lock_shared(worker.get_loop(), PathReference{id}, target);
+    const NodeState node = nodes_.get_node(id);
+    const NodeState parent = nodes_.get_node(parent_id);
+    const std::string path = join_path(parent.path, name);
+    const auto link_file = [&](std::string old_path) {
+      pb::Mutation mutation;
+      pb::Mutation::MakeHardLink& link = *mutation.mutable_make_hard_link();
+      link.set_old_path(old_path);
+      link.set_new_path(path);
+      // Following the new directory could make the caller the owner of the file.
+      if (node.parent_id != parent_id && worker.get_dataset_path(old_path) == worker.get_dataset_path(path)) {
+        *link.mutable_attributes() = to_inherited_attributes(node.attributes);
+      }
+      return apply_expecting(worker.get_client(), std::move(mutation), old_path,
+                             {expect_entry(old_path, node.attributes), expect_entry(parent.path, parent.attributes)});
+    };
+    const Result<pb::Entry> entry = co_await change_entry(worker, node, link_file);
     if (entry.has_error(ErrorCode::kAlreadyExists)) co_return request.reply_error_number(EEXIST);
     if (entry.has_error(ErrorCode::kLimitExceeded))
       co_return request.refuse_operation(EMLINK, path, entry.get_error().message);
     if (!entry.is_ok()) co_return request.reply_status(entry.get_error(), path);
     nodes_.record_content_change(parent_id, entry->change_unix_ns());
-    reply_found_entry(request, parent_id, name, convert_entry(worker, *entry), get_monotonic_time());
+    reply_found_entry(request, parent_id, name, *entry, convert_entry(worker, *entry), get_monotonic_time());
   });
 }
 
@@ -111,23 +143,63 @@ void FileSystem::read_symlink(Request request, NodeId id) {
   });
 }
 
+Task<Result<pb::Entry>> FileSystem::vacate_name(Worker& worker, pb::Mutation mutation, const NodeState& node,
+                                                PathReference source, std::optional<PathReference> target) {
+  ExpectedEntries directories;
+  bool is_sticky = false;
+  const auto add_directory = [&](const PathReference& reference) {
+    const NodeState directory = nodes_.get_node(reference.node_id);
+    directories.push_back(expect_entry(directory.path, directory.attributes));
+    is_sticky |= (directory.attributes.mode & S_ISVTX) != 0;
+    return join_path(directory.path, reference.name);
+  };
+  const std::string path = add_directory(source);
+  ExpectedEntries entries{expect_entry(path, node.attributes)};
+  if (target) {
+    std::string new_path = add_directory(*target);
+    const std::optional<NodeState> replaced = nodes_.find_child(target->node_id, target->name);
+    entries.push_back(replaced ? expect_entry(std::move(new_path), replaced->attributes)
+                               : expect_free_name(std::move(new_path)));
+  }
+  entries.insert(entries.end(), directories.begin(), directories.end());
+  Result<pb::Entry> entry = co_await apply_expecting(worker.get_client(), mutation, path, std::move(entries));
+  // Staged names can change faster than the kernel repeats a call. Its checks hold for any file in these directories,
+  // unless one is sticky.
+  if (!entry.has_error(ErrorCode::kExpired) || !node.attributes.is_staged_leaf() || is_sticky) co_return entry;
+  if (mutation.rename().attributes().ByteSizeLong() > 0) co_return entry;
+  co_return co_await apply_expecting(worker.get_client(), std::move(mutation), path, std::move(directories));
+}
+
 void FileSystem::remove_file(Request request, NodeId parent_id, std::string name) {
   post_child_operation(request, parent_id, name, [=, this](Worker& worker, NodeState node) -> Task<void> {
+    const PathReference source{parent_id, name};
+    const PathLocks::Lock lock = co_await lock_path(worker, parent_id, name);
+    const std::string path = get_child_path(parent_id, name);
+    Status status;
     // An unpublished file without a name is discarded at its last close.
-    const Status status = node.is_unpublished() ? Status{} : co_await worker.get_client().delete_file(node.path);
-    if (!node.is_unpublished()) nodes_.expire_attributes(parent_id, get_monotonic_time());
+    if (!node.is_unpublished()) {
+      pb::Mutation mutation;
+      mutation.mutable_delete_file()->set_path(path);
+      status = to_status(co_await vacate_name(worker, std::move(mutation), node, source, std::nullopt));
+      nodes_.expire_attributes(parent_id, get_monotonic_time());
+    }
     if (status.is_ok()) nodes_.remove_child(parent_id, name);
-    request.reply_status(status, node.path);
+    request.reply_status(status, path);
   });
 }
 
 void FileSystem::remove_directory(Request request, NodeId parent_id, std::string name) {
   post_child_operation(request, parent_id, name, [=, this](Worker& worker, NodeState node) -> Task<void> {
-    if (node.open_child_count > 0) co_return request.refuse_operation(ENOTEMPTY, node.path, "it has open files");
-    const Status status = co_await worker.get_client().remove_directory(node.path);
+    const PathReference source{parent_id, name};
+    const PathLocks::Lock lock = co_await lock_path(worker, parent_id, name);
+    const std::string path = get_child_path(parent_id, name);
+    if (node.open_child_count > 0) co_return request.refuse_operation(ENOTEMPTY, path, "it has open files");
+    pb::Mutation mutation;
+    mutation.mutable_remove_directory()->set_path(path);
+    const Status status = to_status(co_await vacate_name(worker, std::move(mutation), node, source, std::nullopt));
     nodes_.expire_attributes(parent_id, get_monotonic_time());
     if (status.is_ok()) nodes_.remove_child(parent_id, name);
-    request.reply_status(status, node.path);
+    request.reply_status(status, path);
   });
 }
 
@@ -137,47 +209,56 @@ void FileSystem::rename_entry(Request request, NodeId parent_id, std::string nam
     return request.refuse_operation(EINVAL, get_child_path(parent_id, name),
                                     fmt::format("flags={:#x} are not supported", flags));
   }
-  const std::string new_path = get_child_path(new_parent_id, new_name);
   if (has_unpublished_file(new_parent_id, new_name)) {
-    return request.refuse_operation(EBUSY, new_path, fmt::format("an open file cannot be replaced; {}", kStagingHint));
+    return request.refuse_operation(EBUSY, get_child_path(new_parent_id, new_name),
+                                    fmt::format("an open file cannot be replaced; {}", kStagingHint));
   }
   post_child_operation(request, parent_id, name, [=, this](Worker& worker, NodeState node) -> Task<void> {
-    const Status status = node.is_unpublished() ? co_await rename_open_file(worker, node, new_path)
-                                                : co_await rename_stored_entry(worker, node, parent_id, new_parent_id,
-                                                                               new_path, flags == RENAME_NOREPLACE);
+    const PathReference source{parent_id, name};
+    const PathReference target{new_parent_id, new_name};
+    const PathLocks::Lock lock = co_await path_locks_.lock_exclusive(worker.get_loop(), source, target);
+    const std::string path = get_child_path(parent_id, name);
+    const Status status = node.is_unpublished()
+                              ? co_await rename_open_file(worker, node, target)
+                              : co_await rename_stored_entry(worker, node, source, target, flags == RENAME_NOREPLACE);
     if (status.has_error(ErrorCode::kAlreadyExists)) {
       if (flags == RENAME_NOREPLACE) co_return request.reply_error_number(EEXIST);
       co_return request.refuse_operation(
-          EPERM, new_path, fmt::format("renaming {} cannot replace an existing entry; {}", node.path, kStagingHint));
+          EPERM, get_child_path(new_parent_id, new_name),
+          fmt::format("renaming {} cannot replace an existing entry; {}", path, kStagingHint));
     }
     if (status.is_ok()) nodes_.move_child(parent_id, name, new_parent_id, new_name);
-    request.reply_status(status, node.path);
+    request.reply_status(status, path);
   });
 }
 
-Task<Status> FileSystem::rename_stored_entry(Worker& worker, const NodeState& node, NodeId parent_id,
-                                             NodeId new_parent_id, std::string new_path, bool keeps_target) {
+Task<Status> FileSystem::rename_stored_entry(Worker& worker, const NodeState& node, PathReference source,
+                                             PathReference target, bool keeps_target) {
+  pb::Mutation mutation;
+  pb::Mutation::Rename& rename = *mutation.mutable_rename();
+  rename.set_old_path(get_child_path(source.node_id, source.name));
+  rename.set_new_path(get_child_path(target.node_id, target.name));
+  rename.set_keeps_target(keeps_target);
+  const bool changes_directory = source.node_id != target.node_id && worker.get_dataset_path(rename.old_path()) ==
+                                                                         worker.get_dataset_path(rename.new_path());
+  const bool is_refused = !node.attributes.is_staged() && nodes_.find_child(target.node_id, target.name);
   // Following the new directory could give the caller an entry that it may not read.
-  const bool changes_directory =
-      parent_id != new_parent_id && worker.get_dataset_path(node.path) == worker.get_dataset_path(new_path);
-  if (node.attributes.inherits_any() && changes_directory) {
-    pb::Attributes change;
-    change.set_user_id(node.attributes.owner.user_id);
-    CO_RETURN_IF_ERROR(co_await change_attributes(worker, node, std::move(change)));
-  }
-  CO_ASSIGN_OR_RETURN(const pb::Entry entry,
-                      co_await worker.get_client().rename_entry(node.path, std::move(new_path), keeps_target));
-  if (node.id != 0) nodes_.refresh_node(node.id, convert_entry(worker, entry), get_monotonic_time());
-  for (const NodeId id : {parent_id, new_parent_id}) nodes_.record_content_change(id, entry.change_unix_ns());
+  if (changes_directory && !is_refused) *rename.mutable_attributes() = to_inherited_attributes(node.attributes);
+  CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await vacate_name(worker, std::move(mutation), node, source, target));
+  const NodeAttributes attributes = convert_entry(worker, entry);
+  nodes_.refresh_node(node.id, attributes, get_monotonic_time());
+  if (node.file && attributes.entry_key == node.attributes.entry_key) co_await node.file->adopt_site_attributes(entry);
+  for (const NodeId id : {source.node_id, target.node_id}) nodes_.record_content_change(id, entry.change_unix_ns());
   co_return Status{};
 }
 
 // The site learns the new name with the file's next commit.
-Task<Status> FileSystem::rename_open_file(Worker& worker, const NodeState& node, std::string new_path) {
+Task<Status> FileSystem::rename_open_file(Worker& worker, const NodeState& node, PathReference target) {
+  const std::string new_path = get_child_path(target.node_id, target.name);
   if (worker.get_dataset_path(node.path) != worker.get_dataset_path(new_path)) {
     co_return make_error(ErrorCode::kCrossDataset, "{} is in another dataset", new_path);
   }
-  CO_RETURN_IF_ERROR(co_await check_creation(worker, std::move(new_path)));
+  CO_RETURN_IF_ERROR(co_await check_creation(worker, target.node_id, target.name));
   co_return node.file->change_attributes({});
 }
 

@@ -1,9 +1,11 @@
 #include "fuse/node_attributes.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/units.h"
 #include "io/random.h"
+#include "security/hmac.h"
 
 namespace paldera::mount {
 namespace {
@@ -24,6 +26,15 @@ mode_t get_default_mode(pb::EntryType type) {
   return type == pb::ENTRY_TYPE_SYMLINK ? S_IFLNK | 0777 : S_IFREG | 0644;
 }
 
+// Nodes of staged files are found by this key alone, so no choice of dataset names may make two keys equal. The top bit
+// separates it from those of compute_entry_key().
+std::uint64_t compute_staged_key(std::string_view dataset_path, std::uint64_t staged_id) {
+  thread_local const Hmac hmac("staged entry key");
+  std::uint64_t hash = 0;
+  std::memcpy(&hash, hmac.sign_message(dataset_path).data(), sizeof hash);
+  return (hash + staged_id) | 1ULL << 63;
+}
+
 }  // namespace
 
 bool NodeAttributes::is_same_entry(const NodeAttributes& other) const {
@@ -42,8 +53,8 @@ std::uint64_t compute_entry_key(std::string_view dataset_path, std::uint64_t seq
 }
 
 NodeAttributes make_node_attributes(const pb::Entry& entry, std::string_view dataset_path) {
-  const std::uint64_t key =
-      entry.has_staged() ? entry.inode_number() : compute_entry_key(dataset_path, entry.sequence());
+  const std::uint64_t key = entry.has_staged() ? compute_staged_key(dataset_path, entry.staged().staged_id())
+                                               : compute_entry_key(dataset_path, entry.sequence());
   NodeAttributes attributes{
       .mode = get_default_mode(entry.type()),
       .inode_number = entry.inode_number() != 0 ? entry.inode_number() : key,
@@ -106,6 +117,22 @@ void apply_attribute_change(NodeAttributes& attributes, const pb::Attributes& ch
   if (change.has_modification_unix_ns()) attributes.modification_unix_ns = change.modification_unix_ns();
 }
 
+void copy_permissions(NodeAttributes& attributes, const NodeAttributes& source) {
+  attributes.mode = source.mode;
+  attributes.owner = source.owner;
+  attributes.inherits_user = source.inherits_user;
+  attributes.inherits_group = source.inherits_group;
+  attributes.inherits_mode = source.inherits_mode;
+}
+
+pb::Attributes to_inherited_attributes(const NodeAttributes& attributes) {
+  if (!attributes.inherits_any()) return {};
+  pb::Attributes change = to_stored_attributes(attributes);
+  change.clear_access_unix_ns();
+  change.clear_modification_unix_ns();
+  return change;
+}
+
 pb::Attributes to_stored_attributes(const NodeAttributes& attributes) {
   pb::Attributes stored;
   stored.set_mode(attributes.mode & ALLPERMS);
@@ -123,9 +150,9 @@ struct stat to_file_status(const NodeAttributes& attributes) {
   status.st_nlink = attributes.link_count;
   status.st_uid = attributes.owner.user_id;
   status.st_gid = attributes.owner.group_id;
-  status.st_size = static_cast<off_t>(attributes.size);
+  status.st_size = static_cast<off_t>(attributes.get_visible_size());
   status.st_blksize = S_ISDIR(attributes.mode) ? kDirectoryIoBytes : kPreferredIoBytes;
-  status.st_blocks = static_cast<blkcnt_t>(divide_rounding_up(attributes.size, S_BLKSIZE));
+  status.st_blocks = static_cast<blkcnt_t>(divide_rounding_up(attributes.get_visible_size(), S_BLKSIZE));
   status.st_atim = to_timespec(attributes.access_unix_ns);
   const std::int64_t content_unix_ns = attributes.content_change_unix_ns;
   status.st_mtim = to_timespec(content_unix_ns > attributes.modification_set_unix_ns ? content_unix_ns

@@ -7,9 +7,13 @@
 #include <string_view>
 
 #include "base/checksum.h"
+#include "base/units.h"
 #include "proto/namespace.pb.h"
 
 namespace paldera::mount {
+
+// How long the kernel and the node table use an entry without asking the site. A miss is never cached.
+inline constexpr Duration kAttributeLifetime = 1s;
 
 struct Ownership {
   uid_t user_id = 0;
@@ -28,13 +32,16 @@ struct NodeAttributes {
   mode_t mode = 0;  // With the file type.
   Ownership owner;
   std::uint64_t inode_number = 0;
-  std::uint64_t entry_key = 0;  // See compute_entry_key(). 0 until a file is published.
+  std::uint64_t entry_key = 0;  // Identifies the entry in this mount. 0 until a file is published.
   std::uint64_t sequence = 0;
   std::uint64_t staged_id = 0;  // 0 outside staging datasets.
   std::uint64_t staged_version = 0;
   std::int64_t creation_unix_ns = 0;
   std::uint64_t size = 0;
   Checksum checksum = 0;
+  // Of an open version of the staged file that only appends to this closed one, or 0.
+  std::uint64_t appended_size = 0;
+  Checksum appended_checksum = 0;
   std::int64_t access_unix_ns = 0;
   std::int64_t modification_unix_ns = 0;
   std::int64_t change_unix_ns = 0;
@@ -49,6 +56,8 @@ struct NodeAttributes {
   bool inherits_mode = false;
 
   bool inherits_any() const { return inherits_user || inherits_group || inherits_mode; }
+  bool has_open_append() const { return appended_size > size; }
+  std::uint64_t get_visible_size() const { return has_open_append() ? appended_size : size; }
   bool is_staged() const { return staged_id != 0; }
   bool is_staged_file() const { return is_staged() && S_ISREG(mode); }
   // A file or symbolic link, which can be replaced at any time and have several names.
@@ -65,6 +74,10 @@ pb::Entry make_file_entry(const NodeAttributes& attributes, std::string path);
 // Takes from `directory` what the entry was stored without.
 void inherit_attributes(NodeAttributes& attributes, const NodeAttributes& directory, const InheritanceOptions& options);
 void apply_attribute_change(NodeAttributes& attributes, const pb::Attributes& change);
+// Copies mode and owner, and whether they are inherited.
+void copy_permissions(NodeAttributes& attributes, const NodeAttributes& source);
+// The change that makes an entry stop following its directory. Empty if it does not follow it.
+pb::Attributes to_inherited_attributes(const NodeAttributes& attributes);
 pb::Attributes to_stored_attributes(const NodeAttributes& attributes);
 struct stat to_file_status(const NodeAttributes& attributes);
 

@@ -41,7 +41,8 @@ NodeState NodeTable::make_state(NodeId id) const {
           node.file,
           node.open_child_count,
           node.removal_count,
-          node.has_staged_children};
+          node.has_staged_children,
+          node.is_advanced};
 }
 
 NodeState NodeTable::get_node(NodeId id) const {
@@ -84,6 +85,13 @@ std::optional<NodeState> NodeTable::find_child(NodeId parent_id, std::string_vie
   const std::lock_guard lock(mutex_);
   const NodeId id = find_child_id(parent_id, name);
   return id == 0 ? std::nullopt : std::optional(make_state(id));
+}
+
+bool NodeTable::has_name_of_its_file(NodeId id) const {
+  const std::lock_guard lock(mutex_);
+  const Node& node = nodes_.at(id);
+  const NodeId named_id = find_child_id(node.parent_id, node.name);
+  return named_id != 0 && nodes_.at(named_id).attributes.entry_key == node.attributes.entry_key;
 }
 
 std::size_t NodeTable::get_node_count() const {
@@ -232,13 +240,18 @@ bool NodeTable::attach_file(NodeId id, std::shared_ptr<WritableFile> file) {
   const NodeId newest_id = find_staged_id(node.attributes.entry_key);
   if (node.file || (newest_id != 0 && nodes_.at(newest_id).file)) return false;
   node.file = std::move(file);
+  node.displaced_id = newest_id;
   staged_ids_[node.attributes.entry_key] = id;
   return true;
 }
 
 void NodeTable::detach_file(NodeId id) {
   const std::lock_guard lock(mutex_);
-  nodes_.at(id).file = nullptr;
+  Node& node = nodes_.at(id);
+  node.file = nullptr;
+  if (find_staged_id(node.attributes.entry_key) == id && nodes_.contains(node.displaced_id)) {
+    staged_ids_[node.attributes.entry_key] = node.displaced_id;
+  }
   erase_if_unused(id);
 }
 
@@ -247,6 +260,12 @@ std::optional<NodeState> NodeTable::retain_child(NodeId parent_id, std::string_v
   const NodeId id = find_child_id(parent_id, name);
   if (id == 0) return std::nullopt;
   ++nodes_.at(id).lookup_count;
+  return make_state(id);
+}
+
+NodeState NodeTable::retain_parent(NodeId id) {
+  const std::lock_guard lock(mutex_);
+  ++nodes_.at(nodes_.at(id).parent_id).lookup_count;
   return make_state(id);
 }
 
@@ -261,7 +280,13 @@ NodeState NodeTable::refresh_node(NodeId id, const NodeAttributes& attributes, T
   Node& node = nodes_.at(id);
   NodeAttributes current = attributes;
   current.is_live |= node.attributes.is_live;
-  if (!node.file && node.attributes.is_same_entry(current)) update_node(node, current, time);
+  if (node.file) return make_state(id);
+  if (node.attributes.is_same_entry(current) && !node.attributes.has_open_append()) {
+    update_node(node, current, time);
+  } else if (current.is_staged() && current.entry_key == node.attributes.entry_key && time >= node.fetch_time) {
+    copy_permissions(node.attributes, current);
+    node.fetch_time = time;
+  }
   return make_state(id);
 }
 
@@ -269,7 +294,14 @@ void NodeTable::advance_version(NodeId id, const NodeAttributes& previous, const
                                 TimePoint time) {
   const std::lock_guard lock(mutex_);
   Node& node = nodes_.at(id);
-  if (!node.file && node.attributes.is_same_entry(previous)) update_node(node, attributes, time);
+  NodeAttributes& current = node.attributes;
+  if (node.file || !current.is_same_entry(previous) || current.appended_size != previous.appended_size) return;
+  node.is_advanced = true;
+  if (!attributes.is_live) return update_node(node, attributes, std::max(time, node.fetch_time));
+  current.appended_size = attributes.size;
+  current.appended_checksum = attributes.checksum;
+  current.modification_unix_ns = attributes.modification_unix_ns;
+  current.change_unix_ns = attributes.change_unix_ns;
 }
 
 NodeAttributes NodeTable::change_attributes(NodeId id, const std::function<void(NodeAttributes&)>& change) {
@@ -329,7 +361,7 @@ void NodeTable::unlink_child(NodeId parent_id, std::string_view name) {
   const NodeId id = find_child_id(parent_id, name);
   if (id == 0) return;
   NodeAttributes& attributes = nodes_.at(id).attributes;
-  if (attributes.is_staged_leaf() && attributes.link_count > 0) --attributes.link_count;
+  if ((attributes.is_staged_leaf() || S_ISDIR(attributes.mode)) && attributes.link_count > 0) --attributes.link_count;
   detach_node(id);
 }
 

@@ -31,6 +31,7 @@ struct NodeState {
   std::uint32_t open_child_count = 0;
   std::uint64_t removal_count = 0;  // Of names in this directory.
   bool has_staged_children = false;
+  bool is_advanced = false;  // It has followed an append, so the kernel may have an older size.
 
   // An open file of an ordinary dataset, whose name exists only on this mount.
   bool is_unpublished() const { return file && !attributes.is_staged(); }
@@ -52,7 +53,7 @@ struct NodeName {
 class NodeTable {
  public:
   // Each node takes about this much memory.
-  static constexpr std::size_t kNodeBytes = 460;
+  static constexpr std::size_t kNodeBytes = 488;
 
   NodeTable(const NodeAttributes& root_attributes, std::size_t node_limit, const InheritanceOptions& inheritance = {});
 
@@ -63,6 +64,8 @@ class NodeTable {
   // The children that the site does not list because they are not yet published.
   std::vector<NodeState> list_unpublished_children(NodeId parent_id) const;
   std::optional<NodeState> find_child(NodeId parent_id, std::string_view name) const;
+  // Whether the name of the node belongs to it, or to another version of its staged file.
+  bool has_name_of_its_file(NodeId id) const;
   std::size_t get_node_count() const;
 
   // Each of these three counts one lookup of the node that it returns.
@@ -79,17 +82,21 @@ class NodeTable {
   void detach_file(NodeId id);
   // Counts one lookup if the name has a node.
   std::optional<NodeState> retain_child(NodeId parent_id, std::string_view name);
+  // Returns the node, and counts one lookup of its directory.
+  NodeState retain_parent(NodeId id);
   void forget_node(NodeId id, std::uint64_t lookup_count);
 
-  // No effect if the attributes are those of another entry, or are outdated.
+  // No effect if the attributes are those of another entry, or are outdated. Another version of a staged file gives
+  // only its permissions.
   NodeState refresh_node(NodeId id, const NodeAttributes& attributes, TimePoint time);
-  // Gives the node another version of its staged file, unless it has changed since it had `previous`.
+  // Gives the node a version of its staged file that appends to `previous`, unless it has changed since it had that.
+  // With an open version, the node also keeps its closed one.
   void advance_version(NodeId id, const NodeAttributes& previous, const NodeAttributes& attributes, TimePoint time);
   NodeAttributes change_attributes(NodeId id, const std::function<void(NodeAttributes&)>& change);
   // This mount has changed a name in the directory: at the site's time `change_unix_ns`, or at one that is unknown.
   void record_content_change(NodeId id, std::int64_t change_unix_ns);
   void expire_attributes(NodeId id, TimePoint time);
-  // True once after a file was written here. The kernel may have cached pages that direct writes have outdated.
+  // True once after a file was written here. The kernel may have cached pages of writes that have failed.
   bool take_written_flag(NodeId id);
   // Returns the sum of `size` over all calls for the node.
   std::uint64_t add_direct_read_bytes(NodeId id, std::uint64_t size);
@@ -112,9 +119,11 @@ class NodeTable {
     TimePoint fetch_time;
     bool is_detached = false;
     bool is_written = false;
+    bool is_advanced = false;
     bool is_expired = false;  // The attributes changed at fetch_time.
     bool has_staged_children = false;
     std::shared_ptr<WritableFile> file;
+    NodeId displaced_id = 0;  // The newest node of its staged file before attach_file().
     std::uint64_t lookup_count = 0;
     std::uint64_t removal_count = 0;
     std::uint64_t direct_read_bytes = 0;

@@ -55,6 +55,30 @@ TEST_F(NodeTableTest, LiveNodeFollowsEveryVersionButServesNoReaderOfAClosedOne) 
   EXPECT_EQ(attributes.staged_version, 3);
 }
 
+TEST_F(NodeTableTest, OpenAppendLeavesTheNodeItsClosedVersion) {
+  NodeAttributes closed = make_staged_attributes(1);
+  closed.size = 10;
+  NodeAttributes appended = make_staged_attributes(2, true);
+  appended.size = 15;
+  const NodeId id = table_.bind_child(kRootNodeId, "f", closed, kEarlier).id;
+  table_.advance_version(id, closed, appended, kLater);
+  const NodeState node = table_.refresh_node(id, make_staged_attributes(3, true), kLater);
+  EXPECT_TRUE(node.is_advanced);
+  EXPECT_FALSE(node.attributes.is_live);
+  EXPECT_EQ(node.attributes.staged_version, 1);
+  EXPECT_EQ(to_file_status(node.attributes).st_size, 15);
+}
+
+TEST_F(NodeTableTest, StagedFilesWithOneInodeNumberShareNoNode) {
+  pb::Entry entry;
+  entry.set_inode_number(42);
+  entry.mutable_staged()->set_staged_id(5);
+  const NodeId first = table_.bind_child(kRootNodeId, "f", make_node_attributes(entry, "/b21/p/d"), kEarlier).id;
+  EXPECT_NE(table_.bind_child(kRootNodeId, "g", make_node_attributes(entry, "/i21/p/d"), kEarlier).id, first);
+  entry.mutable_staged()->set_staged_id(6);
+  EXPECT_NE(table_.bind_child(kRootNodeId, "h", make_node_attributes(entry, "/b21/p/d"), kEarlier).id, first);
+}
+
 TEST_F(NodeTableTest, HardLinksShareANodeThatReleasesItsFormerDirectory) {
   const NodeId directory = table_.bind_child(kRootNodeId, "a", make_attributes(2, S_IFDIR), kEarlier).id;
   const NodeId id = table_.bind_child(directory, "f", make_staged_attributes(1), kEarlier).id;

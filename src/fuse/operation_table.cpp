@@ -10,8 +10,7 @@ namespace {
 
 // Bounds the kernel's read-ahead and write-back requests in flight.
 constexpr unsigned kMaxBackgroundCount = 64;
-// Linux 6.6. Before it, a direct write leaves stale pages in the cache of the file's other descriptors, and a
-// descriptor that bypasses the cache cannot be mapped.
+// Linux 6.6. Before it, a descriptor that bypasses the page cache cannot be mapped.
 constexpr unsigned kCoherentProtocolVersion = 39;
 
 FileSystem& get_file_system(fuse_req_t request) { return *static_cast<FileSystem*>(fuse_req_userdata(request)); }
@@ -19,8 +18,9 @@ FileSystem& get_file_system(fuse_req_t request) { return *static_cast<FileSystem
 void negotiate_features(void* user_data, fuse_conn_info* connection) {
   static_cast<FileSystem*>(user_data)->set_coherent_direct_io(connection->proto_minor >= kCoherentProtocolVersion);
   // Without lock operations the kernel keeps flock and POSIX locks itself. Other hosts never outdate cached pages.
-  const unsigned features = FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_READDIRPLUS |
-                            FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_CACHE_SYMLINKS;
+  // Without FUSE_CAP_ATOMIC_O_TRUNC, O_TRUNC arrives as SETATTR, under the inode lock that orders it with appends.
+  const unsigned features = FUSE_CAP_ASYNC_READ | FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO |
+                            FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_CACHE_SYMLINKS;
   connection->want = connection->capable & features;
   connection->max_write = kMaxWriteBytes;
   connection->max_background = kMaxBackgroundCount;
@@ -83,8 +83,8 @@ void add_file_operations(fuse_lowlevel_ops& table) {
   table.flush = [](fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
     get_file_system(request).flush_file({request, "close"}, *info);
   };
-  table.fsync = [](fuse_req_t request, fuse_ino_t id, int /*is_data_only*/, fuse_file_info* /*info*/) {
-    get_file_system(request).synchronize_file({request, "fsync"}, id);
+  table.fsync = [](fuse_req_t request, fuse_ino_t id, int /*is_data_only*/, fuse_file_info* info) {
+    get_file_system(request).synchronize_file({request, "fsync"}, id, *info);
   };
   table.release = [](fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
     get_file_system(request).release_file({request, "release"}, *info);
@@ -92,8 +92,8 @@ void add_file_operations(fuse_lowlevel_ops& table) {
 }
 
 void add_directory_operations(fuse_lowlevel_ops& table) {
-  table.opendir = [](fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
-    get_file_system(request).open_directory({request, "opendir"}, *info);
+  table.opendir = [](fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
+    get_file_system(request).open_directory({request, "opendir"}, id, *info);
   };
   table.readdir = [](fuse_req_t request, fuse_ino_t id, std::size_t size, off_t offset, fuse_file_info* info) {
     get_file_system(request).read_directory({request, "readdir"}, id, *info, offset, size, false);

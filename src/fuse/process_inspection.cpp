@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -160,6 +161,13 @@ std::optional<ExitState> ProcessWatch::read_reaped_state() const {
   if (ioctl(descriptor_.get(), kGetInformationCommand, &information) != 0) return std::nullopt;
   if ((information.mask & kExitInformationMask) == 0) return std::nullopt;
   return classify_exit_code(information.exit_code);
+}
+
+bool ProcessWatch::is_running() const {
+  const std::optional<ThreadStatus> status = read_thread_status(process_id_);
+  // The descriptor is readable after the exit, when the id may belong to another process.
+  pollfd exit_event{.fd = descriptor_.get(), .events = POLLIN};
+  return status && status->has_memory && poll(&exit_event, 1, 0) == 0;
 }
 
 ExitState ProcessWatch::wait_for_exit_state(Duration timeout) const {

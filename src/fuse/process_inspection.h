@@ -37,6 +37,8 @@ class ProcessWatch {
   explicit ProcessWatch(pid_t process_id);
 
   pid_t get_process_id() const { return process_id_; }
+  // Does not block. False once the process has begun to exit.
+  bool is_running() const;
   // Waits up to `timeout` while the state is kUnknown.
   ExitState wait_for_exit_state(Duration timeout) const;
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "base/log.h"
 #include "topology/datasets.h"
 
 namespace paldera::mount {
@@ -21,22 +22,37 @@ constexpr std::size_t kMaxExtendedAttributeBytes = 32 * kKiB - 64;
 
 Error make_closed_error() { return {ErrorCode::kAlreadyExists, "the last close of the file has been reported"}; }
 
+bool has_process_ended(pid_t process_id) {
+  const std::optional<ThreadStatus> status = read_thread_status(process_id);
+  return !status || !status->has_memory;
+}
+
 }  // namespace
 
 WritableFile::WritableFile(const Dependencies& dependencies, NodeId node_id, FileIdentity identity)
     : nodes_(dependencies.nodes),
+      path_locks_(dependencies.path_locks),
       descriptors_(dependencies.descriptors),
       worker_(dependencies.worker),
+      on_completion_(dependencies.on_completion),
       node_id_(node_id),
       shared_{.users = {.file = identity, .creation_epoch = ProcessEpoch::get_current()}} {}
 
 pid_t WritableFile::add_writer(pid_t thread_id) {
   if (thread_id == 0) return 0;
   if (std::exchange(shared_.last_writing_thread_id, thread_id) == thread_id) return shared_.last_writing_process_id;
-  std::set<pid_t>& writer_ids = shared_.users.writer_ids;
-  if (writer_ids.size() >= kMaxWriterCount) std::erase_if(writer_ids, [](pid_t id) { return !read_thread_status(id); });
+  FileUsers& users = shared_.users;
+  if (users.writer_ids.size() >= kMaxWriterCount) {
+    const auto is_gone = [](pid_t id) { return !read_thread_status(id); };
+    std::erase_if(users.writer_ids, is_gone);
+    users.has_unknown_ancestors |= std::erase_if(users.writer_parent_ids, is_gone) > 0;
+    shared_.history.forget_writers(is_gone);
+  }
   const std::optional<ThreadStatus> status = read_thread_status(thread_id);
-  if (status) writer_ids.insert(status->process_id);
+  if (status) {
+    users.writer_ids.insert(status->process_id);
+    users.writer_parent_ids.insert(status->parent_id);
+  }
   shared_.last_writing_process_id = status ? status->process_id : 0;
   return shared_.last_writing_process_id;
 }
@@ -57,17 +73,24 @@ std::optional<WriteHandle> WritableFile::add_handle(pid_t thread_id, int open_fl
   ++shared_.handle_count;
   ++shared_.unflushed_handle_count;
   ++shared_.change_count;
-  shared_.users.may_be_mapped |= (open_flags & O_ACCMODE) == O_RDWR;
+  const bool can_map = (open_flags & O_ACCMODE) == O_RDWR;
+  shared_.users.may_be_mapped |= can_map;
   const pid_t process_id = add_writer(thread_id);
   shared_.history.record_open(process_id);
-  return WriteHandle{.opener_id = process_id};
+  return WriteHandle{.opener_id = process_id, .can_map = can_map};
 }
 
 void WritableFile::release_handle(Request request, const WriteHandle& handle) {
   {
     const std::lock_guard lock(mutex_);
     if (!handle.is_flushed) --shared_.unflushed_handle_count;
-    if (--shared_.handle_count > 0 || std::exchange(shared_.is_closing, true)) return request.reply_error_number(0);
+    if (--shared_.handle_count > 0 && !shared_.watched_processes.empty()) {
+      worker_.post_task([self = shared_from_this()] { return self->end_unneeded_watches(); });
+    }
+    if (shared_.handle_count > 0 || std::exchange(shared_.is_closing, true)) return request.reply_error_number(0);
+    // No mapping remains, so a signal that arrives from now on does not concern the file.
+    std::erase_if(shared_.watched_processes,
+                  [](const auto& entry) { return !entry.second.exited_holder && entry.second.watch->is_running(); });
   }
   worker_.post_task([self = shared_from_this(), request]() -> Task<void> {
     const Semaphore::Permit lock = co_await self->lock_file();
@@ -94,7 +117,12 @@ void WritableFile::write_data(Request request, WriteHandle& handle, pid_t thread
     return refuse_write(request, thread_id, make_closed_error());
   }
   const pid_t process_id = add_writer(thread_id);
-  shared_.history.record_write(process_id);
+  if (thread_id != 0) {
+    shared_.history.record_write(process_id);
+  } else {
+    const pid_t creator_id = shared_.history.get_creator_id().value_or(0);
+    shared_.history.record_write_back(shared_.watched_processes.contains(creator_id) && has_process_ended(creator_id));
+  }
   handle.is_written_by_opener |= process_id == handle.opener_id;
   ++shared_.pending_write_count;
   const bool is_sequential = std::exchange(shared_.last_write_end_offset, offset + data.size()) == offset;
@@ -150,18 +178,29 @@ void WritableFile::flush_file(Request request, WriteHandle& handle, DescriptorTa
   std::unique_lock lock(mutex_);
   if (closer) shared_.history.record_close(closer->status.process_id);
   if (!std::exchange(handle.is_flushed, true)) --shared_.unflushed_handle_count;
-  const bool is_writing_opener = closer && closer->status.process_id == handle.opener_id && handle.is_written_by_opener;
+  const pid_t process_id = closer ? closer->status.process_id : 0;
+  const FileHolder holder{.process_id = process_id,
+                          .is_writing_opener = process_id == handle.opener_id && handle.is_written_by_opener,
+                          .can_map = handle.can_map};
   const std::uint64_t change_count = ++shared_.change_count;
   lock.unlock();
   // Deciding here saves the close two thread switches.
   const bool is_evidently_last = closer && is_evident_last_close(get_users(), *closer);
   worker_.post_task([=, self = shared_from_this()]() -> Task<void> {
-    const Status status = co_await self->handle_flush(closer, is_evidently_last, is_writing_opener, change_count);
+    const Status status = co_await self->handle_flush(closer, is_evidently_last, holder, change_count);
     request.reply_status(status, status.is_ok() ? "" : self->nodes_.get_node(self->node_id_).path);
   });
 }
 
-Task<Status> WritableFile::handle_flush(std::optional<Closer> closer, bool is_evidently_last, bool is_writing_opener,
+void WritableFile::synchronize_file(Request request) {
+  worker_.post_task([self = shared_from_this(), request]() -> Task<void> {
+    const Semaphore::Permit lock = co_await self->lock_file();
+    const Status status = self->is_open() ? co_await self->save_changes() : self->final_status_;
+    request.reply_status(status, self->get_node().path);
+  });
+}
+
+Task<Status> WritableFile::handle_flush(std::optional<Closer> closer, bool is_evidently_last, FileHolder holder,
                                         std::uint64_t change_count) {
   Result<CloseVerdict> verdict = CloseVerdict{.is_last = is_evidently_last};
   // Inspecting a process whose execve() is closing this descriptor would deadlock.
@@ -177,26 +216,43 @@ Task<Status> WritableFile::handle_flush(std::optional<Closer> closer, bool is_ev
   }
   const Semaphore::Permit lock = co_await lock_file();
   if (!is_open()) co_return final_status_;
-  if (closer) record_verdict(*verdict, closer->status.process_id, is_writing_opener);
+  if (closer) record_verdict(*verdict, holder);
   if (verdict->is_last && begin_closing(change_count)) co_return co_await close_file();
   // A shell closes a duplicate before the first write, when there is nothing to save.
   co_return has_content() || !can_inspect ? co_await save_changes() : Status{};
 }
 
-void WritableFile::record_verdict(const CloseVerdict& verdict, pid_t closer_process_id, bool is_writing_opener) {
-  for (const pid_t id : verdict.watched_ids) {
-    const auto is_same = [&](const auto& watch) { return watch->get_process_id() == id; };
-    if (std::ranges::none_of(watches_, is_same)) watches_.push_back(std::make_shared<ProcessWatch>(id));
-  }
-  if (verdict.closer_state != ExitState::kKilled) return;
+void WritableFile::record_verdict(const CloseVerdict& verdict, const FileHolder& holder) {
   const std::lock_guard lock(mutex_);
-  shared_.history.record_kill(closer_process_id);
-  if (is_writing_opener) shared_.history.record_opener_kill(closer_process_id);
+  for (const pid_t id : verdict.watched_ids) {
+    WatchedProcess& process = shared_.watched_processes[id];
+    if (!process.watch) process.watch = std::make_shared<ProcessWatch>(id);
+    process.serial_number = ++shared_.last_watch_serial_number;
+    if (id == holder.process_id && verdict.closer_state == ExitState::kUnknown) process.exited_holder = holder;
+  }
+  if (verdict.closer_state == ExitState::kKilled) shared_.history.record_kill(holder);
 }
 
-void WritableFile::record_kill(pid_t process_id) {
-  const std::lock_guard lock(mutex_);
-  shared_.history.record_kill(process_id);
+// A process needs a descriptor to map the file again, and the FLUSH of that starts another watch.
+Task<void> WritableFile::end_unneeded_watches() {
+  std::unique_lock lock(mutex_);
+  const std::map<pid_t, WatchedProcess> processes = shared_.watched_processes;
+  const FileIdentity file = shared_.users.file;
+  lock.unlock();
+  for (const auto& [id, process] : processes) {
+    const auto is_unmapped = [file, watch = process.watch]() -> Result<bool> {
+      return find_shared_mapping(watch->get_process_id(), file) == Reference::kAbsent && watch->is_running();
+    };
+    Clock& clock = worker_.get_clock();
+    const Result<bool> is_unneeded = co_await run_with_deadline(clock, clock.get_deadline(kInspectionTimeout),
+                                                                worker_.get_loop().run_blocking(is_unmapped));
+    if (!is_unneeded.is_ok() || !*is_unneeded) continue;
+    const std::lock_guard erase_lock(mutex_);
+    const auto current = shared_.watched_processes.find(id);
+    if (current != shared_.watched_processes.end() && current->second.serial_number == process.serial_number) {
+      shared_.watched_processes.erase(current);
+    }
+  }
 }
 
 bool WritableFile::begin_closing(std::uint64_t change_count) {
@@ -209,22 +265,39 @@ bool WritableFile::begin_closing(std::uint64_t change_count) {
 }
 
 Task<void> WritableFile::check_watched_processes() {
-  for (const std::shared_ptr<const ProcessWatch>& watch : std::exchange(watches_, {})) {
-    const ExitState state =
-        co_await worker_.get_loop().run_blocking([watch] { return watch->wait_for_exit_state(kExitCodeTimeout); });
-    if (state == ExitState::kKilled || state == ExitState::kUnknown) record_kill(watch->get_process_id());
+  std::unique_lock lock(mutex_);
+  const std::map<pid_t, WatchedProcess> processes = std::exchange(shared_.watched_processes, {});
+  lock.unlock();
+  for (const auto& [id, process] : processes) {
+    const auto wait_for_exit = [watch = process.watch] { return watch->wait_for_exit_state(kExitCodeTimeout); };
+    const ExitState state = co_await worker_.get_loop().run_blocking(wait_for_exit);
+    if (state != ExitState::kKilled && state != ExitState::kUnknown) continue;
+    const std::lock_guard history_lock(mutex_);
+    if (state == ExitState::kKilled && process.exited_holder) {
+      shared_.history.record_kill(*process.exited_holder);
+    } else {
+      shared_.history.record_mapper_end(id, state == ExitState::kKilled);
+    }
   }
 }
 
 Task<Status> WritableFile::close_file() {
   co_await check_watched_processes();
-  const std::optional<pid_t> killed_id = [this] {
+  const WriterVerdict verdict = [this] {
     const std::lock_guard lock(mutex_);
-    return shared_.history.find_killed_writer();
+    return shared_.history.get_verdict();
   }();
-  if (killed_id) {
-    co_await recover_file(fmt::format("its writer, process {}, did not exit normally", *killed_id));
-    co_return final_status_;
+  if (verdict.outcome != WriterOutcome::kComplete) {
+    const NodeState node = get_node();
+    const std::string reason = fmt::format("its writer, process {}, did not exit normally", verdict.process_id);
+    if (!prepare_doubtful_publication(verdict.outcome)) {
+      co_await recover_file(reason);
+      if (final_status_.is_ok() && node.is_unpublished() && !node.is_detached) {
+        final_status_ = make_error(ErrorCode::kIoError, "the file is not published: {}", reason);
+      }
+      co_return final_status_;
+    }
+    log_warning("{} may be incomplete: {}", node.path, reason);
   }
   const Status status = co_await publish_file();
   if (status.is_ok()) co_return final_status_;
@@ -243,12 +316,22 @@ void WritableFile::complete_file(const std::optional<pb::Entry>& published) {
   std::optional<NodeAttributes> attributes;
   if (published) attributes = make_node_attributes(*published, worker_.get_dataset_path(published->path()));
   nodes_.complete_file(node_id_, attributes, worker_.get_clock().get_time());
+  on_completion_(node_id_);
   worker_.remove_open_file(shared_from_this());
   const std::lock_guard lock(mutex_);
   shared_.is_closing = true;
 }
 
-Task<Status> WritableFile::truncate_file(std::uint64_t size) {
+void WritableFile::adopt_permissions(const pb::Entry& entry) {
+  const NodeAttributes source = make_node_attributes(entry, worker_.get_dataset_path(entry.path()));
+  nodes_.change_attributes(node_id_, [&](NodeAttributes& attributes) { copy_permissions(attributes, source); });
+}
+
+Task<Status> WritableFile::truncate_file(std::uint64_t size, pid_t thread_id) {
+  {
+    const std::lock_guard lock(mutex_);
+    shared_.history.record_resize(add_writer(thread_id));
+  }
   is_truncated_ = true;
   CO_RETURN_IF_ERROR(co_await store_size(size));
   nodes_.change_attributes(node_id_, [&](NodeAttributes& attributes) {

@@ -4,7 +4,7 @@
 
 #include "base/semaphore.h"
 #include "fuse/close_detection.h"
-#include "fuse/node_table.h"
+#include "fuse/path_locks.h"
 #include "fuse/request.h"
 #include "fuse/worker.h"
 #include "fuse/writer_history.h"
@@ -14,6 +14,7 @@ namespace paldera::mount {
 // One open() of a WritableFile, which guards the fields.
 struct WriteHandle {
   pid_t opener_id = 0;
+  bool can_map = false;
   bool is_written_by_opener = false;
   bool is_flushed = false;
 };
@@ -24,8 +25,10 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
  public:
   struct Dependencies {
     NodeTable& nodes;
+    PathLocks& path_locks;
     DescriptorCache& descriptors;
     Worker& worker;
+    std::function<void(NodeId)> on_completion;  // Called when the node no longer has this file.
   };
 
   WritableFile(const Dependencies& dependencies, NodeId node_id, FileIdentity identity);
@@ -40,6 +43,9 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   // `thread_id` is 0 for the kernel's write-back of mapped pages.
   void write_data(Request request, WriteHandle& handle, pid_t thread_id, std::uint64_t offset, Buffer data);
   void flush_file(Request request, WriteHandle& handle, DescriptorTableId table_id);
+  void synchronize_file(Request request);
+  // Whether adopt_site_attributes() is due.
+  virtual bool has_expired_attributes() const { return false; }
   // `change` has no extended attributes. Returns false, and changes nothing, if that needs change_attributes().
   virtual bool change_basic_attributes(const pb::Attributes& /*change*/) { return false; }
 
@@ -51,13 +57,15 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   Task<Semaphore::Permit> lock_file() { return operation_mutex_.acquire_permit(); }
   virtual bool is_open() const = 0;
   virtual Task<Result<Buffer>> read_data(std::uint64_t offset, std::size_t size) = 0;
-  Task<Status> truncate_file(std::uint64_t size);
+  Task<Status> truncate_file(std::uint64_t size, pid_t thread_id);
   // Makes every change durable.
   virtual Task<Status> save_changes() = 0;
   Status change_attributes(const pb::Attributes& change);
   const pb::Attributes& get_extended_attributes() const { return extended_attributes_; }
   // Ends the writing if the site's `version` of this staged file shows that another writer has taken it over.
   virtual Task<void> check_lease(std::uint64_t /*version*/) { co_return; }
+  // Takes the permissions and extended attributes of the site's `entry`, unless the file has newer ones.
+  virtual Task<void> adopt_site_attributes(pb::Entry /*entry*/) { co_return; }
   // No effect while the file has a handle.
   Task<Status> close_unused_file();
 
@@ -67,11 +75,15 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   virtual Status store_attributes(const pb::Attributes& change) = 0;
   // Whether a close that is not the last must call save_changes().
   virtual bool has_content() const { return true; }
+  // Prepares the publication of a file that may be incomplete. Returns false if it must be recovered instead.
+  virtual bool prepare_doubtful_publication(WriterOutcome /*outcome*/) { return false; }
   // Both end with complete_file(), except that a failed publication is followed by a recovery.
   virtual Task<Status> publish_file() = 0;
   virtual Task<void> recover_file(std::string reason) = 0;
 
   NodeState get_node() const { return nodes_.get_node(node_id_); }
+  Task<PathLocks::Lock> lock_path() { return path_locks_.lock_shared(worker_.get_loop(), {node_id_}); }
+  void adopt_permissions(const pb::Entry& entry);
   // Returns false, and changes nothing, if the file no longer accepts writes.
   bool change_node_attributes(const pb::Attributes& change);
   bool take_unsaved_attributes_flag();
@@ -81,10 +93,18 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   Status final_status_;  // What FLUSH returns once the file is no longer open.
 
  private:
+  // A process that can end without another FLUSH, or whose exit code could not be read during its FLUSH.
+  struct WatchedProcess {
+    std::shared_ptr<const ProcessWatch> watch;
+    std::optional<FileHolder> exited_holder;  // Set in the second case.
+    std::uint64_t serial_number = 0;          // Of the last FLUSH that found its mapping.
+  };
   // Shared with the threads that receive requests.
   struct SharedState {
     FileUsers users;
     WriterHistory history;
+    std::map<pid_t, WatchedProcess> watched_processes;
+    std::uint64_t last_watch_serial_number = 0;
     pid_t last_writing_thread_id = 0;
     pid_t last_writing_process_id = 0;
     std::size_t handle_count = 0;
@@ -105,17 +125,20 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   void refuse_write(const Request& request, pid_t thread_id, const Status& status);
   // Requires mutex_.
   void record_attribute_change(const pb::Attributes& change);
-  Task<Status> handle_flush(std::optional<Closer> closer, bool is_evidently_last, bool is_writing_opener,
+  Task<Status> handle_flush(std::optional<Closer> closer, bool is_evidently_last, FileHolder holder,
                             std::uint64_t change_count);
-  void record_verdict(const CloseVerdict& verdict, pid_t closer_process_id, bool is_writing_opener);
-  void record_kill(pid_t process_id);
+  void record_verdict(const CloseVerdict& verdict, const FileHolder& holder);
+  // Ends the watches of running processes that no longer have the file mapped.
+  Task<void> end_unneeded_watches();
   bool begin_closing(std::uint64_t change_count);
   Task<Status> close_file();
   Task<void> check_watched_processes();
 
   NodeTable& nodes_;
+  PathLocks& path_locks_;
   DescriptorCache& descriptors_;
   Worker& worker_;
+  const std::function<void(NodeId)> on_completion_;
   const NodeId node_id_;
 
   std::mutex mutex_;
@@ -123,7 +146,6 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
 
   Semaphore operation_mutex_{1};
   bool is_truncated_ = false;
-  std::vector<std::shared_ptr<const ProcessWatch>> watches_;
 };
 
 }  // namespace paldera::mount

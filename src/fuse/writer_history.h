@@ -2,48 +2,70 @@
 
 #include <sys/types.h>
 
+#include <functional>
 #include <optional>
+#include <set>
 
 namespace paldera::mount {
 
-// Decides whether a process that is ended by a signal while it holds a file leaves that file incomplete. It does if it
-// created the file, or if it alone wrote the file and did so after the creator's last close. So does a process that
-// has written through a descriptor which it opened itself. Any other process is a helper of the creator, which answers
-// for the content by closing the file.
+enum class WriterOutcome {
+  kComplete,
+  // A process that may have written the file was killed. A terminated worker of a pool cannot be told from a child that
+  // was interrupted.
+  kHelperKilled,
+  // The creator was killed or has an unknown exit status, and may have had the file mapped then.
+  kCreatorEndUnobserved,
+  kInterrupted,
+};
+
+struct WriterVerdict {
+  WriterOutcome outcome = WriterOutcome::kComplete;
+  pid_t process_id = 0;  // The cause of any other outcome.
+};
+
+// A process that has closed a descriptor of the file.
+struct FileHolder {
+  pid_t process_id = 0;
+  bool is_writing_opener = false;  // It has written through this descriptor, which it opened itself.
+  bool can_map = false;            // The descriptor was open for reading and writing.
+};
+
+// Decides whether processes that were ended by a signal have left a file incomplete. The file is interrupted if the
+// process held it and created it, or alone wrote it and did so after the creator's last close, or has written through
+// a descriptor which it opened itself.
 class WriterHistory {
  public:
   // The first process is the creator.
   void record_open(pid_t process_id) { creator_id_ = creator_id_.value_or(process_id); }
-  // `process_id` is 0 for the write-back of mapped pages.
-  void record_write(pid_t process_id) {
-    has_several_writers_ |= first_writer_id_.value_or(process_id) != process_id;
-    first_writer_id_ = first_writer_id_.value_or(process_id);
-    has_write_after_creator_close_ = true;
-  }
+  std::optional<pid_t> get_creator_id() const { return creator_id_; }
+  void record_write(pid_t process_id);
+  // Of mapped pages, whose writer is unknown.
+  void record_write_back(bool has_creator_ended);
+  void record_resize(pid_t process_id) { writer_ids_.insert(process_id); }
   void record_close(pid_t process_id) { has_write_after_creator_close_ &= process_id != creator_id_; }
-  void record_kill(pid_t process_id) {
-    is_creator_killed_ |= process_id == creator_id_;
-    is_first_writer_killed_ |= process_id == first_writer_id_;
-  }
+  // The signal has closed the holder's descriptor.
+  void record_kill(const FileHolder& holder);
+  // The process had the file mapped at its last close, and is not known to have exited normally.
+  void record_mapper_end(pid_t process_id, bool is_killed);
+  void forget_writers(const std::function<bool(pid_t)>& has_ended) { std::erase_if(writer_ids_, has_ended); }
 
-  void record_opener_kill(pid_t process_id) { killed_opener_id_ = process_id; }
-
-  // The process whose end prevents the publication.
-  std::optional<pid_t> find_killed_writer() const {
-    if (is_creator_killed_) return creator_id_;
-    if (killed_opener_id_) return killed_opener_id_;
-    const bool is_interrupted = is_first_writer_killed_ && !has_several_writers_ && has_write_after_creator_close_;
-    return is_interrupted ? first_writer_id_ : std::nullopt;
-  }
+  WriterVerdict get_verdict() const;
 
  private:
   std::optional<pid_t> creator_id_;
   std::optional<pid_t> first_writer_id_;
-  std::optional<pid_t> killed_opener_id_;
+  std::set<pid_t> writer_ids_;
   bool has_several_writers_ = false;
   bool has_write_after_creator_close_ = false;
-  bool is_creator_killed_ = false;
+  bool has_write_back_ = false;
+  bool has_write_back_after_creator_end_ = false;
+
+  std::optional<pid_t> interrupted_id_;
+  std::optional<pid_t> killed_writer_id_;
+  std::optional<pid_t> killed_mapper_id_;  // It matters only if pages are written back.
+  std::optional<pid_t> killed_holder_id_;  // It matters only if nobody writes.
   bool is_first_writer_killed_ = false;
+  bool is_creator_end_unobserved_ = false;
 };
 
 }  // namespace paldera::mount

@@ -93,6 +93,18 @@ def test_creator_publishes_what_terminated_pool_workers_wrote(mounts, worker_cou
     subprocess.run(make_python_command(POOL_WRITER.format(worker_count)), cwd=dataset, check=True)
     assert os.listdir(dataset) == ["out"]
     assert (dataset / "out").read_bytes() == b"record" * worker_count
+    assert os.getxattr(dataset / "out", "user.paldera.incomplete") == b"true"
+
+
+def test_truncated_output_of_a_killed_child_is_marked_at_both_sites(mounts):
+    dataset = mounts[0].create_dataset()
+    with open(dataset / "out", "wb") as file:
+        child = subprocess.run(["sh", "-c", "echo partial; kill -9 $$"], stdout=file)
+        assert child.returncode == -signal.SIGKILL
+    for mount in mounts:
+        path = mount.get_path(mounts[0].get_store_path(dataset / "out"))
+        assert wait_for_file(path) == b"partial\n"
+        assert os.getxattr(path, "user.paldera.incomplete") == b"true"
 
 
 def test_other_processes_list_read_and_write_an_open_file_only_on_its_mount(shared_cluster, mounts):
@@ -137,7 +149,7 @@ def test_name_that_is_open_here_and_closed_at_the_site_is_listed_once(shared_clu
 
 def test_killed_second_writer_publishes_nothing(mounts):
     dataset = mounts[0].create_dataset()
-    with open(dataset / "out", "wb", buffering=0) as file:
+    with expect_error(errno.EIO), open(dataset / "out", "wb", buffering=0) as file:
         file.write(b"first\n")
         child = subprocess.run(["sh", "-c", "exec 3>> out; echo partial >&3; kill -9 $$"], cwd=dataset)
         assert child.returncode == -signal.SIGKILL

@@ -140,6 +140,43 @@ def test_tail_follows_appends_to_a_closed_file(views):
         tail.terminate()
 
 
+def test_reader_that_follows_an_open_append_refuses_bytes_that_were_overwritten(views):
+    content = generate_bytes(65536)
+    views.first.write_bytes(content)
+    with open(views.second, "rb", buffering=0) as reader, open(views.first, "r+b", buffering=0) as writer:
+        os.pwrite(writer.fileno(), b"appended", len(content))
+        wait_until(lambda: os.fstat(reader.fileno()).st_size > len(content), "the reader follows the append")
+        os.pwrite(writer.fileno(), bytes(len(content) + 8), 0)
+        os.fsync(writer.fileno())
+        assert os.pread(reader.fileno(), len(content), 0) == content
+        with pytest.raises(OSError) as failure:
+            os.pread(reader.fileno(), 8, len(content))
+        assert failure.value.errno in (errno.ESTALE, errno.EIO)  # The page cache of older kernels reports EIO.
+
+
+def test_writer_sees_the_attributes_of_another_host_and_keeps_its_own(views):
+    with open(views.first, "wb", buffering=0) as file:
+        descriptor = file.fileno()
+        os.chmod(views.second, 0o600)
+        os.setxattr(views.second, "user.remote", b"value")
+        wait_until(lambda: os.listxattr(descriptor) == ["user.remote"], "the writer has the attribute")
+        assert os.fstat(descriptor).st_mode == 0o100600
+        os.fchmod(descriptor, 0o640)
+        assert views.first.stat().st_mode == 0o100640
+    assert views.second.stat().st_mode == 0o100640
+
+
+def test_large_attribute_of_an_open_file_can_be_replaced(views):
+    with open(views.first, "wb", buffering=0) as file:
+        for index in range(4):
+            os.setxattr(file.fileno(), "user.large", bytes([index]) * 20_000)
+            if index == 1:
+                os.fsync(file.fileno())
+        with expect_error(errno.E2BIG):
+            os.setxattr(file.fileno(), "user.second", bytes(20_000))
+    assert os.getxattr(views.second, "user.large") == bytes([3]) * 20_000
+
+
 def test_processes_of_one_host_append_concurrently(views):
     script = "for name in a b c d; do (for index in $(seq 40); do echo $name$index >> file; done) & done; wait"
     result = subprocess.run(["sh", "-ec", script], cwd=views.first.parent, capture_output=True, check=True)

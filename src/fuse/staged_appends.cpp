@@ -1,0 +1,71 @@
+// A node keeps its closed version of a staged file for its readers, unless a newer one only appends to it, which
+// `tail -f` must see.
+
+#include "fuse/file_system.h"
+
+namespace paldera::mount {
+namespace {
+
+constexpr std::uint64_t kComparedBlockBytes = 4 * kMiB;
+constexpr std::uint64_t kMaxFollowedAppendBytes = 64 * kMiB;
+
+// Whether the newest version, which `reader` has afterwards, begins with the bytes that `previous` shows.
+Task<Result<bool>> check_append(LiveFileReader& reader, const NodeAttributes& previous) {
+  const std::uint64_t previous_size = previous.get_visible_size();
+  std::uint64_t size = previous_size;
+  Checksum checksum = previous.has_open_append() ? previous.appended_checksum : previous.checksum;
+  while (size < reader.get_entry().size() && reader.get_entry().size() - previous_size <= kMaxFollowedAppendBytes) {
+    CO_ASSIGN_OR_RETURN(const BufferList block, co_await reader.read_range(size, kComparedBlockBytes));
+    checksum = compute_checksum(block, checksum);
+    for (const Buffer& buffer : block) size += buffer.size();
+  }
+  co_return size == reader.get_entry().size() && checksum == reader.get_entry().checksum();
+}
+
+}  // namespace
+
+std::unique_ptr<LiveFileReader> open_live_reader(Worker& worker, const NodeState& node) {
+  return worker.get_client().open_live_file(make_file_entry(node.attributes, node.path));
+}
+
+Task<Result<bool>> FileSystem::follow_append(Worker& worker, const NodeState& node, LiveFileReader& reader,
+                                             TimePoint time) {
+  CO_ASSIGN_OR_RETURN(const bool is_append, co_await check_append(reader, node.attributes));
+  if (!is_append) co_return false;
+  nodes_.advance_version(node.id, node.attributes, convert_entry(worker, reader.get_entry()), time);
+  lease_closed_version(node.id);
+  co_return true;
+}
+
+Task<Result<pb::Entry>> FileSystem::fetch_staged_entry(Worker& worker, const NodeState& node) {
+  const TimePoint time = get_monotonic_time();
+  const std::unique_ptr<LiveFileReader> reader = open_live_reader(worker, node);
+  CO_RETURN_IF_ERROR(co_await reader->refresh_entry());
+  const bool is_longer = reader->get_entry().size() > node.attributes.get_visible_size();
+  const bool is_append_closed = node.attributes.has_open_append() && !reader->get_entry().staged().is_open();
+  // After a failure the node keeps its version.
+  if (!node.attributes.is_live && (is_longer || is_append_closed)) {
+    static_cast<void>(co_await follow_append(worker, node, *reader, time));
+  }
+  nodes_.refresh_node(node.id, convert_entry(worker, reader->get_entry()), time);
+  co_return reader->get_entry();
+}
+
+// The site does not keep the versions of an open file, so the range comes from the newest one.
+Task<void> FileSystem::read_open_append(Worker& worker, Request request, NodeState node, std::uint64_t offset,
+                                        std::size_t size) {
+  const TimePoint time = get_monotonic_time();
+  const std::unique_ptr<LiveFileReader> reader = open_live_reader(worker, node);
+  const Result<BufferList> data =
+      co_await reader->read_range(offset, std::min(offset + size, node.attributes.appended_size) - offset);
+  if (!data.is_ok()) co_return reply_buffers(request, {&data, 1}, node.path);
+  const Result<bool> is_append = co_await follow_append(worker, node, *reader, time);
+  if (!is_append.is_ok()) co_return request.refuse_operation(EIO, node.path, is_append.get_error().message);
+  if (*is_append) co_return reply_buffers(request, {&data, 1}, node.path);
+  request.refuse_operation(
+      ESTALE, node.path,
+      fmt::format("another host has appended to it, and its bytes from offset {} on are no longer kept",
+                  node.attributes.size));
+}
+
+}  // namespace paldera::mount
