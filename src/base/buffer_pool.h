@@ -31,6 +31,8 @@ class BufferPool {
   // Returns the slabs that have been empty since the previous call to the kernel.
   void release_idle_slabs();
   std::size_t get_resident_bytes();
+  // No other thread allocates or frees while the lock is held, so a process can fork.
+  std::unique_lock<std::mutex> lock_pool() { return std::unique_lock(mutex_); }
 
  private:
   // One huge page, divided into `slot_count` equal slots while any is in use.

@@ -4,6 +4,8 @@ set_property(DIRECTORY PROPERTY LINK_LIBRARIES "")
 # A precompiled header of the programs does not fit position-independent code.
 string(REGEX REPLACE "-include-pch [^ ]+" "" CMAKE_CXX_FLAGS_RELEASE "${CMAKE_CXX_FLAGS_RELEASE}")
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+# The library's threads still run during the host's exit handlers (process_hooks.cpp).
+add_compile_options(-fno-c++-static-destructors)
 
 foreach(module ${PALDERA_CLIENT_MODULES})
   get_target_property(sources paldera_${module} SOURCES)
@@ -20,7 +22,8 @@ target_include_directories(paldera_c_modules PUBLIC ${PROJECT_SOURCE_DIR}/src)
 target_include_directories(paldera_c_modules SYSTEM PUBLIC ${PROJECT_BINARY_DIR}/generated)
 target_link_libraries(paldera_c_modules PUBLIC ${module_libraries})
 
-add_library(paldera_c SHARED EXCLUDE_FROM_ALL client_thread.cpp event_queue.cpp paldera.cpp sequential_reader.cpp)
+add_library(paldera_c SHARED EXCLUDE_FROM_ALL client_thread.cpp event_queue.cpp paldera.cpp process_hooks.cpp
+                                              sequential_reader.cpp)
 set_target_properties(
   paldera_c PROPERTIES OUTPUT_NAME paldera VERSION 1.0.0 SOVERSION 1 LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib
                        LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

@@ -3,6 +3,8 @@
 #include <csignal>
 
 #include "base/buffer_pool.h"
+#include "base/scope_exit.h"
+#include "capi/process_hooks.h"
 #include "io/memory_release.h"
 
 namespace paldera {
@@ -13,8 +15,10 @@ ClientThread::ClientThread() {
   sigset_t previous_mask;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
-  thread_.emplace("paldera");
-  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
+  {
+    const ScopeExit restore_mask([&] { pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr); });
+    thread_.emplace("paldera");
+  }
   // glibc's malloc returns large blocks to the kernel at once, so that every reuse costs page faults.
   enable_buffer_pool();
   Loop& loop = thread_->get_loop();
@@ -33,7 +37,13 @@ ClientThread::~ClientThread() {
 }
 
 Result<std::shared_ptr<ClientThread>> ClientThread::connect(ClientOptions options) {
-  auto thread = std::make_shared<ClientThread>();
+  std::shared_ptr<ClientThread> thread;
+  try {
+    thread = std::make_shared<ClientThread>();
+  } catch (const std::exception& error) {  // The process is out of descriptors or threads.
+    return make_error(ErrorCode::kIoError, "cannot start the client's thread: {}", error.what());
+  }
+  register_client_thread(thread);
   ASSIGN_OR_RETURN(thread->client_, thread->run_task([&] {
     return Client::connect(thread->thread_->get_loop().get_runtime(), std::move(options));
   }));

@@ -21,6 +21,8 @@ class ClientThread {
   Client& get_client() const { return *client_; }
   Semaphore& get_read_ahead_memory() { return read_ahead_memory_; }
 
+  Loop& get_loop() const { return thread_->get_loop(); }
+
   // Does not wait. Functions and tasks start in the order of these calls.
   template <typename Function>
   void post_function(Function function) {

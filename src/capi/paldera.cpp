@@ -5,6 +5,7 @@
 
 #include "capi/client_thread.h"
 #include "capi/event_queue.h"
+#include "capi/process_hooks.h"
 #include "capi/sequential_reader.h"
 #include "capi/write_queue.h"
 #include "client/client_config.h"
@@ -27,7 +28,10 @@ static_assert(PALDERA_LIMIT_EXCEEDED == static_cast<int>(ErrorCode::kLimitExceed
 // Owns an object that lives on the client's thread, and keeps that thread running.
 template <typename T>
 struct Handle {
-  ~Handle() { thread->destroy_object(std::move(object)); }
+  ~Handle() {
+    if (!is_process_exiting()) thread->destroy_object(std::move(object));
+    static_cast<void>(object.release());  // Its thread has stopped.
+  }
 
   std::shared_ptr<ClientThread> thread;
   std::unique_ptr<T> object;
@@ -38,7 +42,8 @@ thread_local std::string last_error_message;
 // Runs `operation` unless one of `required_arguments` is null.
 template <typename Operation>
 paldera_status run_operation(std::initializer_list<const void*> required_arguments, Operation operation) noexcept {
-  const Status status = std::ranges::count(required_arguments, nullptr) > 0
+  const Status status = is_process_exiting() ? Error{ErrorCode::kUnavailable, "the process is exiting"}
+                        : std::ranges::count(required_arguments, nullptr) > 0
                             ? Error{ErrorCode::kInvalidArgument, "a required argument is NULL"}
                             : operation();
   if (status.is_ok()) return PALDERA_OK;
@@ -96,9 +101,11 @@ struct paldera_writer : Handle<WriteQueue> {
     const std::lock_guard lock(mutex);
     std::promise<Status> result;
     queued_bytes += writes.emplace_back(get_total_size(pieces), result.get_future()).size;
-    thread->post_function([this, offset, owned = std::move(pieces), promise = std::move(result)]() mutable {
-      object->submit_write(offset, std::move(owned), std::move(promise));
-    });
+    // The handle may be freed before the function runs. The queue is destroyed by a later function.
+    thread->post_function(
+        [queue = object.get(), offset, owned = std::move(pieces), promise = std::move(result)]() mutable {
+          queue->submit_write(offset, std::move(owned), std::move(promise));
+        });
     for (; !writes.empty() && status.is_ok(); writes.pop_front()) {
       const bool is_full = queued_bytes > kMaxQueuedBytes || writes.size() > kMaxQueuedWriteCount;
       if (!is_full && writes.front().result.wait_for(0s) != std::future_status::ready) break;

@@ -95,7 +95,11 @@ Task<Status> record_unreadable_file(Session& session, const AdminOptions& option
   }
   const Result<VerifyReport> report = co_await reader->verify_file();
   if (report.is_ok()) co_return make_error(ErrorCode::kConflict, "{} is readable, so it is not lost", options.path);
-  if (!report.has_error(ErrorCode::kDataLoss)) co_return report.get_error();
+  if (!report.has_error(ErrorCode::kDataLoss)) {
+    // Only the operator knows whether the servers that are down will return.
+    CO_ASSIGN_OR_RETURN(const FileHealth health, co_await reader->get_health());
+    if (health.margin >= 0) co_return report.get_error();
+  }
   CO_RETURN_IF_ERROR(co_await session.confirm_action(
       fmt::format("Record {} as permanently lost, even if its servers return?", options.path), options.is_confirmed));
   pb::Mutation mutation;

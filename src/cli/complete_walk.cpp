@@ -11,18 +11,15 @@ namespace {
 // A replica that keeps up is behind a busy dataset by much less than this.
 constexpr Duration kReplicationWait = 3s;
 
-Task<Status> visit_closed_version(StoreReader& reader, std::string path, const StoreReader::EntryVisitor& visitor) {
-  const auto file = co_await reader.open_file(path, RedirectPolicy::kRefuse);
-  if (file.is_ok()) co_return co_await visitor((*file)->get_entry());
-  if (!has_no_closed_version(file.get_error())) co_return file.get_error();
-  print_notice(fmt::format("{} is open for writing, and is skipped", path));
-  co_return Status{};
-}
-
 }  // namespace
 
 bool has_no_closed_version(const Error& error) {
   return error.code == ErrorCode::kConflict || error.code == ErrorCode::kNotFound;
+}
+
+Error make_omission_error(std::string_view path) {
+  return make_error(ErrorCode::kNotReplicated,
+                    "{} is open for writing, or was removed or renamed during the walk, and is skipped", path);
 }
 
 void add_prefix_flag(Command command, bool& accepts_prefix) {
@@ -39,21 +36,39 @@ void report_incompleteness(Session& session, Error error, bool accepts_prefix) {
 Task<Status> CompleteWalk::walk_tree(std::string path, StoreReader::EntryVisitor visitor,
                                      DatasetVisitor dataset_visitor) {
   StoreReader& reader = session_.get_reader();
-  CO_RETURN_IF_ERROR(
-      co_await check_dataset(std::string(get_directory_dataset(reader.get_settings(), path)), dataset_visitor));
-  co_return co_await reader.walk_tree(path, [&](pb::Entry entry) -> Task<Status> {
+  dataset_visitor_ = std::move(dataset_visitor);
+  CO_RETURN_IF_ERROR(co_await check_dataset(std::string(get_directory_dataset(reader.get_settings(), path))));
+  const auto visit_entry = [&](pb::Entry entry) -> Task<Status> {
     if (entry.type() == pb::ENTRY_TYPE_DIRECTORY &&
         get_directory_dataset(reader.get_settings(), entry.path()) == entry.path()) {
       // The dataset may have been removed since its parent was listed.
-      const Status status = co_await check_dataset(entry.path(), dataset_visitor);
+      const Status status = co_await check_dataset(entry.path());
       if (!status.has_error(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(status);
     }
-    if (entry.staged().is_open()) co_return co_await visit_closed_version(reader, entry.path(), visitor);
+    if (entry.staged().is_open()) co_return co_await visit_closed_version(entry.path(), visitor);
+    print_incomplete_notice(entry);
     co_return co_await visitor(std::move(entry));
-  });
+  };
+  co_return co_await reader.walk_tree(path, visit_entry, false, std::bind_front(&CompleteWalk::report_omission, this));
 }
 
-Task<Status> CompleteWalk::check_dataset(std::string dataset_path, const DatasetVisitor& dataset_visitor) {
+Task<Status> CompleteWalk::visit_closed_version(std::string path, const StoreReader::EntryVisitor& visitor) {
+  const auto file = co_await session_.get_reader().open_file(path, RedirectPolicy::kRefuse);
+  if (!file.is_ok())
+    co_return has_no_closed_version(file.get_error()) ? co_await report_omission(path) : to_status(file);
+  print_incomplete_notice((*file)->get_entry());
+  co_return co_await visitor((*file)->get_entry());
+}
+
+Task<Status> CompleteWalk::report_omission(std::string path) {
+  report_incompleteness(session_, make_omission_error(path), accepts_prefix_);
+  is_complete_ = false;
+  const std::string dataset_path(get_entry_dataset(session_.get_reader().get_settings(), path));
+  if (!dataset_visitor_ || std::exchange(last_omitting_dataset_, dataset_path) == dataset_path) co_return Status{};
+  co_return co_await dataset_visitor_({dataset_path, pb::DATASET_STATE_STAGING, false});
+}
+
+Task<Status> CompleteWalk::check_dataset(std::string dataset_path) {
   pb::CheckDatasetCopy::Request request;
   request.set_dataset_path(dataset_path);
   if (is_complete_ && !accepts_prefix_) request.set_wait_ns(kReplicationWait.count());
@@ -72,8 +87,8 @@ Task<Status> CompleteWalk::check_dataset(std::string dataset_path, const Dataset
     report_incompleteness(session_, incompleteness.get_error(), accepts_prefix_);
     is_complete_ = false;
   }
-  if (!dataset_visitor) co_return Status{};
-  co_return co_await dataset_visitor({std::move(dataset_path), response.state(), incompleteness.is_ok()});
+  if (!dataset_visitor_) co_return Status{};
+  co_return co_await dataset_visitor_({std::move(dataset_path), response.state(), incompleteness.is_ok()});
 }
 
 JsonObject CompleteWalk::extend_summary(JsonObject summary) const {

@@ -8,6 +8,9 @@ namespace paldera {
 // For the error of opening a staged file that a listing has shown: it was deleted since, or has never been closed.
 bool has_no_closed_version(const Error& error);
 
+// For a staged entry that a walk has skipped.
+Error make_omission_error(std::string_view path);
+
 // Adds --replicated-prefix.
 void add_prefix_flag(Command command, bool& accepts_prefix);
 // Makes the exit status that of `error`, unless `accepts_prefix`. Prints it in either case.
@@ -24,15 +27,21 @@ class CompleteWalk {
   // As StoreReader::walk_tree(). `dataset_visitor` gets each dataset before its entries. An open staged file is visited
   // as it was at its last close, if there was one.
   Task<Status> walk_tree(std::string path, StoreReader::EntryVisitor visitor, DatasetVisitor dataset_visitor = {});
+  // For a staged entry that a listing has shown and that cannot be read: it was removed or renamed since, or has never
+  // been closed. The dataset visitor gets its dataset again, as incomplete.
+  Task<Status> report_omission(std::string path);
   bool is_complete() const { return is_complete_; }
   // Adds the fields "complete" and "aborted_dataset_count".
   JsonObject extend_summary(JsonObject summary) const;
 
  private:
-  Task<Status> check_dataset(std::string dataset_path, const DatasetVisitor& dataset_visitor);
+  Task<Status> check_dataset(std::string dataset_path);
+  Task<Status> visit_closed_version(std::string path, const StoreReader::EntryVisitor& visitor);
 
   Session& session_;
   bool accepts_prefix_;
+  DatasetVisitor dataset_visitor_;
+  std::string last_omitting_dataset_;
   bool is_complete_ = true;
   bool is_primary_unreachable_ = false;
   std::uint64_t aborted_dataset_count_ = 0;

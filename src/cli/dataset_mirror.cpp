@@ -1,10 +1,14 @@
 #include "cli/dataset_mirror.h"
 
 #include <cinttypes>
+#include <climits>
 #include <cstdio>
+#include <set>
 
+#include "base/path.h"
 #include "cli/exit_status.h"
 #include "cli/mirror_changes.h"
+#include "cli/renamed_entries.h"
 
 namespace paldera {
 namespace {
@@ -57,7 +61,7 @@ Task<Result<pb::DatasetState>> DatasetMirror::mirror_events(EventSource source, 
 
 // Ignores the checkpoint of another dataset.
 Task<Status> DatasetMirror::load_checkpoint() {
-  std::string checkpoint = directory_.load_checkpoint();
+  CO_ASSIGN_OR_RETURN(std::string checkpoint, directory_.load_checkpoint());
   const bool is_pending = checkpoint.starts_with(kPendingPrefix);
   if (is_pending) checkpoint.erase(0, kPendingPrefix.size());
   std::uint64_t sequence = 0;
@@ -104,11 +108,39 @@ Task<Status> DatasetMirror::load_checkpoint() {
 }
 
 Task<Error> DatasetMirror::visit_applied_events(const Client::EventVisitor& visitor) {
+  std::optional<PendingEvent> next;  // Taken from the queue and not yet applied.
   while (true) {
-    PendingEvent pending = co_await pending_events_.pop();
-    CO_RETURN_IF_ERROR(co_await pending.outcome.take_value());
-    CO_RETURN_IF_ERROR(co_await visitor(std::move(pending.event)));
+    std::vector<PendingEvent> applied_events;
+    Status status;
+    do {
+      PendingEvent pending = next ? *std::exchange(next, std::nullopt) : co_await pending_events_.pop();
+      if (!applied_events.empty() && !pending.outcome.is_set()) {
+        next = std::move(pending);
+      } else if (status = co_await pending.outcome.take_value(); status.is_ok()) {
+        applied_events.push_back(std::move(pending));
+      }
+    } while (status.is_ok() && !next && !pending_events_.empty());
+    CO_RETURN_IF_ERROR(co_await sync_directories(applied_events));
+    for (PendingEvent& applied : applied_events) CO_RETURN_IF_ERROR(co_await visitor(std::move(applied.event)));
+    CO_RETURN_IF_ERROR(status);
   }
+}
+
+// A consumer resumes after the events that it has seen, so their names must survive a power loss.
+Task<Status> DatasetMirror::sync_directories(const std::vector<PendingEvent>& events) {
+  std::set<std::string> paths;
+  for (const PendingEvent& pending : events) {
+    if (is_vacating_event(pending.event)) paths.emplace();  // The root has the checkpoint.
+    for (const std::string& path : {pending.event.path(), pending.event.old_path()}) {
+      if (path.empty() || path == dataset_path_) continue;
+      CO_ASSIGN_OR_RETURN(std::string local_path, get_relative_path(get_parent_path(path), dataset_path_));
+      paths.insert(std::move(local_path));
+    }
+  }
+  co_return co_await session_.get_loop().run_blocking([paths, directory = directory_]() -> Status {
+    for (const std::string& path : paths) RETURN_IF_ERROR(directory.sync_directory(path));
+    return {};
+  });
 }
 
 Task<void> DatasetMirror::wait_for_pending_events() { co_await pending_slots_.acquire_permit(kMaxPendingEventCount); }
@@ -132,19 +164,70 @@ Task<Status> DatasetMirror::start_event(pb::Event event) {
   const Promise<Status> outcome;
   Semaphore::Permit slot = co_await pending_slots_.acquire_permit();
   pending_events_.push({event, outcome, std::move(slot)});
-  const std::string path = applied_renames_.get_final_path(event.path(), event.sequence());
-  if (path.empty() || is_vacating_event(event)) {
+  Status status;
+  if (event.type() == pb::EVENT_TYPE_RENAME) status = co_await fetch_renamed_entries(event);
+  if (!is_vacating_event(event)) status = co_await start_entry_change(event, event.sequence(), outcome);
+  if (is_vacating_event(event) || !status.is_ok()) outcome.set_value(status);
+  co_return status;
+}
+
+bool DatasetMirror::is_deletion_applied(const pb::Event& event) const {
+  return applied_renames_.get_final_path(event.path(), event.sequence()).empty();
+}
+
+Result<std::optional<std::string>> DatasetMirror::find_local_path(const std::string& store_path) const {
+  if (store_path.empty()) return std::nullopt;
+  ASSIGN_OR_RETURN(std::string path, get_relative_path(store_path, dataset_path_));
+  if (has_download_state_name(path) || is_superseded_path(path)) return std::nullopt;
+  return std::optional(std::move(path));
+}
+
+Task<Status> DatasetMirror::fetch_renamed_entries(pb::Event rename) {
+  if (rename.path().empty()) co_return Status{};
+  CO_ASSIGN_OR_RETURN(const std::optional<std::string> old_path, find_local_path(rename.old_path()));
+  CO_ASSIGN_OR_RETURN(const std::optional<std::string> new_path, find_local_path(rename.path()));
+  // The shard clears the digest for a key that reads only a part of the dataset. It may have seen only a part of a
+  // directory, which has no size.
+  if (old_path && new_path && (rename.digest() != 0 || rename.size() != 0)) co_return Status{};
+  std::deque<Promise<Status>> outcomes;
+  const auto fetch_entry = [&](pb::Entry entry) -> Task<Status> {
+    for (; !outcomes.empty() && outcomes.front().is_set(); outcomes.pop_front()) {
+      CO_RETURN_IF_ERROR(co_await outcomes.front().take_value());
+    }
+    co_return co_await start_entry_change(make_creation_event(entry), rename.sequence(), outcomes.emplace_back());
+  };
+  while (true) {
+    const Status status = co_await visit_renamed_entries(session_.get_reader(), rename, fetch_entry);
+    // The site keeps no snapshot from before a removal of the dataset, which has deleted these entries.
+    if (status.is_ok() || status.has_error(ErrorCode::kExpired) || status.has_error(ErrorCode::kNotFound)) break;
+    if (!is_transient(status.get_error().code)) co_return status;
+    co_await session_.get_clock().sleep_for(kRetryDelay);
+  }
+  for (const Promise<Status>& outcome : outcomes) CO_RETURN_IF_ERROR(co_await outcome.take_value());
+  co_return Status{};
+}
+
+Task<Status> DatasetMirror::start_entry_change(pb::Event event, std::uint64_t sequence, Promise<Status> outcome) {
+  const std::string path = applied_renames_.get_final_path(event.path(), sequence);
+  CO_ASSIGN_OR_RETURN(const std::optional<std::string> found_path, find_local_path(path));
+  if (!found_path) {
+    if (!path.empty() && event.type() != pb::EVENT_TYPE_PURGE) session_.report_status(make_reserved_name_error(path));
     outcome.set_value(Status{});
     co_return Status{};
   }
-  CO_ASSIGN_OR_RETURN(std::string local_path, get_relative_path(path, dataset_path_));
+  const std::string& local_path = *found_path;
   CO_ASSIGN_OR_RETURN(const pb::Event creation, co_await find_creation_event(event));
+  if (creation.symlink_target().size() >= PATH_MAX) {
+    session_.report_status(make_system_error(ENAMETOOLONG, fmt::format("the target of the link {}", path)));
+    outcome.set_value(Status{});
+    co_return Status{};
+  }
   if (is_file_event(creation)) {
     DownloadItem item{.dataset_path = dataset_path_,
                       .file_id = event.file_id(),
                       .content = {event.size(), event.checksum()},
                       .store_path = event.path(),
-                      .local_path = std::move(local_path),
+                      .local_path = local_path,
                       .creation_unix_ns = creation.type() == pb::EVENT_TYPE_RESTORE ? 0 : creation.time_unix_ns(),
                       .keeps_superseded = true};
     Semaphore::Permit budget = co_await pool_.acquire_budget(event.size());
@@ -184,20 +267,27 @@ Task<void> DatasetMirror::download_event_file(DownloadItem item, Promise<Status>
     print_error(make_error(ErrorCode::kNotFound, "{} was purged and is skipped", item.store_path));
     status = {};
   }
+  // A file is authorized by its present path. The rename that took it out of the grants follows.
+  if (status.has_error(ErrorCode::kPermissionDenied)) {
+    print_error(make_error(ErrorCode::kPermissionDenied, "{} was moved out of the key's grants and is skipped",
+                           item.store_path));
+    status = {};
+  }
   if (status.has_error(ErrorCode::kDataLoss)) session_.report_status(std::exchange(status, {}));
   outcome.set_value(status);
 }
 
 Task<Status> DatasetMirror::apply_vacating_event(pb::Event event) {
-  CO_ASSIGN_OR_RETURN(const std::string path, get_relative_path(event.path(), dataset_path_));
-  std::string old_path;
-  if (event.type() == pb::EVENT_TYPE_RENAME) {
-    CO_ASSIGN_OR_RETURN(old_path, get_relative_path(event.old_path(), dataset_path_));
-  }
+  CO_ASSIGN_OR_RETURN(const std::optional<std::string> path, find_local_path(event.path()));
+  CO_ASSIGN_OR_RETURN(const std::optional<std::string> old_path, find_local_path(event.old_path()));
   const auto change_directory = [=, directory = directory_, dataset_path = dataset_path_,
                                  has_earlier_events = has_earlier_events_]() -> Status {
-    if (event.type() == pb::EVENT_TYPE_RENAME) return apply_rename(directory, old_path, path);
-    if (!path.empty()) return directory.remove_empty_directory(path) ? Status{} : directory.set_aside(path);
+    if (event.type() == pb::EVENT_TYPE_RENAME) {
+      if (!old_path) return {};
+      return path ? apply_rename(directory, *old_path, *path) : directory.set_aside(*old_path);
+    }
+    if (!path) return {};
+    if (!path->empty()) return directory.remove_empty_directory(*path) ? Status{} : directory.set_aside(*path);
     if (!has_earlier_events || event.type() != pb::EVENT_TYPE_TRIMMED) return {};
     ASSIGN_OR_RETURN(const bool has_unknown_entry,
                      set_aside_removed_files(directory, "", dataset_path, event.sequence()));
@@ -210,7 +300,7 @@ Task<Status> DatasetMirror::apply_vacating_event(pb::Event event) {
   const std::string checkpoint = format_checkpoint(dataset_path_, event);
   co_return co_await session_.get_loop().run_blocking([=, directory = directory_]() -> Status {
     // A trimmed event is repeated by itself until its checkpoint is stored.
-    if (!path.empty()) RETURN_IF_ERROR(directory.store_checkpoint(std::string(kPendingPrefix) + checkpoint));
+    if (path != "") RETURN_IF_ERROR(directory.store_checkpoint(std::string(kPendingPrefix) + checkpoint));
     RETURN_IF_ERROR(change_directory());
     return directory.store_checkpoint(checkpoint);
   });

@@ -18,10 +18,13 @@ class DatasetMirror {
       : session_(session), directory_(std::move(directory)), dataset_path_(std::move(dataset_path)), pool_(pool) {}
 
   // Files download concurrently, but `visitor` gets an event only when it and all earlier ones have been applied.
-  // Stops at the first event that cannot be applied, except for a file that is damaged or purged in the store.
-  // Renames and deletions between the checkpoint and `from_sequence` are applied too, but not visited.
+  // Stops at the first event that cannot be applied, except for a file that is damaged, purged or outside the key's
+  // grants in the store, and for an entry that no local directory can hold. Renames and deletions between the
+  // checkpoint and `from_sequence` are applied too, but not visited.
   Task<Result<pb::DatasetState>> mirror_events(EventSource source, std::uint64_t from_sequence,
                                                Client::EventVisitor visitor);
+  // True if an earlier run has applied the deletion of the entry that `event` creates.
+  bool is_deletion_applied(const pb::Event& event) const;
 
  private:
   static constexpr std::uint64_t kMaxPendingEventCount = 4096;
@@ -34,8 +37,15 @@ class DatasetMirror {
 
   Task<Status> load_checkpoint();
   Task<Error> visit_applied_events(const Client::EventVisitor& visitor);
+  Task<Status> sync_directories(const std::vector<PendingEvent>& events);
   Task<void> wait_for_pending_events();
   Task<Status> start_event(pb::Event event);
+  // Nothing for the empty path, which stands for one outside the key's grants, and for a name that the mirror reserves.
+  Result<std::optional<std::string>> find_local_path(const std::string& store_path) const;
+  // Creates or changes the entry that had event.path() at `sequence`. A download sets `outcome` later.
+  Task<Status> start_entry_change(pb::Event event, std::uint64_t sequence, Promise<Status> outcome);
+  // Fetches what `rename` has moved into view.
+  Task<Status> fetch_renamed_entries(pb::Event rename);
   // For a restore, the event that created the file or link, if the key may read it. Otherwise `event` itself.
   Task<Result<pb::Event>> find_creation_event(pb::Event event);
   Task<void> download_event_file(DownloadItem item, Promise<Status> outcome, Semaphore::Permit budget);

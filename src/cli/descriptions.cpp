@@ -21,6 +21,11 @@ void print_aborted_notice(std::string_view dataset_path) {
   print_notice(fmt::format("dataset {} was aborted", dataset_path));
 }
 
+void print_incomplete_notice(const pb::Entry& entry) {
+  if (!entry.is_incomplete()) return;
+  print_notice(fmt::format("{} is marked incomplete: its writer may not have written all of it", entry.path()));
+}
+
 JsonObject describe_deleted_file(const pb::DeletedFile& file) {
   return JsonObject()
       .add_string("path", file.entry().path())

@@ -14,6 +14,8 @@ std::string get_dataset_state_name(pb::DatasetState state);
 std::string get_entry_type_name(const pb::Entry& entry);
 
 void print_aborted_notice(std::string_view dataset_path);
+// Prints nothing unless `entry` has the mark `incomplete`.
+void print_incomplete_notice(const pb::Entry& entry);
 
 // Has no field "type".
 JsonObject describe_deleted_file(const pb::DeletedFile& file);

@@ -30,6 +30,7 @@ std::string format_identity(const std::string& dataset_path, const pb::Entry& en
 Task<Status> download_file(EventLoop& loop, TransferPool& pool, FileReader& reader, OutputDirectory directory,
                            DownloadItem item) {
   const std::string& local_path = item.local_path;
+  if (has_download_state_name(local_path)) co_return make_reserved_name_error(reader.get_entry().path());
   const ContentSummary expected{reader.get_entry().size(), reader.get_entry().checksum()};
   std::shared_ptr<PendingFile> file;
   BufferList batch;
@@ -67,7 +68,8 @@ Task<Status> download_file(EventLoop& loop, TransferPool& pool, FileReader& read
   CO_RETURN_IF_ERROR(co_await loop.run_blocking([=, entry = reader.get_entry()]() -> Status {
     ASSIGN_OR_RETURN(const std::shared_ptr<PendingFile> complete_file, write_batch(directory, local_path, file, batch));
     complete_file->record_source({item.dataset_path, entry.sequence(), entry.creation_unix_ns()});
-    if (item.keeps_superseded && directory.find_file_type(local_path) && !complete_file->equals_existing_file()) {
+    if (item.keeps_superseded && !complete_file->equals_existing_file()) {
+      RETURN_IF_ERROR(complete_file->check_name_collision());
       RETURN_IF_ERROR(directory.set_aside(local_path));
     }
     return complete_file->publish_file(entry.attributes());
@@ -90,6 +92,10 @@ Task<Status> download_missing_file(Session& session, TransferPool& pool, OutputD
       co_await session.get_reader().open_listed_file(item.store_path, item.file_id, item.creation_unix_ns);
   if (!reader.is_ok()) co_return add_path_context(reader.get_error(), item.store_path);
   co_return add_path_context(co_await download_file(loop, pool, **reader, directory, item), item.store_path);
+}
+
+Error make_reserved_name_error(std::string_view store_path) {
+  return make_error(ErrorCode::kIoError, "{} is skipped: downloads keep their own state under that name", store_path);
 }
 
 Result<std::string> get_relative_path(std::string_view path, std::string_view directory) {

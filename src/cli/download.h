@@ -30,6 +30,8 @@ Task<Status> download_file(EventLoop& loop, TransferPool& pool, FileReader& read
 // file is an unchanged download of the same stored file; equal size and checksum alone do not show that.
 Task<Status> download_missing_file(Session& session, TransferPool& pool, OutputDirectory directory, DownloadItem item);
 
+Error make_reserved_name_error(std::string_view store_path);
+
 // Returns `path`, which must lie within the store directory `directory`, relative to it.
 Result<std::string> get_relative_path(std::string_view path, std::string_view directory);
 

@@ -1,3 +1,6 @@
+#include <fcntl.h>
+
+#include <filesystem>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -29,12 +32,21 @@ std::string get_dataset_key(const nlohmann::json& line) {
   return field != line.end() && field->is_string() ? field->get<std::string>() : "";
 }
 
-// Skips the lines that an interruption has cut short.
+// The next event would otherwise be appended to the last line. A log that cannot be opened gets no further output.
+Status end_last_line(const std::string& path) {
+  const FileDescriptor log(open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  const int error_number = log.is_open() ? write_fully(log.get(), as_byte_span(std::string_view("\n"))) : 0;
+  return error_number == 0 ? Status{} : make_system_error(error_number, path);
+}
+
+// Skips the lines that an interruption has cut short, and ends the last one.
 Result<Positions> load_positions(const std::string& path) {
   std::ifstream input(path);
   if (!input && errno != ENOENT) return make_system_error(errno, path);
   Positions positions;
+  bool lacks_newline = false;
   for (std::string text; std::getline(input, text);) {
+    lacks_newline = input.eof();
     const nlohmann::json line = nlohmann::json::parse(text, nullptr, false);
     if (line.is_discarded() && text.starts_with('{')) continue;
     if (!line.contains("sequence") || !line["sequence"].is_number_unsigned() || get_dataset_key(line).empty()) {
@@ -44,12 +56,15 @@ Result<Positions> load_positions(const std::string& path) {
     position = std::max(position, line["sequence"].get<std::uint64_t>());
   }
   if (input.bad()) return make_system_error(errno, path);
+  if (lacks_newline && std::filesystem::is_regular_file(path)) RETURN_IF_ERROR(end_last_line(path));
   return positions;
 }
 
 Task<Status> print_event(Session& session, bool names_dataset, std::string dataset_path, pb::Event event) {
   const std::string type_name = format_enum_name(pb::EventType_Name(event.type()), "EVENT_TYPE_");
-  const std::string& path = event.path().empty() ? dataset_path : event.path();
+  // A rename has no path on a side that lies outside the key's grants.
+  const bool is_rename = event.type() == pb::EVENT_TYPE_RENAME;
+  const std::string& path = event.path().empty() && !is_rename ? dataset_path : event.path();
   JsonObject json;
   json.add_number("sequence", event.sequence()).add_string("type", type_name).add_string("path", path);
   if (!event.old_path().empty()) json.add_string("old_path", event.old_path());
@@ -98,8 +113,10 @@ Task<Status> run_follow(Session& session, const FollowOptions& options) {
                          options.dataset_path);
   }
   std::optional<OutputDirectory> directory;
+  FileDescriptor lock;
   if (options.output_directory) {
     CO_ASSIGN_OR_RETURN(directory, OutputDirectory::open_root(*options.output_directory, true));
+    CO_ASSIGN_OR_RETURN(lock, directory->lock_root());
   }
   const auto follow_path = follows_datasets ? follow_proposal : follow_dataset;
   CO_ASSIGN_OR_RETURN(const pb::DatasetState state, co_await follow_path(session, options, std::move(directory)));

@@ -6,7 +6,9 @@
 #include "base/path.h"
 #include "cli/commands.h"
 #include "cli/complete_walk.h"
+#include "cli/descriptions.h"
 #include "cli/download.h"
+#include "http/message.h"
 #include "topology/datasets.h"
 
 namespace paldera {
@@ -37,9 +39,22 @@ Task<Status> stream_to_descriptor(Session& session, TransferPool& pool, FileRead
   co_return Status{};
 }
 
+// The descriptor that a path such as /dev/stdout or /dev/fd/3 names. Opening it again would lose its offset.
+std::optional<int> find_named_descriptor(fs::path path) {
+  constexpr int kMaxLinkCount = 40;
+  std::error_code error;
+  for (int link_count = 0; link_count < kMaxLinkCount && fs::is_symlink(path, error); ++link_count) {
+    if (fs::equivalent(path.parent_path(), "/proc/self/fd", error))
+      return http::parse_unsigned(path.filename().native());
+    path = path.parent_path() / fs::read_symlink(path, error);
+  }
+  return std::nullopt;
+}
+
 Task<Status> download_single_file(Session& session, TransferPool& pool, const GetOptions& options) {
   const RedirectPolicy policy = options.refuses_redirect ? RedirectPolicy::kRefuse : RedirectPolicy::kFollow;
   CO_ASSIGN_OR_RETURN(const auto reader, co_await session.get_reader().open_file(options.store_path, policy));
+  print_incomplete_notice(reader->get_entry());
   if (options.local_path == "-") co_return co_await stream_to_descriptor(session, pool, *reader, STDOUT_FILENO);
 
   EventLoop& loop = session.get_loop();
@@ -53,6 +68,9 @@ Task<Status> download_single_file(Session& session, TransferPool& pool, const Ge
       return descriptor;
     }));
     co_return co_await stream_to_descriptor(session, pool, *reader, stream.get());
+  }
+  if (const std::optional<int> descriptor = find_named_descriptor(target); descriptor && fs::is_regular_file(status)) {
+    co_return co_await stream_to_descriptor(session, pool, *reader, *descriptor);
   }
   const bool has_trailing_slash = options.local_path.ends_with('/');
   if (has_trailing_slash || fs::is_directory(status)) {
@@ -72,12 +90,26 @@ Task<Status> download_single_file(Session& session, TransferPool& pool, const Ge
 
 class TreeDownloader {
  public:
-  TreeDownloader(Session& session, TransferPool& pool, OutputDirectory directory, std::string store_root)
-      : session_(session), pool_(pool), directory_(std::move(directory)), store_root_(std::move(store_root)) {}
+  TreeDownloader(Session& session, TransferPool& pool, CompleteWalk& walk, OutputDirectory directory,
+                 std::string store_root)
+      : session_(session),
+        pool_(pool),
+        walk_(walk),
+        directory_(std::move(directory)),
+        store_root_(std::move(store_root)) {}
 
-  Task<Status> download_tree(CompleteWalk& walk) {
+  // The mode applies from the start, so that a private tree is never exposed and a repeated command recognizes its
+  // root.
+  Status adopt_root(const pb::Attributes& attributes) {
+    directory_attributes_.emplace_back("", attributes);
+    pb::Attributes writable;
+    if (attributes.has_mode()) writable.set_mode(attributes.mode() | S_IRWXU);
+    return directory_.set_attributes("", writable);
+  }
+
+  Task<Status> download_tree() {
     const Status status =
-        co_await walk.walk_tree(store_root_, [this](pb::Entry entry) { return visit_entry(std::move(entry)); });
+        co_await walk_.walk_tree(store_root_, [this](pb::Entry entry) { return visit_entry(std::move(entry)); });
     co_await pool_.join_transfers();
     // Last and deepest first, because writing into a directory changes its time, and its mode may forbid writing.
     for (; !directory_attributes_.empty(); directory_attributes_.pop_back()) {
@@ -90,8 +122,20 @@ class TreeDownloader {
   }
 
  private:
+  Task<Status> download_listed_file(DownloadItem item) {
+    const Status status = co_await download_missing_file(session_, pool_, directory_, item);
+    if (status.is_ok() || item.file_id != 0 || !has_no_closed_version(status.get_error())) co_return status;
+    co_return co_await walk_.report_omission(item.store_path);
+  }
+
   Task<Status> visit_entry(pb::Entry entry) {
+    // Its entries could land in another local directory.
+    if (failed_directory_ && is_path_within(entry.path(), *failed_directory_)) co_return Status{};
     CO_ASSIGN_OR_RETURN(const std::string local_path, get_relative_path(entry.path(), store_root_));
+    if (has_download_state_name(local_path)) {
+      session_.report_status(make_reserved_name_error(entry.path()));
+      co_return Status{};
+    }
     if (entry.type() == pb::ENTRY_TYPE_FILE) {
       const pb::SiteSettings& settings = session_.get_reader().get_settings();
       DownloadItem item{.dataset_path = std::string(get_entry_dataset(settings, entry.path())),
@@ -100,7 +144,7 @@ class TreeDownloader {
                         .store_path = entry.path(),
                         .local_path = local_path,
                         .creation_unix_ns = entry.creation_unix_ns()};
-      co_await pool_.start_transfer(entry.size(), download_missing_file(session_, pool_, directory_, std::move(item)));
+      co_await pool_.start_transfer(entry.size(), download_listed_file(std::move(item)));
       co_return Status{};
     }
     const bool is_directory = entry.type() == pb::ENTRY_TYPE_DIRECTORY;
@@ -109,16 +153,26 @@ class TreeDownloader {
                           : directory.make_symlink(local_path, entry.symlink_target(), entry.attributes());
     });
     session_.report_status(status);
+    if (is_directory && !status.is_ok()) failed_directory_ = entry.path();
     if (is_directory && status.is_ok()) directory_attributes_.emplace_back(local_path, entry.attributes());
     co_return Status{};
   }
 
   Session& session_;
   TransferPool& pool_;
+  CompleteWalk& walk_;
   OutputDirectory directory_;
   std::string store_root_;
+  std::optional<std::string> failed_directory_;
   std::vector<std::pair<std::string, pb::Attributes>> directory_attributes_;
 };
+
+// A directory that the user made keeps its attributes. One that has the stored mode may come from an earlier run.
+bool may_change_root(const fs::path& path, const pb::Attributes& attributes) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) return true;
+  return attributes.has_mode() && ((status.st_mode ^ attributes.mode()) & (S_IRWXG | S_IRWXO)) == 0;
+}
 
 Task<Status> download_path(Session& session, TransferPool& pool, CompleteWalk& walk, const GetOptions& options) {
   if (!options.is_recursive) co_return co_await download_single_file(session, pool, options);
@@ -130,11 +184,18 @@ Task<Status> download_path(Session& session, TransferPool& pool, CompleteWalk& w
     co_return status.has_error(ErrorCode::kIsDirectory) && !entry.is_ok() ? to_status(entry) : status;
   }
   // Where the tree goes does not depend on what exists locally, so that repeating the command resumes it.
-  fs::path local_root = options.local_path;
-  if (local_root == "." || options.local_path.ends_with('/')) local_root /= get_base_name(options.store_path);
-  CO_ASSIGN_OR_RETURN(OutputDirectory directory, OutputDirectory::open_root(local_root, true));
-  TreeDownloader downloader(session, pool, std::move(directory), options.store_path);
-  co_return co_await downloader.download_tree(walk);
+  const bool appends_name = options.local_path == "." || options.local_path.ends_with('/');
+  const std::string name(appends_name ? get_base_name(options.store_path) : "");
+  const bool changes_root = !name.empty() || may_change_root(options.local_path, entry->attributes());
+  CO_ASSIGN_OR_RETURN(OutputDirectory directory, OutputDirectory::open_root(options.local_path, true));
+  if (!name.empty()) {
+    // The name comes from the store, so a symbolic link that has it is not followed.
+    CO_RETURN_IF_ERROR(directory.make_directory(name));
+    CO_ASSIGN_OR_RETURN(directory, directory.open_subdirectory(name));
+  }
+  TreeDownloader downloader(session, pool, walk, std::move(directory), options.store_path);
+  if (changes_root) CO_RETURN_IF_ERROR(downloader.adopt_root(entry->attributes()));
+  co_return co_await downloader.download_tree();
 }
 
 Task<Status> run_get(Session& session, const GetOptions& options) {
@@ -150,7 +211,8 @@ Task<Status> run_get(Session& session, const GetOptions& options) {
   }
   CO_RETURN_IF_ERROR(add_path_context(status, options.store_path));
   const JsonObject summary = options.is_recursive ? walk.extend_summary(pool.get_summary()) : pool.get_summary();
-  if (options.local_path != "-") co_await session.print_result(summary, "");
+  if (options.local_path != "-" && find_named_descriptor(options.local_path) != STDOUT_FILENO)
+    co_await session.print_result(summary, "");
   co_return Status{};
 }
 

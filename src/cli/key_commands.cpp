@@ -8,6 +8,7 @@
 #include "client/key_listing.h"
 #include "proto/admin.pb.h"
 #include "rpc/conversions.h"
+#include "s3/gateway_limits.h"
 
 namespace paldera {
 namespace {
@@ -112,6 +113,7 @@ Task<Status> revoke_key(Session& session, const RevokeKeyOptions& options) {
     if (!response.is_ok() && !peer_status.is_ok()) break;
     CO_RETURN_IF_ERROR(response);
     peer_status = from_proto(response->peer_status());
+    co_await clock.sleep_for(s3::kValidationLifetime);
     if (peer_status.is_ok()) co_return peer_status;
     co_await clock.sleep_until(std::min(deadline, clock.get_deadline(kRevocationRetryDelay)));
   } while (clock.get_time() < deadline);

@@ -1,6 +1,7 @@
 #include "base/log.h"
 #include "base/path.h"
 #include "cli/commands.h"
+#include "cli/complete_walk.h"
 #include "cli/descriptions.h"
 #include "cli/formatting.h"
 #include "cli/session.h"
@@ -195,8 +196,13 @@ Task<Status> run_ls(Session& session, const ListingOptions& options) {
     CO_RETURN_IF_ERROR(co_await check_not_staged_elsewhere(session, root.path()));
   }
   if (options.is_recursive) {
+    const auto report_omission = [&](std::string path) -> Task<Status> {
+      session.report_status(make_omission_error(path));
+      co_return Status{};
+    };
     co_return co_await client.walk_tree(
-        options.path, [&](pb::Entry entry) { return print_entry(session, states, std::move(entry)); }, true);
+        options.path, [&](pb::Entry entry) { return print_entry(session, states, std::move(entry)); }, true,
+        report_omission);
   }
   for (ListRequest request{.path = options.path, .computes_directory_safety = true};;) {
     CO_ASSIGN_OR_RETURN(const pb::ListDirectory::Response page, co_await client.list_directory(request));

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <system_error>
 
 #include "base/units.h"
@@ -52,32 +53,49 @@ std::int64_t get_modification_unix_ns(const struct stat& status) {
          status.st_mtim.tv_nsec;
 }
 
-Result<std::shared_ptr<SourceFile>> SourceFile::create(FileDescriptor descriptor, std::string name) {
-  auto source = std::make_shared<SourceFile>();
+Result<std::shared_ptr<LocalSourceFile>> LocalSourceFile::create(FileDescriptor descriptor, std::string name) {
+  auto source = std::make_shared<LocalSourceFile>();
   if (fstat(descriptor.get(), &source->status_) != 0) return make_system_error(errno, name);
   source->descriptor_ = std::move(descriptor);
   source->name_ = std::move(name);
   return source;
 }
 
-Result<std::shared_ptr<SourceFile>> SourceFile::open_path(const std::string& path) {
+Result<std::shared_ptr<LocalSourceFile>> LocalSourceFile::open_path(const std::string& path) {
   const bool is_standard_input = path == "-";
   FileDescriptor descriptor(is_standard_input ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!descriptor.is_open()) return make_system_error(errno, path);
   return create(std::move(descriptor), is_standard_input ? "standard input" : path);
 }
 
-Result<Buffer> SourceFile::read_block() {
+void LocalSourceFile::detect_mapped_writes() {
+  if (!S_ISREG(status_.st_mode) || status_.st_size == 0) return;
+  const int file = descriptor_.get();
+  // A read lease is refused while the file is open or mapped for writing. Unlike SIGIO, SIGURG is ignored by default.
+  needs_second_read_ = fcntl(file, F_SETSIG, SIGURG) != 0 || fcntl(file, F_SETLEASE, F_RDLCK) != 0;
+  if (!needs_second_read_) fcntl(file, F_SETLEASE, F_UNLCK);
+}
+
+void LocalSourceFile::record_block(std::uint64_t offset, const Buffer& block) {
+  if (!needs_second_read_) return;
+  const ReadBlock read_block{offset, {block.size(), compute_checksum(block)}};
+  const std::lock_guard lock(read_blocks_mutex_);
+  read_blocks_.push_back(read_block);
+}
+
+Result<Buffer> LocalSourceFile::read_block() {
   // One byte more than the expected rest, so that the same call sees the end of the file.
   const auto expected_size = static_cast<std::uint64_t>(status_.st_size);
   const bool is_size_known = S_ISREG(status_.st_mode) && read_size_ <= expected_size;
   const Buffer block =
       Buffer::allocate(is_size_known ? std::min(expected_size - read_size_ + 1, kReadBlockBytes) : kReadBlockBytes);
+  const off_t offset = needs_second_read_ ? lseek(descriptor_.get(), 0, SEEK_CUR) : 0;
   std::size_t filled_size = 0;
   while (filled_size < block.size() && !is_at_end()) {
     const ssize_t count = read(descriptor_.get(), block.data() + filled_size, block.size() - filled_size);
     if (count < 0 && !wait_for_retry(descriptor_.get(), POLLIN)) return make_system_error(errno, name_);
     if (count > 0) filled_size += count;
+    if (count == 0 || filled_size == block.size()) record_block(offset, block.get_slice(0, filled_size));
     if (count == 0) {
       RETURN_IF_ERROR(check_unchanged());
       descriptor_ = {};
@@ -87,7 +105,7 @@ Result<Buffer> SourceFile::read_block() {
   return block.get_slice(0, filled_size);
 }
 
-std::optional<std::uint64_t> SourceFile::reserve_block() {
+std::optional<std::uint64_t> LocalSourceFile::reserve_block() {
   if (!S_ISREG(status_.st_mode) || is_at_end()) return std::nullopt;
   constexpr auto kBlockLength = static_cast<off_t>(kReadBlockBytes);
   const off_t offset = lseek(descriptor_.get(), 0, SEEK_CUR);
@@ -98,8 +116,14 @@ std::optional<std::uint64_t> SourceFile::reserve_block() {
   return offset;
 }
 
-Result<Buffer> SourceFile::read_reserved_block(std::uint64_t offset) const {
-  Buffer block = Buffer::allocate(kReadBlockBytes);
+Result<Buffer> LocalSourceFile::read_reserved_block(std::uint64_t offset) {
+  ASSIGN_OR_RETURN(Buffer block, read_range(offset, kReadBlockBytes));
+  record_block(offset, block);
+  return block;
+}
+
+Result<Buffer> LocalSourceFile::read_range(std::uint64_t offset, std::uint64_t size) const {
+  Buffer block = Buffer::allocate(size);
   for (std::size_t filled_size = 0; filled_size < block.size();) {
     const ssize_t count = pread(descriptor_.get(), block.data() + filled_size, block.size() - filled_size,
                                 static_cast<off_t>(offset + filled_size));
@@ -110,7 +134,7 @@ Result<Buffer> SourceFile::read_reserved_block(std::uint64_t offset) const {
   return block;
 }
 
-Result<ContentSummary> SourceFile::summarize_content() {
+Result<ContentSummary> LocalSourceFile::summarize_content() {
   ContentSummary summary;
   while (!is_at_end()) {
     ASSIGN_OR_RETURN(const Buffer block, read_block());
@@ -119,8 +143,12 @@ Result<ContentSummary> SourceFile::summarize_content() {
   return summary;
 }
 
-Status SourceFile::check_unchanged() const {
+Status LocalSourceFile::check_unchanged() const {
   if (!S_ISREG(status_.st_mode)) return {};
+  for (const auto& [offset, content] : read_blocks_) {
+    ASSIGN_OR_RETURN(const Buffer block, read_range(offset, content.size));
+    if (compute_checksum(block) != content.checksum) return make_change_error();
+  }
   struct stat current{};
   if (fstat(descriptor_.get(), &current) != 0) return make_system_error(errno, name_);
   if (current.st_size == status_.st_size && get_modification_unix_ns(current) == get_modification_unix_ns(status_)) {
@@ -129,7 +157,7 @@ Status SourceFile::check_unchanged() const {
   return make_change_error();
 }
 
-Error SourceFile::make_change_error() const {
+Error LocalSourceFile::make_change_error() const {
   return make_error(ErrorCode::kIoError, "{}: the file changed while it was being read", name_);
 }
 

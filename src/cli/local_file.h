@@ -3,8 +3,10 @@
 #include <sys/stat.h>
 
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/checksum.h"
@@ -28,12 +30,16 @@ struct ContentSummary {
 };
 
 // Reads a file or a pipe once, from its current position to its end.
-class SourceFile {
+class LocalSourceFile {
  public:
   // `name` is for messages.
-  static Result<std::shared_ptr<SourceFile>> create(FileDescriptor descriptor, std::string name);
+  static Result<std::shared_ptr<LocalSourceFile>> create(FileDescriptor descriptor, std::string name);
   // "-" is standard input.
-  static Result<std::shared_ptr<SourceFile>> open_path(const std::string& path);
+  static Result<std::shared_ptr<LocalSourceFile>> open_path(const std::string& path);
+
+  // Call it before the first read. A store through a shared mapping may leave the size and the times unchanged, so
+  // unless the kernel confirms that the file has no writer, the last read_block() reads it again and compares.
+  void detect_mapped_writes();
 
   const struct stat& get_status() const { return status_; }
   bool is_at_end() const { return !descriptor_.is_open(); }
@@ -42,10 +48,17 @@ class SourceFile {
   // Skips the next block and returns its offset, if the file is regular and has a whole block left. Does not block.
   std::optional<std::uint64_t> reserve_block();
   // Thread-safe. These calls must end before the next read_block().
-  Result<Buffer> read_reserved_block(std::uint64_t offset) const;
+  Result<Buffer> read_reserved_block(std::uint64_t offset);
   Result<ContentSummary> summarize_content();
 
  private:
+  struct ReadBlock {
+    std::uint64_t offset;
+    ContentSummary content;
+  };
+
+  Result<Buffer> read_range(std::uint64_t offset, std::uint64_t size) const;
+  void record_block(std::uint64_t offset, const Buffer& block);
   Status check_unchanged() const;
   Error make_change_error() const;
 
@@ -53,6 +66,9 @@ class SourceFile {
   std::string name_;
   struct stat status_{};
   std::uint64_t read_size_ = 0;
+  bool needs_second_read_ = false;
+  std::mutex read_blocks_mutex_;
+  std::vector<ReadBlock> read_blocks_;  // Only for the second read.
 };
 
 std::int64_t get_modification_unix_ns(const struct stat& status);

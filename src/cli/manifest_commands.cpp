@@ -1,3 +1,5 @@
+#include <fcntl.h>
+
 #include <filesystem>
 #include <fstream>
 
@@ -53,13 +55,21 @@ Result<Manifest> load_manifest(const std::string& path) {
   return manifest.is_ok() ? std::move(manifest) : add_context(manifest.get_error(), path);
 }
 
-Status compare_local_file(const std::string& path, ContentSummary expected) {
-  std::error_code ignored;
-  // Opening a named pipe would block.
-  if (!std::filesystem::is_regular_file(path, ignored)) {
-    return make_error(ErrorCode::kIoError, "{} is missing or is not a regular file", path);
+// The two parts of the path may exceed PATH_MAX together.
+Status compare_local_file(const std::string& directory_path, const std::string& relative_path,
+                          ContentSummary expected) {
+  const std::string path = directory_path + "/" + relative_path;
+  const FileDescriptor directory(open(directory_path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_open()) return make_system_error(errno, directory_path);
+  struct stat status{};
+  if (fstatat(directory.get(), relative_path.c_str(), &status, 0) != 0 && errno != ENOENT && errno != ENOTDIR) {
+    return make_system_error(errno, path);
   }
-  ASSIGN_OR_RETURN(const auto file, SourceFile::open_path(path));
+  // Opening a named pipe would block.
+  if (!S_ISREG(status.st_mode)) return make_error(ErrorCode::kIoError, "{} is missing or is not a regular file", path);
+  FileDescriptor descriptor(openat(directory.get(), relative_path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!descriptor.is_open()) return make_system_error(errno, path);
+  ASSIGN_OR_RETURN(const auto file, LocalSourceFile::create(std::move(descriptor), path));
   ASSIGN_OR_RETURN(const ContentSummary actual, file->summarize_content());
   if (actual == expected) return {};
   return make_error(ErrorCode::kChecksumMismatch, "{} has {} bytes and checksum {}, expected {} bytes and checksum {}",
@@ -67,8 +77,10 @@ Status compare_local_file(const std::string& path, ContentSummary expected) {
                     format_checksum(expected.checksum));
 }
 
-Task<Status> verify_local_file(Session& session, TransferPool& pool, std::string path, ContentSummary expected) {
-  CO_RETURN_IF_ERROR(co_await session.get_loop().run_blocking([=] { return compare_local_file(path, expected); }));
+Task<Status> verify_local_file(Session& session, TransferPool& pool, std::string directory_path,
+                               std::string relative_path, ContentSummary expected) {
+  CO_RETURN_IF_ERROR(co_await session.get_loop().run_blocking(
+      [=] { return compare_local_file(directory_path, relative_path, expected); }));
   pool.count_file();
   pool.count_bytes(expected.size);
   co_return Status{};
@@ -99,8 +111,8 @@ Task<Status> verify_manifest(Session& session, const ManifestOptions& options) {
   }
   TransferPool pool(session);
   for (const auto& [relative_path, expected] : manifest.files) {
-    const std::string path = options.local_directory + "/" + relative_path;
-    co_await pool.start_transfer(expected.size, verify_local_file(session, pool, path, expected));
+    co_await pool.start_transfer(expected.size,
+                                 verify_local_file(session, pool, options.local_directory, relative_path, expected));
   }
   co_await pool.join_transfers();
   co_await session.print_result(JsonObject()

@@ -1,18 +1,22 @@
 #include "cli/output_directory.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <filesystem>
+#include <mutex>
 #include <numeric>
 #include <random>
 #include <sstream>
 
 #include "base/path.h"
 #include "base/units.h"
+#include "cli/name_collision.h"
 
 namespace paldera {
 namespace {
@@ -39,7 +43,7 @@ std::array<timespec, 2> make_file_times(const pb::Attributes& attributes) {
 }
 
 // Set-user-ID and set-group-ID bits are dropped, because the local owner differs from the writer.
-mode_t get_local_mode(const pb::Attributes& attributes) { return attributes.mode() & ACCESSPERMS; }
+mode_t get_local_mode(const pb::Attributes& attributes) { return attributes.mode() & (ACCESSPERMS | S_ISVTX); }
 
 // Some file systems, such as FAT and CIFS, refuse attributes. The data is still right.
 bool is_attribute_error(int result) { return result != 0 && errno != EPERM && errno != EOPNOTSUPP; }
@@ -50,7 +54,30 @@ FileDescriptor open_regular_file(const FileDescriptor& directory, const std::str
   return FileDescriptor(openat(directory.get(), name.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
 }
 
+bool is_absence_error(int error_number) { return error_number == ENOENT || error_number == ENOTDIR; }
+
+bool is_attribute_absent(int error_number) { return error_number == ENODATA || error_number == EOPNOTSUPP; }
+
+Error make_collision_error(std::string_view display_path) {
+  return make_error(ErrorCode::kIoError,
+                    "{}: the local file system does not distinguish this name from that of another entry",
+                    display_path);
+}
+
 }  // namespace
+
+bool has_download_state_name(std::string_view path) {
+  for (const std::filesystem::path& component : std::filesystem::path(path)) {
+    const std::string& name = component.native();
+    if (name == kCheckpointFileName ||
+        (name.starts_with(".paldera-") && (name.ends_with(".partial") || name.ends_with(".source")))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool is_superseded_path(std::string_view path) { return path.substr(0, path.find('/')) == kSupersededDirectoryName; }
 
 Result<std::shared_ptr<PendingFile>> PendingFile::create(FileDescriptor directory, std::string name,
                                                          std::string display_path) {
@@ -108,11 +135,22 @@ bool PendingFile::equals_existing_file() const {
   }
 }
 
+Status PendingFile::check_name_collision() const {
+  if (!has_other_spelling(directory_, name_) || equals_existing_file()) return {};
+  return make_collision_error(display_path_);
+}
+
 Status PendingFile::publish_file(const pb::Attributes& attributes) {
   const int file = file_.get();
   const int directory = directory_.get();
   // The sync keeps the name from surviving a power loss without its data, and surfaces delayed write errors.
-  if (fdatasync(file) != 0 || (attributes.has_mode() && is_attribute_error(fchmod(file, get_local_mode(attributes)))) ||
+  if (fdatasync(file) != 0) {
+    const Error error = make_system_error(errno, display_path_);
+    // The kernel has marked the unwritten pages clean, so a resumed download would verify them and never write them.
+    if (!identity_name_.empty()) unlinkat(directory, std::exchange(identity_name_, {}).c_str(), 0);
+    return error;
+  }
+  if ((attributes.has_mode() && is_attribute_error(fchmod(file, get_local_mode(attributes)))) ||
       is_attribute_error(futimens(file, make_file_times(attributes).data()))) {
     return make_system_error(errno, display_path_);
   }
@@ -126,6 +164,10 @@ Status PendingFile::publish_file(const pb::Attributes& attributes) {
     if (errno == EEXIST) temporary_name_ = generate_temporary_name();
     if (temporary_name_.empty() || !link_file(temporary_name_)) return make_system_error(errno, display_path_);
   }
+  // Two workers must not both find their spelling of one name free.
+  static std::mutex replacement_mutex;
+  const std::lock_guard lock(replacement_mutex);
+  RETURN_IF_ERROR(check_name_collision());
   if (renameat(directory, temporary_name_.c_str(), directory, name_.c_str()) != 0) {
     return make_system_error(errno, display_path_);
   }
@@ -155,11 +197,21 @@ Result<OutputDirectory> OutputDirectory::open_subdirectory(const std::string& pa
   return directory;
 }
 
+Result<FileDescriptor> OutputDirectory::lock_root() const {
+  // flock() refuses root_, which is opened with O_PATH.
+  FileDescriptor lock(openat(root_->get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.is_open()) return make_system_error(errno, root_path_);
+  // Some network file systems have no locks.
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return lock;
+  return make_error(ErrorCode::kIoError, "{}: another follower is using this directory", root_path_);
+}
+
 std::string OutputDirectory::get_display_path(const std::string& path) const {
   return std::filesystem::path(root_path_) / path;
 }
 
-Result<OutputDirectory::Location> OutputDirectory::resolve_path(const std::string& path, bool creates_parents) const {
+Result<OutputDirectory::Location> OutputDirectory::resolve_path(const std::string& path, bool creates_parents,
+                                                                bool* is_absent) const {
   const std::string absolute_path = "/" + path;
   if (const Status status = validate_path(absolute_path); !status.is_ok()) {
     return make_error(ErrorCode::kIoError, "{}: {}", get_display_path(path), status.get_error().message);
@@ -175,7 +227,11 @@ Result<OutputDirectory::Location> OutputDirectory::resolve_path(const std::strin
         (mkdirat(parent, name.c_str(), ACCESSPERMS) == 0 || errno == EEXIST)) {
       child = openat(parent, name.c_str(), kDirectoryFlags | O_NOFOLLOW);
     }
-    if (child < 0) return make_system_error(errno, fmt::format("{}: parent \"{}\"", get_display_path(path), name));
+    if (child < 0) {
+      const int error_number = errno;
+      if (is_absent != nullptr) *is_absent = is_absence_error(error_number);
+      return make_system_error(error_number, fmt::format("{}: parent \"{}\"", get_display_path(path), name));
+    }
     location.directory = FileDescriptor(child);
   }
   return location;
@@ -190,6 +246,7 @@ Status OutputDirectory::make_directory(const std::string& path) const {
     return make_system_error(errno, get_display_path(path));
   }
   if (!S_ISDIR(status.st_mode)) return make_system_error(ENOTDIR, get_display_path(path));
+  if (has_other_spelling(location.directory, location.name)) return make_collision_error(get_display_path(path));
   // An earlier run may have given it a stored mode that forbids writing. If this fails, so do the writes.
   if (!path.empty() && (status.st_mode & S_IRWXU) != S_IRWXU) {
     fchmodat(directory, location.name.c_str(), (status.st_mode & ALLPERMS) | S_IRWXU, AT_SYMLINK_NOFOLLOW);
@@ -197,10 +254,22 @@ Status OutputDirectory::make_directory(const std::string& path) const {
   return {};
 }
 
+Status OutputDirectory::sync_directory(const std::string& path) const {
+  bool is_absent = false;
+  const Result<Location> location = resolve_path(path, false, &is_absent);
+  if (!location.is_ok()) return is_absent ? Status{} : to_status(location);
+  const FileDescriptor directory(
+      openat(location->directory.get(), location->name.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  // EINVAL: the file system cannot sync a directory.
+  if (directory.is_open() ? fsync(directory.get()) == 0 || errno == EINVAL : is_absence_error(errno)) return {};
+  return make_system_error(errno, get_display_path(path));
+}
+
 Status OutputDirectory::make_symlink(const std::string& path, const std::string& target,
                                      const pb::Attributes& attributes) const {
   ASSIGN_OR_RETURN(const Location location, resolve_path(path, true));
   const int directory = location.directory.get();
+  if (has_other_spelling(location.directory, location.name)) return make_collision_error(get_display_path(path));
   const std::string temporary_name = generate_temporary_name();
   if (symlinkat(target.c_str(), directory, temporary_name.c_str()) != 0 ||
       renameat(directory, temporary_name.c_str(), directory, location.name.c_str()) != 0) {
@@ -229,7 +298,7 @@ bool OutputDirectory::has_content(const std::string& path, ContentSummary expect
   struct stat status{};
   FileDescriptor descriptor = open_regular_file(location->directory, location->name, status);
   if (!descriptor.is_open() || static_cast<std::uint64_t>(status.st_size) != expected.size) return false;
-  Result<std::shared_ptr<SourceFile>> file = SourceFile::create(std::move(descriptor), path);
+  Result<std::shared_ptr<LocalSourceFile>> file = LocalSourceFile::create(std::move(descriptor), path);
   if (!file.is_ok()) return false;
   const Result<ContentSummary> summary = (*file)->summarize_content();
   return summary.is_ok() && *summary == expected;
@@ -250,14 +319,17 @@ std::optional<FileSource> OutputDirectory::find_source(const std::string& path) 
   return source;
 }
 
-std::optional<mode_t> OutputDirectory::find_file_type(const std::string& path) const {
-  const Result<Location> location = resolve_path(path, false);
+Result<std::optional<mode_t>> OutputDirectory::find_file_type(const std::string& path) const {
+  bool is_absent = false;
+  const Result<Location> location = resolve_path(path, false, &is_absent);
+  if (is_absent) return std::nullopt;
+  RETURN_IF_ERROR(location);
   struct stat status{};
-  if (!location.is_ok() ||
-      fstatat(location->directory.get(), location->name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) {
-    return std::nullopt;
+  if (fstatat(location->directory.get(), location->name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0) {
+    return std::optional<mode_t>(status.st_mode & S_IFMT);
   }
-  return status.st_mode & S_IFMT;
+  if (is_absence_error(errno)) return std::nullopt;
+  return make_system_error(errno, get_display_path(path));
 }
 
 Status OutputDirectory::set_attributes(const std::string& path, const pb::Attributes& attributes) const {
@@ -309,16 +381,19 @@ bool OutputDirectory::remove_empty_directory(const std::string& path) const {
 }
 
 // Neither `path` exists, nor anything but a directory in the place of an ancestor.
-bool OutputDirectory::is_name_free(const std::string& path) const {
+Result<bool> OutputDirectory::is_name_free(const std::string& path) const {
   for (std::filesystem::path prefix = path; !prefix.empty(); prefix = prefix.parent_path()) {
-    if (const std::optional<mode_t> type = find_file_type(prefix)) return prefix != path && type == S_IFDIR;
+    ASSIGN_OR_RETURN(const std::optional<mode_t> type, find_file_type(prefix));
+    if (type) return prefix != path && type == S_IFDIR;
   }
   return true;
 }
 
 Status OutputDirectory::set_aside(const std::string& path) const {
-  if (!find_file_type(path)) return {};
-  if (find_file_type(kSupersededDirectoryName).value_or(S_IFDIR) != S_IFDIR) {
+  ASSIGN_OR_RETURN(const std::optional<mode_t> type, find_file_type(path));
+  if (!type) return {};
+  ASSIGN_OR_RETURN(const std::optional<mode_t> superseded_type, find_file_type(kSupersededDirectoryName));
+  if (superseded_type.value_or(S_IFDIR) != S_IFDIR) {
     return make_system_error(ENOTDIR, get_display_path(kSupersededDirectoryName));
   }
   const auto get_target = [&](std::uint64_t number) {
@@ -326,29 +401,42 @@ Status OutputDirectory::set_aside(const std::string& path) const {
   };
   // A bisection, because a name such as a lock file's can be superseded very often.
   std::uint64_t free_number = 1;
-  while (!is_name_free(get_target(free_number))) free_number *= 2;
+  for (;; free_number *= 2) {
+    ASSIGN_OR_RETURN(const bool is_free, is_name_free(get_target(free_number)));
+    if (is_free) break;
+  }
   for (std::uint64_t used_number = free_number / 2; used_number + 1 < free_number;) {
     const std::uint64_t number = std::midpoint(used_number, free_number);
-    (is_name_free(get_target(number)) ? free_number : used_number) = number;
+    ASSIGN_OR_RETURN(const bool is_free, is_name_free(get_target(number)));
+    (is_free ? free_number : used_number) = number;
   }
   return rename_entry(path, get_target(free_number));
 }
 
 Status OutputDirectory::store_checkpoint(const std::string& text) const {
-  if (setxattr(root_path_.c_str(), kCheckpointAttribute, text.data(), text.size(), 0) == 0) return {};
+  // By descriptor, because the directory may have been moved.
+  const FileDescriptor root(openat(root_->get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!root.is_open()) return make_system_error(errno, root_path_);
+  if (fsetxattr(root.get(), kCheckpointAttribute, text.data(), text.size(), 0) == 0) return {};
   ASSIGN_OR_RETURN(const std::shared_ptr<PendingFile> file, create_file(kCheckpointFileName));
   RETURN_IF_ERROR(file->append_data({Buffer::copy_from(text)}));
-  return file->publish_file({});
+  RETURN_IF_ERROR(file->publish_file({}));
+  // An earlier attribute would override the file.
+  if (fgetxattr(root.get(), kCheckpointAttribute, nullptr, 0) < 0 && is_attribute_absent(errno)) return {};
+  if (fremovexattr(root.get(), kCheckpointAttribute) == 0) return {};
+  return make_system_error(errno, fmt::format("cannot store the checkpoint of {}", root_path_));
 }
 
-std::string OutputDirectory::load_checkpoint() const {
+Result<std::string> OutputDirectory::load_checkpoint() const {
   std::string text(kMaxCheckpointBytes, '\0');
   ssize_t size = getxattr(root_path_.c_str(), kCheckpointAttribute, text.data(), text.size());
-  if (size < 0) {
+  if (size < 0 && is_attribute_absent(errno)) {
     const FileDescriptor file(openat(root_->get(), kCheckpointFileName, O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
-    size = read(file.get(), text.data(), text.size());
+    if (!file.is_open() && errno == ENOENT) return std::string();
+    if (file.is_open()) size = read(file.get(), text.data(), text.size());
   }
-  return text.substr(0, std::max<ssize_t>(size, 0));
+  if (size < 0) return make_system_error(errno, fmt::format("cannot read the checkpoint of {}", root_path_));
+  return text.substr(0, size);
 }
 
 }  // namespace paldera

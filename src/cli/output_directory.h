@@ -19,6 +19,11 @@ struct FileSource {
   bool operator==(const FileSource&) const = default;
 };
 
+// True if a component of `path` is a name under which downloads keep their state. A stored entry must not replace it.
+bool has_download_state_name(std::string_view path);
+// True if `path` is or lies in the directory to which OutputDirectory::set_aside() moves entries.
+bool is_superseded_path(std::string_view path);
+
 // A local file that gets its name only when it is complete. Until then it has no name where the file system supports
 // O_TMPFILE, and otherwise a temporary one that the destructor removes.
 class PendingFile {
@@ -39,7 +44,10 @@ class PendingFile {
   void record_source(const FileSource& source);
   // True if the name is that of a regular file with the same bytes.
   bool equals_existing_file() const;
-  // Applies `attributes` and atomically replaces whatever has the name, unless that is a directory.
+  // Fails if the file system takes the name for another one, as it does if it ignores case, and that has other bytes.
+  Status check_name_collision() const;
+  // Applies `attributes` and atomically replaces whatever has the name, unless that is a directory. Data that cannot
+  // be synced is discarded.
   Status publish_file(const pb::Attributes& attributes);
 
  private:
@@ -60,7 +68,11 @@ class OutputDirectory {
 
   // The empty path is the root.
   Result<OutputDirectory> open_subdirectory(const std::string& path) const;
+  // Excludes other followers from the root while the result is open.
+  Result<FileDescriptor> lock_root() const;
   Status make_directory(const std::string& path) const;
+  // Makes the names in the directory `path` durable, if it exists.
+  Status sync_directory(const std::string& path) const;
   Status make_symlink(const std::string& path, const std::string& target, const pb::Attributes& attributes) const;
   Result<std::shared_ptr<PendingFile>> create_file(const std::string& path) const;
   Result<std::shared_ptr<PendingFile>> create_resumable_file(const std::string& path,
@@ -69,8 +81,8 @@ class OutputDirectory {
   bool has_content(const std::string& path, ContentSummary expected) const;
   // What PendingFile::record_source() recorded for the regular file `path`.
   std::optional<FileSource> find_source(const std::string& path) const;
-  // S_IFREG, S_IFDIR and so on; nothing if `path` does not exist.
-  std::optional<mode_t> find_file_type(const std::string& path) const;
+  // S_IFREG, S_IFDIR and so on; nothing if `path` is known not to exist.
+  Result<std::optional<mode_t>> find_file_type(const std::string& path) const;
   // Applies the permission bits and the modification time, where they are set.
   Status set_attributes(const std::string& path, const pb::Attributes& attributes) const;
   Status rename_entry(const std::string& old_path, const std::string& new_path) const;
@@ -88,7 +100,7 @@ class OutputDirectory {
   // A short text that belongs to the root: an extended attribute, or a hidden file where those are not supported.
   Status store_checkpoint(const std::string& text) const;
   // Empty if there is none.
-  std::string load_checkpoint() const;
+  Result<std::string> load_checkpoint() const;
 
  private:
   struct Location {
@@ -96,8 +108,9 @@ class OutputDirectory {
     std::string name;
   };
 
-  Result<Location> resolve_path(const std::string& path, bool creates_parents) const;
-  bool is_name_free(const std::string& path) const;
+  // Sets `is_absent`, if given, when it fails because a parent does not exist or is not a directory.
+  Result<Location> resolve_path(const std::string& path, bool creates_parents, bool* is_absent = nullptr) const;
+  Result<bool> is_name_free(const std::string& path) const;
 
   std::shared_ptr<const FileDescriptor> root_;
   std::string root_path_;

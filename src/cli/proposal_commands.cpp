@@ -4,12 +4,10 @@
 #include "cli/commands.h"
 #include "cli/session.h"
 #include "proto/proposals.pb.h"
+#include "topology/proposal_refusals.h"
 
 namespace paldera {
 namespace {
-
-// In failure timeouts. A server receives the map within one, and a running client asks for it every two.
-constexpr int kMapPropagationFactor = 3;
 
 Task<Status> change_proposals(Session& session, const pb::ChangeProposals::Request& request) {
   Client& client = session.get_client();

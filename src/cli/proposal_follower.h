@@ -31,23 +31,35 @@ class ProposalFollower {
     bool has_children = false;         // Its directories are datasets.
     std::uint64_t read_sequence = 1;   // The next event to apply.
     std::uint64_t visit_sequence = 1;  // Earlier events are not visited.
+    pb::EventIdentity last_event;      // The site refuses a read once its history has another event there.
     bool has_read_events = false;
-    bool is_removed = false;  // According to its parent's events.
-    Condition removed;
+    std::uint64_t entry_sequence = UINT64_MAX;  // Of the parent's event that made its directory.
+    // Set once the parent's events have removed it: its last event.
+    std::optional<std::uint64_t> removal_sequence;
+    bool is_mirrored = true;  // False if an earlier run has already set its directory aside.
+    bool is_abort_reported = false;
+    const DatasetMirror* mirror = nullptr;  // While it applies events.
+    Feed* parent = nullptr;
+    std::size_t running_child_count = 0;
+    Condition changed;  // It was removed, or its last running child has ended.
     std::map<std::string, std::unique_ptr<Feed>> children;
     TaskGroup task;
   };
 
   std::unique_ptr<Feed> create_feed(const std::string& path) const;
+  // The last event that `feed` may apply now.
+  static std::uint64_t get_last_readable_sequence(const Feed& feed, const pb::Dataset& dataset);
   Task<Result<pb::DatasetState>> follow_feed(Feed& feed);
   // These two return when the dataset has ended or is idle.
   Task<Status> apply_new_events(Feed& feed);
   Task<Result<pb::DatasetState>> read_new_events(Feed& feed, std::uint64_t from_sequence, Client::EventVisitor visitor);
   // Waits through outages. A dataset that this site does not have is open and empty.
-  Task<Result<pb::ReadEvents::Response>> read_page(std::string path, std::uint64_t from_sequence, std::uint32_t limit);
+  Task<Result<pb::ReadEvents::Response>> read_page(const Feed& feed, std::uint64_t from_sequence, std::uint32_t limit);
   Task<Status> dispatch_event(Feed& feed, pb::Event event, const Client::EventVisitor& visitor);
+  // Has no effect if it is running.
+  void start_child(Feed& child);
   Task<void> follow_child(Feed& child);
-  Task<Status> drain_removed_child(Feed& child);
+  Task<Status> drain_removed_child(Feed& child, std::uint64_t removal_sequence);
 
   Session& session_;
   std::optional<OutputDirectory> directory_;

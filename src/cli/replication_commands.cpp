@@ -35,7 +35,7 @@ Task<void> start_export(Session& session, TransferPool& pool, OutputDirectory di
   co_await pool.start_transfer(entry.size(), download_missing_file(session, pool, directory, std::move(item)));
 }
 
-// The files of the dataset below request.path that are not remote-safe.
+// The files and links of the dataset below request.path that are not remote-safe.
 Task<Status> export_directory(Session& session, TransferPool& pool, OutputDirectory directory, std::string dataset_path,
                               ListRequest request) {
   Client& client = session.get_client();
@@ -47,6 +47,10 @@ Task<Status> export_directory(Session& session, TransferPool& pool, OutputDirect
       request.start_after = get_sort_key(entry);
       if (entry.type() == pb::ENTRY_TYPE_FILE && !entry.is_remote_safe()) {
         co_await start_export(session, pool, directory, dataset_path, entry);
+      } else if (entry.type() == pb::ENTRY_TYPE_SYMLINK && !entry.is_remote_safe()) {
+        session.report_status(co_await session.get_loop().run_blocking([directory, entry] {
+          return directory.make_symlink(entry.path().substr(1), entry.symlink_target(), entry.attributes());
+        }));
       } else if (entry.type() == pb::ENTRY_TYPE_DIRECTORY &&
                  get_directory_dataset(client.get_settings(), entry.path()) == dataset_path) {
         CO_RETURN_IF_ERROR(co_await export_directory(

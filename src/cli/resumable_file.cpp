@@ -61,9 +61,9 @@ Result<std::shared_ptr<PendingFile>> PendingFile::create_resumable(FileDescripto
   pending->identity_name_ = stem + ".source";
   pending->display_path_ = std::move(display_path);
   if (has_text(pending->directory_.get(), pending->identity_name_, identity)) {
-    ASSIGN_OR_RETURN(
-        const auto source,
-        SourceFile::create(FileDescriptor(fcntl(pending->file_.get(), F_DUPFD_CLOEXEC, 0)), pending->display_path_));
+    ASSIGN_OR_RETURN(const auto source,
+                     LocalSourceFile::create(FileDescriptor(fcntl(pending->file_.get(), F_DUPFD_CLOEXEC, 0)),
+                                             pending->display_path_));
     // The descriptors share their offset, which is then at the end.
     ASSIGN_OR_RETURN(pending->content_, source->summarize_content());
     return pending;

@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -45,15 +46,34 @@ Result<UploadItem> examine_child(const UploadItem& parent, const std::string& na
   return make_error(ErrorCode::kIoError, "{}: not a regular file, directory or symbolic link", child.local_path);
 }
 
+// False if the source may deliver another number of bytes than st_size: a pipe, standard input that was partly read,
+// or a generated file of /proc or /sys, which has no blocks.
+bool has_known_size(const UploadItem& item, std::uint64_t stored_size) {
+  if (!S_ISREG(item.status.st_mode) || (item.local_path == "-" && lseek(STDIN_FILENO, 0, SEEK_CUR) != 0)) return false;
+  return item.status.st_blocks > 0 || std::cmp_equal(item.status.st_size, stored_size);
+}
+
+// Only a rename replaces a staged entry in one step.
+Task<Status> replace_with_symlink(Client& client, const UploadItem& item, std::string target) {
+  const std::string temporary_path =
+      join_path(get_parent_path(item.store_path),
+                fmt::format(".paldera-{:016x}.link", client.get_runtime().random.generate_uint64()));
+  CO_RETURN_IF_ERROR(co_await client.make_symlink(temporary_path, std::move(target), make_attributes(item.status)));
+  const Status status = to_status(co_await client.rename_entry(temporary_path, item.store_path));
+  if (!status.is_ok()) static_cast<void>(co_await client.delete_file(temporary_path));
+  co_return status;
+}
+
 struct OpenedSource {
-  std::shared_ptr<SourceFile> file;
+  std::shared_ptr<LocalSourceFile> file;
   Buffer first_block;
 };
 
 // One call, so that a small file takes one trip to a worker thread and holds no descriptor afterwards.
 Result<OpenedSource> open_source(const std::string& path) {
   OpenedSource source;
-  ASSIGN_OR_RETURN(source.file, SourceFile::open_path(path));
+  ASSIGN_OR_RETURN(source.file, LocalSourceFile::open_path(path));
+  source.file->detect_mapped_writes();
   if (S_ISREG(source.file->get_status().st_mode)) {
     ASSIGN_OR_RETURN(source.first_block, source.file->read_block());
   }
@@ -167,8 +187,10 @@ Task<Status> Uploader::upload_symlink(UploadItem item) {
   if (error) co_return make_system_error(error.value(), item.local_path);
   const std::optional<pb::Entry> entry = co_await find_existing_entry(item);
   if (entry && entry->type() == pb::ENTRY_TYPE_SYMLINK && entry->symlink_target() == target) co_return Status{};
+  if (entry && entry->staged().is_open())
+    co_return make_error(ErrorCode::kConflict, "{} is open for writing", item.store_path);
   if (entry && entry->has_staged() && entry->type() != pb::ENTRY_TYPE_DIRECTORY) {
-    CO_RETURN_IF_ERROR(add_path_context(co_await client_.delete_file(item.store_path), item.store_path));
+    co_return add_path_context(co_await replace_with_symlink(client_, item, target), item.store_path);
   }
   const Result<pb::Entry> created =
       co_await client_.make_symlink(item.store_path, target, make_attributes(item.status));
@@ -178,7 +200,7 @@ Task<Status> Uploader::upload_symlink(UploadItem item) {
 Task<Status> Uploader::upload_file(UploadItem item, std::optional<CloseOrder> order) {
   const std::optional<pb::Entry> entry = co_await find_existing_entry(item);
   const bool is_stored = entry && entry->type() == pb::ENTRY_TYPE_FILE && !entry->is_lost() && !entry->has_staged() &&
-                         S_ISREG(item.status.st_mode);
+                         has_known_size(item, entry->size());
   const Status status = co_await (is_stored ? compare_with_stored_file(item) : write_file(item, order));
   if (order) {
     co_await order->previous_done.take_value();

@@ -1,6 +1,7 @@
 #include "base/path.h"
 #include "cli/commands.h"
 #include "cli/complete_walk.h"
+#include "cli/descriptions.h"
 #include "cli/transfer_pool.h"
 
 namespace paldera {
@@ -23,6 +24,7 @@ class TreeVerifier {
       if (entry.type() == pb::ENTRY_TYPE_FILE) co_await pool_.start_transfer(size, verify_file(std::move(entry)));
       co_return Status{};
     };
+    print_incomplete_notice(root);
     Task<Status> walk = root.type() == pb::ENTRY_TYPE_DIRECTORY ? walk_.walk_tree(path, visitor) : visitor(root);
     const Status status = co_await walk;
     co_await pool_.join_transfers();
@@ -45,7 +47,9 @@ class TreeVerifier {
   Task<Status> verify_file(pb::Entry entry) {
     const auto reader = co_await client_.open_listed_file(entry.path(), entry.sequence(), entry.creation_unix_ns());
     const bool was_staged_and_closed = entry.has_staged() && !entry.staged().is_open();
-    if (!reader.is_ok() && was_staged_and_closed && has_no_closed_version(reader.get_error())) co_return Status{};
+    if (!reader.is_ok() && was_staged_and_closed && has_no_closed_version(reader.get_error())) {
+      co_return co_await walk_.report_omission(entry.path());
+    }
     if (!reader.is_ok()) co_return add_path_context(reader.get_error(), entry.path());
     const Result<VerifyReport> report = co_await (*reader)->verify_file();
     if (!report.is_ok()) co_return add_path_context(report.get_error(), entry.path());

@@ -236,7 +236,9 @@ Deadline RowFetcher::check_hedge(Call& call, Duration expected_latency) {
 Error RowFetcher::make_failure() const {
   const ErasureCode& code = context_.site.get_code();
   const auto lost_count = std::ranges::count_if(errors_, [&](const auto& entry) {
-    return !is_transient(entry.second.code) || context_.site.get_view().is_server_down(get_server_id(entry.first));
+    // A server that is down may return with its chunks, unless it was removed from the site.
+    return !is_transient(entry.second.code) ||
+           context_.site.get_view().find_server(get_server_id(entry.first)) == nullptr;
   });
   Error failure = make_error(lost_count > code.get_parity_count() ? ErrorCode::kDataLoss : ErrorCode::kUnavailable,
                              "segment {} tolerates {} unreadable chunks of {}, and has {}",

@@ -41,10 +41,11 @@ Task<bool> StoreReader::compute_remote_safety(pb::Entry entry) {
   co_return (co_await wait_until_remote_safe(entry.path(), TimePoint{})).is_ok();
 }
 
-Task<Status> StoreReader::walk_tree(std::string path, EntryVisitor visitor, bool computes_directory_safety) {
+Task<Status> StoreReader::walk_tree(std::string path, EntryVisitor visitor, bool computes_directory_safety,
+                                    OmissionVisitor omission_visitor) {
   CO_ASSIGN_OR_RETURN(path, normalize_path(path));
   co_return co_await walk_directory({.path = std::move(path), .computes_directory_safety = computes_directory_safety},
-                                    visitor);
+                                    visitor, omission_visitor);
 }
 
 Task<Status> StoreReader::visit_directory(std::string path, EntryVisitor visitor) {
@@ -60,7 +61,12 @@ Task<Status> StoreReader::visit_directory(std::string path, EntryVisitor visitor
   co_return Status{};
 }
 
-Task<Status> StoreReader::walk_directory(ListRequest request, const EntryVisitor& visitor) {
+Task<Status> StoreReader::walk_directory(ListRequest request, const EntryVisitor& visitor,
+                                         const OmissionVisitor& omission_visitor) {
+  Status visit_status;  // Tells the visitor's errors from those of a listing.
+  const EntryVisitor visit_entry = [&](pb::Entry entry) -> Task<Status> {
+    co_return visit_status = co_await visitor(std::move(entry));
+  };
   for (bool has_more = true; has_more;) {
     CO_ASSIGN_OR_RETURN(pb::ListDirectory::Response page, co_await list_directory(request));
     request.select_snapshot(page);
@@ -68,13 +74,21 @@ Task<Status> StoreReader::walk_directory(ListRequest request, const EntryVisitor
     for (pb::Entry& entry : *page.mutable_entries()) {
       const std::string entry_path = entry.path();
       const bool is_directory = entry.type() == pb::ENTRY_TYPE_DIRECTORY;
+      const bool is_staged = entry.has_staged();
       request.start_after = get_sort_key(entry);
       CO_RETURN_IF_ERROR(co_await visitor(std::move(entry)));
       if (!is_directory) continue;
       const bool is_dataset = get_directory_dataset(get_settings(), entry_path) == entry_path;
       ListRequest child_request{.path = entry_path, .computes_directory_safety = request.computes_directory_safety};
       if (!is_dataset) child_request.select_snapshot(page);
-      const Status status = co_await walk_directory(std::move(child_request), visitor);
+      const Status status =
+          co_await walk_directory(std::move(child_request), is_staged ? visit_entry : visitor, omission_visitor);
+      CO_RETURN_IF_ERROR(visit_status);
+      // Staged directories have no snapshots.
+      if (is_staged && (status.has_error(ErrorCode::kNotFound) || status.has_error(ErrorCode::kNotDirectory))) {
+        if (omission_visitor) CO_RETURN_IF_ERROR(co_await omission_visitor(entry_path));
+        continue;
+      }
       // Another dataset may have been removed since this one's sequence number.
       const bool is_removed = is_dataset && status.has_error(ErrorCode::kNotFound) &&
                               (co_await look_up_entry(entry_path)).has_error(ErrorCode::kNotFound);

@@ -60,7 +60,13 @@ class StoreReader {
   // Visits everything below the directory `path`, across datasets, depth first in sort key order. Each dataset is seen
   // at one sequence number.
   using EntryVisitor = std::function<Task<Status>(pb::Entry)>;
-  Task<Status> walk_tree(std::string path, EntryVisitor visitor, bool computes_directory_safety = false);
+  // Gets the path of a staged directory that was removed or renamed during the walk. The walk continues after it.
+  using OmissionVisitor = std::function<Task<Status>(std::string)>;
+  Task<Status> walk_tree(std::string path, EntryVisitor visitor, bool computes_directory_safety = false,
+                         OmissionVisitor omission_visitor = {});
+  // As walk_tree(), from `request`, whose path is normalized.
+  Task<Status> walk_directory(ListRequest request, const EntryVisitor& visitor,
+                              const OmissionVisitor& omission_visitor);
   // Visits the direct entries of the directory `path` in sort key order. Each page shows the directory as it then is.
   Task<Status> visit_directory(std::string path, EntryVisitor visitor);
 
@@ -79,9 +85,6 @@ class StoreReader {
 
   // They map paths to datasets.
   virtual const pb::SiteSettings& get_settings() const = 0;
-
- private:
-  Task<Status> walk_directory(ListRequest request, const EntryVisitor& visitor);
 };
 
 }  // namespace paldera

@@ -7,6 +7,7 @@
 #include "base/eviction_queue.h"
 #include "base/log.h"
 #include "io/io_loops.h"
+#include "proto/namespace.pb.h"
 #include "proto/rpc.pb.h"
 #include "rpc/envelope.h"
 #include "rpc/handshake.h"
@@ -214,6 +215,11 @@ class RpcServerImpl final : public RpcServer {
       response = co_await (*method)->handler(context, std::move(frame.header));
     } else {
       response = method.get_error();
+    }
+    // A long poll can outlast its key. A mutation is not checked again, because it has been committed.
+    if (response.is_ok() && envelope.method_id == get_method_id<pb::ReadEvents>()) {
+      if (const auto principal = key_ring_.find_principal(session.access_key); !principal.is_ok())
+        response = principal.get_error();
     }
     BytePacer* const pacer = session.endpoint.user_pacer;
     if (pacer != nullptr && !context.response_payload.empty() && !context.principal->is_server()) {

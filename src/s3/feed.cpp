@@ -3,7 +3,9 @@
 #include "base/path.h"
 #include "s3/feed_format.h"
 #include "s3/feed_tail.h"
+#include "s3/link_resolver.h"
 #include "s3/operations.h"
+#include "s3/protocol_extensions.h"
 #include "topology/datasets.h"
 #include "topology/event_identity.h"
 
@@ -189,7 +191,10 @@ Task<Status> wait_until_remote_safe(Call& call) {
   Condition finished;
   TaskGroup tasks;
   tasks.spawn_task([&]() -> Task<void> {
-    status = co_await call.get_client().wait_until_remote_safe(call.get_path(), deadline);
+    // For the command line a link is an entry of its own. For S3 it stands for its target.
+    status = co_await (call.get_fields().has_field(kEntryField)
+                           ? call.get_client().wait_until_remote_safe(call.get_path(), deadline)
+                           : wait_for_linked_path(call.get_client(), call.get_path(), deadline));
     finished.notify_all();
   });
   while (!status) {

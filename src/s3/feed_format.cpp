@@ -92,7 +92,10 @@ std::string format_event_message(const pb::Event& event, std::string_view datase
   std::string text;
   const auto output = std::back_inserter(text);
   fmt::format_to(output, "id: {0}\nevent: {1}\ndata: {{\"sequence\":{0},\"type\":\"{1}\"", event.sequence(), type_name);
-  append_name(text, "path", event.path().empty() ? dataset_path : event.path());
+  append_name(text, "path",
+              event.path().empty() && event.type() != pb::EVENT_TYPE_RENAME ? dataset_path : event.path());
+  // A rename out of the key's grants.
+  if (event.path().empty() && event.type() == pb::EVENT_TYPE_RENAME) text += R"(,"path":"")";
   append_name(text, "old_path", event.old_path());
   append_name(text, "target", event.symlink_target());
   if (is_file_event(event)) {

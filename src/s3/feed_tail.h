@@ -22,6 +22,7 @@ struct FeedBatch {
   std::vector<Item> items;
   Buffer text;
   FairBudget::Permit permit;
+  Deadline expiry_time = kNoDeadline;  // Set if an event is remote-safe, which a later change can end.
 
   std::uint64_t get_memory_bytes() const;
 };

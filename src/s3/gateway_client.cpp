@@ -154,8 +154,9 @@ class GatewayClientImpl final : public GatewayClient {
 
   // Returns the state of the stream's end message.
   Task<Result<std::string>> read_stream(http::Target target, Deadline deadline, EventVisitor visitor) {
-    CO_ASSIGN_OR_RETURN(const GatewayResponse response,
-                        co_await connection_.send_request({.target = std::move(target)}, deadline));
+    CO_ASSIGN_OR_RETURN(
+        const GatewayResponse response,
+        co_await connection_.send_request({.target = std::move(target), .fields = {{kEntryField, "1"}}}, deadline));
     for (FeedParser parser; !response.connection->is_body_complete();) {
       CO_ASSIGN_OR_RETURN(const Buffer piece, co_await response.connection->read_body());
       CO_ASSIGN_OR_RETURN(std::vector<FeedMessage> messages, parser.parse_bytes(piece.as_string_view()));

@@ -7,6 +7,9 @@
 
 namespace paldera::s3 {
 
+// A running feed or download checks its key again after this time.
+inline constexpr Duration kValidationLifetime = 1s;
+
 // Of one gateway, for all access keys together. docs/s3.md has their shares.
 struct GatewayLimits {
   static constexpr std::uint64_t kMinMemoryBytes = 512 * kMiB;

@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "s3/errors.h"
+#include "s3/gateway_limits.h"
 
 namespace paldera::s3 {
 namespace {
 
-constexpr Duration kValidationLifetime = 1s;
 constexpr Duration kIdleTimeout = 30s;
 // Below the 60 s after which boto3 and the aws cli stop waiting, so that they get the error's cause.
 constexpr Duration kOperationTimeout = 45s;
@@ -109,8 +109,9 @@ Task<Status> KeySessions::validate_session(KeySession& session) {
   if (is_valid()) co_return Status{};
   const Semaphore::Permit lock = co_await session.setup_mutex.acquire_permit();
   if (is_valid()) co_return Status{};
+  const TimePoint lookup_time = clock.get_time();
   CO_ASSIGN_OR_RETURN(session.principal, co_await look_up_key_(session.credentials.access_key, true));
-  session.validation_time = clock.get_time();
+  session.validation_time = lookup_time;
   co_return Status{};
 }
 

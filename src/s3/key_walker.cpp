@@ -2,6 +2,7 @@
 
 #include "base/path.h"
 #include "base/scope_exit.h"
+#include "client/dataset_copy.h"
 #include "http/message.h"
 #include "s3/errors.h"
 #include "s3/link_resolver.h"
@@ -17,6 +18,12 @@ constexpr std::size_t kMaxPageKeyBytes = kMiB;
 constexpr std::size_t kMaxRetainedBytes = kMiB;
 // Links to directories can multiply the paths of a tree without adding a key.
 constexpr std::size_t kMaxPageLinkedDirectoryCount = 20'000;
+// Two further pairs of a cursor whose key lies below a link to a directory: the size of the innermost link's key, and
+// the checksum of its target's path.
+constexpr std::uint64_t kLinkKeySizeId = UINT64_MAX - 1;
+constexpr std::uint64_t kLinkTargetId = UINT64_MAX;
+// After a check for a staging dataset has taken this long, the primary counts as unreachable for the rest of the page.
+constexpr Duration kMaxStagingCheckDuration = 2s;
 
 class KeyWalker {
  public:
@@ -28,6 +35,7 @@ class KeyWalker {
         position_(std::move(query_.start)) {}
 
   Task<Result<ListingPage>> read_page() {
+    CO_RETURN_IF_ERROR(co_await check_resumed_link());
     const std::size_t name_offset = query_.prefix.rfind('/') + 1;
     const std::string directory_key = query_.prefix.substr(0, name_offset);
     CO_ASSIGN_OR_RETURN(std::optional<Directory> directory, co_await find_directory(directory_key));
@@ -48,6 +56,7 @@ class KeyWalker {
     LinkTrail trail;
     std::uint64_t dataset_id = 0;        // As in ListingCursor.
     std::optional<ListedObject> marker;  // Listed if the directory is empty.
+    bool is_link = false;
   };
 
   // A link to a directory sorts as "name" at the shard and as "name/" here, so it waits for keys such as "name.txt".
@@ -81,6 +90,36 @@ class KeyWalker {
     return directory;
   }
 
+  Directory make_linked_directory(std::string key, std::string path, LinkTrail trail, const Directory* parent) const {
+    Directory directory = make_directory(std::move(key), std::move(path), std::move(trail), parent);
+    directory.is_link = true;
+    return directory;
+  }
+
+  // Links are resolved in the present state, so the previous page's link must still lead to the same directory.
+  Task<Status> check_resumed_link() {
+    const Sequences& resumed = position_.sequences_by_dataset;
+    if (!resumed.contains(kLinkKeySizeId) || !resumed.contains(kLinkTargetId)) co_return Status{};
+    const std::string path =
+        fmt::format("{}/{}", query_.bucket_path, position_.key.substr(0, resumed.at(kLinkKeySizeId)));
+    LinkTrail trail;
+    const Result<pb::Entry> target = co_await resolver_.resolve_path(path, trail);
+    if (!is_known_absent(to_status(target)) && !target.has_error(kUnresolvedLink)) CO_RETURN_IF_ERROR(target);
+    if (target.is_ok() && compute_checksum(as_byte_span(target->path())) == resumed.at(kLinkTargetId))
+      co_return Status{};
+    co_return make_error(ErrorCode::kConflict, "the link to {} has changed since the first page", path);
+  }
+
+  // A replica site has no entry of a staging dataset, and a copy must not take it for an empty one.
+  Task<Status> check_empty_directory(std::string path) {
+    if (is_primary_unreachable_) co_return Status{};
+    Clock& clock = client_.get_runtime().clock;
+    const Deadline deadline = clock.get_deadline(kMaxStagingCheckDuration);
+    const Status status = co_await check_not_staged_at_primary(client_, std::move(path));
+    is_primary_unreachable_ = clock.get_time() >= deadline;
+    co_return status;
+  }
+
   // Succeeds if the listing can show `target`, to which a link leads.
   Task<Status> check_target(const pb::Entry& target) {
     CO_RETURN_IF_ERROR(principal_->check_permission(pb::PERMISSION_READ, target.path()));
@@ -102,7 +141,7 @@ class KeyWalker {
     entry = co_await resolver_.resolve_path(path, trail);
     if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY && trail.has_links()) {
       CO_RETURN_IF_ERROR(co_await check_target(*entry));
-      co_return make_directory(std::move(key), entry->path(), std::move(trail), nullptr);
+      co_return make_linked_directory(std::move(key), entry->path(), std::move(trail), nullptr);
     }
     const bool is_missing = trail.has_links() ? entry.has_error(ErrorCode::kNotFound) : is_absent(to_status(entry));
     if (!is_missing) CO_RETURN_IF_ERROR(entry);
@@ -115,6 +154,10 @@ class KeyWalker {
     if (directory.trail.has_links() && ++linked_directory_count_ > kMaxPageLinkedDirectoryCount) {
       co_return make_error(kUnresolvedLink, "symbolic links lead to more than {} directories for one page",
                            kMaxPageLinkedDirectoryCount);
+    }
+    if (directory.is_link) {
+      sequences[kLinkKeySizeId] = directory.key.size();
+      sequences[kLinkTargetId] = compute_checksum(as_byte_span(directory.path));
     }
     ListRequest request{.path = directory.path, .name_prefix = std::move(name_prefix)};
     const std::uint64_t dataset_id = directory.dataset_id;
@@ -132,6 +175,7 @@ class KeyWalker {
       has_more = response.has_more();
       const bool is_empty =
           response.entries().empty() && !has_more && request.start_after.empty() && request.name_prefix.empty();
+      if (is_empty) CO_RETURN_IF_ERROR(co_await check_empty_directory(directory.path));
       if (is_empty && directory.marker) add_item(directory.key, &*directory.marker, sequences);
       if (drop_excess_entries(response)) has_more = true;
       const std::size_t response_bytes = response.ByteSizeLong();
@@ -187,14 +231,17 @@ class KeyWalker {
     LinkTrail trail = parent.trail;
     const Result<pb::Entry> target = co_await resolver_.resolve_link(link, trail);
     Status status = to_status(target);
+    const std::string key = fmt::format("{}{}/", parent.key, get_base_name(link.path()));
     if (status.is_ok()) status = co_await check_target(*target);
+    // A common prefix needs none of the entries that this site lacks.
+    if (target.is_ok() && status.has_error(ErrorCode::kNotReplicated) && query_.find_common_prefix(key)) status = {};
     if (status.is_ok() && target->type() == pb::ENTRY_TYPE_FILE) co_return describe_file(*target, trail);
     if (status.is_ok() && !trail.is_cyclic(target->path())) {
-      const std::string key = fmt::format("{}{}/", parent.key, get_base_name(link.path()));
-      pending.emplace(key, make_directory(key, target->path(), std::move(trail), &parent));
+      pending.emplace(key, make_linked_directory(key, target->path(), std::move(trail), &parent));
       co_return std::nullopt;
     }
-    if (!is_absent(status) && !status.has_error(kUnresolvedLink) && !status.has_error(ErrorCode::kPermissionDenied)) {
+    if (!is_known_absent(status) && !status.has_error(kUnresolvedLink) &&
+        !status.has_error(ErrorCode::kPermissionDenied)) {
       CO_RETURN_IF_ERROR(status);
     }
     // Clients send no request for an empty object, so it has the size that lstat() reports.
@@ -284,6 +331,7 @@ class KeyWalker {
   std::size_t page_key_bytes_ = 0;
   std::size_t retained_bytes_ = 0;
   std::size_t linked_directory_count_ = 0;
+  bool is_primary_unreachable_ = false;
 };
 
 }  // namespace

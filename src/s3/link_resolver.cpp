@@ -28,7 +28,8 @@ Error make_link_error(const pb::Entry& link, std::string_view cause) {
 }  // namespace
 
 bool LinkTrail::is_cyclic(std::string_view path) const {
-  return std::ranges::any_of(directories, [&](const std::string& parent) { return is_path_within(parent, path); });
+  return std::ranges::any_of(
+      link_paths, [&](const std::string& link_path) { return is_path_within(get_parent_path(link_path), path); });
 }
 
 UnixSeconds LinkTrail::get_last_modified(const pb::Entry& file) const {
@@ -40,11 +41,14 @@ Task<Result<pb::Entry>> LinkResolver::resolve_path(std::string path, LinkTrail& 
 }
 
 Task<Result<pb::Entry>> LinkResolver::resolve_link(pb::Entry link, LinkTrail& trail) {
-  if (trail.directories.size() == kMaxLinkCount) {
+  if (trail.link_paths.size() == kMaxLinkCount) {
     co_return make_link_error(link, fmt::format("the path has a loop or more than {} links", kMaxLinkCount));
   }
   const std::string parent(get_parent_path(link.path()));
-  trail.directories.push_back(parent);
+  trail.link_paths.push_back(link.path());
+  if (client_.get_view().get_map().role() == pb::SITE_ROLE_PROMOTED && !link.is_replicated_from_peer()) {
+    trail.has_unreplicated_entry = true;
+  }
   trail.last_modified = trail.get_last_modified(link);
   trail.is_remote_safe = trail.is_remote_safe && link.is_remote_safe();
   const std::string& target = link.symlink_target();
@@ -66,7 +70,7 @@ Task<Result<pb::Entry>> LinkResolver::resolve_relative_path(std::string director
       if (entry.path() == "/") co_return Error{ErrorCode::kNotFound, "the path leaves the store"};
       entry = make_directory_entry(get_parent_path(entry.path()));
     } else if (!name.empty() && name != ".") {
-      CO_ASSIGN_OR_RETURN(entry, co_await look_up_entry(join_path(entry.path(), name)));
+      CO_ASSIGN_OR_RETURN(entry, co_await look_up_entry(join_path(entry.path(), name), trail));
       if (entry.type() != pb::ENTRY_TYPE_SYMLINK) continue;
       CO_ASSIGN_OR_RETURN(entry, co_await resolve_link(entry, trail));
     }
@@ -74,7 +78,7 @@ Task<Result<pb::Entry>> LinkResolver::resolve_relative_path(std::string director
   co_return entry;
 }
 
-Task<Result<pb::Entry>> LinkResolver::look_up_entry(std::string path) {
+Task<Result<pb::Entry>> LinkResolver::look_up_entry(std::string path, LinkTrail& trail) {
   if (known_directories_.contains(path)) co_return make_directory_entry(path);
   if (const Status status = validate_path(path); !status.is_ok()) {
     co_return Error{ErrorCode::kNotFound, status.get_error().message};
@@ -85,9 +89,26 @@ Task<Result<pb::Entry>> LinkResolver::look_up_entry(std::string path) {
     request.set_path(path);
     CO_ASSIGN_OR_RETURN(const auto response, co_await client_.call_site<pb::ResolveAtPrimary>(request));
     entry = response.entry();
+    trail.has_unreplicated_entry = true;
   }
   if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY) known_directories_.insert(std::move(path));
   co_return entry;
+}
+
+Task<Status> wait_for_linked_path(Client& client, std::string path, Deadline deadline) {
+  const Status status = co_await client.wait_until_remote_safe(path, deadline);
+  // A path below a link has no entry of its own.
+  if (!status.has_error(ErrorCode::kNotFound) && !status.has_error(ErrorCode::kNotDirectory))
+    CO_RETURN_IF_ERROR(status);
+  LinkResolver resolver(client);
+  LinkTrail trail;
+  const Result<pb::Entry> target = co_await resolver.resolve_path(path, trail);
+  if (!trail.has_links() && (target.is_ok() || get_error_kind(target.get_error().code).status < 500)) co_return status;
+  CO_RETURN_IF_ERROR(target);
+  for (const std::string& link_path : trail.link_paths) {
+    CO_RETURN_IF_ERROR(co_await client.wait_until_remote_safe(link_path, deadline));
+  }
+  co_return co_await client.wait_until_remote_safe(target->path(), deadline);
 }
 
 }  // namespace paldera::s3

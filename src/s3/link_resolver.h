@@ -9,11 +9,12 @@ namespace paldera::s3 {
 
 // The symbolic links that were followed to reach an entry.
 struct LinkTrail {
-  std::vector<std::string> directories;  // The parent of each link.
-  UnixSeconds last_modified;             // Of the newest link.
-  bool is_remote_safe = true;            // All links are.
+  std::vector<std::string> link_paths;
+  UnixSeconds last_modified;            // Of the newest link.
+  bool is_remote_safe = true;           // All links are.
+  bool has_unreplicated_entry = false;  // At a replica or promoted site: a name on the way did not come by replication.
 
-  bool has_links() const { return !directories.empty(); }
+  bool has_links() const { return !link_paths.empty(); }
   // True if a walk of the directory `path` would reach one of the links again.
   bool is_cyclic(std::string_view path) const;
   // An object is no older than the links that lead to it.
@@ -33,10 +34,13 @@ class LinkResolver {
 
  private:
   Task<Result<pb::Entry>> resolve_relative_path(std::string directory, std::string relative_path, LinkTrail& trail);
-  Task<Result<pb::Entry>> look_up_entry(std::string path);
+  Task<Result<pb::Entry>> look_up_entry(std::string path, LinkTrail& trail);
 
   Client& client_;
   std::set<std::string> known_directories_;
 };
+
+// As Client::wait_until_remote_safe(), and also for each link on the way to `path` and for their target.
+Task<Status> wait_for_linked_path(Client& client, std::string path, Deadline deadline);
 
 }  // namespace paldera::s3

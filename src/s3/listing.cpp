@@ -3,6 +3,7 @@
 #include "s3/key_walker.h"
 #include "s3/operations.h"
 #include "s3/upload_drafts.h"
+#include "topology/datasets.h"
 
 namespace paldera::s3 {
 namespace {
@@ -36,11 +37,12 @@ Task<Result<ListingPage>> list_known_keys(Call& call, const ListingQuery& query)
   if (!page.files.empty() || !page.common_prefixes.empty()) co_return page;
   if (!page.has_directory) CO_RETURN_IF_ERROR(co_await check_bucket(call));
   std::string path = fmt::format("{}/{}", query.bucket_path, query.prefix);
-  if (page.has_directory && path.ends_with('/')) {
-    path.pop_back();
-    const bool is_directory_empty = query.start.key.empty() && query.max_item_count > 0;
-    if (is_directory_empty) CO_RETURN_IF_ERROR(co_await check_not_staged_at_primary(call.get_client(), path));
-    co_return page;
+  if (page.has_directory && path.ends_with('/')) co_return page;
+  // The walk has checked the empty datasets that it listed whole, but not one that holds the prefix.
+  if (const std::string directory = path.substr(0, path.rfind('/'));
+      query.max_item_count > 0 && validate_path(directory).is_ok()) {
+    CO_RETURN_IF_ERROR(co_await check_not_staged_at_primary(
+        call.get_client(), std::string(get_directory_dataset(call.get_client().get_settings(), directory))));
   }
   if (!page.has_directory) path.erase(path.rfind('/'));
   if (!validate_path(path).is_ok()) co_return page;

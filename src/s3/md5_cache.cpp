@@ -56,6 +56,12 @@ Task<Result<std::string>> Md5Cache::obtain_md5(Call& call, std::shared_ptr<FileR
   // A matching digest would let the client delete the only readable copy.
   if (file.is_lost()) co_return make_error(ErrorCode::kDataLoss, "{} was recorded as lost", file.path());
   if (std::optional<std::string> md5 = find_md5(call, file)) {
+    // A damage mark covers a whole chunk, so only a read shows whether this file is affected.
+    CO_ASSIGN_OR_RETURN(const FileHealth health, co_await reader->get_health());
+    if (health.margin < 0) {
+      CO_RETURN_IF_ERROR(co_await stream_object(call.gateway, *call.session, *reader, {0, file.size()},
+                                                [](Buffer) -> Task<Status> { co_return Status{}; }));
+    }
     if (file.md5().empty()) record_md5(call.gateway, call.get_client(), *reader, *md5);
     co_return *std::move(md5);
   }

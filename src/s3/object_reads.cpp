@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::chrono::seconds kRedirectLifetime = 5min;
 constexpr std::string_view kOverridePrefix = "response-";
+constexpr const char* kIncompleteField = "x-paldera-incomplete";
 
 Task<Result<http::Url>> choose_primary_endpoint(Call& call) {
   CO_ASSIGN_OR_RETURN(const auto primary, co_await call.open_primary_session());
@@ -35,8 +36,17 @@ Task<Status> redirect_to_primary(Call& call, Error cause) {
   const UnixSeconds now = to_unix_seconds(to_unix_nanoseconds(call.gateway.clock.get_wall_time()));
   const UnixSeconds expiry_time =
       std::clamp(call.authorization.expiry_time.value_or(UnixSeconds::max()), now, now + kRedirectLifetime);
-  const std::string url = presign_url(*endpoint, call.exchange.get_request().method, std::move(target),
-                                      call.session->credentials, now, expiry_time - now);
+  // The holder of a presigned URL must not gain more than its signed fields permit, such as the bytes outside a Range.
+  http::Fields signed_fields;
+  for (const auto& [name, value] : call.get_fields()) {
+    if (call.authorization.expiry_time && name != "host" &&
+        std::ranges::count(call.authorization.signed_field_names, name) > 0) {
+      signed_fields.add_field(name, value);
+    }
+  }
+  const std::string url =
+      presign_url(*endpoint, {.method = call.exchange.get_request().method, .fields = std::move(signed_fields)},
+                  std::move(target), call.session->credentials, now, expiry_time - now);
   XmlWriter document("Error");
   document.add_text("Code", "TemporaryRedirect").add_text("Message", cause.message);
   http::Response response{307, {{"Location", url}, {"Content-Type", "application/xml"}}};
@@ -45,8 +55,12 @@ Task<Status> redirect_to_primary(Call& call, Error cause) {
 
 http::Fields make_object_fields(const Call& call, pb::Entry entry, const LinkTrail& trail, bool is_proxied,
                                 bool is_whole_file) {
-  if (!trail.is_remote_safe) entry.set_is_remote_safe(false);
-  http::Fields fields = describe_object(entry, is_proxied ? pb::SITE_ROLE_PRIMARY : call.get_site_role());
+  if (!trail.is_remote_safe || (trail.has_links() && trail.has_unreplicated_entry)) entry.set_is_remote_safe(false);
+  if (trail.has_unreplicated_entry) entry.set_is_replicated_from_peer(false);
+  const bool depends_on_primary =
+      is_proxied || (trail.has_unreplicated_entry && call.get_site_role() == pb::SITE_ROLE_REPLICA);
+  http::Fields fields = describe_object(entry, depends_on_primary ? pb::SITE_ROLE_PRIMARY : call.get_site_role());
+  if (entry.is_incomplete()) fields.add_field(kIncompleteField, "true");
   fields.add_field("Last-Modified", format_time(trail.get_last_modified(entry), kHttpTimeFormat));
   fields.add_field("Accept-Ranges", "bytes");
   if (is_proxied) fields.add_field(kSourceField, "primary");

@@ -112,9 +112,22 @@ Task<Result<pb::Entry>> copy_directory_marker(Call& call, bool replaces_metadata
   co_return co_await store_directory_marker(call, std::move(metadata));
 }
 
+// s5cmd sends REPLACE and the default content type with every copy.
+bool has_own_metadata(const http::Fields& fields) {
+  return std::ranges::any_of(fields, [](const http::Fields::Field& field) {
+    return is_metadata_field(field.first) && field != http::Fields::Field("content-type", "application/octet-stream");
+  });
+}
+
 Task<Result<pb::Entry>> copy_source_file(Call& call, bool replaces_metadata) {
   CO_RETURN_IF_ERROR(check_object_write(call));
   CO_ASSIGN_OR_RETURN(const auto source, co_await open_copy_source(call));
+  // After a success, a client that moves the object would delete it.
+  if (source->get_entry().path() == call.get_path() && !(replaces_metadata && has_own_metadata(call.get_fields()))) {
+    co_return make_error(kInvalidRequest,
+                         "a copy of {} onto itself needs x-amz-metadata-directive: REPLACE and new metadata",
+                         call.get_path());
+  }
   CO_ASSIGN_OR_RETURN(
       pb::Attributes metadata,
       parse_metadata(replaces_metadata ? call.get_fields() : load_fields(source->get_entry().attributes())));

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/trim_all.hpp>
 #include <map>
+#include <set>
 
 #include "s3/digest.h"
 #include "s3/errors.h"
@@ -164,17 +165,19 @@ void sign_request(http::Request& request, const Credentials& credentials, UnixSe
                                                         fmt::join(authorization.signed_field_names, ";"), signature));
 }
 
-std::string presign_url(const http::Url& endpoint, std::string method, http::Target target,
+std::string presign_url(const http::Url& endpoint, http::Request request, http::Target target,
                         const Credentials& credentials, UnixSeconds now, std::chrono::seconds lifetime) {
   Authorization authorization = make_authorization(credentials, now);
-  authorization.signed_field_names = {"host"};
+  request.fields.add_field("host", endpoint.authority);
+  std::set<std::string> names;
+  for (const auto& [name, value] : request.fields) names.insert(name);
+  authorization.signed_field_names.assign(names.begin(), names.end());
   http::Fields& parameters = target.parameters;
   parameters.add_field("X-Amz-Algorithm", std::string(kAlgorithm));
   parameters.add_field("X-Amz-Credential", credentials.access_key + "/" + authorization.scope);
   parameters.add_field("X-Amz-Date", authorization.timestamp);
   parameters.add_field("X-Amz-Expires", std::to_string(lifetime.count()));
-  parameters.add_field("X-Amz-SignedHeaders", "host");
-  const http::Request request{.method = std::move(method), .fields = {{"host", endpoint.authority}}};
+  parameters.add_field("X-Amz-SignedHeaders", fmt::format("{}", fmt::join(names, ";")));
   parameters.add_field("X-Amz-Signature",
                        Signer(credentials.secret_key, authorization).compute_request_signature(request, target));
   return fmt::format("{}://{}{}", endpoint.uses_tls ? "https" : "http", endpoint.authority, format_target(target));

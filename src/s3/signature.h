@@ -45,8 +45,8 @@ class Signer {
 
 // Adds the fields that authenticate `request`, whose other fields must have lower-case names and include "host".
 void sign_request(http::Request& request, const Credentials& credentials, UnixSeconds now);
-// Returns a URL at `endpoint` that permits `method` on `target` for `lifetime`.
-std::string presign_url(const http::Url& endpoint, std::string method, http::Target target,
+// Returns a URL at `endpoint` that permits the method of `request`, with its fields, on `target` for `lifetime`.
+std::string presign_url(const http::Url& endpoint, http::Request request, http::Target target,
                         const Credentials& credentials, UnixSeconds now, std::chrono::seconds lifetime);
 
 }  // namespace paldera::s3

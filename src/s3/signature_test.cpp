@@ -28,8 +28,8 @@ TEST(Signature, HoldsWithinTheClockSkew) {
 }
 
 TEST(Signature, PresignedUrlHoldsForItsLifetimeAndPermitsNoCopy) {
-  const std::string url =
-      presign_url(*http::parse_url("https://store.example"), "PUT", {"/bucket/key"}, kCredentials, kSigningTime, 1h);
+  const std::string url = presign_url(*http::parse_url("https://store.example"), {.method = "PUT"}, {"/bucket/key"},
+                                      kCredentials, kSigningTime, 1h);
   http::Request request{"PUT", http::parse_url(url)->target, {{"host", "store.example"}}};
   EXPECT_TRUE(verify_request(request, kSigningTime + 1h).is_ok());
   EXPECT_TRUE(verify_request(request, kSigningTime + 1h + 1s).has_error(ErrorCode::kPermissionDenied));

@@ -49,6 +49,7 @@ std::optional<Part> parse_part(const pb::ListDrafts::Draft& draft, std::uint64_t
   if (http::parse_unsigned(fields.get_value("upload-id")) != upload_id || !number || !tag) return std::nullopt;
   if (*number > kMaxPartNumber) return std::nullopt;
   Part part{*number, draft.draft_id(), *tag, draft.change_unix_ns()};
+  part.list_id = draft.list_id();
   part.is_self_copy = fields.has_field("self-copy");
   for (const auto& [name, value] : fields) {
     if (get_checksum_algorithm_name(name)) part.checksums.add_field(name, value);
@@ -57,7 +58,11 @@ std::optional<Part> parse_part(const pb::ListDrafts::Draft& draft, std::uint64_t
 }
 
 void sort_parts(std::vector<Part>& parts) {
-  std::ranges::sort(parts, {}, [](const Part& part) { return std::pair(part.number, part.upload_unix_ns); });
+  // The wall clock may have stepped between two uploads.
+  const bool has_list_ids = std::ranges::count(parts, 0U, &Part::list_id) == 0;
+  std::ranges::sort(parts, {}, [&](const Part& part) {
+    return std::tuple(part.number, has_list_ids ? part.list_id : 0, part.upload_unix_ns);
+  });
 }
 
 Task<Result<Upload>> load_upload_header(Call& call) {

@@ -7,6 +7,10 @@
 
 namespace paldera {
 
+// A change of a proposal's rule is in force after this many failure timeouts. A server receives the map within one, and
+// a running client asks for it every two.
+inline constexpr int kMapPropagationFactor = 3;
+
 inline constexpr std::size_t kProposalDepth = 2;
 
 // "/beamline/proposal" for a path at or below it, and otherwise empty. The view points into `path`.

@@ -97,6 +97,26 @@ def test_example_built_by_gcc_stores_follows_and_reads_a_scan(prefix, config, tm
     assert is_equal
 
 
+EXIT_HANDLER_SOURCE = """
+#include <paldera.h>
+#include <stdlib.h>
+static paldera_writer* writer;
+static void close_writer(void) { if (paldera_close_writer(writer) != PALDERA_OK) _Exit(3); }
+int main(int count, char** arguments) {
+  paldera_client* client;
+  if (count != 3 || atexit(close_writer) != 0) return 2;
+  return paldera_connect(arguments[1], &client) || paldera_create_file(client, arguments[2], &writer) ||
+         paldera_write_at(writer, 0, "frame", 5);
+}
+"""
+
+
+def test_exit_handler_registered_before_the_connection_can_close_a_file(prefix, config, tmp_path):
+    (tmp_path / "exiting.c").write_text(EXIT_HANDLER_SOURCE)
+    run_tool(compile_c_program(tmp_path / "exiting.c", prefix, tmp_path / "exiting"), config, "/c/p1/exit/frame")
+    assert run_paldera("--config", config, "get", "/c/p1/exit/frame", "-").stdout == b"frame"
+
+
 def test_threads_share_a_writer_and_a_reader(library, client):
     content, block_bytes = random.Random(1).randbytes(21_000_000), 700_001
     offsets = random.Random(2).sample(range(0, len(content), block_bytes), len(content) // block_bytes + 1)

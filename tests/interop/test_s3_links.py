@@ -131,9 +131,14 @@ def test_north_never_denies_a_path_through_a_link_that_it_lacks(create_cluster):
         assert wait_for_answer(proxied, f"{dataset}/{name}").body == content
     assert wait_for_answer(visitor, dataset + "/future/f").status == 307
     assert visitor.send_request("GET", f"/{BUCKET}?prefix={quote_key(dataset + '/future/')}").status == 503
-    expected_keys = [f"{get_object_key(dataset)}/{name}" for name in ("early/f", "future", "run/f")]
-    assert wait_for_answer(visitor, f"/{BUCKET}").find_texts("Key") == expected_keys
+    # "future" is a directory at the primary, so it is neither an object nor empty.
+    assert visitor.send_request("GET", f"/{BUCKET}").status == 503
+    prefixes = [f"{get_object_key(dataset)}/{name}" for name in ("", "early/", "future/", "run/")]
+    listing = wait_for_answer(visitor, f"/{BUCKET}?delimiter=%2F&prefix={quote_key(dataset + '/')}")
+    assert (listing.find_texts("Prefix"), listing.find_texts("Key")) == (prefixes, [])
     cluster.cut_wan()
     statuses = [visitor.send_request("GET", f"{dataset}/{name}").status for name in ("early/f", "late/f", "future/f")]
     assert statuses == [200, 503, 503]
-    assert visitor.send_request("GET", f"/{BUCKET}").find_texts("Key") == expected_keys
+    assert visitor.send_request("GET", f"/{BUCKET}").status == 503
+    listing = visitor.send_request("GET", f"/{BUCKET}?prefix={quote_key(dataset + '/early/')}")
+    assert listing.find_texts("Key") == [f"{get_object_key(dataset)}/early/f"]

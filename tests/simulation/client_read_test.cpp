@@ -44,11 +44,11 @@ TEST_F(ClientRead, DecodesAroundSilentServersAndRemembersThem) {
   EXPECT_LT(get_time() - start_time, 20ms);
 }
 
-TEST_F(ClientRead, TooManyFailuresAreDataLossUntilTheServersReturn) {
+TEST_F(ClientRead, FileIsUnavailableUntilTooManyFailedServersReturn) {
   for (int index = 0; index < 4; ++index) get_chunk_server(layout_, index).kill_process();
   const TimePoint start_time = get_time();
   const Result<BufferList> buffers = run_task(reader_->read_range(0, 10));
-  ASSERT_TRUE(has_error(buffers, ErrorCode::kDataLoss));
+  ASSERT_TRUE(has_error(buffers, ErrorCode::kUnavailable));
   EXPECT_THAT(buffers.get_error().message, testing::HasSubstr("/b/p/d/f"));
   EXPECT_LT(get_time() - start_time, 10s);
   for (int index = 0; index < 4; ++index) get_chunk_server(layout_, index).start_process();

@@ -105,8 +105,18 @@ bool redact_event(const Principal& principal, pb::Event& event) {
   if (event.type() == pb::EVENT_TYPE_FINISHED || event.type() == pb::EVENT_TYPE_ABORTED ||
       event.type() == pb::EVENT_TYPE_TRIMMED)
     return true;
-  if (!principal.has_permission(pb::PERMISSION_READ, event.path())) event.clear_path();
-  if (!principal.has_permission(pb::PERMISSION_READ, event.old_path())) event.clear_old_path();
+  // The rename of a directory above a read grant moves entries into or out of it.
+  const auto is_visible = [&](const std::string& path) {
+    const auto is_below_path = [&](const pb::Grant& grant) {
+      return is_path_within(grant.path_prefix(), path) &&
+             principal.has_permission(pb::PERMISSION_READ, grant.path_prefix());
+    };
+    return principal.has_permission(pb::PERMISSION_READ, path) ||
+           (event.type() == pb::EVENT_TYPE_RENAME && event.size() == 0 &&
+            std::ranges::any_of(principal.get_key().grants(), is_below_path));
+  };
+  if (!is_visible(event.path())) event.clear_path();
+  if (!is_visible(event.old_path())) event.clear_old_path();
   return !event.path().empty() || (event.type() == pb::EVENT_TYPE_RENAME && !event.old_path().empty());
 }
 

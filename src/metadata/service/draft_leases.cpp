@@ -28,6 +28,12 @@ Task<Checksum> compute_draft_checksum(const ShardSession& session, const pb::Dra
   co_return extend_checksum_with_zeros(checksum, draft.size() - offset);
 }
 
+// By the shard clock, which never steps. A draft from before format 3 has only a wall time.
+Duration get_draft_age(const ShardSession& session, const pb::DraftRecord& draft) {
+  if (draft.change_clock_ns() != 0) return Duration(session.get_shard_clock_ns()) - Duration(draft.change_clock_ns());
+  return session.get_clock().get_wall_time() - WallTime(Duration(draft.change_unix_ns()));
+}
+
 // The files can no longer be closed at this site, and the handover waits for their recovery.
 bool is_handing_over(const ShardSession& session) {
   return session.get_view().get_map().role_state().handover_id() != 0;
@@ -68,8 +74,7 @@ Task<std::optional<pb::Operation>> DraftLeases::prepare_expiry(std::uint64_t dra
     co_return std::nullopt;
   const auto draft = read_record<pb::DraftRecord>(session_.get_state(), make_key(Table::kDraft, draft_id));
   if (!draft) co_return std::nullopt;
-  if (draft->kind() == pb::DRAFT_KIND_MULTIPART &&
-      clock.get_wall_time() - WallTime(Duration(draft->change_unix_ns())) < kMultipartLifetime) {
+  if (draft->kind() == pb::DRAFT_KIND_MULTIPART && get_draft_age(session_, *draft) < kMultipartLifetime) {
     renewal->second = clock.get_time();
     co_return std::nullopt;
   }

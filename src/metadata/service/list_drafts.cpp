@@ -41,6 +41,7 @@ Task<Result<pb::ListDrafts::Response>> serve_list_drafts(ShardSession& session, 
       pb::ListDrafts::Draft& draft = *response.add_drafts();
       draft.set_draft_id(draft_id);
       draft.set_path(record.path());
+      draft.set_list_id(record.list_id());
       draft.set_change_unix_ns(record.change_unix_ns());
       *draft.mutable_attributes() = record.attributes();
       size_bytes += value.size();

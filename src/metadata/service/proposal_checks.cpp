@@ -29,6 +29,15 @@ bool has_notice_ended(const ShardSession& session, const pb::ProposalRefusal& re
   return age >= kRefusalNoticeFactor * session.get_failure_timeout();
 }
 
+// A client that was paused or cut off opens files with an outdated map. The notice is only for those opened earlier.
+bool was_opened_after_closing(const ShardSession& session, const pb::ProposalRefusal& refusal,
+                              const pb::WriteFile& write) {
+  if (refusal.quota_bytes() != 0 || !write.has_open_duration_ns()) return false;
+  const Duration age(to_unix_nanoseconds(session.get_clock().get_wall_time()) - refusal.start_unix_ns());
+  const Duration time_in_force = age - kMapPropagationFactor * session.get_failure_timeout();
+  return std::cmp_less_equal(write.open_duration_ns(), time_in_force.count());
+}
+
 bool is_accepted_when_closed(const Principal& principal, const pb::Mutation& mutation) {
   switch (mutation.operation_case()) {
     case pb::Mutation::kWriteFile:
@@ -69,7 +78,8 @@ Status check_proposal_accepts_mutation(const ShardSession& session, const Princi
   const std::string& path = get_target_path(mutation);
   const std::optional<pb::ProposalRefusal> refusal = find_refusal(session, principal, path);
   if (!refusal) return {};
-  const bool is_refused = starts_file ? !mutation.has_write_file() || has_notice_ended(session, *refusal)
+  const bool is_refused = starts_file ? !mutation.has_write_file() || has_notice_ended(session, *refusal) ||
+                                            was_opened_after_closing(session, *refusal, mutation.write_file())
                                       : refusal->quota_bytes() == 0 && !is_accepted_when_closed(principal, mutation);
   return is_refused ? make_proposal_error(*refusal, path) : Status{};
 }

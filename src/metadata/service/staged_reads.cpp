@@ -1,6 +1,7 @@
 #include "metadata/service/staged_reads.h"
 
 #include <algorithm>
+#include <set>
 
 #include "metadata/service/layout_builder.h"
 
@@ -16,12 +17,29 @@ pb::Layout build_staged_layout(const ShardSession& session, const Principal& pri
       .build_layout(scan_extents, snapshot.entry.size(), offset, kMaxLayoutExtentCount);
 }
 
+// When the node or one of its ancestors was last renamed. With several links, it covers all of them.
+std::int64_t find_binding_time(const KeyValueReader& store, const pb::StagedNode& node) {
+  std::int64_t time_unix_ns = node.entry().binding_unix_ns();
+  std::set<std::uint64_t> visited_ids{kRootDirectoryId};
+  for (const pb::StagedNode::Link& link : node.links()) {
+    for (std::uint64_t directory_id = link.directory_id(); visited_ids.insert(directory_id).second;) {
+      const pb::StagedNode directory = read_staged_node(store, directory_id);
+      time_unix_ns = std::max(time_unix_ns, directory.entry().binding_unix_ns());
+      if (!directory.links().empty()) directory_id = directory.links(0).directory_id();
+    }
+  }
+  return time_unix_ns;
+}
+
 }  // namespace
 
 std::optional<pb::Entry> read_staged_entry(const ShardSession& session, const pb::EntryRecord& name,
                                            std::string_view path, bool hides_open_files) {
   const pb::StagedNode node = read_staged_node(session.get_state(), name.entry().sequence());
-  return hides_open_files ? find_closed_entry(session.get_state(), node, path) : make_staged_entry(node, path);
+  std::optional<pb::Entry> entry =
+      hides_open_files ? find_closed_entry(session.get_state(), node, path) : make_staged_entry(node, path);
+  if (entry) entry->set_binding_unix_ns(find_binding_time(session.get_state(), node));
+  return entry;
 }
 
 Result<pb::LookUp::Response> look_up_staged_entry(const ShardSession& session, const Principal& principal,

@@ -1,6 +1,7 @@
 #include "metadata/state/staged_mutations.h"
 
 #include "base/path.h"
+#include "metadata/state/dataset_time.h"
 #include "metadata/state/limits.h"
 #include "metadata/state/namespace_mutations.h"
 #include "metadata/state/staged_files.h"
@@ -18,7 +19,11 @@ Status check_not_directory(const PathLocation& location, std::string_view path) 
 class StagedMutation {
  public:
   StagedMutation(const MutationContext& context, pb::DatasetRecord& dataset)
-      : context_(context), update_(context.get_update()), writer_(update_, dataset), names_(writer_.get_names()) {}
+      : context_(context),
+        update_(context.get_update()),
+        dataset_(dataset),
+        writer_(update_, dataset),
+        names_(writer_.get_names()) {}
 
   Status apply_mutation(const Mutation& mutation) {
     switch (mutation.operation_case()) {
@@ -94,6 +99,8 @@ class StagedMutation {
     }
     RETURN_IF_ERROR(change_attached_attributes(node, request));
     record_staged_change(update_, node);
+    if (update_.get_format_version() >= 3)
+      node.mutable_entry()->set_binding_unix_ns(advance_dataset_time(update_, dataset_));
     writer_.link_node(node, request.new_path(), destination);
     return return_entry(node, request.new_path());
   }
@@ -117,7 +124,7 @@ class StagedMutation {
     RETURN_IF_ERROR(check_rename_target(request, is_directory, target));
     RETURN_IF_ERROR(change_attached_attributes(node, request));
     node.mutable_entry()->clear_is_implicit();
-    node.mutable_entry()->set_binding_unix_ns(update_.get_time_unix_ns());
+    node.mutable_entry()->set_binding_unix_ns(advance_dataset_time(update_, dataset_));
     writer_.link_node(node, request.new_path(), target);
     writer_.unlink_node(node, request.old_path(), source.directory_id);
     return return_entry(node, request.new_path());
@@ -151,6 +158,7 @@ class StagedMutation {
 
   const MutationContext& context_;
   ShardUpdate& update_;
+  pb::DatasetRecord& dataset_;
   StagedWriter writer_;
   const DatasetReader& names_;
 };

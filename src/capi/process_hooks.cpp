@@ -1,0 +1,126 @@
+#include "capi/process_hooks.h"
+
+#include <openssl/crypto.h>
+#include <pthread.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <cstdlib>
+#include <mutex>
+
+#include "base/buffer_pool.h"
+#include "io/io_loops.h"
+
+namespace paldera {
+namespace {
+
+// A thread may be blocked, for instance on a full standard error. The host then continues without it.
+constexpr Duration kPauseTimeout = 2s;
+
+// Holds the loops of clients between two tasks, where they own no lock of OpenSSL, the logger or an allocator.
+class ThreadPause : public std::enable_shared_from_this<ThreadPause> {
+ public:
+  void pause_clients(const std::vector<std::weak_ptr<ClientThread>>& threads) {
+    for (const std::weak_ptr<ClientThread>& weak_thread : threads) {
+      if (std::shared_ptr<ClientThread> thread = weak_thread.lock()) threads_.push_back(std::move(thread));
+    }
+    for (const std::shared_ptr<ClientThread>& thread : threads_) pause_loop(thread->get_loop());
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, kPauseTimeout, [&] { return running_count_ == 0; });
+  }
+
+  void resume_clients() {
+    {
+      const std::lock_guard lock(mutex_);
+      is_resumed_ = true;
+    }
+    changed_.notify_all();
+    threads_.clear();
+  }
+
+ private:
+  // Also pauses the I/O loops of `loop`, which only its own thread may list.
+  void pause_loop(Loop& loop) {
+    {
+      const std::lock_guard lock(mutex_);
+      ++running_count_;
+    }
+    loop.post_function([self = shared_from_this(), &loop] {
+      const IoLoops& io_loops = loop.get_runtime().io_loops;
+      for (std::size_t index = 0; index < io_loops.get_loop_count(); ++index)
+        self->pause_loop(io_loops.get_loop(index));
+      std::unique_lock lock(self->mutex_);
+      --self->running_count_;
+      self->changed_.notify_all();
+      self->changed_.wait(lock, [&] { return self->is_resumed_; });
+    });
+  }
+
+  std::vector<std::shared_ptr<ClientThread>> threads_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::size_t running_count_ = 0;
+  bool is_resumed_ = false;
+};
+
+struct ProcessState {
+  std::mutex mutex;  // Held during a fork.
+  std::vector<std::weak_ptr<ClientThread>> threads;
+  // Never destroyed after the exit has begun, or in a child: both would wait for threads that do not run.
+  std::vector<std::shared_ptr<ThreadPause>> pauses;
+  std::unique_lock<std::mutex> pool_lock;
+  std::atomic<bool> is_exiting = false;
+};
+
+// The library is compiled without static destructors.
+ProcessState state;
+
+void pause_all_clients() { state.pauses.emplace_back(std::make_shared<ThreadPause>())->pause_clients(state.threads); }
+
+void prepare_fork() {
+  state.mutex.lock();
+  pause_all_clients();
+  // The host's own threads allocate too, when they copy the data of a write.
+  if (BufferPool* const pool = find_buffer_pool()) state.pool_lock = pool->lock_pool();
+}
+
+void resume_parent() {
+  const std::shared_ptr<ThreadPause> pause = std::move(state.pauses.back());
+  state.pauses.pop_back();
+  state.pool_lock = {};
+  state.mutex.unlock();
+  pause->resume_clients();
+}
+
+void reset_child() {
+  state.threads.clear();
+  state.pool_lock = {};
+  state.mutex.unlock();
+}
+
+void stop_clients() {
+  const std::lock_guard lock(state.mutex);
+  state.is_exiting = true;
+  pause_all_clients();
+  state.threads.clear();
+}
+
+// Exit handlers run in reverse order: first those that the host registers after it has loaded the library, which may
+// still close files, then stop_clients(), then the one that frees OpenSSL's state.
+[[gnu::constructor]] void install_process_hooks() {
+  OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CRYPTO_STRINGS, nullptr);
+  std::atexit(stop_clients);
+  pthread_atfork(prepare_fork, resume_parent, reset_child);
+}
+
+}  // namespace
+
+void register_client_thread(const std::shared_ptr<ClientThread>& thread) {
+  const std::lock_guard lock(state.mutex);
+  std::erase_if(state.threads, [](const std::weak_ptr<ClientThread>& known) { return known.expired(); });
+  state.threads.push_back(thread);
+}
+
+bool is_process_exiting() { return state.is_exiting; }
+
+}  // namespace paldera
