@@ -6,8 +6,10 @@
 
 **Cause.** Each site took the depth from its own configuration, or from the default once the beamline held data. Nothing compared the two.
 
-**Fix.** The manager of a replica site copies the depth of each beamline that the primary lists, over its own, which also releases a North that is already in this state. A dataset is replicated only once the depths agree. The cached map of the primary can be a second older than a new beamline, so it is fetched again for a beamline that it does not list. A replica or promoted site no longer compares its configuration's depths with the stored ones.
+**Fix.** The manager of a replica site copies the depth of each beamline that the primary lists, over its own, which also releases a North that is already in this state. A dataset is replicated only once the depths agree. The cached map of the primary can be a second older than a new beamline, so it is fetched again for a beamline that it does not list. A site that is a replica or has changed its role no longer compares its configuration's depths with the stored ones.
+
+The first version skipped that comparison only in the roles replica and promoted. An independent test showed that after `switch-roles` the new primary's servers then refused to start with a file that had worked until then. It also found that a depth which is added during a WAN cut blocks a later `rejoin`; see [that bug](bug-depth-added-during-cut-blocks-rejoin.md).
 
 **Cost.** The first replication of such a beamline needs North's etcd, and starts up to two failure timeouts later.
 
-**Tests.** `src/topology/beamline_depths_test.cpp`, `test_new_beamline_never_replicates.py` and `test_beamline_depth_reloaded_at_primary_never_replicates.py`.
+**Tests.** `src/topology/beamline_depths_test.cpp`, `test_new_beamline_never_replicates.py`, `test_replica_depth_setting_stops_site_after_switch.py` and `test_beamline_depth_reloaded_at_primary_never_replicates.py`.

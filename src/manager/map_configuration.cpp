@@ -46,8 +46,10 @@ Status check_fixed_settings(const pb::ClusterMap& map, const pb::SiteSettings& c
   RETURN_IF_ERROR(check_setting("parity_chunk_count", stored.parity_chunk_count(), configured.parity_chunk_count()));
   RETURN_IF_ERROR(check_setting("shard_count", stored.shard_count(), configured.shard_count()));
   RETURN_IF_ERROR(check_setting("chunk_size", stored.chunk_size_bytes(), configured.chunk_size_bytes()));
-  // These depths came from the primary site.
-  if (map.role() == pb::SITE_ROLE_REPLICA || map.role() == pb::SITE_ROLE_PROMOTED) return {};
+  // A site that is or may have been a replica has depths from its peer, which its configuration need not repeat.
+  if (map.role() == pb::SITE_ROLE_REPLICA || map.role() == pb::SITE_ROLE_PROMOTED || map.has_lost_primary() ||
+      map.role_state().epoch() != 0)
+    return {};
   for (const pb::BeamlineSettings& beamline : configured.beamlines()) {
     if (const pb::BeamlineSettings* existing = find_beamline_settings(stored, beamline.name())) {
       const std::size_t depth =
