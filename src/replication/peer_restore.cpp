@@ -50,21 +50,44 @@ Task<Status> restore_segment(Client& local_client, SiteClients& clients, Segment
   co_return first_failure;
 }
 
-Task<Result<std::vector<SegmentId>>> list_lost_segments(Client& client, std::uint32_t shard_id) {
+// Other servers that are down may return, and a restore could send all their files across the WAN.
+std::set<std::uint32_t> list_dead_servers(const ClusterView& view) {
+  std::set<std::uint32_t> server_ids;
+  for (const pb::ServerInfo& server : view.get_map().servers()) {
+    if (server.state() == pb::SERVER_STATE_DOWN && server.mode() == pb::SERVER_MODE_EVACUATING)
+      server_ids.insert(server.server_id());
+  }
+  return server_ids;
+}
+
+// A server that is down reports no damage. It counts once the segment has other damage, or it is being evacuated.
+bool needs_restore(const pb::Segment& segment, const ClusterView& view) {
+  const bool has_damage = std::ranges::any_of(segment.chunks(), &pb::ChunkLocation::is_damaged);
+  const std::set<std::uint32_t> dead_ids = list_dead_servers(view);
+  const auto missing_count = std::ranges::count_if(segment.chunks(), [&](const pb::ChunkLocation& chunk) {
+    return chunk.is_damaged() || dead_ids.contains(chunk.server_id()) ||
+           (has_damage && view.is_server_down(ServerId{chunk.server_id()}));
+  });
+  return missing_count > view.get_settings().parity_chunk_count();
+}
+
+// Adds the lost segments with a chunk on `server_id`, or, if it is 0, with a damaged chunk.
+Task<Status> add_lost_segments(Client& client, std::uint32_t shard_id, std::uint32_t server_id,
+                               std::set<SegmentId>& segment_ids) {
   pb::ListSegments::Request request;
   request.set_shard_id(shard_id);
+  request.set_server_id(server_id);
   request.set_limit(kSegmentsPerPage);
-  std::vector<SegmentId> segment_ids;
   for (bool has_more = true; has_more;) {
     CO_ASSIGN_OR_RETURN(const auto page, co_await client.get_router().call_leader<pb::ListSegments>(
                                              request, client.get_runtime().clock.get_deadline(kRequestTimeout)));
     for (const pb::Segment& segment : page.segments()) {
       request.set_start_after(segment.segment_id());
-      if (is_beyond_repair(segment, client.get_settings())) segment_ids.push_back(SegmentId{segment.segment_id()});
+      if (needs_restore(segment, client.get_view())) segment_ids.insert(SegmentId{segment.segment_id()});
     }
     has_more = page.has_more();
   }
-  co_return segment_ids;
+  co_return Status{};
 }
 
 // A repair clears a damage flag without changing damage_version.
@@ -74,7 +97,7 @@ Task<Result<bool>> is_segment_still_lost(Client& client, SegmentId segment_id) {
   request.add_segment_ids(to_integer(segment_id));
   CO_ASSIGN_OR_RETURN(const auto response, co_await client.get_router().call_leader<pb::GetSegments>(
                                                request, client.get_runtime().clock.get_deadline(kRequestTimeout)));
-  co_return !response.segments().empty() && is_beyond_repair(response.segments(0), client.get_settings());
+  co_return !response.segments().empty() && needs_restore(response.segments(0), client.get_view());
 }
 
 }  // namespace
@@ -84,12 +107,25 @@ bool is_beyond_repair(const pb::Segment& segment, const pb::SiteSettings& settin
          settings.parity_chunk_count();
 }
 
+bool may_have_lost_segments(const pb::ShardSummary& summary, const ClusterView& view) {
+  return summary.damaged_segment_count() > 0 ||
+         list_dead_servers(view).size() > view.get_settings().parity_chunk_count();
+}
+
 Task<Status> PeerRestorer::restore_shard(pb::ShardSummary summary) {
   CO_ASSIGN_OR_RETURN(Client* const client, co_await clients_.get_local_client());
   LostSegments& lost = shards_[summary.shard_id()];
-  if (lost.damage_version != summary.damage_version()) {
-    CO_ASSIGN_OR_RETURN(lost.segment_ids, co_await list_lost_segments(*client, summary.shard_id()));
-    lost.damage_version = summary.damage_version();
+  const std::uint64_t map_version = client->get_view().get_map().version();
+  if (lost.damage_version != summary.damage_version() || lost.map_version != map_version) {
+    LostSegments listed{summary.damage_version(), map_version};
+    // Without a damaged chunk, more than m of a lost segment's servers are dead.
+    std::set<std::uint32_t> server_ids = list_dead_servers(client->get_view());
+    if (server_ids.size() <= client->get_settings().parity_chunk_count()) server_ids.clear();
+    if (summary.damaged_segment_count() > 0) server_ids.insert(0);
+    for (const std::uint32_t server_id : server_ids) {
+      CO_RETURN_IF_ERROR(co_await add_lost_segments(*client, summary.shard_id(), server_id, listed.segment_ids));
+    }
+    lost = std::move(listed);
   }
   Status first_failure;
   for (const SegmentId segment_id : lost.segment_ids) {

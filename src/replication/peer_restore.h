@@ -1,7 +1,7 @@
 #pragma once
 
 #include <map>
-#include <vector>
+#include <set>
 
 #include "replication/site_clients.h"
 
@@ -10,20 +10,23 @@ namespace paldera {
 // True if more than m chunks are flagged as damaged. Some or all of its rows may still be decodable.
 bool is_beyond_repair(const pb::Segment& segment, const pb::SiteSettings& settings);
 
-// Rewrites the files of segments that are beyond repair with the peer site's bytes, by relocation. A segment is removed
-// once no file refers to it.
+bool may_have_lost_segments(const pb::ShardSummary& summary, const ClusterView& view);
+
+// Rewrites the files of segments that lack more than m chunks with the peer site's bytes, by relocation. A segment is
+// removed once no file refers to it.
 class PeerRestorer {
  public:
   explicit PeerRestorer(SiteClients& clients) : clients_(clients) {}
 
-  // Lists the shard's damaged segments only if its damage_version has changed. Returns the first failure, after trying
-  // every file.
+  // Lists the shard's damaged segments only if its damage_version or the cluster map has changed. Returns the first
+  // failure, after trying every file.
   Task<Status> restore_shard(pb::ShardSummary summary);
 
  private:
   struct LostSegments {
     std::uint64_t damage_version = 0;
-    std::vector<SegmentId> segment_ids;
+    std::uint64_t map_version = 0;
+    std::set<SegmentId> segment_ids;
   };
 
   SiteClients& clients_;

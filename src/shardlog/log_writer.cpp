@@ -49,7 +49,7 @@ Task<Result<std::string>> LogWriter::submit_command(std::string command, Command
   co_await host_.clock.wait_for_notification(queued->finished, deadline);
   if (queued->outcome) co_return std::move(*queued->outcome);
   if (end_error_) co_return make_not_leader_error();
-  const bool is_throttled = priority == CommandPriority::kIngest && is_under_pressure();
+  const bool is_throttled = is_held_back(priority);
   co_return make_error(ErrorCode::kTimeout, "shard {} did not commit the command before its deadline{}", shard_id_,
                        is_throttled ? ": its log is at its size limit and cannot be trimmed yet" : "");
 }
@@ -68,13 +68,20 @@ void LogWriter::set_closed_flash_bytes(std::uint64_t flash_bytes) {
   appendable_.notify_all();
 }
 
+bool LogWriter::is_held_back(CommandPriority priority) const {
+  if (priority != CommandPriority::kUserMaintenance) return priority == CommandPriority::kIngest && is_under_pressure();
+  const std::uint64_t pressure_bytes = host_.log_limits.pressure_bytes;
+  return closed_flash_bytes_ + segment_flash_bytes_ >= pressure_bytes + pressure_bytes / 4;
+}
+
 LogWriter::CommandQueue* LogWriter::find_next_queue() {
-  CommandQueue& ingest = queues_[to_integer(CommandPriority::kIngest)];
-  CommandQueue& maintenance = queues_[to_integer(CommandPriority::kMaintenance)];
-  if (ingest.commands.empty() || is_under_pressure()) return maintenance.commands.empty() ? nullptr : &maintenance;
-  const bool is_ingest_first =
-      maintenance.commands.empty() || ingest.commands.front()->serial < maintenance.commands.front()->serial;
-  return is_ingest_first ? &ingest : &maintenance;
+  CommandQueue* next = nullptr;
+  for (std::size_t index = 0; index < queues_.size(); ++index) {
+    CommandQueue& queue = queues_[index];
+    if (queue.commands.empty() || is_held_back(static_cast<CommandPriority>(index))) continue;
+    if (next == nullptr || queue.commands.front()->serial < next->commands.front()->serial) next = &queue;
+  }
+  return next;
 }
 
 bool LogWriter::can_append() {

@@ -72,6 +72,7 @@ class LogWriter final : public ShardLeader {
   Error make_not_leader_error() const;
   LogPosition get_end_position() const;
   bool is_under_pressure() const;
+  bool is_held_back(CommandPriority priority) const;
   CommandQueue* find_next_queue();
   bool can_append();
   Task<void> append_batches();
@@ -88,7 +89,7 @@ class LogWriter final : public ShardLeader {
   ShardId shard_id_;
   std::optional<Error> end_error_;
 
-  std::array<CommandQueue, 2> queues_;  // By CommandPriority.
+  std::array<CommandQueue, 3> queues_;  // By CommandPriority.
   std::uint64_t next_command_serial_ = 0;
   std::deque<Entry> uncommitted_entries_;
   Condition appendable_;

@@ -17,8 +17,9 @@
 
 namespace paldera {
 
-// Log pressure delays only kIngest commands.
-enum class CommandPriority { kIngest, kMaintenance };
+// Log pressure delays kIngest commands. kUserMaintenance commands get a further quarter of the limit, so that users'
+// deletions continue and cannot fill the devices with the log. Trimming needs neither kind.
+enum class CommandPriority { kIngest, kMaintenance, kUserMaintenance };
 
 // One server's leadership of one shard. It lasts across the leader's own changes of log segment, and ends permanently
 // when another server may have committed. From then on its operations fail with kNotLeader.

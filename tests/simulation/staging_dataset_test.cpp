@@ -323,7 +323,17 @@ TEST_F(ConfiguredStaging, LongFinishIsPacedByItsBacklogAndSurvivesARestart) {
   cluster_.set_wan_cut(true);
   EXPECT_TRUE(has_error(run_task(primary_->finish_dataset("/b/p/d", false)), ErrorCode::kFull));
   EXPECT_LT(read_dataset().backlog_bytes(), 3 * kMiB);
-  EXPECT_TRUE(has_error(run_task(primary_->delete_file("/b/p/d/0/0/0")), ErrorCode::kDatasetFinished));
+  // The deletion of an admin key would complete the finish.
+  pb::CreateKey::Request key_request;
+  pb::Grant& grant = *key_request.mutable_key()->add_grants();
+  grant.set_permission(pb::PERMISSION_DELETE);
+  grant.set_path_prefix("/b");
+  const auto created = require_value(run_task(primary_->call_site<pb::CreateKey>(key_request)));
+  world_.run_for(2s);
+  const auto user =
+      require_value(run_task(Client::connect(world_.get_host("client").get_runtime(),
+                                             cluster_.get_primary().make_client_options(created.key().access_key()))));
+  EXPECT_TRUE(has_error(run_task(user->delete_file("/b/p/d/0/0/0")), ErrorCode::kDatasetFinished));
   EXPECT_EQ(list_paths(*other_, "/b/p/d"), paths);
 
   restart_site(cluster_.get_primary(), pb::SITE_ROLE_PRIMARY, false);

@@ -46,8 +46,8 @@ Task<Status> DatasetLifecycle::create_dataset(ShardSession& session, const Princ
   creation.set_is_staging(!restores_file && is_staged_by_default(session.get_view(), path));
   if (path != "/") {
     CO_RETURN_IF_ERROR(co_await complete_removal(session, path, deadline));
-    Task<Result<pb::Entry>> request =
-        creates_entry ? make_entry(session, principal, path, deadline) : look_up_entry(session, path, deadline);
+    Task<Result<pb::Entry>> request = creates_entry ? make_entry(session, principal, path, deadline, restores_file)
+                                                    : look_up_entry(session, path, deadline);
     CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await request);
     if (entry.type() != pb::ENTRY_TYPE_DIRECTORY) {
       co_return make_error(creates_entry ? ErrorCode::kNotDirectory : ErrorCode::kNotFound, "'{}' is not a directory",
@@ -68,7 +68,7 @@ Task<Result<pb::Entry>> DatasetLifecycle::look_up_entry(ShardSession& session, s
 }
 
 Task<Result<pb::Entry>> DatasetLifecycle::make_entry(ShardSession& session, const Principal& principal,
-                                                     std::string path, Deadline deadline) {
+                                                     std::string path, Deadline deadline, bool restores_file) {
   // The ancestors are created with the server's key, so the caller's right to create the beamline is checked here.
   const std::string beamline_path(get_path_prefix(path, 1));
   if (!principal.has_permission(pb::PERMISSION_ADMIN, beamline_path)) {
@@ -83,6 +83,7 @@ Task<Result<pb::Entry>> DatasetLifecycle::make_entry(ShardSession& session, cons
   mutation.mutable_make_directory()->set_path(path);
   mutation.mutable_make_directory()->set_creates_parents(true);
   mutation.mutable_make_directory()->set_is_implicit(true);
+  mutation.mutable_make_directory()->set_restores_access(restores_file);
   const Result<pb::MutationResult> result = co_await mutate_parent(session, path, std::move(mutation), deadline);
   if (result.has_error(ErrorCode::kAlreadyExists)) {
     co_return make_error(ErrorCode::kNotDirectory, "'{}' is not a directory", path);

@@ -141,6 +141,9 @@ class MutateCall {
     if (mutation.has_waive_remote_copy() && session_.get_format_version() < 3) {
       return Error{ErrorCode::kUnsupportedVersion, "waiving a remote copy needs format 3 on every server of the site"};
     }
+    if (!principal_.is_server() && mutation.make_directory().restores_access()) {
+      return Error{ErrorCode::kPermissionDenied, "only servers may set restores_access"};
+    }
     RETURN_IF_ERROR(authorize_mutation(principal_, mutation));
     if (mutation.has_write_file()) {
       RETURN_IF_ERROR(authorize_file_write(principal_, session_.get_settings(), mutation.dataset_path()));
@@ -180,7 +183,8 @@ class MutateCall {
   Task<Status> submit_mutations(const std::vector<int>& indexes, pb::CommandOutcome& outcomes) {
     std::vector<pb::Operation*> operations;
     const bool waits_for_name = session_.get_clock().get_time() < name_deadline_;
-    CommandPriority priority = CommandPriority::kMaintenance;
+    const bool is_privileged = principal_.is_server() || principal_.has_permission(pb::PERMISSION_ADMIN, "/");
+    CommandPriority priority = is_privileged ? CommandPriority::kMaintenance : CommandPriority::kUserMaintenance;
     for (const int index : indexes) {
       pb::Mutation& mutation = *request_.mutable_mutations(index);
       pb::Operation::ApplyMutation& operation =
@@ -194,7 +198,8 @@ class MutateCall {
         *operation.mutable_refusal() = to_proto(
             check_refusals(refusals_, get_target_path(mutation), session_.is_staging_dataset(mutation.dataset_path())));
       }
-      if (const Status status = check_proposal_accepts_mutation(session_, principal_, mutation, starts_file(mutation));
+      if (const Status status = check_proposal_accepts_mutation(session_, principal_, mutation,
+                                                                starts_file(mutation) || mutation.has_make_hard_link());
           !status.is_ok()) {
         *operation.mutable_refusal() = to_proto(status);
       }
@@ -234,8 +239,9 @@ class MutateCall {
     }
     Status status;
     if (outcome.blocker() == pb::BLOCKER_DATASET) {
-      status = co_await lifecycle_.ensure_dataset(session_, principal_, dataset_path, creates_dataset_entry(mutation),
-                                                  deadline_, mutation.has_restore_file());
+      status = co_await lifecycle_.ensure_dataset(
+          session_, principal_, dataset_path, creates_dataset_entry(mutation), deadline_,
+          mutation.has_restore_file() || mutation.make_directory().restores_access());
       // A staging prefix may apply to the new dataset.
       if (status.is_ok()) {
         const Status support = check_client_supports_dataset(session_, call_, dataset_path);

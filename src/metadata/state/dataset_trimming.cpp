@@ -75,8 +75,8 @@ void collect_retired_dataset(ShardUpdate& update, std::uint64_t dataset_id) {
   if (!last_key) return;
   std::vector<std::pair<std::string, std::string>> items;
   // In the order of their table bytes, so that a step resumes after the erased keys and does not scan them again.
-  for (const Table table :
-       {Table::kEvent, Table::kEntry, Table::kVacatedName, Table::kDeferredRelease, Table::kDeletedFile}) {
+  for (const Table table : {Table::kEvent, Table::kEntry, Table::kVacatedName, Table::kDeferredRelease,
+                            Table::kDeletedFile, Table::kRemovedDirectory}) {
     const std::string prefix = make_key(table, dataset_id);
     scan_prefix(update.get_store(), prefix, *last_key, [&](std::string_view key, std::string_view value) {
       if (items.size() < kMaxStepItemCount) items.emplace_back(prefix + std::string(key), value);

@@ -27,6 +27,7 @@ enum class Table : char {
   kDeferredRelease = 'W',   // dataset id, sequence -> DeferredRelease
   kDeferringDataset = 'R',  // dataset path, if it has deferred releases
   kDeletedFile = 'Z',       // dataset id, path, NUL, inverted deletion sequence -> FileReference
+  kRemovedDirectory = 'd',  // dataset id, path -> Attributes, with only the mode and the owner
   kRetention = 'U',         // shard clock at the deletion, dataset id, file id -> FileReference
   kDraft = 'A',             // draft id -> DraftRecord
   kExtent = 'X',            // list id, end offset -> Extent

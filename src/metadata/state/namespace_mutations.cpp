@@ -2,8 +2,10 @@
 
 #include "base/path.h"
 #include "metadata/state/limits.h"
+#include "metadata/state/removed_directories.h"
 #include "metadata/state/staged_mutations.h"
 #include "metadata/state/staging_lifecycle.h"
+#include "rpc/conversions.h"
 
 namespace paldera::metadata {
 namespace {
@@ -32,6 +34,8 @@ Status make_directory(const MutationContext& context, DatasetWriter& writer, con
   }
   pb::Event event = make_event(pb::EVENT_TYPE_MAKE_DIRECTORY, request.path());
   if (request.has_attributes()) *event.mutable_attributes() = request.attributes();
+  // Nothing is recorded before format 3.
+  if (request.restores_access()) restore_directory_access(context.get_update(), writer.get_id(), event);
   context.set_entry(writer, writer.create_entry(std::move(event), location, std::nullopt, request.is_implicit()),
                     request.path());
   return {};
@@ -104,6 +108,7 @@ Status rename_entry(const MutationContext& context, DatasetWriter& writer, const
     *change.mutable_attributes() = request.attributes();
     source.record = writer.set_attributes(std::move(change), source);
   }
+  record_removed_directory(context.get_update(), writer.get_id(), request.old_path(), source.record->entry());
   context.set_entry(writer, writer.rename_entry(std::move(event), source, destination), request.new_path());
   return {};
 }
@@ -137,10 +142,11 @@ Status remove_dataset(ShardUpdate& update, DatasetWriter& writer, pb::DatasetRec
   return {};
 }
 
-Status remove_directory(DatasetWriter& writer, const std::string& path, bool requires_implicit) {
+Status remove_directory(ShardUpdate& update, DatasetWriter& writer, const std::string& path, bool requires_implicit) {
   ASSIGN_OR_RETURN(const PathLocation location, writer.find_entry(path));
   const pb::Entry& entry = location.record->entry();
   RETURN_IF_ERROR(check_directory_removal(writer, entry.sequence(), entry, path, requires_implicit));
+  record_removed_directory(update, writer.get_id(), path, entry);
   writer.remove_directory(make_event(pb::EVENT_TYPE_REMOVE_DIRECTORY, path), location);
   return {};
 }
@@ -219,6 +225,10 @@ Status change_live_dataset(const MutationContext& context, const Mutation& mutat
   DatasetWriter writer(context.get_update(), *dataset);
   const bool changes_entry = !mutation.has_finish_dataset() && !mutation.has_stage_dataset() &&
                              mutation.remove_directory().path() != writer.get_path();
+  // Each link counts against the quota, because a finish makes it a file.
+  if (mutation.has_make_hard_link() && context.get_update().get_format_version() >= 3) {
+    RETURN_IF_ERROR(from_proto(context.get_operation().refusal()));
+  }
   if (changes_entry && dataset->dataset().has_staging()) return change_staged_entry(context, *dataset, mutation);
   switch (mutation.operation_case()) {
     case Mutation::kStageDataset:
@@ -241,7 +251,7 @@ Status change_live_dataset(const MutationContext& context, const Mutation& mutat
       const bool requires_implicit = removal.requires_implicit() && context.get_update().get_format_version() >= 2;
       if (removal.path() == writer.get_path())
         return remove_dataset(context.get_update(), writer, *dataset, requires_implicit);
-      return remove_directory(writer, removal.path(), requires_implicit);
+      return remove_directory(context.get_update(), writer, removal.path(), requires_implicit);
     }
     case Mutation::kDeleteFile:
       return delete_file(writer, mutation.delete_file().path());
@@ -259,6 +269,7 @@ Status remove_dataset_entry(const MutationContext& context, const Mutation::Remo
   if (!location.is_ok() || location->record->entry().sequence() != request.entry_sequence()) return {};
   pb::Event event = make_event(pb::EVENT_TYPE_REMOVE_DIRECTORY, request.path());
   event.set_child_sequence(request.child_sequence());
+  record_removed_directory(context.get_update(), writer.get_id(), request.path(), location->record->entry());
   writer.remove_directory(std::move(event), *location);
   // The directory was made explicit while its dataset was being removed. The dataset needs a newer entry to return.
   if (const pb::Entry& entry = location->record->entry();
@@ -283,16 +294,17 @@ Status restore_file(const MutationContext& context, const std::string& path) {
   if (file_ids.empty()) return make_error(ErrorCode::kNotFound, "no deleted file '{}' can be restored", path);
   RETURN_IF_ERROR(context.find_live_dataset());
   ASSIGN_OR_RETURN(LocatedFile file, writer.find_file(file_ids.front()));
-  ASSIGN_OR_RETURN(const PathLocation location, writer.resolve_path(path));
-  if (context.get_update().get_format_version() >= 3 && file.record.lacks_remote_copy() &&
-      !file.record.entry().is_lost()) {
-    pb::Entry new_file;
-    new_file.set_size(file.record.entry().size());
-    RETURN_IF_ERROR(context.check_binding(writer, path, location, true, &new_file));
+  ASSIGN_OR_RETURN(PathLocation location, writer.resolve_path(path));
+  const bool has_format_3 = context.get_update().get_format_version() >= 3;
+  const bool needs_new_file = has_format_3 && file.record.lacks_remote_copy() && !file.record.entry().is_lost();
+  pb::Entry entry = file.record.entry();
+  if (needs_new_file) entry.clear_sequence();
+  RETURN_IF_ERROR(context.check_binding(writer, path, location, true, &entry));
+  if (has_format_3) restore_missing_directories(context.get_update(), writer, path, location);
+  if (needs_new_file) {
     context.set_entry(writer, writer.restore_as_new_file(std::move(file), location), path);
     return {};
   }
-  RETURN_IF_ERROR(context.check_binding(writer, path, location, true, &file.record.entry()));
   context.set_entry(writer, writer.restore_file(make_event(pb::EVENT_TYPE_RESTORE, path), std::move(file), location),
                     path);
   return {};

@@ -3,6 +3,7 @@
 #include "metadata/state/dataset_trimming.h"
 #include "metadata/state/drafts.h"
 #include "metadata/state/file_content.h"
+#include "metadata/state/removed_directories.h"
 #include "metadata/state/reusable_files.h"
 #include "metadata/state/staging_lifecycle.h"
 
@@ -90,12 +91,14 @@ Status publish_entry_change(const MutationContext& context, DatasetWriter& write
   ASSIGN_OR_RETURN(const PathLocation location, writer.find_entry(is_rename ? event.old_path() : event.path()));
   if (is_rename) {
     ASSIGN_OR_RETURN(const PathLocation destination, find_free_name(context, writer, event.path()));
+    record_removed_directory(context.get_update(), writer.get_id(), event.old_path(), location.record->entry());
     writer.rename_entry(event, location, destination);
   } else if (event.type() == pb::EVENT_TYPE_SET_ATTRIBUTES) {
     writer.set_attributes(event, location);
   } else if (event.type() == pb::EVENT_TYPE_DELETE) {
     writer.delete_file(event, location);
   } else {
+    record_removed_directory(context.get_update(), writer.get_id(), event.path(), location.record->entry());
     writer.remove_directory(event, location);
   }
   return {};

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "metadata/state/dataset_writer.h"
+
+// A restore makes the missing parents of its file again. In format 3 they get the mode and owner that they had, which
+// may be all that kept other users from the file.
+namespace paldera::metadata {
+
+// Call it when the directory `entry` loses `path`, by a removal or a rename. Other entries are ignored.
+void record_removed_directory(ShardUpdate& update, std::uint64_t dataset_id, std::string_view path,
+                              const pb::Entry& entry);
+// Sets the attributes of the event that makes a directory again, if any were recorded.
+void restore_directory_access(const ShardUpdate& update, std::uint64_t dataset_id, pb::Event& event);
+// Makes the missing ancestors of `path`, and updates its `location`.
+void restore_missing_directories(ShardUpdate& update, DatasetWriter& writer, std::string_view path,
+                                 PathLocation& location);
+
+}  // namespace paldera::metadata
