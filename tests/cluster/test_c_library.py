@@ -205,7 +205,10 @@ def test_staged_file_is_read_while_it_grows_and_hidden_from_copies_until_its_clo
         assert json.loads(run_paldera("--config", config, "stat", "--json", path).stdout)["open"]
         copy = run_paldera("--config", config, "get", path, "-", expected_status=0 if closed_content else 1)
         assert copy.stdout == (closed_content or b"")
-        summary = json.loads(run_paldera("--config", config, "verify", "--json", dataset).stdout)
+        verify_status = 0 if closed_content else 4
+        result = run_paldera("--config", config, "verify", "--json", dataset, expected_status=verify_status)
+        summary = json.loads(result.stdout)
+        assert summary["complete"] == bool(closed_content)
         assert (summary["file_count"], summary["byte_count"]) == ((1, 5) if closed_content else (0, 0))
         assert path.encode() in run_paldera("--config", config, "finish", dataset, expected_status=1).stderr
         library.require_success("close_writer", writer)
