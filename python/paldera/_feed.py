@@ -58,19 +58,9 @@ def _read_name(data: Any, name: str) -> Any:
 
 
 def _parse_event(data: Any) -> Event:
-    names = (
-        "sequence",
-        "type",
-        "file_id",
-        "remote_safe",
-        "time_unix_ns",
-        "size",
-        "checksum",
-    )
+    names = ("sequence", "type", "file_id", "remote_safe", "time_unix_ns", "size", "checksum")
     values = {name: data.get(name) for name in names}
-    return Event(
-        path=_read_name(data, "path"), old_path=_read_name(data, "old_path"), **values
-    )
+    return Event(path=_read_name(data, "path"), old_path=_read_name(data, "old_path"), **values)
 
 
 def follow(
@@ -92,36 +82,20 @@ def follow(
     connection = connection or Connection.read_environment()
     expected_event: dict[str, int] = {}
     while True:
-        parameters = {
-            "paldera-feed": "",
-            "from": from_sequence,
-            "every": every,
-            **expected_event,
-        }
-        messages = read_messages(
-            connection,
-            dataset,
-            {**parameters, "newest": ""} if newest_only else parameters,
-        )
+        parameters = {"paldera-feed": "", "from": from_sequence, "every": every, **expected_event}
+        messages = read_messages(connection, dataset, {**parameters, "newest": ""} if newest_only else parameters)
         while message := _read_next_message(messages):
             name, data = message
             if name == "end":
                 return _check_end_state(dataset, data["state"])
             if name == "heartbeat":
                 if on_heartbeat:
-                    on_heartbeat(
-                        Heartbeat(
-                            *(data[name] for name in Heartbeat.__dataclass_fields__)
-                        )
-                    )
+                    on_heartbeat(Heartbeat(*(data[name] for name in Heartbeat.__dataclass_fields__)))
                 continue
             from_sequence = data["sequence"] + 1
             # A trimmed event has another time at each site.
             time_unix_ns = 0 if data["type"] == "trimmed" else data["time_unix_ns"]
-            expected_event = {
-                "expected-sequence": data["sequence"],
-                "expected-time-ns": time_unix_ns,
-            }
+            expected_event = {"expected-sequence": data["sequence"], "expected-time-ns": time_unix_ns}
             yield _parse_event(data)
             # Whatever the socket has buffered meanwhile is no longer the newest.
             if newest_only:
@@ -147,22 +121,14 @@ def _check_end_state(dataset: str, state: str) -> None:
         raise PalderaError(404, f"dataset {dataset} was {state}")
 
 
-def wait_until_remote_safe(
-    path: str, *, timeout_s: float | None = None, connection: Connection | None = None
-) -> None:
+def wait_until_remote_safe(path: str, *, timeout_s: float | None = None, connection: Connection | None = None) -> None:
     """Return once the file, or everything now below the directory, is at both sites. Raise TimeoutError otherwise."""
     connection = connection or Connection.read_environment()
     deadline = math.inf if timeout_s is None else time.monotonic() + timeout_s
     while True:
-        timeout_ms = math.ceil(
-            1000 * min(max(deadline - time.monotonic(), 0), MAX_WAIT_S)
-        )
-        messages = read_messages(
-            connection, path, {"paldera-remote-safe": "", "timeout-ms": timeout_ms}
-        )
+        timeout_ms = math.ceil(1000 * min(max(deadline - time.monotonic(), 0), MAX_WAIT_S))
+        messages = read_messages(connection, path, {"paldera-remote-safe": "", "timeout-ms": timeout_ms})
         if _read_next_message(messages) == ("end", {"state": "remote_safe"}):
             return
         if time.monotonic() >= deadline:
-            raise TimeoutError(
-                f"{path} was not remote-safe after timeout_s={timeout_s}"
-            )
+            raise TimeoutError(f"{path} was not remote-safe after timeout_s={timeout_s}")
