@@ -45,14 +45,13 @@ class DeletedFileScan {
     if (!is_resumed && !count_key(dataset_path, {})) return false;
     const std::optional<pb::DatasetRecord> record = session_.read_dataset(dataset_path);
     if (!record) return true;
-    const DatasetReader reader(session_.get_state(), *record);
     const std::string begin =
         make_key(Table::kDeletedFile, record->dataset_id(), is_resumed ? request_.cursor().key_suffix() : "");
     for (const std::string& path_prefix : {get_key_successor(request_.path()), subtree_prefix_}) {
       scan_prefix(session_.get_state(), make_key(Table::kDeletedFile, record->dataset_id(), path_prefix), begin,
                   [&](std::string_view suffix, std::string_view value) {
                     if (!count_key(dataset_path, path_prefix + std::string(suffix))) return false;
-                    add_file(reader, parse_record<pb::FileReference>(value).file_id());
+                    add_file(*record, parse_record<pb::FileReference>(value).file_id());
                     return true;
                   });
       if (response_.has_cursor()) return false;
@@ -60,10 +59,10 @@ class DeletedFileScan {
     return true;
   }
 
-  void add_file(const DatasetReader& reader, std::uint64_t file_id) {
-    const Result<LocatedFile> file = reader.find_file(file_id);
+  void add_file(const pb::DatasetRecord& record, std::uint64_t file_id) {
+    const Result<LocatedFile> file = DatasetReader(session_.get_state(), record).find_file(file_id);
     if (!file.is_ok()) return;
-    size_bytes_ += (*response_.add_files() = describe_deleted_file(*file)).ByteSizeLong();
+    size_bytes_ += (*response_.add_files() = describe_deleted_file(record.dataset(), *file)).ByteSizeLong();
   }
 
   const ShardSession& session_;
@@ -76,8 +75,9 @@ class DeletedFileScan {
 
 }  // namespace
 
-pb::DeletedFile describe_deleted_file(const LocatedFile& file) {
+pb::DeletedFile describe_deleted_file(const pb::Dataset& dataset, const LocatedFile& file) {
   pb::DeletedFile deleted_file;
+  deleted_file.set_is_unreplicated(file.record.entry().sequence() > dataset.remote_safe_sequence());
   *deleted_file.mutable_entry() = file.record.entry();
   deleted_file.mutable_entry()->set_path(file.path);
   deleted_file.set_deletion_sequence(file.creation.inode().deletion().sequence());

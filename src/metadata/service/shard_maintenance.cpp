@@ -182,12 +182,12 @@ class ShardMaintenance {
       const Result<LocatedFile> file = DatasetReader(session_.get_state(), record).find_file(reference.file_id());
       if (!file.is_ok()) continue;
       keys.push_back(key);
-      files.push_back(describe_deleted_file(*file));
+      files.push_back(describe_deleted_file(record.dataset(), *file));
     }
     CO_ASSIGN_OR_RETURN(
         const auto copy_paths,
         co_await find_unreplicated_copies(session_.get_view(), lifecycle_.get_router(), files, "", get_deadline()));
-    // The search reads the part of the backlog that is older than the deletions, and gets at most half of the time.
+    // The search reads the whole backlog, and gets at most half of the time.
     co_await clock.sleep_for(clock.get_time() - start_time);
     std::vector<pb::Operation> operations;
     for (std::size_t index = 0; index < keys.size(); ++index) {

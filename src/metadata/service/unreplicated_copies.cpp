@@ -7,7 +7,7 @@
 #include "metadata/service/authorization.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/service/sliced_scanner.h"
-#include "metadata/state/dataset_reader.h"
+#include "metadata/state/staged_reader.h"
 #include "topology/datasets.h"
 
 namespace paldera::metadata {
@@ -16,9 +16,8 @@ namespace {
 using Request = pb::GetPendingEvents::Request;
 using Response = pb::GetPendingEvents::Response;
 
-// The copy and the deletion get their times from different leaders.
-constexpr Duration kMaxClockSkew = 10min;
-
+// A copy passes from a staging dataset to the backlog, and may leave that as a lost file, so the scans have this order.
+// They compare no times, because a copy and its source get theirs from different leaders.
 class CopySearch {
  public:
   CopySearch(const ShardSession& session, const CallContext& call, const Request& request, Response& response)
@@ -29,9 +28,23 @@ class CopySearch {
         scanner_(session, call.deadline) {
     for (int index = 0; const pb::MoveSource& source : request.move_sources()) {
       if (source.size() > 0) source_indexes_.emplace(std::pair(source.size(), source.checksum()), index);
-      last_deletion_unix_ns_ = std::max(last_deletion_unix_ns_, source.deletion_unix_ns());
       ++index;
     }
+  }
+
+  Task<Status> search_staged_files() {
+    const std::string prefix = make_key(Table::kStagedNode);
+    co_return co_await scanner_.scan_range(
+        prefix, get_prefix_end(prefix), [&](std::string_view, std::string_view value) {
+          const auto node = parse_record<pb::StagedNode>(value);
+          const bool has_source = source_indexes_.contains({node.entry().size(), node.entry().checksum()});
+          if (has_source && !node.links().empty() && session_.is_staging_dataset(node.dataset_path())) {
+            add_copies(node.entry().size(), node.entry().checksum(),
+                       list_staged_paths(session_.get_state(), node).front(),
+                       [](const pb::MoveSource&) { return true; });
+          }
+          return true;
+        });
   }
 
   Task<Status> search_backlog() {
@@ -47,11 +60,35 @@ class CopySearch {
       const auto visit_event = [&](std::string_view, std::string_view value) {
         const auto creation = parse_record<pb::EventRecord>(value);
         if (may_be_copy(creation)) match_sources(record, creation);
-        return creation.event().time_unix_ns() - kMaxClockSkew.count() <= last_deletion_unix_ns_;
+        return !source_indexes_.empty();
       };
       CO_RETURN_IF_ERROR(co_await scanner_.scan_range(
           make_key(Table::kEvent, record.dataset_id(), record.dataset().remote_safe_sequence() + 1),
           make_key(Table::kEvent, record.dataset_id(), record.dataset().last_sequence() + 1), visit_event));
+    }
+    co_return Status{};
+  }
+
+  // The replica site acknowledges a file that is recorded as lost without having its bytes.
+  Task<Status> search_lost_files() {
+    std::vector<pb::DatasetRecord> records;
+    const std::string prefix = make_key(Table::kDataset);
+    CO_RETURN_IF_ERROR(
+        co_await scanner_.scan_range(prefix, get_prefix_end(prefix), [&](std::string_view, std::string_view value) {
+          auto record = parse_record<pb::DatasetRecord>(value);
+          if (record.dataset().has_unreplicated_loss()) records.push_back(std::move(record));
+          return true;
+        }));
+    for (const pb::DatasetRecord& record : records) {
+      const auto visit_entry = [&](std::string_view, std::string_view value) {
+        const auto entry = parse_record<pb::EntryRecord>(value);
+        if (!may_lack_remote_copy(entry)) return true;
+        const auto creation = DatasetReader(session_.get_state(), record).read_event(entry.entry().sequence());
+        if (creation) match_sources(record, *creation);
+        return true;
+      };
+      const std::string entry_prefix = make_key(Table::kEntry, record.dataset_id());
+      CO_RETURN_IF_ERROR(co_await scanner_.scan_range(entry_prefix, get_prefix_end(entry_prefix), visit_entry));
     }
     co_return Status{};
   }
@@ -65,20 +102,27 @@ class CopySearch {
            (request_.purged_path().empty() || !is_path_within(deletion.path(), request_.purged_path()));
   }
 
-  // A copy is newer than its source, so two deleted files never hold each other back.
+  // A deleted copy holds back only replicated sources, so two deleted files never hold each other back.
   void match_sources(const pb::DatasetRecord& record, const pb::EventRecord& creation) {
     const pb::Event& event = creation.event();
-    for (auto [position, end] = source_indexes_.equal_range({event.size(), event.checksum()}); position != end;) {
-      const pb::MoveSource& source = request_.move_sources(position->second);
-      if (source.dataset_path() == record.dataset().path() || event.time_unix_ns() <= source.creation_unix_ns() ||
-          event.time_unix_ns() - kMaxClockSkew.count() > source.deletion_unix_ns()) {
+    if (!source_indexes_.contains({event.size(), event.checksum()})) return;
+    const Result<LocatedFile> file = DatasetReader(session_.get_state(), record).locate_file(creation);
+    add_copies(event.size(), event.checksum(), file.is_ok() ? file->path : "/", [&](const pb::MoveSource& source) {
+      return source.dataset_path() != record.dataset().path() &&
+             !(creation.inode().has_deletion() && source.is_unreplicated());
+    });
+  }
+
+  void add_copies(std::uint64_t size, Checksum checksum, const std::string& path,
+                  const std::function<bool(const pb::MoveSource&)>& is_source) {
+    for (auto [position, end] = source_indexes_.equal_range({size, checksum}); position != end;) {
+      if (!is_source(request_.move_sources(position->second))) {
         ++position;
         continue;
       }
-      const Result<LocatedFile> file = DatasetReader(session_.get_state(), record).locate_file(creation);
       pb::UnreplicatedCopy& copy = *response_.add_copies();
       copy.set_source_index(position->second);
-      copy.set_path(file.is_ok() && has_any_permission(principal_, file->path) ? file->path : "/");
+      copy.set_path(has_any_permission(principal_, path) ? path : "/");
       position = source_indexes_.erase(position);
     }
   }
@@ -89,7 +133,6 @@ class CopySearch {
   Response& response_;
   SlicedScanner scanner_;
   std::multimap<std::pair<std::uint64_t, Checksum>, int> source_indexes_;  // By size and checksum.
-  std::int64_t last_deletion_unix_ns_ = 0;
 };
 
 }  // namespace
@@ -108,7 +151,9 @@ Task<Status> search_shard_for_copies(const ShardSession& session, const CallCont
         check_dataset_grant(*call.principal, session.get_settings(), source.dataset_path(), pb::PERMISSION_ADMIN));
   }
   CopySearch search(session, call, request, response);
-  co_return co_await search.search_backlog();
+  CO_RETURN_IF_ERROR(co_await search.search_staged_files());
+  CO_RETURN_IF_ERROR(co_await search.search_backlog());
+  co_return co_await search.search_lost_files();
 }
 
 Task<Result<std::map<std::size_t, std::string>>> find_unreplicated_copies(const ClusterView& view, ShardRouter& router,
@@ -128,6 +173,7 @@ Task<Result<std::map<std::size_t, std::string>>> find_unreplicated_copies(const 
     source.set_checksum(file.entry().checksum());
     source.set_creation_unix_ns(file.entry().creation_unix_ns());
     source.set_deletion_unix_ns(file.deletion_unix_ns());
+    source.set_is_unreplicated(file.is_unreplicated());
   }
   const auto ask_shard = [&](Request shard_request) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const Response response,

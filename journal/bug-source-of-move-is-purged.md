@@ -1,0 +1,11 @@
+# The only replicated copy of a moved file was purged
+
+Found by independent tests of recorded histories and of clock faults, by models that wrote none of the code: after a move into a staging dataset, and with one clock 60 s ahead.
+
+**Cause.** The search for unreplicated copies read only the backlog, and compared the times of two leaders.
+
+**Fix.** It also reads staged files and files that are recorded as lost, and compares no times. A deleted copy holds back only replicated sources, so two deleted files cannot hold each other back.
+
+**Cost.** Each search reads the whole backlog, all staged files and all dataset records of a shard. An unrelated file of equal size and CRC delays a purge; `admin purge --force` overrides that.
+
+**Tests.** `test_move_into_staging_loses_only_remote_copy.py`, `test_clock_skew_purges_source_of_move.py` in `tests/regressions`, `SiteHistoryTest.SourceOfAMoveStaysWhileItsCopyIsRecordedAsLost` and `EqualDeletedFilesDoNotHoldEachOtherBack`.
