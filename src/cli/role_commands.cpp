@@ -65,7 +65,8 @@ Task<Status> rejoin_site(SiteOperator& site, const RoleOptions& options) {
   Session& session = site.get_session();
   const ClusterView& view = session.get_client().get_view();
   CO_RETURN_IF_ERROR(co_await session.confirm_action(
-      fmt::format("Copy this site's unreplicated files to site {}, and become its replica?",
+      fmt::format("Copy this site's unreplicated files to site {}, and become its replica? Names that neither site "
+                  "has are absent afterwards, so this site must not have been restored from an older copy.",
                   view.get_map().peer().site_name()),
       options.is_confirmed));
   CO_RETURN_IF_ERROR(co_await site.wait_until(

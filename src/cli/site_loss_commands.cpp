@@ -5,6 +5,7 @@
 #include "cli/session.h"
 #include "client/deleted_files.h"
 #include "proto/replication.pb.h"
+#include "replication/dataset_positions.h"
 #include "replication/surviving_datasets.h"
 #include "topology/datasets.h"
 
@@ -32,15 +33,23 @@ Task<Status> print_loss_report(Session& session, std::uint64_t promotion_map_ver
   Client& client = session.get_client();
   CO_ASSIGN_OR_RETURN(const auto datasets, co_await list_surviving_datasets(client, promotion_map_version));
   for (const auto& [path, dataset] : datasets) {
-    if (dataset.state() != pb::DATASET_STATE_REMOVED) co_await print_dataset(session, dataset);
+    if (dataset.state() == pb::DATASET_STATE_REMOVED) continue;
+    co_await print_dataset(session, dataset);
+    if (dataset.has_outdated_names()) {
+      print_notice(fmt::format("the names of dataset {} may be outdated, and are refused until 'finish'",
+                               escape_control_characters(path)));
+    }
   }
+  pb::Dataset dataset;
   co_return co_await visit_deleted_files(client, "/", [&](pb::DeletedFile file) -> Task<Status> {
-    const auto dataset = datasets.find(std::string(get_entry_dataset(client.get_settings(), file.entry().path())));
-    if (dataset == datasets.end()) co_return Status{};
+    const std::string dataset_path(get_entry_dataset(client.get_settings(), file.entry().path()));
+    if (dataset.path() != dataset_path) {
+      CO_ASSIGN_OR_RETURN(dataset, co_await read_dataset(client, dataset_path));
+    }
     co_await session.print_result(describe_deleted_file(file)
                                       .add_string("type", "deletion")
-                                      .add_string("dataset", dataset->first)
-                                      .add_number("last_sequence", dataset->second.last_sequence()),
+                                      .add_string("dataset", dataset_path)
+                                      .add_number("last_sequence", dataset.last_sequence()),
                                   format_deleted_file(file));
     co_return Status{};
   });

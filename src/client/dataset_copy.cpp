@@ -3,11 +3,11 @@
 #include "base/path.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
+#include "topology/purge_suspension.h"
 
 namespace paldera {
 namespace {
 
-// Without the primary's answer, a listing is the replicated prefix.
 constexpr Duration kPrimaryTimeout = 3s;
 
 }  // namespace
@@ -18,8 +18,11 @@ Task<Result<pb::Dataset>> read_local_dataset(Client& client, std::string dataset
   CO_ASSIGN_OR_RETURN(const pb::ReadEvents::Response response, co_await client.read_local_events(request));
   pb::Dataset dataset = response.dataset();
   if (dataset.last_sequence() > 0 && dataset.state() != pb::DATASET_STATE_REMOVED) co_return dataset;
+  const pb::SiteRole role = client.get_view().get_map().role();
+  const bool follows_peer = role == pb::SITE_ROLE_REPLICA || role == pb::SITE_ROLE_FENCED;
+  if (follows_peer) dataset.set_may_lack_events(true);
   if (dataset_path == "/") {
-    dataset.set_is_replicated_from_peer(client.get_view().get_map().has_lost_primary());
+    dataset.set_is_replicated_from_peer(has_interrupted_datasets(client.get_view().get_map()));
     co_return dataset;
   }
   const Result<pb::Entry> entry = co_await client.look_up_local_entry(dataset_path);
@@ -28,12 +31,15 @@ Task<Result<pb::Dataset>> read_local_dataset(Client& client, std::string dataset
   if (entry->type() == pb::ENTRY_TYPE_DIRECTORY && entry->sequence() > dataset.parent_sequence()) {
     dataset.set_state(pb::DATASET_STATE_OPEN);
     dataset.set_is_replicated_from_peer(entry->is_replicated_from_peer());
+    dataset.set_may_lack_events(follows_peer || entry->is_replicated_from_peer());
   }
   co_return dataset;
 }
 
 Status check_no_events_lost(const pb::Dataset& dataset) {
-  if (!dataset.is_replicated_from_peer() || dataset.state() != pb::DATASET_STATE_OPEN) return {};
+  // A leader of format 2 does not set may_lack_events.
+  const bool is_interrupted = dataset.is_replicated_from_peer() && dataset.state() == pb::DATASET_STATE_OPEN;
+  if (!is_interrupted && !dataset.may_lack_events()) return {};
   return make_error(ErrorCode::kPrimaryUnreachable, "dataset {} may be incomplete: primary lost after sequence {}",
                     dataset.path(), dataset.last_sequence());
 }
@@ -50,13 +56,26 @@ Task<Result<pb::CheckDatasetCopy::Response>> check_dataset_copy(Client& client, 
   }
   const Result<pb::Dataset> dataset = co_await read_local_dataset(client, request.dataset_path());
   // A key may list the directories that lead to its grant, but not read their datasets.
-  if (dataset.has_error(ErrorCode::kPermissionDenied))
+  // The site may have become a replica since the client's last map.
+  if (dataset.has_error(ErrorCode::kPermissionDenied) ||
+      (dataset.is_ok() && dataset->may_lack_events() && client.get_view().get_format_version() >= 2)) {
     co_return co_await client.call_site<pb::CheckDatasetCopy>(request);
+  }
   CO_RETURN_IF_ERROR(dataset);
   pb::CheckDatasetCopy::Response response;
   response.set_state(get_reported_state(*dataset));
   *response.mutable_incompleteness() = to_proto(check_no_events_lost(*dataset));
   co_return response;
+}
+
+Status check_not_staged(std::string_view dataset_path, const pb::CheckDatasetCopy::Response& copy) {
+  if (copy.state() == pb::DATASET_STATE_STAGING && !from_proto(copy.incompleteness()).is_ok()) {
+    return make_staging_error(dataset_path);
+  }
+  if (!copy.is_primary_unreachable() || copy.state() != pb::DATASET_STATE_OPEN) return {};
+  return make_error(ErrorCode::kPrimaryUnreachable,
+                    "{} has no entry at this site, but may be a staging dataset, and the primary site is unreachable",
+                    dataset_path);
 }
 
 Task<Status> check_not_staged_at_primary(Client& client, std::string path) {
@@ -65,9 +84,13 @@ Task<Status> check_not_staged_at_primary(Client& client, std::string path) {
   pb::CheckDatasetCopy::Request request;
   request.set_dataset_path(path);
   Clock& clock = client.get_runtime().clock;
-  const auto copy =
+  auto copy =
       co_await run_with_deadline(clock, clock.get_deadline(kPrimaryTimeout), check_dataset_copy(client, request));
-  co_return copy.is_ok() && copy->state() == pb::DATASET_STATE_STAGING ? Status(make_staging_error(path)) : Status{};
+  if (copy.has_error(ErrorCode::kTimeout)) {
+    request.set_skips_primary(true);
+    copy = co_await check_dataset_copy(client, request);
+  }
+  co_return copy.is_ok() ? check_not_staged(path, *copy) : Status{};
 }
 
 }  // namespace paldera

@@ -10,15 +10,19 @@ namespace paldera {
 // that entry is. kNotFound if the site has neither an entry nor a record.
 Task<Result<pb::Dataset>> read_local_dataset(Client& client, std::string dataset_path);
 
-// For a dataset of a site that is not a replica: kPrimaryUnreachable if a lost primary may have had later events.
+// For a dataset of a site that is not a replica: kPrimaryUnreachable if a lost primary may have had later events, or
+// if the site is fenced.
 Status check_no_events_lost(const pb::Dataset& dataset);
 // kNotReplicated, for a staging dataset.
 Error make_staging_error(std::string_view dataset_path);
 
-// Calls CheckDatasetCopy at a replica. Any other site has the answer in its own records.
+// Calls CheckDatasetCopy, unless the site's own record shows that the dataset is complete.
 Task<Result<pb::CheckDatasetCopy::Response>> check_dataset_copy(Client& client, pb::CheckDatasetCopy::Request request);
 // For an empty listing of `path` at a replica site, which has no entry of a staging dataset. kNotReplicated if the
-// primary reports `path` as one, so that no copy takes it for an empty dataset.
+// primary reports `path` as one, so that no copy takes it for an empty dataset. kPrimaryUnreachable for an open dataset
+// without the primary's answer.
 Task<Status> check_not_staged_at_primary(Client& client, std::string path);
+// The same for the response of CheckDatasetCopy.
+Status check_not_staged(std::string_view dataset_path, const pb::CheckDatasetCopy::Response& copy);
 
 }  // namespace paldera

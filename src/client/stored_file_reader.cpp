@@ -48,7 +48,7 @@ std::unique_ptr<StoredFileReader> StoredFileReader::open_draft(ReadContext& cont
 StoredFileReader::StoredFileReader(ReadContext& context, pb::GetLayout::Request request, pb::Entry entry)
     : context_(context),
       entry_(std::move(entry)),
-      layout_(context.site, std::move(request), entry_.size(), entry_.checksum()) {}
+      layout_(context.site, std::move(request), entry_.size(), entry_.checksum(), entry_.creation_unix_ns()) {}
 
 StoredFileReader::Span StoredFileReader::find_span(const LayoutPage& page, std::uint64_t begin_offset,
                                                    std::uint64_t end_offset, std::uint64_t max_bytes) {

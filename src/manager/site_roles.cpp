@@ -4,6 +4,7 @@
 
 #include "base/text_format.h"
 #include "topology/map_entries.h"
+#include "topology/purge_suspension.h"
 
 namespace paldera {
 namespace {
@@ -35,18 +36,23 @@ void start_epoch(pb::ClusterMap& map, std::int64_t unix_time_ns) {
   map.mutable_role_state()->set_epoch(std::max(map.role_state().epoch() + 1, time_epoch));
 }
 
-// The two sites have the same events, so nothing is missing from the datasets of an earlier primary.
+// The two sites have the same events, so nothing is missing from the datasets of an earlier primary, unless that has
+// rejoined from an older copy. No site can tell, so suspended purges stay suspended.
 void complete_role_change(pb::ClusterMap& map, pb::SiteRole role) {
   change_role(map, role);
   map.mutable_role_state()->clear_takeover_token();
   pb::DatasetOrigin& origin = *map.mutable_role_state()->mutable_dataset_origin();
   origin.set_serial(origin.serial() + 1);
   origin.set_is_peer(role == pb::SITE_ROLE_REPLICA);
+  if (role == pb::SITE_ROLE_PRIMARY && are_purges_suspended(map)) return;
   map.clear_has_lost_primary();
   map.clear_has_resumed_purges();
 }
 
-bool can_be_fenced(pb::SiteRole role) { return is_primary_site(role) || role == pb::SITE_ROLE_PROMOTED; }
+bool can_be_fenced(const pb::ClusterMap& map, bool is_peer_promoted) {
+  if (map.role() == pb::SITE_ROLE_REPLICA) return is_peer_promoted && map.role_state().takeover_token() != 0;
+  return is_primary_site(map.role()) || map.role() == pb::SITE_ROLE_PROMOTED;
+}
 
 }  // namespace
 
@@ -104,13 +110,20 @@ Status promote_site(pb::ClusterMap& map, std::int64_t unix_time_ns) {
 }
 
 // A site that was promoted in format 1 has no epoch.
-bool is_superseded_by_peer(const pb::ClusterMap& map, std::uint64_t peer_epoch) {
-  return peer_epoch == 0 ? is_primary_site(map.role()) : peer_epoch > map.role_state().epoch();
+bool is_superseded_by_peer(const pb::ClusterMap& map, std::uint64_t peer_epoch, bool is_peer_promoted) {
+  if (peer_epoch == 0) return is_primary_site(map.role());
+  // A program of format 2 adopts the epoch of a promotion without giving up an accepted handover.
+  const bool has_adopted_epoch = peer_epoch == map.role_state().epoch() && is_peer_promoted &&
+                                 map.role() != pb::SITE_ROLE_PROMOTED && can_be_fenced(map, is_peer_promoted);
+  return peer_epoch > map.role_state().epoch() || has_adopted_epoch;
 }
 
-void apply_peer_epoch(pb::ClusterMap& map, std::uint64_t peer_epoch) {
-  if (!is_superseded_by_peer(map, peer_epoch)) return;
-  if (can_be_fenced(map.role())) change_role(map, pb::SITE_ROLE_FENCED);
+void apply_peer_epoch(pb::ClusterMap& map, std::uint64_t peer_epoch, bool is_peer_promoted) {
+  if (!is_superseded_by_peer(map, peer_epoch, is_peer_promoted)) return;
+  if (can_be_fenced(map, is_peer_promoted)) {
+    change_role(map, pb::SITE_ROLE_FENCED);
+    map.mutable_role_state()->clear_takeover_token();
+  }
   map.mutable_role_state()->set_epoch(std::max(map.role_state().epoch(), peer_epoch));
 }
 
@@ -165,6 +178,9 @@ Status accept_handover(pb::ClusterMap& map, bool is_rejoin, std::uint64_t new_ta
 
 Status take_over_primary_role(pb::ClusterMap& map, std::uint64_t takeover_token, std::uint64_t role_epoch) {
   const pb::RoleState& state = map.role_state();
+  if (role_epoch < state.epoch() && (map.role() == pb::SITE_ROLE_REPLICA || map.role() == pb::SITE_ROLE_FENCED)) {
+    return make_role_error(map, "a later promotion or handover has superseded this one");
+  }
   const bool is_expected = takeover_token != 0 && state.takeover_token() == takeover_token;
   if (!is_expected || map.role() == pb::SITE_ROLE_FENCED || map.role() == pb::SITE_ROLE_SWITCHING) {
     if (is_primary_site(map.role()) && state.epoch() >= role_epoch) return {};

@@ -17,9 +17,10 @@ void apply_configured_role(pb::ClusterMap& map, const pb::ClusterMap& configured
 
 Status promote_site(pb::ClusterMap& map, std::int64_t unix_time_ns);
 // True if apply_peer_epoch() changes the map.
-bool is_superseded_by_peer(const pb::ClusterMap& map, std::uint64_t peer_epoch);
+bool is_superseded_by_peer(const pb::ClusterMap& map, std::uint64_t peer_epoch, bool is_peer_promoted = false);
 // The peer accepts writes in `peer_epoch`. If that is later than this site's epoch, this site must not.
-void apply_peer_epoch(pb::ClusterMap& map, std::uint64_t peer_epoch);
+// A promoted peer has abandoned any handover that this site has accepted, and this site must rejoin it.
+void apply_peer_epoch(pb::ClusterMap& map, std::uint64_t peer_epoch, bool is_peer_promoted = false);
 
 // The steps of a handover at the site that becomes the replica. `new_handover_id` must be random and not 0.
 Status start_handover(pb::ClusterMap& map, bool is_rejoin, std::uint64_t new_handover_id);

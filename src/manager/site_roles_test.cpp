@@ -4,6 +4,7 @@
 
 #include "manager/map_configuration.h"
 #include "support/matchers.h"
+#include "topology/purge_suspension.h"
 
 namespace paldera {
 namespace {
@@ -77,6 +78,38 @@ TEST_F(SiteRolesTest, OnlyTheSiteThatWasComparedTakesOverAndOnlyOnce) {
   switch_roles(north_, campus_);
   EXPECT_TRUE(has_error(take_over_primary_role(north_, 7, epoch), ErrorCode::kConflict));
   EXPECT_EQ(north_.role(), pb::SITE_ROLE_REPLICA);
+}
+
+TEST_F(SiteRolesTest, PromotionAfterTheCommitFencesTheSiteThatAcceptedTheSwitch) {
+  ASSERT_TRUE(is_ok(start_handover(campus_, false, 1)));
+  ASSERT_TRUE(is_ok(accept_handover(north_, false, 7)));
+  ASSERT_TRUE(is_ok(commit_handover(campus_, 1, 7, 0)));
+  const std::uint64_t switch_epoch = campus_.role_state().epoch();
+  ASSERT_TRUE(is_ok(promote_site(campus_, 0)));
+  // The first request is that of a program of format 2.
+  for (const bool is_peer_promoted : {false, true}) {
+    apply_peer_epoch(north_, campus_.role_state().epoch(), is_peer_promoted);
+    EXPECT_TRUE(has_error(take_over_primary_role(north_, 7, switch_epoch), ErrorCode::kConflict));
+  }
+  EXPECT_EQ(north_.role(), pb::SITE_ROLE_FENCED);
+  EXPECT_TRUE(is_ok(start_handover(north_, true, 2)));
+}
+
+TEST_F(SiteRolesTest, EpochOfAPrimaryDoesNotCancelItsSwitch) {
+  ASSERT_TRUE(is_ok(accept_handover(north_, false, 7)));
+  apply_peer_epoch(north_, 5, false);
+  EXPECT_TRUE(is_ok(take_over_primary_role(north_, 7, 6)));
+}
+
+TEST_F(SiteRolesTest, RejoinDoesNotResumePurges) {
+  ASSERT_TRUE(is_ok(promote_site(north_, 0)));
+  apply_peer_epoch(campus_, north_.role_state().epoch(), true);
+  ASSERT_TRUE(is_ok(start_handover(campus_, true, 1)));
+  ASSERT_TRUE(is_ok(accept_handover(north_, true, 7)));
+  ASSERT_TRUE(is_ok(commit_handover(campus_, 1, 7, 0)));
+  ASSERT_TRUE(is_ok(take_over_primary_role(north_, 7, campus_.role_state().epoch())));
+  EXPECT_TRUE(are_purges_suspended(north_));
+  EXPECT_FALSE(has_interrupted_datasets(north_));
 }
 
 TEST_F(SiteRolesTest, DelayedFenceOfAnEarlierEpochHasNoEffect) {

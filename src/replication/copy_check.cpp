@@ -54,7 +54,11 @@ Task<Result<Response>> check_copy(Clock& clock, ClusterView& view, SiteClients& 
   Response response;
   response.set_state(get_reported_state(dataset));
   Status incompleteness;
-  if (!is_replica) {
+  if (view.get_map().role() == pb::SITE_ROLE_FENCED) {
+    incompleteness = make_error(ErrorCode::kNotReplicated,
+                                "dataset {} may be incomplete: this site was declared lost, and site {} accepts writes",
+                                path, view.get_map().peer().site_name());
+  } else if (!is_replica) {
     incompleteness = check_no_events_lost(dataset);
   } else if (!primary_dataset.is_ok()) {
     response.set_is_primary_unreachable(!primary_dataset.has_error(ErrorCode::kNotFound));

@@ -5,6 +5,14 @@
 #include "replication/dataset_positions.h"
 
 namespace paldera {
+namespace {
+
+// A promoted site calls nothing remote-safe, and a leader of format 1 reports no acknowledged_sequence.
+std::uint64_t get_replicated_sequence(const pb::Dataset& dataset) {
+  return std::max(dataset.remote_safe_sequence(), dataset.acknowledged_sequence());
+}
+
+}  // namespace
 
 // Only a parent's event that the primary has recorded as acknowledged is known to be the same event at both sites. A
 // trimmed event binds no name, and the parent may have to pass an earlier removal, which waits for it.
@@ -19,7 +27,7 @@ std::optional<Dependency> find_dependency(Client& local_client, Client& primary_
 
 Task<Result<bool>> check_dependency(Dependency dependency) {
   CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(*dependency.client, dependency.dataset_path));
-  co_return dataset.remote_safe_sequence() >= dependency.sequence;
+  co_return get_replicated_sequence(dataset) >= dependency.sequence;
 }
 
 // A request ends at any progress, which may satisfy another waiter.
@@ -42,8 +50,8 @@ Task<bool> DependencyWatcher::wait_for_dependency(Dependency dependency, Deadlin
     request.set_until_remote_safe_sequence(known_sequence + 1);
     request.set_wait_ns((deadline - now).count());
     const auto response = co_await read_history(client, std::move(request));
-    if (!response.is_ok() || response->dataset().remote_safe_sequence() <= known_sequence) co_return false;
-    watch.sequence = response->dataset().remote_safe_sequence();
+    if (!response.is_ok() || get_replicated_sequence(response->dataset()) <= known_sequence) co_return false;
+    watch.sequence = get_replicated_sequence(response->dataset());
   }
   co_return true;
 }

@@ -9,6 +9,7 @@ pb::Entry make_file_entry(const pb::Event& event) {
   pb::Entry entry;
   entry.set_path(event.path());
   entry.set_sequence(event.sequence());
+  entry.set_creation_unix_ns(event.time_unix_ns());
   entry.set_size(event.size());
   entry.set_checksum(event.checksum());
   return entry;

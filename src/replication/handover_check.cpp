@@ -1,13 +1,16 @@
 #include "replication/handover_check.h"
 
+#include <fmt/ranges.h>
+
 #include <map>
 #include <optional>
+#include <ranges>
+#include <set>
 
-#include "base/path.h"
+#include "client/dataset_copy.h"
 #include "replication/dataset_positions.h"
 #include "replication/reconciliation_client.h"
 #include "replication/surviving_datasets.h"
-#include "topology/datasets.h"
 #include "topology/purge_suspension.h"
 
 namespace paldera {
@@ -16,6 +19,7 @@ namespace {
 using Blocker = pb::HandoverBlocker;
 
 constexpr std::size_t kMaxBlockerCount = 1000;
+constexpr std::size_t kMaxNamedCount = 20;
 
 Task<Status> run_for_each_shard(const Client& client, std::function<Task<Status>(std::uint32_t shard_id)> function) {
   std::vector<Task<Status>> tasks;
@@ -110,23 +114,21 @@ class BlockerSearch {
   std::uint64_t blocker_count_ = 0;
 };
 
-// A switch makes every dataset writable, so a name that the lost primary has acknowledged could get other bytes.
+// A switch makes every dataset complete and writable, so a name that the lost primary has acknowledged would be absent,
+// and could get other bytes.
 Task<Status> check_interrupted_datasets(Client& client) {
   CO_ASSIGN_OR_RETURN(auto datasets, co_await list_surviving_datasets(client, 0));
   std::erase_if(datasets, [&](const auto& entry) {
-    const auto& [path, dataset] = entry;
-    return dataset.state() != pb::DATASET_STATE_OPEN ||
-           get_path_depth(path) < get_dataset_depth(client.get_settings(), path);
+    return entry.second.state() == pb::DATASET_STATE_REMOVED || check_no_events_lost(entry.second).is_ok();
   });
   if (datasets.empty()) co_return Status{};
   co_return make_error(ErrorCode::kConflict,
-                       "{} datasets may lack files of the lost primary, first {}; end each with `paldera finish "
-                       "DATASET [--aborted]`",
-                       datasets.size(), datasets.begin()->first);
+                       "{} datasets may lack files of the lost primary; end each with `paldera finish DATASET "
+                       "[--aborted]`, also if it was finished before the loss: {}",
+                       datasets.size(), fmt::join(datasets | std::views::keys | std::views::take(kMaxNamedCount), " "));
 }
 
 Task<Status> check_staging_datasets(Client& client) {
-  constexpr std::size_t kMaxNamedCount = 20;
   std::size_t dataset_count = 0;
   std::string names;
   CO_RETURN_IF_ERROR(co_await visit_site_datasets(client, {}, [&](const pb::Dataset& dataset) -> Task<Status> {
@@ -159,6 +161,31 @@ Task<Result<pb::AdvanceHandover::Response>> find_handover_blockers(Client& local
   BlockerSearch search(local_client, peer_client, is_rejoin);
   CO_RETURN_IF_ERROR(co_await run_for_each_shard(local_client, std::bind_front(&BlockerSearch::check_shard, &search)));
   co_return search.make_response();
+}
+
+Task<Status> visit_missing_common_events(Client& local_client, Client& peer_client, std::uint32_t shard_id,
+                                         std::function<void(const std::string&, std::uint64_t)> visitor) {
+  pb::ListDatasets::Request request;
+  request.set_shard_id(shard_id);
+  co_return co_await visit_datasets(local_client, request, [&](const pb::Dataset& local) -> Task<Status> {
+    if (local.last_sequence() >= local.reusable_sequence()) co_return Status{};
+    // A site that was promoted during an earlier catch-up has a reusable_sequence that its peer never reaches.
+    CO_ASSIGN_OR_RETURN(const pb::Dataset peer, co_await read_dataset(peer_client, local.path()));
+    const std::uint64_t sequence = std::min(local.reusable_sequence(), peer.last_sequence());
+    if (local.last_sequence() < sequence) visitor(local.path(), sequence);
+    co_return Status{};
+  });
+}
+
+Task<Status> check_common_events(Client& local_client, Client& peer_client) {
+  std::set<std::string> paths;
+  CO_RETURN_IF_ERROR(co_await run_for_each_shard(local_client, [&](std::uint32_t shard_id) {
+    return visit_missing_common_events(local_client, peer_client, shard_id,
+                                       [&](const std::string& path, std::uint64_t) { paths.insert(path); });
+  }));
+  if (paths.empty()) co_return Status{};
+  co_return make_error(ErrorCode::kUnavailable, "{} datasets are replicating the events that both sites had, first {}",
+                       paths.size(), *paths.begin());
 }
 
 Task<Status> check_switch_preconditions(Client& local_client, pb::ClusterMap map) {

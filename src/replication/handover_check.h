@@ -16,4 +16,15 @@ Task<Result<pb::AdvanceHandover::Response>> find_handover_blockers(Client& local
 // Fails if a switch of roles would discard what the primary knows about the loss of an earlier primary, or cannot end.
 Task<Status> check_switch_preconditions(Client& local_client, pb::ClusterMap map);
 
+// True from the commit of a handover at this site until the peer has taken over.
+inline bool is_takeover_pending(const pb::ClusterMap& map) { return map.role_state().peer_takeover_token() != 0; }
+
+// Visits the datasets of one shard whose histories a rejoin has discarded, and that still lack events which both sites
+// had, with the last of those. Until they have them, the peer's acknowledgements do not describe this site.
+Task<Status> visit_missing_common_events(
+    Client& local_client, Client& peer_client, std::uint32_t shard_id,
+    std::function<void(const std::string& dataset_path, std::uint64_t sequence)> visitor);
+// kUnavailable while any shard has such a dataset.
+Task<Status> check_common_events(Client& local_client, Client& peer_client);
+
 }  // namespace paldera

@@ -1,6 +1,7 @@
 #include "replication/handover_service.h"
 
 #include "base/log.h"
+#include "base/text_format.h"
 #include "manager/site_roles.h"
 #include "replication/handover_check.h"
 #include "rpc/audited_method.h"
@@ -161,9 +162,23 @@ HandoverService::Outcome<pb::AdvanceHandover> HandoverService::serve_advance(Cal
     CO_RETURN_IF_ERROR(co_await change_map(commit, call.deadline));
     log_warning("this site has handed the primary role to site {}, and is its replica", map.peer().site_name());
   }
-  const Status status = co_await complete_handover(call.deadline);
+  Status status = is_takeover_pending(view_.get_map()) ? co_await complete_handover(call.deadline)
+                                                       : co_await check_peer_is_primary();
+  // This site may have been promoted meanwhile.
+  if (status.is_ok()) status = check_handover(view_.get_map(), 0);
   if (!status.is_ok()) co_return report_peer_error(status.get_error());
   co_return pb::AdvanceHandover::Response{};
+}
+
+Task<Status> HandoverService::check_peer_is_primary() {
+  CO_ASSIGN_OR_RETURN(const auto peer, co_await call_peer<pb::GetClusterMap>({}));
+  const std::string& site_name = view_.get_settings().site_name();
+  if (is_primary_site(peer.map().role()) && peer.map().peer().site_name() == site_name) co_return Status{};
+  co_return make_error(ErrorCode::kConflict,
+                       "site {} is a replica, but site {} is not its primary: it has the role {} and the peer '{}'",
+                       site_name, peer.map().settings().site_name(),
+                       format_enum_name(pb::SiteRole_Name(peer.map().role()), "SITE_ROLE_"),
+                       peer.map().peer().site_name());
 }
 
 Task<Status> HandoverService::complete_handover(Deadline deadline) {
@@ -173,6 +188,10 @@ Task<Status> HandoverService::complete_handover(Deadline deadline) {
   if (request.takeover_token() == 0) co_return Status{};
   // A shard with the former role would call the peer's new files absent.
   CO_RETURN_IF_ERROR(co_await change_role(keep_map, deadline));
+  // As a primary, the peer calls the acknowledged files remote-safe, also those below a discarded directory.
+  CO_ASSIGN_OR_RETURN(Client* const local_client, co_await clients_.get_local_client());
+  CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
+  CO_RETURN_IF_ERROR(co_await check_common_events(*local_client, *peer_client));
   CO_RETURN_IF_ERROR(co_await call_peer<pb::TakeOverPrimaryRole>(request));
   const auto clear_token = [&](pb::ClusterMap& map) {
     if (map.role_state().peer_takeover_token() == request.takeover_token()) {
@@ -187,7 +206,7 @@ Task<Status> HandoverService::complete_handover(Deadline deadline) {
 Task<void> HandoverService::complete_interrupted_handovers() {
   Clock& clock = runtime_.clock;
   while (true) {
-    while (view_.get_map().role_state().peer_takeover_token() == 0) co_await view_.get_map_change_condition().wait();
+    while (!is_takeover_pending(view_.get_map())) co_await view_.get_map_change_condition().wait();
     co_await clock.sleep_for(kCompletionInterval);
     const Status status = co_await complete_handover(clock.get_deadline(kCompletionTimeout));
     if (!status.is_ok())

@@ -46,6 +46,7 @@ class HandoverService {
   template <typename Method>
   Outcome<Method> call_peer(typename Method::Request request);
   Task<Result<std::uint64_t>> request_takeover_token(bool is_rejoin);
+  Task<Status> check_peer_is_primary();
   // Tells the peer of a committed handover, if the stored map has one.
   Task<Status> complete_handover(Deadline deadline);
   Task<void> complete_interrupted_handovers();

@@ -9,10 +9,15 @@ namespace {
 constexpr Duration kMinComparisonInterval = 1s;
 constexpr std::uint32_t kMarkFormatVersion = 2;
 
+// A mark from before a promotion or a rollback refers to another history, and its event may never arrive.
+bool has_outdated_mark(const pb::Dataset& local, const pb::Dataset& primary) {
+  return local.catch_up_sequence() > std::max(local.last_sequence(), primary.released_name_sequence());
+}
+
 // The records need not be of the same time, so false only means that they must be read again in order.
 bool is_in_agreement(const DatasetPair& pair) {
   const auto& [local, primary] = pair;
-  if (local.is_diverged() || primary.is_diverged()) return false;
+  if (local.is_diverged() || primary.is_diverged() || has_outdated_mark(local, primary)) return false;
   if (local.last_sequence() == 0) return primary.remote_safe_sequence() == 0 && primary.released_name_sequence() == 0;
   return local.last_sequence() == primary.last_sequence() && local.last_digest() == primary.last_digest();
 }
@@ -44,11 +49,12 @@ void HistoryComparer::observe_primary_leadership(std::uint64_t leadership_id) {
   if (leadership_id != primary_leadership_id_) request_comparison();
 }
 
-Task<void> HistoryComparer::run_requested_comparisons() {
+Task<Error> HistoryComparer::run_requested_comparisons() {
   while (true) {
     while (!is_requested_) co_await requested_.wait();
     is_requested_ = false;
     if (const Status status = co_await compare_shard(); !status.is_ok()) {
+      if (status.has_error(ErrorCode::kPermissionDenied)) co_return status.get_error();
       log_warning("cannot compare shard {} with the primary site: {}", shard_id_, status.get_error().message);
       is_requested_ = true;
     }
@@ -102,7 +108,7 @@ Task<Status> HistoryComparer::compare_dataset(std::string dataset_path) {
   }
   const std::uint64_t released_sequence = primary.released_name_sequence();
   const bool must_catch_up = released_sequence > std::max(local.last_sequence(), local.catch_up_sequence());
-  if (local.is_diverged() == is_prefix || must_catch_up) {
+  if (local.is_diverged() == is_prefix || must_catch_up || (is_prefix && has_outdated_mark(local, primary))) {
     CO_RETURN_IF_ERROR(co_await update_mark(local_client_, dataset_path, make_mark(!is_prefix, released_sequence)));
   }
   if (primary.is_diverged() == is_prefix) {

@@ -20,8 +20,8 @@ class HistoryComparer {
       : local_client_(local_client), primary_client_(primary_client), shard_id_(shard_id) {}
 
   Task<Status> compare_shard();
-  // Repeats compare_shard() after each request, until it succeeds. Runs until it is cancelled.
-  Task<void> run_requested_comparisons();
+  // Repeats compare_shard() after each request, until it succeeds. Ends only if the primary has another peer.
+  Task<Error> run_requested_comparisons();
   void request_comparison();
   void observe_primary_leadership(std::uint64_t leadership_id);
   bool has_reached_primary() const { return has_reached_primary_; }

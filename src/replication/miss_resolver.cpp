@@ -112,7 +112,7 @@ Task<Result<pb::Entry>> MissResolver::look_up_at_primary(std::string path) {
   co_return co_await peer_client->look_up_entry(std::move(path));
 }
 
-// The nearest dataset that this site has decides. If the primary wrote it and it is unfinished, the name may have
+// The nearest dataset that this site has decides. If it may lack events of the primary, the name may have
 // existed there. Without any such dataset, nothing was ever replicated, so the same holds.
 Task<Error> MissResolver::explain_after_loss(std::string path) {
   const Result<Client*> client = co_await clients_.get_local_client();
@@ -127,7 +127,10 @@ Task<Error> MissResolver::explain_after_loss(std::string path) {
   if (!dataset.is_ok()) co_return dataset.get_error();
   const bool is_finished =
       dataset->state() == pb::DATASET_STATE_FINISHED || dataset->state() == pb::DATASET_STATE_ABORTED;
-  if (is_finished || !dataset->is_replicated_from_peer()) {
+  // A leader of format 2 does not set may_lack_events.
+  const bool is_removed = dataset->state() == pb::DATASET_STATE_REMOVED && dataset->is_replicated_from_peer() &&
+                          !dataset->is_known_complete();
+  if ((!is_removed && check_no_events_lost(*dataset).is_ok()) || (is_finished && co_await is_name_excluded(path))) {
     co_return make_error(ErrorCode::kNotFound, "{} does not exist", path);
   }
   co_return make_error(ErrorCode::kPrimaryUnreachable,

@@ -36,9 +36,7 @@ PeerSiteService::PeerSiteService(Runtime runtime, ServerId server_id, ClusterVie
   manager_service.set_peer_revocation([this](pb::AccessKey key, Deadline deadline) {
     return run_with_deadline(runtime_.clock, deadline, revoke_key_at_peer(std::move(key)));
   });
-  manager_service.add_manager_task([this](ActiveManager& /*manager*/) {
-    return run_in_role(view_, pb::SITE_ROLE_REPLICA, [this] { return replicate_keys_and_proposals(); });
-  });
+  manager_service.add_manager_task([this](ActiveManager& /*manager*/) { return replicate_keys_and_proposals(); });
   manager_service.add_manager_task([this](ActiveManager& /*manager*/) {
     // It follows the role by itself.
     return fence_former_primary(runtime_.clock, view_, clients_);
@@ -94,12 +92,15 @@ Task<Result<pb::GetReplicationStatus::Response>> PeerSiteService::read_replicati
 Task<void> PeerSiteService::replicate_keys_and_proposals() {
   Clock& clock = runtime_.clock;
   bool has_failed = false;
+  // Only a replica needs its peer's keys to start.
+  if (view_.get_map().role() != pb::SITE_ROLE_REPLICA) co_await clock.sleep_for(kKeyCopyInterval);
   while (true) {
+    // Either site creates and revokes keys, and a merge only adds keys and revocations.
+    while (view_.get_map().role() == pb::SITE_ROLE_STANDALONE) co_await view_.get_map_change_condition().wait();
     const Status status =
         co_await run_with_deadline(clock, clock.get_deadline(kKeyCopyTimeout), copy_keys_and_proposals());
     if (!status.is_ok() && !has_failed) {
-      log_warning("cannot copy the access keys and proposal rules from the primary site: {}",
-                  status.get_error().message);
+      log_warning("cannot copy the access keys and proposal rules from the peer site: {}", status.get_error().message);
     }
     has_failed = !status.is_ok();
     co_await clock.sleep_for(kKeyCopyInterval);
@@ -107,8 +108,7 @@ Task<void> PeerSiteService::replicate_keys_and_proposals() {
 }
 
 Task<Status> PeerSiteService::revoke_key_at_peer(pb::AccessKey key) {
-  const pb::SiteRole role = view_.get_map().role();
-  if (role == pb::SITE_ROLE_STANDALONE || role == pb::SITE_ROLE_PROMOTED) co_return Status{};
+  if (view_.get_map().role() == pb::SITE_ROLE_STANDALONE) co_return Status{};
   pb::RevokeKey::Request request;
   request.set_access_key(key.access_key());
   *request.mutable_peer_record() = std::move(key);

@@ -1,13 +1,33 @@
 #include "replication/replica_shard.h"
 
 #include "replication/dataset_positions.h"
+#include "replication/handover_check.h"
 #include "replication/history_merge.h"
 
 namespace paldera {
+namespace {
 
-Task<void> ReplicaShard::run_replication() {
-  tasks_.spawn_task(comparer_.run_requested_comparisons());
-  co_await replicator_.replicate_shard();
+constexpr Duration kExpediteInterval = 1s;
+
+}  // namespace
+
+// The handover has compared the histories, so these datasets need not wait for a comparison.
+Task<void> ReplicaShard::wait_for_takeover() {
+  ClusterView& view = resources_.view;
+  if (!is_takeover_pending(view.get_map())) co_return;
+  TaskGroup expediter;
+  expediter.spawn_task([this]() -> Task<void> {
+    for (;; co_await resources_.clock.sleep_for(kExpediteInterval)) {
+      (void)co_await visit_missing_common_events(resources_.local_client, resources_.peer_client, to_integer(shard_id_),
+                                                 std::bind_front(&ShardReplicator::expedite_dataset, &replicator_));
+    }
+  });
+  while (is_takeover_pending(view.get_map())) co_await view.get_map_change_condition().wait();
+}
+
+Task<Error> ReplicaShard::run_replication() {
+  tasks_.spawn_task(replicator_.replicate_shard());
+  co_return co_await comparer_.run_requested_comparisons();
 }
 
 // This site discards its history only after the primary has saved everything of it.

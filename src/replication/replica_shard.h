@@ -13,6 +13,7 @@ class ReplicaShard {
  public:
   ReplicaShard(ReplicationResources resources, ShardId shard_id)
       : resources_(resources),
+        shard_id_(shard_id),
         comparer_(resources.local_client, resources.peer_client, shard_id),
         replicator_(resources, shard_id, comparer_) {}
 
@@ -20,13 +21,17 @@ class ReplicaShard {
   ShardReplicator& get_replicator() { return replicator_; }
   ReconciliationRunner& get_reconciliation_runner() { return reconciliation_runner_; }
 
-  // Requires a successful comparison. Runs until it is cancelled.
-  Task<void> run_replication();
+  // Returns when the peer has taken over the primary role that this site has handed to it. Meanwhile it replicates the
+  // datasets that delay the takeover after a rejoin.
+  Task<void> wait_for_takeover();
+  // Requires a successful comparison. Ends only if the primary has another peer.
+  Task<Error> run_replication();
 
  private:
   Task<Status> reconcile_dataset(std::string dataset_path, pb::ReconcileDataset::Response& progress);
 
   ReplicationResources resources_;
+  ShardId shard_id_;
   HistoryComparer comparer_;
   ShardReplicator replicator_;
   ReconciliationRunner reconciliation_runner_{std::bind_front(&ReplicaShard::reconcile_dataset, this)};

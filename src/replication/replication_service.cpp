@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/scope_exit.h"
 #include "replication/copy_check.h"
+#include "replication/handover_check.h"
 #include "replication/history_merge.h"
 #include "replication/peer_restore.h"
 #include "replication/site_loss.h"
@@ -27,7 +28,9 @@ ReplicationService::ReplicationService(Dependencies dependencies, ShardRouter& r
       link_shares_(dependencies.runtime.clock, dependencies.server_id, dependencies.view, router),
       status_service_(dependencies.runtime.clock, dependencies.view, dependencies.rpc_server, dependencies.coordinator,
                       metadata_service.get_shard_host()),
-      miss_resolver_(dependencies.runtime.clock, dependencies.view, dependencies.rpc_server, clients_) {
+      miss_resolver_(dependencies.runtime.clock, dependencies.view, dependencies.rpc_server, clients_),
+      compared_shards_(dependencies.runtime.clock, dependencies.server_id, dependencies.view, dependencies.rpc_server,
+                       dependencies.rpc_client) {
   register_copy_check_method(dependencies.runtime.clock, dependencies.view, dependencies.rpc_server, clients_);
   register_shard_methods();
   metadata_service.set_read_gate(std::bind_front(&ReplicationService::wait_for_first_comparison, this));
@@ -72,41 +75,63 @@ void ReplicationService::register_shard_methods() {
 Result<ReplicaShard*> ReplicationService::find_replica_shard(ShardId shard_id) {
   RETURN_IF_ERROR(metadata_service_.get_shard_host().find_leader(shard_id));
   const auto shard = replica_shards_.find(shard_id);
-  if (shard != replica_shards_.end() && readable_shards_.contains(shard_id)) return shard->second;
+  const auto status = read_statuses_.find(shard_id);
+  const bool is_readable = status != read_statuses_.end() && status->second.is_ok();
+  if (shard != replica_shards_.end() && (is_readable || is_takeover_pending(dependencies_.view.get_map()))) {
+    return shard->second;
+  }
   return make_error(ErrorCode::kUnavailable, "shard {} is not connected to a primary site", shard_id);
 }
 
 Task<Status> ReplicationService::wait_for_first_comparison(ShardId shard_id, Deadline deadline) {
   Clock& clock = dependencies_.runtime.clock;
   deadline = std::min(deadline, clock.get_deadline(dependencies_.view.get_failure_timeout()));
-  while (!readable_shards_.contains(shard_id)) {
-    if (!co_await clock.wait_for_notification(shard_became_readable_, deadline)) {
-      co_return make_error(ErrorCode::kUnavailable, "shard {} is being compared with the primary site", shard_id);
+  while (!read_statuses_.contains(shard_id)) {
+    if (!co_await clock.wait_for_notification(read_status_changed_, deadline)) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "shard {} answers no reads until it has been compared with the primary site", shard_id);
     }
   }
-  co_return Status{};
+  co_return read_statuses_.at(shard_id);
 }
 
-void ReplicationService::admit_reads(ShardId shard_id) {
-  readable_shards_.insert(shard_id);
-  shard_became_readable_.notify_all();
+void ReplicationService::set_read_status(ShardId shard_id, Status status) {
+  read_statuses_[shard_id] = std::move(status);
+  read_status_changed_.notify_all();
+}
+
+void ReplicationService::update_read_status(ShardId shard_id) {
+  if (compared_shards_.has_shard(shard_id)) set_read_status(shard_id, {});
 }
 
 Task<void> ReplicationService::replicate_shard(ShardId shard_id) {
-  const ScopeExit end_reads([&] { readable_shards_.erase(shard_id); });
+  Clock& clock = dependencies_.runtime.clock;
+  const ScopeExit end_reads([&] { read_statuses_.erase(shard_id); });
   bool has_timed_out = false;
+  bool is_rejected = false;
   TaskGroup contact_timer;
   contact_timer.spawn_task([&]() -> Task<void> {
-    co_await dependencies_.runtime.clock.sleep_for(kFirstContactTimeout);
-    has_timed_out = true;
-    const auto shard = replica_shards_.find(shard_id);
-    if (shard == replica_shards_.end() || !shard->second->get_comparer().has_reached_primary()) admit_reads(shard_id);
+    co_await clock.sleep_for(kFirstContactTimeout);
+    for (has_timed_out = true;; co_await clock.sleep_for(kConnectRetryDelay)) {
+      if (is_rejected) co_return;
+      const auto shard = replica_shards_.find(shard_id);
+      if (shard == replica_shards_.end() || !shard->second->get_comparer().has_reached_primary()) {
+        update_read_status(shard_id);
+      }
+    }
   });
   while (true) {
     const Status status = co_await prepare_and_replicate_shard(shard_id);
-    if (has_timed_out) admit_reads(shard_id);
+    // The primary reuses names without waiting for a site that is not its peer.
+    if (status.has_error(ErrorCode::kPermissionDenied)) {
+      const Error error = add_context({ErrorCode::kPrimaryUnreachable, status.get_error().message},
+                                      "the primary site refuses this site as its replica");
+      if (!std::exchange(is_rejected, true)) log_error("shard {}: {}", shard_id, error.message);
+      set_read_status(shard_id, error);
+    }
+    if (has_timed_out && !is_rejected) update_read_status(shard_id);
     log_debug("replication of shard {} cannot start: {}", shard_id, status.get_error().message);
-    co_await dependencies_.runtime.clock.sleep_for(kConnectRetryDelay);
+    co_await clock.sleep_for(kConnectRetryDelay);
   }
 }
 
@@ -127,11 +152,12 @@ Task<Status> ReplicationService::prepare_and_replicate_shard(ShardId shard_id) {
                      shard_id);
   replica_shards_[shard_id] = &shard;
   const ScopeExit unregister([&] { replica_shards_.erase(shard_id); });
+  co_await shard.wait_for_takeover();
   // This site may have been emptied or rolled back since it last led the shard, and nothing in it would show that.
   CO_RETURN_IF_ERROR(co_await shard.get_comparer().compare_shard());
-  admit_reads(shard_id);
-  co_await shard.run_replication();
-  co_return Error{ErrorCode::kInternal, "the shard replicator ended"};
+  compared_shards_.add_shard(shard_id);
+  set_read_status(shard_id, {});
+  co_return co_await shard.run_replication();
 }
 
 Task<void> ReplicationService::serve_fenced_shard(ShardId shard_id) {

@@ -6,6 +6,7 @@
 #include "io/coordinator.h"
 #include "io/runtime.h"
 #include "metadata/metadata_service.h"
+#include "replication/compared_shards.h"
 #include "replication/copy_worker.h"
 #include "replication/file_copier.h"
 #include "replication/link_shares.h"
@@ -42,9 +43,12 @@ class ReplicationService {
   void register_shard_methods();
   Result<ReplicaShard*> find_replica_shard(ShardId shard_id);
   // Delays users' reads at a replica, which may have been rolled back, until it has compared the shard with the
-  // primary's or has found the primary unreachable.
+  // primary's or has found the primary unreachable. In that case it refuses them unless the shard is in
+  // compared_shards_.
   Task<Status> wait_for_first_comparison(ShardId shard_id, Deadline deadline);
-  void admit_reads(ShardId shard_id);
+  void set_read_status(ShardId shard_id, Status status);
+  // For a shard whose comparison has failed or cannot start.
+  void update_read_status(ShardId shard_id);
   Task<void> replicate_shard(ShardId shard_id);
   Task<Status> prepare_and_replicate_shard(ShardId shard_id);
   // Reconciles datasets on request, for a rejoin. Runs until it is cancelled.
@@ -61,8 +65,9 @@ class ReplicationService {
   MissResolver miss_resolver_;
   std::map<ShardId, ReplicaShard*> replica_shards_;
   std::map<ShardId, ReconciliationRunner*> fenced_shards_;
-  std::set<ShardId> readable_shards_;
-  Condition shard_became_readable_;
+  ComparedShards compared_shards_;
+  std::map<ShardId, Status> read_statuses_;  // What users' reads get. They wait for a shard that has none.
+  Condition read_status_changed_;
   TimePoint next_mismatch_log_time_{};
   TaskGroup tasks_;
 };

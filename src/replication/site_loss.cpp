@@ -23,10 +23,11 @@ Status resume_purges(pb::ClusterMap& map) {
   return {};
 }
 
-Task<Status> send_fence(SiteClients& clients, std::uint64_t role_epoch) {
+Task<Status> send_fence(SiteClients& clients, std::uint64_t role_epoch, bool is_promoted) {
   CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients.get_peer_client());
   pb::FencePrimary::Request request;
   request.set_role_epoch(role_epoch);
+  request.set_is_promoted(is_promoted);
   co_return to_status(co_await peer_client->call_site<pb::FencePrimary>(request));
 }
 
@@ -79,11 +80,11 @@ void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_
       [&view, change_role](CallContext& call,
                            pb::FencePrimary::Request request) -> Task<Result<pb::FencePrimary::Response>> {
         const auto fence = [&](pb::ClusterMap& map) {
-          apply_peer_epoch(map, request.role_epoch());
+          apply_peer_epoch(map, request.role_epoch(), request.is_promoted());
           return Status{};
         };
-        CO_RETURN_IF_ERROR(
-            co_await change_role(fence, is_superseded_by_peer(view.get_map(), request.role_epoch()), call.deadline));
+        CO_RETURN_IF_ERROR(co_await change_role(
+            fence, is_superseded_by_peer(view.get_map(), request.role_epoch(), request.is_promoted()), call.deadline));
         co_return pb::FencePrimary::Response{};
       });
 }
@@ -91,8 +92,9 @@ void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_
 Task<void> fence_former_primary(Clock& clock, ClusterView& view, SiteClients& clients) {
   while (true) {
     while (!has_succeeded_peer(view.get_map())) co_await view.get_map_change_condition().wait();
-    const Status status = co_await run_with_deadline(clock, clock.get_deadline(kFenceTimeout),
-                                                     send_fence(clients, view.get_map().role_state().epoch()));
+    const Status status = co_await run_with_deadline(
+        clock, clock.get_deadline(kFenceTimeout),
+        send_fence(clients, view.get_map().role_state().epoch(), view.get_map().role() == pb::SITE_ROLE_PROMOTED));
     if (!status.is_ok()) log_debug("cannot fence the former primary site: {}", status.get_error().message);
     co_await clock.sleep_for(kFenceInterval);
   }

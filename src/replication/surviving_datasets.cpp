@@ -17,6 +17,7 @@ Task<Status> add_empty_children(Client& client, std::string parent_path, Dataset
     if (entry.sequence() <= dataset.parent_sequence()) co_return Status{};
     dataset.set_path(entry.path());
     dataset.set_state(pb::DATASET_STATE_OPEN);
+    dataset.set_is_replicated_from_peer(true);
     co_return Status{};
   });
 }
@@ -31,7 +32,8 @@ Task<Result<DatasetMap>> list_surviving_datasets(Client& client, std::uint64_t p
   CO_RETURN_IF_ERROR(co_await visit_site_datasets(client, request, [&](const pb::Dataset& dataset) -> Task<Status> {
     if (!dataset.is_replicated_from_peer()) co_return Status{};
     datasets[dataset.path()] = dataset;
-    if (dataset.state() != pb::DATASET_STATE_REMOVED &&
+    // The site refuses to list a dataset whose names may be outdated.
+    if (dataset.state() != pb::DATASET_STATE_REMOVED && !dataset.has_outdated_names() &&
         get_path_depth(dataset.path()) < get_dataset_depth(client.get_settings(), dataset.path())) {
       parent_paths.push_back(dataset.path());
     }

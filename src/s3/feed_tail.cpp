@@ -6,6 +6,7 @@
 #include "s3/feed_format.h"
 #include "s3/protocol_extensions.h"
 #include "topology/event_identity.h"
+#include "topology/purge_suspension.h"
 
 namespace paldera::s3 {
 namespace {
@@ -75,7 +76,11 @@ std::shared_ptr<const FeedBatch> FeedTail::find_batch(std::uint64_t sequence) co
 }
 
 std::optional<std::uint64_t> FeedTail::get_primary_last_sequence() const {
-  if (session_->client->get_view().get_map().role() == pb::SITE_ROLE_REPLICA) return primary_last_sequence_;
+  const pb::ClusterMap& map = session_->client->get_view().get_map();
+  if (map.role() == pb::SITE_ROLE_REPLICA) return primary_last_sequence_;
+  // The other site may have a dataset that this one lacks.
+  if (dataset_.path().empty() && (has_interrupted_datasets(map) || map.role() == pb::SITE_ROLE_FENCED))
+    return std::nullopt;
   return check_no_events_lost(dataset_).is_ok() ? std::optional(dataset_.last_sequence()) : std::nullopt;
 }
 

@@ -9,4 +9,10 @@ inline bool are_purges_suspended(const pb::ClusterMap& map) {
   return map.has_lost_primary() && !map.has_resumed_purges();
 }
 
+// True from a promotion until the next handover. has_lost_primary outlasts a rejoin while purges are suspended.
+inline bool has_interrupted_datasets(const pb::ClusterMap& map) {
+  const pb::DatasetOrigin& origin = map.role_state().dataset_origin();
+  return map.has_lost_primary() && (origin.serial() == 0 || origin.is_peer());
+}
+
 }  // namespace paldera

@@ -106,6 +106,7 @@ def test_a_returning_primary_rejoins_with_its_unreplicated_files_and_takes_its_r
     files["/reconciled/b/p/staged/empty"] = b""
     kill_servers(cluster.get_servers("primary"))
     cluster.run_command("admin", "declare-primary-lost", "--yes", site="north")
+    cluster.run_command("admin", "resume-purges", "--yes", site="north")
     cluster.run_command("finish", "/b/p/aborted", "--aborted", site="north")
     files.update(put_files(cluster, ["/b/p/both/file"], SMALL_FILE_SIZE, site="north"))
     cluster.heal_wan()

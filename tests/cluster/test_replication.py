@@ -62,7 +62,8 @@ def test_backlog_bytes_agrees_with_the_listings_of_both_sites(create_cluster):
         wait_until(lambda count=north_count: len(list_file_sizes(cluster, "north")) > count, "North progresses")
         cluster.cut_wan()
         if site:
-            kill_servers(cluster.get_servers(site))
+            # North answers no reads during a cut after all of its servers have stopped.
+            kill_servers(cluster.get_servers(site)[1 if site == "north" else 0 :])
             cluster.start_cluster()
         # An acknowledgement that was in flight may still be recorded, so the listing is taken between two statuses.
         max_backlog_bytes = cluster.get_status()["backlog_bytes"]

@@ -98,13 +98,13 @@ def test_returning_north_acknowledges_for_new_site():
         wan_addresses = create_new_site(cluster, set(re.findall(ADDRESS_PATTERN, configuration_text)))
         kill_servers(cluster.get_servers("north"))
         with run_new_site(cluster):
+            set_peer_of_primary(cluster, wan_addresses)
             wait_until(
                 lambda: try_command(cluster, "get", "--no-redirect", "/b/p/first/f", "-", site=NEW_SITE).stdout
                 == b"first",
                 "the new site is filled",
                 timeout_s=60,
             )
-            set_peer_of_primary(cluster, wan_addresses)
             if not IS_CONTROL:
                 cluster.start_cluster()
             time.sleep(5)

@@ -57,6 +57,9 @@ class HandoverTest : public ReplicationFixture {
     cluster_.set_wan_cut(false);
     ASSERT_TRUE(cluster_.wait_for_status(cluster_.get_primary(),
                                          [](const auto& status) { return status.role() == pb::SITE_ROLE_FENCED; }));
+    if (north_->get_view().get_map().has_lost_primary()) {
+      ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::ResumePurges>({}))));
+    }
     ASSERT_TRUE(is_ok(hand_over(*primary_, true)));
     world_.run_for(5s);
     wait_for_replica(*north_);
@@ -199,14 +202,16 @@ TEST_F(HandoverTest, SwitchThatIsCutOffAfterItsCommitEndsWithoutTheOperator) {
   restart_site(cluster_.get_primary(), pb::SITE_ROLE_PRIMARY, false);
   for (Client* client : {primary_.get(), north_.get()}) {
     EXPECT_TRUE(has_error(put_text(*client, "/b/p/d/refused"), ErrorCode::kReadOnlySite));
-    EXPECT_TRUE(is_ok(check_file(*client, "/b/p/d/first")));
   }
+  EXPECT_TRUE(is_ok(check_file(*north_, "/b/p/d/first")));
+  // After a power failure the site cannot tell whether it was rolled back, and its peer has taken over since.
+  EXPECT_TRUE(has_error(check_file(*primary_, "/b/p/d/first"), ErrorCode::kUnavailable));
   EXPECT_TRUE(has_error(run_task(primary_->call_site<pb::CancelHandover>({})), ErrorCode::kConflict));
   cluster_.set_wan_cut(false);
   world_.run_for(30s);
   put_file("/b/p/d/second", 1000, north_.get());
   wait_for_replica(*north_);
-  expect_files_at_both_sites({"/b/p/d/second"});
+  expect_files_at_both_sites({"/b/p/d/first", "/b/p/d/second"});
 }
 
 TEST_F(HandoverTest, ClientWithAnOutdatedMapDoesNotCallTheNewPrimarysFileAbsent) {
@@ -275,6 +280,11 @@ TEST_F(HandoverTest, SwitchIsRefusedWhileDatasetsOfALostPrimaryAreUnfinished) {
   ASSERT_TRUE(has_error(refusal, ErrorCode::kConflict));
   EXPECT_THAT(refusal.get_error().message, HasSubstr("/b/p/d"));
   ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/b/p/d", true))));
+  // The lost primary may have had other datasets in these.
+  for (const char* path : {"/b/p", "/b", "/"}) {
+    EXPECT_TRUE(has_error(hand_over(*north_), ErrorCode::kConflict)) << path;
+    ASSERT_TRUE(is_ok(run_task(north_->finish_dataset(path, false))));
+  }
   switch_roles(*north_);
   EXPECT_TRUE(is_ok(put_text(*primary_, "/b/p/new/file")));
 }

@@ -138,7 +138,11 @@ TEST_F(RejoinTest, SiteThatIsPromotedDuringItsCatchUpReplicatesAnotherHistoryLat
   put_file("/b/p/d/late", 1000);
   promote_north();
   ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/b/p/d", true))));
-  ASSERT_TRUE(is_ok(rejoin_primary()));
+  cluster_.set_wan_cut(false);
+  world_.run_for(20s);
+  // The first step merges the dataset, and the second commits the rejoin.
+  HandoverClient handover(*primary_, true);
+  for (int step = 0; step < 2; ++step) ASSERT_NE(require_value(run_task(handover.advance_handover())), "");
   cluster_.set_wan_cut(true);
   ASSERT_EQ(require_value(run_task(read_dataset(*connect_as_server(cluster_.get_primary()), "/b/p/d"))).last_sequence(),
             0);
@@ -149,6 +153,7 @@ TEST_F(RejoinTest, SiteThatIsPromotedDuringItsCatchUpReplicatesAnotherHistoryLat
   restart_site(cluster_.get_primary(), pb::SITE_ROLE_PRIMARY, false);
   ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/b/p/d", true))));
   ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/b/p/d"))));
+  for (const char* path : {"/", "/b", "/b/p"}) ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset(path, false))));
   ASSERT_TRUE(is_ok(run_task(primary_->call_site<pb::ResumePurges>({}))));
   ASSERT_TRUE(is_ok(hand_over(false)));
   world_.run_for(5s);

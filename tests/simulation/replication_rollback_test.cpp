@@ -196,7 +196,9 @@ TEST_F(RollbackTest, RolledBackNorthNeverServesTheOldBytesOfAReusedName) {
   // North remembers what it lacks without the primary.
   cluster_.set_wan_cut(true);
   restart_site(cluster_.get_north(), pb::SITE_ROLE_REPLICA, false);
-  EXPECT_TRUE(has_error(read_text(*north_, "/b/p/d/f"), ErrorCode::kNotReplicated));
+  EXPECT_TRUE(has_error(read_text(*north_, "/b/p/d/f"), ErrorCode::kUnavailable));
+  EXPECT_TRUE(
+      require_value(run_task(read_dataset(*connect_as_server(cluster_.get_north()), "/b/p/d"))).has_outdated_names());
   cluster_.set_wan_cut(false);
   wait_until_remote_safe("/");
   expect_text_at_both_sites("/b/p/d/f", "new");

@@ -282,7 +282,8 @@ TEST_F(ReplicationTest, FilesBeyondRepairAreRestoredFromTheOtherSite) {
        {std::pair(&cluster_.get_primary(), primary_.get()), {&cluster_.get_north(), north_.get()}}) {
     cluster_.set_wan_cut(true);
     destroy_stored_data(*site);
-    EXPECT_TRUE(has_error(check_file(*client, "/a/p/d/large"), ErrorCode::kDataLoss));
+    // A replica site that has restarted during a cut answers only servers.
+    EXPECT_TRUE(has_error(check_file(*connect_as_server(*site), "/a/p/d/large"), ErrorCode::kDataLoss));
     cluster_.set_wan_cut(false);
     EXPECT_TRUE(
         cluster_.wait_for_status(*site, [](const auto& status) { return status.degraded_segment_count() == 0; }));

@@ -164,6 +164,7 @@ def record_rejoin(recorder: Recorder, seed: int) -> None:
             with run_load(recorder, seed, f"rejoin{int(time.time())}-"):
                 time.sleep(generator.uniform(*ROLE_DURATION_RANGE_S))
                 repeat_admin_command(recorder, NORTH, "rejoin")
+                repeat_admin_command(recorder, PRIMARY, "resume-purges")
                 recorder.record_command("audit", PRIMARY, "/", "wait", "/", "--remote-safe")
                 fault.end_time = get_time()
                 time.sleep(generator.uniform(*ROLE_DURATION_RANGE_S))

@@ -1,5 +1,6 @@
 #include "metadata/service/history_checks.h"
 
+#include "metadata/state/dataset_completeness.h"
 #include "metadata/state/site_role_checks.h"
 
 namespace paldera::metadata {
@@ -38,8 +39,19 @@ Status check_miss_is_final(const ShardSession& session, const ReadTarget& target
   const bool is_superseded =
       role == pb::SITE_ROLE_FENCED &&
       (target.kind != ReadTarget::Kind::kHistory || session.get_view().get_map().role_state().handover_id() != 0);
-  if (!is_superseded && !(expects_primary && role == pb::SITE_ROLE_REPLICA)) return {};
+  if (!is_superseded && !(expects_primary && (role == pb::SITE_ROLE_REPLICA || role == pb::SITE_ROLE_PROMOTED)))
+    return {};
   return make_error(ErrorCode::kNotReplicated, "'{}' is not at this site, which is no longer the primary", target.path);
+}
+
+Status check_fenced_site_read(const ShardSession& session, const Principal& principal, const ReadTarget& target) {
+  if (session.get_role() != pb::SITE_ROLE_FENCED || target.kind == ReadTarget::Kind::kHistory ||
+      principal.has_permission(pb::PERMISSION_ADMIN, target.path)) {
+    return {};
+  }
+  return make_error(ErrorCode::kNotReplicated,
+                    "'{}' may be outdated at this site, which was declared lost; read it at site {}", target.path,
+                    session.get_view().get_map().peer().site_name());
 }
 
 Status check_history_marks(const ShardSession& session, const ReadTarget& target, const Status& outcome) {
@@ -55,7 +67,13 @@ Status check_history_marks(const ShardSession& session, const ReadTarget& target
     if (is_live_dataset(*record) || dataset.last_sequence() != 0) return {};
     return make_error(ErrorCode::kNotFound, "dataset '{}' does not exist", dataset.path());
   }
-  if (role != pb::SITE_ROLE_REPLICA || dataset.last_sequence() >= dataset.catch_up_sequence()) return {};
+  if (!may_have_outdated_names(session.get_state(), *record, role, session.get_format_version())) return {};
+  if (role != pb::SITE_ROLE_REPLICA) {
+    return make_error(ErrorCode::kPrimaryUnreachable,
+                      "the names of dataset '{}' may be outdated: the primary was lost before this site had event {}; "
+                      "`paldera finish` with an admin key accepts them",
+                      dataset.path(), dataset.catch_up_sequence());
+  }
   return make_error(ErrorCode::kNotReplicated,
                     "this site has lost events of dataset '{}', so its names may be outdated until it has event {} "
                     "again; it has {}",

@@ -36,6 +36,8 @@ Status check_client_supports_dataset(const ShardSession& session, const CallCont
                                      std::string_view dataset_path);
 Status check_client_supports_target(const ShardSession& session, const CallContext& call, const ReadTarget& target,
                                     const Status& outcome);
+// A fenced site has names that the promoted site may have bound to other bytes. An admin reads them to save its files.
+Status check_fenced_site_read(const ShardSession& session, const Principal& principal, const ReadTarget& target);
 // An error that replaces the `outcome` of a user's read.
 Status check_history_marks(const ShardSession& session, const ReadTarget& target, const Status& outcome);
 
@@ -61,6 +63,7 @@ auto add_history_checks(const ReadGate& gate, Handler handler) {
       // The datasets below a directory may be unaffected.
       if (response.is_ok() && response->entry().type() == pb::ENTRY_TYPE_DIRECTORY) co_return response;
     }
+    if (response.is_ok()) CO_RETURN_IF_ERROR(check_fenced_site_read(session, *call.principal, target));
     CO_RETURN_IF_ERROR(check_history_marks(session, target, to_status(response)));
     co_return response;
   };

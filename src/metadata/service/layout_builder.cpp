@@ -1,10 +1,13 @@
 #include "metadata/service/layout_builder.h"
 
+#include "metadata/state/dataset_completeness.h"
+
 namespace paldera::metadata {
 
 LayoutBuilder::LayoutBuilder(const ShardSession& session, const Principal& principal, std::string_view dataset_path)
     : session_(session),
       principal_(principal),
+      dataset_path_(dataset_path),
       reads_dataset_(principal.has_permission(pb::PERMISSION_READ, dataset_path)) {}
 
 const pb::SegmentLocation& LayoutBuilder::load_location(std::uint64_t segment_id) {
@@ -64,6 +67,13 @@ pb::Layout LayoutBuilder::build_layout(const std::function<void(const ExtentVisi
   return layout;
 }
 
+bool LayoutBuilder::may_lack_rewrite() const {
+  const pb::SiteRole role = session_.get_role();
+  const std::optional<pb::DatasetRecord> record = session_.read_dataset(dataset_path_);
+  return record && role != pb::SITE_ROLE_FENCED &&
+         may_lack_events(session_.get_state(), *record, role, session_.get_format_version());
+}
+
 Result<pb::Layout> LayoutBuilder::build_file_layout(const LocatedFile& file, std::uint64_t offset,
                                                     int max_extent_count) {
   if (!principal_.has_permission(pb::PERMISSION_READ, file.path)) {  // The message must not reveal the path.
@@ -72,8 +82,7 @@ Result<pb::Layout> LayoutBuilder::build_file_layout(const LocatedFile& file, std
   }
   const pb::Inode& inode = file.creation.inode();
   if (!inode.has_content()) return pb::Layout{};
-  if (file.record.rewrite_announcement_sequence() != 0 && session_.get_role() == pb::SITE_ROLE_REPLICA &&
-      !principal_.is_server()) {
+  if (file.record.rewrite_announcement_sequence() != 0 && !principal_.is_server() && may_lack_rewrite()) {
     return make_error(ErrorCode::kNotReplicated, "'{}' was lost at the primary site, which may have replaced it",
                       file.path);
   }

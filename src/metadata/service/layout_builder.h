@@ -25,8 +25,11 @@ class LayoutBuilder {
   const pb::SegmentLocation& load_location(std::uint64_t segment_id);
 
  private:
+  bool may_lack_rewrite() const;
+
   const ShardSession& session_;
   const Principal& principal_;
+  std::string dataset_path_;
   bool reads_dataset_;
   std::map<std::uint64_t, pb::SegmentLocation> locations_;
 };

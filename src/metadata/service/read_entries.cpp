@@ -1,6 +1,7 @@
 #include "base/path.h"
 #include "metadata/service/authorization.h"
 #include "metadata/service/file_writers.h"
+#include "metadata/service/identity_checks.h"
 #include "metadata/service/layout_builder.h"
 #include "metadata/service/proposal_checks.h"
 #include "metadata/service/read_methods.h"
@@ -63,11 +64,16 @@ Result<bool> extend_listing(const ShardSession& session, const Principal& princi
   const bool is_staged = serves_staged_entries(dataset, session.get_role());
   if (!request.has_at_sequence() || is_staged) request.set_at_sequence(dataset.dataset().last_sequence());
   const std::uint64_t at_sequence = std::max(request.at_sequence(), dataset.staging_end_sequence());
-  if (request.at_sequence() < dataset.oldest_snapshot_sequence() || at_sequence > dataset.dataset().last_sequence()) {
+  const std::int64_t time_unix_ns = read_event_time(session.get_state(), dataset, request.at_sequence());
+  const bool is_other_history = !is_staged && request.at_unix_ns() != 0 && request.at_unix_ns() != time_unix_ns;
+  if (request.at_sequence() < dataset.oldest_snapshot_sequence() || at_sequence > dataset.dataset().last_sequence() ||
+      is_other_history) {
     return make_error(ErrorCode::kExpired, "this site does not keep the state of dataset '{}' at sequence {}",
                       dataset_path, request.at_sequence());
   }
+  request.set_at_unix_ns(time_unix_ns);
   response.set_at_sequence(at_sequence);
+  response.set_at_unix_ns(at_sequence == request.at_sequence() ? time_unix_ns : 0);
   if (is_staged) dataset = make_staged_tree(dataset);
   const DatasetReader reader(session.get_state(), dataset);
   ASSIGN_OR_RETURN(const std::uint64_t directory_id, reader.find_directory(request.path(), at_sequence));

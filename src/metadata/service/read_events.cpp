@@ -3,6 +3,7 @@
 #include "metadata/service/identity_checks.h"
 #include "metadata/service/layout_builder.h"
 #include "metadata/service/read_methods.h"
+#include "metadata/state/dataset_completeness.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/staged_reader.h"
 #include "topology/staging_prefixes.h"
@@ -23,8 +24,12 @@ Deadline get_wait_deadline(const ShardSession& session, const CallContext& call,
 }
 
 // The stored acknowledgement state is kept at every site, and means something only where there is a replica.
-pb::Dataset describe_dataset(const pb::DatasetRecord& record, pb::SiteRole role) {
+pb::Dataset describe_dataset(const ShardSession& session, const pb::DatasetRecord& record) {
+  const pb::SiteRole role = session.get_role();
   pb::Dataset dataset = record.dataset();
+  dataset.set_may_lack_events(may_lack_events(session.get_state(), record, role, session.get_format_version()));
+  dataset.set_has_outdated_names(
+      may_have_outdated_names(session.get_state(), record, role, session.get_format_version()));
   dataset.clear_recent_directory_ids();
   dataset.clear_recent_directory_unix_ns();
   dataset.clear_end_clock_ns();
@@ -33,10 +38,7 @@ pb::Dataset describe_dataset(const pb::DatasetRecord& record, pb::SiteRole role)
   dataset.set_open_file_count(record.acknowledged_draft_count());
   dataset.set_acknowledged_sequence(dataset.remote_safe_sequence());
   if (has_replica_site(role)) {
-    const std::uint64_t announced_sequence =
-        std::min(std::max(record.last_vacating_sequence(), record.unsealing_sequence()),
-                 std::max(dataset.remote_safe_sequence(), dataset.withdrawn_sequence()));
-    dataset.set_released_name_sequence(std::max(announced_sequence, record.unannounced_sequence()));
+    dataset.set_released_name_sequence(get_released_name_sequence(record));
     return dataset;
   }
   dataset.set_remote_safe_sequence(role == pb::SITE_ROLE_REPLICA ? dataset.last_sequence() : 0);
@@ -140,7 +142,7 @@ Task<void> wait_for_events(ShardSession& session, const Principal& principal, co
     const pb::DatasetRecord record = session.read_dataset(request.dataset_path()).value_or(pb::DatasetRecord{});
     if (!check_expected_event(session, record, request).is_ok()) co_return;
     if (request.until_remote_safe_sequence() != 0) {
-      const pb::Dataset dataset = describe_dataset(record, session.get_role());
+      const pb::Dataset dataset = describe_dataset(session, record);
       // A rejoining site waits for its own acknowledgements, which a promoted site does not call remote-safe.
       const bool is_rejoin = principal.is_server() && session.get_role() == pb::SITE_ROLE_PROMOTED;
       const std::uint64_t sequence = is_rejoin ? dataset.acknowledged_sequence() : dataset.remote_safe_sequence();
@@ -186,7 +188,7 @@ pb::ListDatasets::Response read_dataset_page(const ShardSession& session, const 
                 response.set_has_more(response.datasets_size() == limit || size_bytes > kMaxPageBytes);
                 if (response.has_more()) return false;
                 if (const std::optional<pb::DatasetRecord> record = session.read_dataset(path)) {
-                  *response.add_datasets() = describe_dataset(*record, session.get_role());
+                  *response.add_datasets() = describe_dataset(session, *record);
                 }
                 size_bytes += path.size();
                 return true;
@@ -253,7 +255,7 @@ Task<Result<pb::ReadEvents::Response>> serve_read_events(ShardSession& session, 
   }
 
   pb::Dataset& dataset = *response.mutable_dataset();
-  dataset = describe_dataset(*record, session.get_role());
+  dataset = describe_dataset(session, *record);
   if (request.includes_remote_safety()) {
     const DatasetReader reader(session.get_state(), *record);
     for (const pb::Event& event : response.events()) {

@@ -10,7 +10,11 @@ inline void apply_dataset_origin(const pb::DatasetOrigin& origin, pb::DatasetRec
   if (record.origin().serial() >= origin.serial()) return;
   *record.mutable_origin() = origin;
   record.set_origin_sequence(record.dataset().last_sequence());
-  record.mutable_dataset()->set_is_replicated_from_peer(origin.is_peer());
+  pb::Dataset& dataset = *record.mutable_dataset();
+  dataset.set_is_replicated_from_peer(origin.is_peer());
+  if (dataset.has_outdated_names()) dataset.clear_catch_up_sequence();
+  dataset.clear_has_outdated_names();
+  dataset.clear_is_known_complete();
 }
 
 inline bool is_entry_from_peer(const pb::DatasetRecord& record, const pb::Entry& entry) {

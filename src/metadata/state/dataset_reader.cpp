@@ -37,6 +37,13 @@ bool is_dataset_sealed(const pb::DatasetRecord& record) {
          dataset.last_sequence() >= dataset.catch_up_sequence();
 }
 
+std::uint64_t get_released_name_sequence(const pb::DatasetRecord& record) {
+  const std::uint64_t announced_sequence =
+      std::min(std::max(record.last_vacating_sequence(), record.unsealing_sequence()),
+               std::max(record.dataset().remote_safe_sequence(), record.dataset().withdrawn_sequence()));
+  return std::max(announced_sequence, record.unannounced_sequence());
+}
+
 std::vector<std::string_view> DatasetReader::split_relative_path(std::string_view path) const {
   return split_path(path.substr(std::min(path.size(), get_path().size())));
 }
@@ -114,8 +121,8 @@ ParentBinding DatasetReader::find_parent_binding(std::string_view directory, std
 }
 
 std::uint64_t DatasetReader::find_pending_sequence(const pb::EntryRecord& record, std::string_view path) const {
-  return std::max(get_if_pending(record.version_sequence()),
-                  find_parent_binding(get_parent_path(path)).pending_sequence);
+  return std::max({get_if_pending(record.version_sequence()), get_if_pending(get_released_name_sequence(record_)),
+                   find_parent_binding(get_parent_path(path)).pending_sequence});
 }
 
 Result<std::uint64_t> DatasetReader::find_directory(std::string_view path, std::uint64_t at_sequence) const {
@@ -257,6 +264,16 @@ bool DatasetReader::is_name_excluded(std::string_view path) const {
 
 pb::Entry DatasetReader::make_entry(pb::EntryRecord record, std::string_view path, pb::SiteRole role,
                                     std::optional<ParentBinding> parent) const {
+  pb::Entry entry = make_format_2_entry(std::move(record), path, role, parent);
+  const bool awaits_catch_up = role == pb::SITE_ROLE_REPLICA
+                                   ? record_.dataset().last_sequence() < record_.dataset().catch_up_sequence()
+                                   : get_if_pending(get_released_name_sequence(record_)) != 0;
+  if (awaits_catch_up) entry.clear_is_remote_safe();
+  return entry;
+}
+
+pb::Entry DatasetReader::make_format_2_entry(pb::EntryRecord record, std::string_view path, pb::SiteRole role,
+                                             std::optional<ParentBinding> parent) const {
   // The outcome of a close needs neither value, so the ancestors are read only on demand.
   const auto get_parent = [&] { return parent ? *parent : parent.emplace(find_parent_binding(get_parent_path(path))); };
   bool is_remote_safe = record.entry().type() != pb::ENTRY_TYPE_DIRECTORY && !may_lack_remote_copy(record);

@@ -58,6 +58,10 @@ inline bool is_live_dataset(const pb::DatasetRecord& record) {
 // that has lost events passes through seals that have ended since.
 bool is_dataset_sealed(const pb::DatasetRecord& record);
 
+// See Dataset.released_name_sequence. A replica site that lacks this event refuses the dataset's names, also after its
+// promotion.
+std::uint64_t get_released_name_sequence(const pb::DatasetRecord& record);
+
 // True for a file that no acknowledgement makes remote-safe. The replica site may have lost a lost file too.
 inline bool may_lack_remote_copy(const pb::EntryRecord& record) {
   return record.lacks_remote_copy() || record.entry().is_lost();
@@ -77,7 +81,8 @@ class DatasetReader {
 
   // kNotDirectory if an ancestor is not a directory.
   Result<PathLocation> resolve_path(std::string_view path) const;
-  // The last event that bound a component of `path` or changed the attributes of its entry, or 0 if it is acknowledged.
+  // The last event that bound a component of `path`, changed the attributes of its entry or released a name, or 0 if it
+  // is acknowledged.
   std::uint64_t find_pending_sequence(const pb::EntryRecord& record, std::string_view path) const;
   ParentBinding find_parent_binding(std::string_view directory, std::uint64_t at_sequence = kLatestSequence) const;
   // As resolve_path(), but kNotFound unless the entry exists, also below a file.
@@ -114,6 +119,9 @@ class DatasetReader {
                        std::optional<ParentBinding> parent = std::nullopt) const;
 
  protected:
+  // As make_entry(), but disregards get_released_name_sequence(), as the outcomes of format 2 do.
+  pb::Entry make_format_2_entry(pb::EntryRecord record, std::string_view path, pb::SiteRole role,
+                                std::optional<ParentBinding> parent = std::nullopt) const;
   pb::VacatedName read_vacated_name(std::string_view path) const;
   // `sequence`, or 0 if the replica site has acknowledged it.
   std::uint64_t get_if_pending(std::uint64_t sequence) const {

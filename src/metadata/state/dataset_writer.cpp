@@ -504,10 +504,11 @@ std::uint64_t DatasetWriter::get_blocking_sequence(std::string_view path, const 
 
 pb::Entry DatasetWriter::make_outcome_entry(pb::EntryRecord record, std::string_view path) const {
   const pb::SiteRole role = update_.get_role();
+  if (update_.get_format_version() >= 3) return make_entry(std::move(record), path, role);
   const bool is_safe_in_format_1 =
       (role == pb::SITE_ROLE_REPLICA && !record.entry().is_lost()) ||
       (has_replica_site(role) && get_if_pending(record.entry().sequence()) == 0 && !record.lacks_remote_copy());
-  pb::Entry entry = make_entry(std::move(record), path, role);
+  pb::Entry entry = make_format_2_entry(std::move(record), path, role);
   if (update_.get_format_version() < 2) entry.set_is_remote_safe(is_safe_in_format_1);
   return entry;
 }

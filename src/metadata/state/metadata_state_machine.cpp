@@ -36,6 +36,7 @@ Status create_dataset(ShardUpdate& update, const pb::Operation::CreateDataset& o
   // The leader of the parent's shard may not have known of the last handover.
   dataset.set_is_replicated_from_peer(operation.is_replicated_from_peer() &&
                                       !is_origin_local(update.get_dataset_origin()));
+  dataset.clear_is_known_complete();
   record->set_has_unpublished_parent_sequence(true);
   record->clear_pending_removal_sequence();
   return operation.is_staging() && !operation.is_replicated_from_peer() ? stage_dataset(update, *record) : Status{};

@@ -1,5 +1,6 @@
 #include "metadata/state/mutations.h"
 
+#include "metadata/state/dataset_completeness.h"
 #include "metadata/state/drafts.h"
 #include "metadata/state/expected_entries.h"
 #include "metadata/state/extent_relocation.h"
@@ -108,7 +109,8 @@ void apply_mutation(ShardUpdate& update, const pb::Operation::ApplyMutation& ope
   if (auto first = stores_outcome ? update.find_outcome(mutation) : std::nullopt) {
     result = std::move(*first);
   } else {
-    const Status status = dispatch_mutation(MutationContext(update, operation, outcome), mutation);
+    const MutationContext context(update, operation, outcome);
+    const Status status = track_completeness(context, mutation, [&] { return dispatch_mutation(context, mutation); });
     if (!status.is_ok()) *result.mutable_status() = to_proto(status);
     if (!stores_outcome || outcome.blocker() != pb::BLOCKER_NONE) return;
     if (result.entry().path() == path) result.mutable_entry()->clear_path();  // A retry carries the path itself.

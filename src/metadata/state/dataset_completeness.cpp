@@ -1,0 +1,75 @@
+#include "metadata/state/dataset_completeness.h"
+
+#include "base/path.h"
+
+namespace paldera::metadata {
+namespace {
+
+constexpr std::uint32_t kCompletenessFormatVersion = 3;
+
+// Only a rejoin makes a server name a dataset at a promoted site. Its files follow later, or never.
+bool makes_dataset_for_rejoin(const MutationContext& context, const pb::Mutation& mutation) {
+  const ShardUpdate& update = context.get_update();
+  return update.get_role() == pb::SITE_ROLE_PROMOTED && context.get_operation().is_server() &&
+         mutation.has_make_directory() && !mutation.make_directory().is_implicit() &&
+         is_shallow_dataset(update.get_settings(), mutation.dataset_path());
+}
+
+void mark_entry_replicated(ShardUpdate& update, const pb::DatasetRecord& record, std::string_view path) {
+  Result<PathLocation> location = DatasetReader(update.get_store(), record).find_entry(path);
+  if (!location.is_ok()) return;
+  location->record->mutable_entry()->set_is_replicated_from_peer(true);
+  const std::string sort_key = make_sort_key(get_base_name(path), pb::ENTRY_TYPE_DIRECTORY);
+  update.put_record(make_key(Table::kEntry, record.dataset_id(), location->directory_id, sort_key), *location->record);
+}
+
+}  // namespace
+
+bool may_lack_events(const KeyValueReader& store, const pb::DatasetRecord& record, pb::SiteRole role,
+                     std::uint32_t format_version) {
+  const pb::Dataset& dataset = record.dataset();
+  if (role == pb::SITE_ROLE_REPLICA || role == pb::SITE_ROLE_FENCED) return true;
+  if (!dataset.is_replicated_from_peer() || dataset.is_known_complete()) return false;
+  if (dataset.state() == pb::DATASET_STATE_OPEN || !is_live_dataset(record)) return true;
+  // An earlier format cannot record a finish after the promotion, so any finish counts.
+  if (format_version < kCompletenessFormatVersion) return false;
+  return !is_dataset_sealed(record) || dataset.has_outdated_names() ||
+         has_key_with_prefix(store, make_key(Table::kDeletedFile, record.dataset_id()));
+}
+
+bool may_have_outdated_names(const KeyValueReader& store, const pb::DatasetRecord& record, pb::SiteRole role,
+                             std::uint32_t format_version) {
+  const pb::Dataset& dataset = record.dataset();
+  return (dataset.has_outdated_names() || dataset.last_sequence() < dataset.catch_up_sequence()) &&
+         role != pb::SITE_ROLE_FENCED && may_lack_events(store, record, role, format_version);
+}
+
+Status track_completeness(const MutationContext& context, const pb::Mutation& mutation,
+                          const std::function<Status()>& apply) {
+  ShardUpdate& update = context.get_update();
+  const pb::SiteRole role = update.get_role();
+  if (update.get_format_version() < kCompletenessFormatVersion || is_read_only_site(role)) return apply();
+  pb::DatasetRecord* const record = update.find_dataset(mutation.dataset_path());
+  if (record == nullptr) return apply();
+  pb::Dataset& dataset = *record->mutable_dataset();
+  // The events of this site must not count as those of the lost primary.
+  if (dataset.is_replicated_from_peer() && !dataset.is_known_complete()) {
+    if (dataset.last_sequence() < dataset.catch_up_sequence()) dataset.set_has_outdated_names(true);
+    dataset.set_is_known_complete(!may_lack_events(update.get_store(), *record, role, update.get_format_version()));
+  }
+  const std::uint64_t old_sequence = dataset.last_sequence();
+  RETURN_IF_ERROR(apply());
+  // `apply` may have replaced the contents of `record`.
+  if (mutation.has_finish_dataset() && context.get_operation().is_admin() &&
+      record->dataset().is_replicated_from_peer()) {
+    record->mutable_dataset()->set_is_known_complete(true);
+    record->mutable_dataset()->clear_has_outdated_names();
+    record->mutable_dataset()->clear_catch_up_sequence();
+  }
+  if (record->dataset().last_sequence() > old_sequence && makes_dataset_for_rejoin(context, mutation)) {
+    mark_entry_replicated(update, *record, mutation.make_directory().path());
+  }
+  return {};
+}
+
+}  // namespace paldera::metadata
