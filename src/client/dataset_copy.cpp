@@ -18,9 +18,6 @@ Task<Result<pb::Dataset>> read_local_dataset(Client& client, std::string dataset
   CO_ASSIGN_OR_RETURN(const pb::ReadEvents::Response response, co_await client.read_local_events(request));
   pb::Dataset dataset = response.dataset();
   if (dataset.last_sequence() > 0 && dataset.state() != pb::DATASET_STATE_REMOVED) co_return dataset;
-  const pb::SiteRole role = client.get_view().get_map().role();
-  const bool follows_peer = role == pb::SITE_ROLE_REPLICA || role == pb::SITE_ROLE_FENCED;
-  if (follows_peer) dataset.set_may_lack_events(true);
   if (dataset_path == "/") {
     dataset.set_is_replicated_from_peer(has_interrupted_datasets(client.get_view().get_map()));
     co_return dataset;
@@ -31,7 +28,8 @@ Task<Result<pb::Dataset>> read_local_dataset(Client& client, std::string dataset
   if (entry->type() == pb::ENTRY_TYPE_DIRECTORY && entry->sequence() > dataset.parent_sequence()) {
     dataset.set_state(pb::DATASET_STATE_OPEN);
     dataset.set_is_replicated_from_peer(entry->is_replicated_from_peer());
-    dataset.set_may_lack_events(follows_peer || entry->is_replicated_from_peer());
+    dataset.set_may_lack_events(entry->is_replicated_from_peer() ||
+                                client.get_view().get_map().role() == pb::SITE_ROLE_FENCED);
   }
   co_return dataset;
 }

@@ -160,12 +160,24 @@ Task<Result<pb::MutationResult>> SiteClient::apply_checked_mutation(pb::Mutation
   co_return result;
 }
 
-Task<Result<pb::LookUp::Response>> SiteClient::look_up_path(std::string& path, pb::LookUp::Request request) {
+template <typename Method>
+Task<Result<typename Method::Response>> SiteClient::call_with_expected_role(std::string dataset_path,
+                                                                            typename Method::Request request) {
   request.set_expects_primary(has_replica_site(get_role()));
+  auto response = co_await site_->call_dataset<Method>(dataset_path, request);
+  if (!request.expects_primary() || !response.has_error(ErrorCode::kNotReplicated)) co_return response;
+  if (has_replica_site(get_role())) co_await site_->refresh_map();
+  if (has_replica_site(get_role())) co_return response;
+  request.clear_expects_primary();
+  co_return co_await site_->call_dataset<Method>(dataset_path, request);
+}
+
+Task<Result<pb::LookUp::Response>> SiteClient::look_up_path(std::string& path, pb::LookUp::Request request) {
   CO_ASSIGN_OR_RETURN(path, normalize_path(path));
   request.set_path(path);
   request.set_hides_open_files(site_->get_options().hides_open_files);
-  co_return co_await site_->call_dataset<pb::LookUp>(get_entry_dataset(site_->get_settings(), path), request);
+  co_return co_await call_with_expected_role<pb::LookUp>(std::string(get_entry_dataset(get_settings(), path)),
+                                                         std::move(request));
 }
 
 Task<Error> SiteClient::resolve_miss(std::string path, Error local_error) {
@@ -203,19 +215,14 @@ Task<Result<NameState>> SiteClient::look_up_name_in(std::string path, std::optio
   request.set_checks_creation(true);
   CO_ASSIGN_OR_RETURN(pb::LookUp::Response response, co_await look_up_path(path, std::move(request)));
   if (response.has_entry()) co_return NameState{.entry = std::move(*response.mutable_entry())};
-  Error error = co_await resolve_miss(path, {ErrorCode::kNotFound, ""});
-  // After a promotion the name of a new dataset is free, although the lost primary may have used it.
-  if (error.code == ErrorCode::kPrimaryUnreachable && get_directory_dataset(get_settings(), path) == path) {
-    if (get_role() == pb::SITE_ROLE_REPLICA) co_await site_->refresh_map();
-    if (get_role() != pb::SITE_ROLE_REPLICA) error.code = ErrorCode::kNotFound;
-  }
+  const Error error = co_await resolve_miss(path, {ErrorCode::kNotFound, ""});
   if (error.code != ErrorCode::kNotFound) co_return error;
   co_return NameState{.creation_status = from_proto(response.creation_status()), .is_staging = response.is_staging()};
 }
 
-Task<Status> SiteClient::check_local_directory(std::string path) {
+Task<Result<pb::Entry>> SiteClient::look_up_local_directory(std::string path) {
   CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await look_up_local_entry(path));
-  if (entry.type() == pb::ENTRY_TYPE_DIRECTORY) co_return Status{};
+  if (entry.type() == pb::ENTRY_TYPE_DIRECTORY) co_return entry;
   co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", path);
 }
 
@@ -251,8 +258,27 @@ Task<Result<std::unique_ptr<FileReader>>> SiteClient::open_file(std::string path
   co_return error;
 }
 
+// The id may come from the primary's feed, so a site knows only about the ids that it has reached (I14). Servers get
+// the answer of the site that they ask.
 Task<Result<std::unique_ptr<FileReader>>> SiteClient::open_file_by_id(std::string dataset_path, std::uint64_t file_id) {
   CO_ASSIGN_OR_RETURN(dataset_path, normalize_path(dataset_path));
+  auto reader = co_await open_local_file_by_id(dataset_path, file_id);
+  if (!reader.has_error(ErrorCode::kNotFound) || site_->get_options().credentials.access_key == kServerAccessKey) {
+    co_return reader;
+  }
+  const Result<pb::Dataset> dataset = co_await read_local_dataset(*this, dataset_path);
+  if (!dataset.is_ok()) co_return co_await resolve_miss(dataset_path, dataset.get_error());
+  const bool is_incomplete = get_role() == pb::SITE_ROLE_REPLICA || !check_no_events_lost(*dataset).is_ok();
+  if (is_incomplete && dataset->last_sequence() < file_id) {
+    co_return make_error(ErrorCode::kNotReplicated, "this site has dataset {} only up to sequence number {}",
+                         dataset_path, dataset->last_sequence());
+  }
+  // The file may have arrived meanwhile.
+  co_return co_await open_local_file_by_id(dataset_path, file_id);
+}
+
+Task<Result<std::unique_ptr<FileReader>>> SiteClient::open_local_file_by_id(std::string dataset_path,
+                                                                            std::uint64_t file_id) {
   pb::GetLayout::Request request;
   request.set_dataset_path(dataset_path);
   request.set_file_id(file_id);
@@ -277,22 +303,22 @@ Task<Result<pb::ListDirectory::Response>> SiteClient::list_directory(ListRequest
 Task<Result<pb::ListDirectory::Response>> SiteClient::list_entries(ListRequest request) {
   CO_ASSIGN_OR_RETURN(const std::string path, normalize_path(request.path));
   pb::ListDirectory::Request message;
-  message.set_expects_primary(has_replica_site(get_role()));
   message.set_path(path);
   message.set_start_after(std::move(request.start_after));
   message.set_name_prefix(std::move(request.name_prefix));
   message.set_limit(request.limit);
   message.set_hides_open_files(site_->get_options().hides_open_files);
   if (request.at_sequence) message.set_at_sequence(*request.at_sequence);
+  message.set_at_unix_ns(request.at_unix_ns);
   const std::string_view dataset_path = get_directory_dataset(site_->get_settings(), path);
-  auto response = co_await site_->call_dataset<pb::ListDirectory>(dataset_path, message);
+  auto response = co_await call_with_expected_role<pb::ListDirectory>(std::string(dataset_path), std::move(message));
   if (response.has_error(ErrorCode::kNotDirectory)) {
     const Result<pb::Entry> entry = co_await look_up_entry(path);
     co_return entry.is_ok() ? response.get_error() : entry.get_error();
   }
   if (!response.has_error(ErrorCode::kNotFound)) co_return response;
   // A dataset gets its record with its first event. Until then its entry in the parent says that it exists.
-  const Status status = dataset_path == path ? co_await check_local_directory(path) : to_status(response);
+  const Status status = dataset_path == path ? to_status(co_await look_up_local_directory(path)) : to_status(response);
   if (status.is_ok()) co_return pb::ListDirectory::Response{};
   if (status.has_error(ErrorCode::kNotDirectory)) co_return status.get_error();
   co_return co_await resolve_miss(path, status.get_error());

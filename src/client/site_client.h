@@ -53,11 +53,16 @@ class SiteClient final : public Client {
   Task<Status> join_staged_parts(std::string path);
   // Normalizes `path` in place.
   Task<Result<pb::LookUp::Response>> look_up_path(std::string& path, pb::LookUp::Request request = {});
+  // Repeats a call that has failed because this site no longer has the role of the client's map.
+  template <typename Method>
+  Task<Result<typename Method::Response>> call_with_expected_role(std::string dataset_path,
+                                                                  typename Method::Request request);
   // Returns the error for a name that this site does not have (I14); any other error is returned unchanged.
   Task<Error> resolve_miss(std::string path, Error local_error);
   // Succeeds if `path` is a directory at this site.
-  Task<Status> check_local_directory(std::string path);
+  Task<Result<pb::Entry>> look_up_local_directory(std::string path);
   Task<Result<std::unique_ptr<StoredFileReader>>> open_local_file(std::string& path);
+  Task<Result<std::unique_ptr<FileReader>>> open_local_file_by_id(std::string dataset_path, std::uint64_t file_id);
   Task<Result<std::unique_ptr<StoredFileReader>>> open_at_primary(std::string path);
 
   Task<Result<pb::ListDirectory::Response>> list_entries(ListRequest request);

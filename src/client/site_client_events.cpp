@@ -22,9 +22,7 @@ Task<Result<pb::ReadEvents::Response>> SiteClient::read_local_events(pb::ReadEve
   request.set_dataset_path(path);
   auto response = co_await site_->call_dataset<pb::ReadEvents>(path, request, Duration(request.wait_ns()));
   if (!response.has_error(ErrorCode::kNotFound)) co_return response;
-  CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await look_up_local_entry(path));
-  if (entry.type() != pb::ENTRY_TYPE_DIRECTORY)
-    co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", path);
+  CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await look_up_local_directory(path));
   pb::ReadEvents::Response empty;
   empty.mutable_dataset()->set_may_lack_events(entry.is_replicated_from_peer() || get_role() == pb::SITE_ROLE_FENCED);
   empty.mutable_dataset()->set_path(path);

@@ -87,6 +87,9 @@ def test_promoted_north_reports_and_restores_the_source_of_a_lost_move(create_cl
         deleted_paths = {line["path"] for line in report if line["type"] == "deletion"}
         assert deleted_paths == {f"{PROPOSAL}/source/f", f"{PROPOSAL}/whole/d/f"}
 
+        assert get_stat_error(mount.get_path(f"{PROPOSAL}/mounted")) == errno.EHOSTUNREACH
+        cluster.run_command("finish", PROPOSAL, site="north")
+        cluster.run_command("mkdir", "/tomo", site="north")
         for path in (f"{PROPOSAL}/mounted", "/tomo/p2/mounted"):
             mount.get_path(path).mkdir(parents=True)
             mount.get_path(f"{path}/f").write_bytes(b"mount")

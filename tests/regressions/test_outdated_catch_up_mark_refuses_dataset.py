@@ -43,6 +43,7 @@ def test_outdated_catch_up_mark_refuses_dataset():
                 30,
             )
         lose_primary(cluster)
+        cluster.run_command("admin", "resume-purges", "--yes", site="north")
         restart_lost_primary(cluster)
         cluster.run_command("admin", "rejoin", "--yes", "--timeout", 90)
         wait_until_remote_safe(cluster, "north")

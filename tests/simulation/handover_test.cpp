@@ -214,6 +214,16 @@ TEST_F(HandoverTest, SwitchThatIsCutOffAfterItsCommitEndsWithoutTheOperator) {
   expect_files_at_both_sites({"/b/p/d/first", "/b/p/d/second"});
 }
 
+TEST_F(HandoverTest, ClientWithAnOutdatedMapFindsANameOfNeitherSiteAbsent) {
+  put_file("/b/p/d/first", 1000);
+  const auto outdated_client = cluster_.connect_client(cluster_.get_primary(), "outdated-client");
+  world_.get_host("outdated-client").get_clock().set_paused(true);
+  switch_roles(*primary_);
+  world_.get_host("outdated-client").get_clock().set_paused(false);
+  ASSERT_EQ(outdated_client->get_view().get_map().role(), pb::SITE_ROLE_PRIMARY);
+  EXPECT_TRUE(has_error(run_task(outdated_client->look_up_entry("/b/p/d/absent")), ErrorCode::kNotFound));
+}
+
 TEST_F(HandoverTest, ClientWithAnOutdatedMapDoesNotCallTheNewPrimarysFileAbsent) {
   put_file("/b/p/d/first", 1000);
   const auto outdated_client = cluster_.connect_client(cluster_.get_primary(), "outdated-client");
@@ -223,9 +233,7 @@ TEST_F(HandoverTest, ClientWithAnOutdatedMapDoesNotCallTheNewPrimarysFileAbsent)
   cluster_.set_wan_cut(true);
   put_file("/b/p/d/second", 1000, north_.get());
   world_.get_host("outdated-client").get_clock().set_paused(false);
-  // The client's refresh of its map may or may not precede the response.
-  const Result<pb::Entry> entry = run_task(outdated_client->look_up_entry("/b/p/d/second"));
-  EXPECT_TRUE(has_error(entry, ErrorCode::kNotReplicated) || has_error(entry, ErrorCode::kPrimaryUnreachable));
+  EXPECT_TRUE(has_error(run_task(outdated_client->look_up_entry("/b/p/d/second")), ErrorCode::kPrimaryUnreachable));
   pb::LookUp::Request request;
   request.set_shard_id(to_integer(get_dataset_shard(primary_->get_settings(), "/b/p/d")));
   request.set_path("/b/p/d/second");

@@ -81,6 +81,7 @@ TEST_F(SiteHistoryTest, IdsAndListingsOfADiscardedHistoryAreRefused) {
                         ErrorCode::kConflict));
   const auto reader = primary_->open_file_with_layout("/b/p/d", entry, {});
   EXPECT_TRUE(has_error(run_task(reader->read_range(0, 1)), ErrorCode::kConflict));
+  EXPECT_TRUE(has_error(run_task(primary_->list_directory(listing)), ErrorCode::kExpired));
   EXPECT_TRUE(has_error(record_lost_file(*north_, entry), ErrorCode::kConflict));
 }
 
@@ -188,7 +189,7 @@ TEST_F(SiteHistoryTest, FinishBeforeThePromotionDoesNotMakeAnUnsealedDatasetComp
   }
   for (const std::string path : {"/b/p", "/b/p/restorable"}) {
     EXPECT_TRUE(has_error(check_copy_at_north(path), ErrorCode::kPrimaryUnreachable)) << path;
-    EXPECT_TRUE(has_error(run_task(north_->look_up_entry(path + "/a")), ErrorCode::kPrimaryUnreachable)) << path;
+    EXPECT_TRUE(has_error(run_task(north_->look_up_name(path + "/a")), ErrorCode::kPrimaryUnreachable)) << path;
     ASSERT_TRUE(is_ok(run_task(north_->finish_dataset(path, false))));
     EXPECT_TRUE(is_ok(check_copy_at_north(path))) << path;
     EXPECT_FALSE(require_value(run_task(north_->look_up_name(path + "/a"))).entry) << path;

@@ -182,8 +182,10 @@ TEST_F(SiteLossTest, DatasetOfWhichNorthHasOnlyTheEntryIsReportedAndUnknown) {
   }
 }
 
-TEST_F(SiteLossTest, NamesOfNewDatasetAreFreeAfterPromotion) {
+TEST_F(SiteLossTest, NamesOfNewDatasetAreFreeOnceItsParentIsFinished) {
   lose_primary();
+  EXPECT_TRUE(has_error(run_task(north_->look_up_name("/a/p/new")), ErrorCode::kPrimaryUnreachable));
+  ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/a/p", false))));
   const Result<NameState> directory = run_task(north_->look_up_name("/a/p/new"));
   ASSERT_TRUE(is_ok(directory));
   EXPECT_FALSE(directory->entry);

@@ -12,7 +12,7 @@ from typing import Iterator
 from cell_damage import overwrite_stored_bytes
 from local_cluster import kill_servers
 
-from .history import COMMAND_LINE, MOUNT, NORTH, PRIMARY, SITES, WAN, Fault, History, get_time
+from .history import COMMAND_LINE, NORTH, PRIMARY, SITES, WAN, Fault, History, get_time
 from .protection import wait_until_protected
 from .recorder import Recorder
 
@@ -35,10 +35,8 @@ def record_outage(history: History, description: str, *outages: str) -> Iterator
     fault.end_time = get_time()
 
 
-def probe_read(recorder: Recorder, expected_error: str, site: str, path: str, skips_mount: bool = False) -> None:
+def probe_read(recorder: Recorder, expected_error: str, site: str, path: str) -> None:
     for interface in recorder.transfer_interfaces:
-        if skips_mount and interface == MOUNT:
-            continue
         operation = recorder.record_get(interface, site, path)
         operation.kind, operation.expected_error = "probe", expected_error
 

@@ -4,29 +4,21 @@ from __future__ import annotations
 
 import itertools
 from concurrent.futures import ThreadPoolExecutor
-from typing import Collection
 
-from .history import COMMAND_LINE, EXIT_NOT_REPLICATED, MOUNT, NORTH, PRIMARY, S3, SITES, get_dataset
+from .history import COMMAND_LINE, NORTH, PRIMARY, S3, SITES
 from .probes import probe_read
 from .recorder import Recorder
 
 AUDIT_THREAD_COUNT = 16
 
 
-def read_every_name(recorder: Recorder, site: str, free_datasets: Collection[str] = ()) -> None:
-    """List each dataset through every interface, and read each name through one of them.
-
-    A mount at a promoted site reports the names of `free_datasets` as absent, so the command line reads those.
-    """
-
-    def select_interface(interface: str, path: str) -> str:
-        return COMMAND_LINE if interface == MOUNT and get_dataset(path) in free_datasets else interface
-
+def read_every_name(recorder: Recorder, site: str) -> None:
+    """List each dataset through every interface, and read each name through one of them."""
     for dataset, interface in itertools.product(recorder.history.list_datasets(), recorder.interfaces):
-        recorder.record_listing(select_interface(interface, dataset), site, dataset)
+        recorder.record_listing(interface, site, dataset)
     reads = zip(itertools.cycle(recorder.interfaces), recorder.history.list_created_paths())
     with ThreadPoolExecutor(AUDIT_THREAD_COUNT) as executor:
-        list(executor.map(lambda read: recorder.record_get(select_interface(*read), site, read[1]), reads))
+        list(executor.map(lambda read: recorder.record_get(read[0], site, read[1]), reads))
 
 
 def read_whole_feed(recorder: Recorder, site: str, dataset: str) -> None:
@@ -52,19 +44,13 @@ def audit_north(recorder: Recorder, precedes_rejoin: bool = False) -> None:
 
     With `precedes_rejoin`, every second one stays open, so that its unreplicated files can return to it.
     """
-    unknown_datasets = {
-        dataset
-        for dataset in recorder.history.list_datasets()
-        if recorder.record_listing(COMMAND_LINE, NORTH, dataset).exit_status == EXIT_NOT_REPLICATED
-    }
-    read_every_name(recorder, NORTH, unknown_datasets)
+    read_every_name(recorder, NORTH)
     finished_datasets = {item.path for item in recorder.history.select_operations("audit")}
     finished_by_load = {item.path for item in recorder.history.select_operations("finish")}
     for index, dataset in enumerate(recorder.history.list_datasets()):
         if dataset in finished_datasets or (precedes_rejoin and index % 2):
             continue
         if dataset not in finished_by_load:  # North may or may not have that finish.
-            skips_mount = dataset in unknown_datasets
-            probe_read(recorder, "primary_unreachable", NORTH, f"{dataset}/absent", skips_mount)
+            probe_read(recorder, "primary_unreachable", NORTH, f"{dataset}/absent")
         if recorder.record_command("finish_at_north", NORTH, dataset, "finish", dataset).exit_status == 0:
             read_whole_feed(recorder, NORTH, dataset)
