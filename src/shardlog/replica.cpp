@@ -21,6 +21,7 @@ constexpr int kRefreshInterval = 10;
 constexpr int kUnreadableLogTimeout = 10;
 constexpr int kDamagedSourceBackoff = 2;
 constexpr int kLatenessLifetime = 2;
+constexpr int kDownLeaderTimeout = 8;
 
 // Across a split in halves, none of them answers once in 16 elections.
 constexpr int kWitnessCount = 4;
@@ -106,6 +107,7 @@ Task<void> Replica::refresh_stale_record(Duration max_age) {
 
 void Replica::check_health() {
   if (is_running_) state_.get_store().write_changes_if_idle();
+  if (!leader_role_ && state_.is_replica()) check_leader_is_up();
   if (leader_role_) {
     leader_role_->check_health();
   } else if (state_.is_replica() && get_election_time() <= host_.clock.get_deadline(host_.peers.get_tick_interval())) {
@@ -208,7 +210,26 @@ void Replica::track_leader_change() {
   disconnection_time_.reset();
   declined_election_count_ = 0;
   lateness_end_time_ = {};
+  leader_down_time_.reset();
   is_takeover_requested_ = false;
+}
+
+// A leader that reaches its followers but not the manager may reach too few servers to open a segment, and never learns
+// that it is down. This server's map may be the outdated one, so each version of it justifies one takeover only.
+void Replica::check_leader_is_up() {
+  track_leader_change();
+  const ClusterView& view = host_.view;
+  if (!view.is_server_down(tracked_leader_id_) || view.is_server_down(host_.server_id) ||
+      !view.is_server_preferred(host_.server_id) || view.get_map().version() == takeover_map_version_ ||
+      host_.clock.get_time() - heartbeat_time_ > host_.get_failure_timeout()) {
+    return leader_down_time_.reset();
+  }
+  if (!leader_down_time_) leader_down_time_ = host_.clock.get_time();
+  const auto& replica_ids = state_.get_record().replica_ids();
+  const auto rank = std::ranges::find(replica_ids, to_integer(host_.server_id)) - replica_ids.begin();
+  if (host_.clock.get_time() - *leader_down_time_ < (kDownLeaderTimeout + rank) * host_.get_failure_timeout()) return;
+  leader_down_time_.reset();
+  is_takeover_requested_ = true;
 }
 
 Duration Replica::get_leader_timeout() const {
@@ -342,6 +363,7 @@ Task<void> Replica::run_election() {
 Task<void> Replica::lead_shard(pb::ShardLogRecord record) {
   const Duration timeout = host_.get_failure_timeout();
   has_known_leader_ = true;
+  takeover_map_version_ = host_.view.get_map().version();
   state_.clear_coordinator_error();
   leader_role_ = std::make_unique<LeaderRole>(
       host_, state_, std::move(record), kFirstStallTimeout * timeout * (1 << std::min(failed_takeover_count_, 3)));

@@ -47,6 +47,7 @@ class Replica {
 
   bool can_take_over();
   void track_leader_change();
+  void check_leader_is_up();
   Duration get_leader_timeout() const;
   Duration get_leader_silence() const { return host_.peers.measure_silence(contact_time_); }
   Deadline get_election_time();
@@ -66,7 +67,9 @@ class Replica {
   TimePoint heartbeat_time_{};     // The last heartbeat.
   TimePoint lateness_end_time_{};  // Until then, a late heartbeat of the leader is recent.
   std::optional<TimePoint> disconnection_time_;
-  bool has_known_leader_ = false;  // Since this process started.
+  std::optional<TimePoint> leader_down_time_;  // Since when the map has had the leader as down, despite its heartbeats.
+  std::uint64_t takeover_map_version_ = 0;     // Of the map at this replica's last takeover.
+  bool has_known_leader_ = false;              // Since this process started.
   bool is_takeover_requested_ = false;
   bool is_raising_epoch_ = false;
   TimePoint next_election_time_{};
