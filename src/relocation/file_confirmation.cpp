@@ -111,7 +111,14 @@ class RangeConfirmation {
   // Returns whether all k+m stored cells are intact. If fewer than k exist, those that do are the only evidence.
   Task<Result<bool>> compare_row(const pb::Layout& layout, const pb::Extent& extent) const {
     const EncodedRow expected = encode_row(code_, {get_bytes(extent.file_offset(), extent.length())});
-    if (!std::ranges::equal(expected.cell_checksums, extent.cell_checksums())) co_return make_difference_error();
+    const auto equal_count =
+        std::ranges::mismatch(expected.cell_checksums, extent.cell_checksums()).in2 - extent.cell_checksums().begin();
+    // The writer may have stored a wrong checksum of a parity cell. The data cells then decide alone.
+    const bool has_wrong_parity = std::cmp_not_equal(equal_count, code_.get_total_count());
+    if (std::cmp_less(equal_count, code_.get_data_count()) ||
+        (has_wrong_parity && (is_lost_ || view_.get_format_version() < 3))) {
+      co_return make_difference_error();
+    }
     if (is_lost_) co_return true;
     const auto location = std::ranges::find(layout.segments(), extent.segment_id(),
                                             [](const auto& candidate) { return candidate.segment().segment_id(); });
@@ -120,7 +127,9 @@ class RangeConfirmation {
     const TimePoint now = clock_.get_time();
     const InspectedRow row =
         co_await inspect_row(view_, rpc_client_, location->segment(), extent, {}, now + (call_.deadline - now) / 2);
-    for (std::size_t index = 0; index < row.cells.size(); ++index) {
+    const std::size_t compared_count = has_wrong_parity ? code_.get_data_count() : row.cells.size();
+    for (std::size_t index = 0; index < compared_count; ++index) {
+      if (has_wrong_parity && row.cells[index].empty()) co_return make_difference_error();
       if (!row.cells[index].empty() && row.cells[index].as_string_view() != expected.cells[index].as_string_view()) {
         co_return make_difference_error();
       }
@@ -130,7 +139,7 @@ class RangeConfirmation {
                            "'{}' exists, but cannot be compared: {} chunks of segment {} are unavailable",
                            request_.path(), row.unavailable_count, SegmentId{extent.segment_id()});
     }
-    co_return row.valid_count == code_.get_total_count() &&
+    co_return !has_wrong_parity && row.valid_count == code_.get_total_count() &&
         std::ranges::none_of(location->segment().chunks(), &pb::ChunkLocation::is_damaged);
   }
 

@@ -1,6 +1,7 @@
 #include "metadata/state/extent_relocation.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "metadata/state/drafts.h"
 #include "metadata/state/file_content.h"
@@ -8,9 +9,15 @@
 namespace paldera::metadata {
 namespace {
 
-bool has_same_row(const pb::Extent& left, const pb::Extent& right) {
+// A writer may have stored a wrong checksum of a parity cell, which no copy of the row reproduces.
+bool has_same_row(const ShardUpdate& update, const pb::Extent& left, const pb::Extent& right) {
+  const int compared_count = update.get_format_version() >= 3
+                                 ? static_cast<int>(update.get_settings().data_chunk_count())
+                                 : left.cell_checksums_size();
   return left.length() == right.length() && left.data_checksum() == right.data_checksum() &&
-         std::ranges::equal(left.cell_checksums(), right.cell_checksums());
+         left.cell_checksums_size() == right.cell_checksums_size() &&
+         std::ranges::equal(std::views::take(left.cell_checksums(), compared_count),
+                            std::views::take(right.cell_checksums(), compared_count));
 }
 
 // The row may have been purged, overwritten in its draft, or relocated by another server.
@@ -42,7 +49,7 @@ Status apply_extent_relocation(const MutationContext& context, const pb::Mutatio
   }
   for (auto copy = copies.begin(); const pb::ExtentReference& source : request.sources()) {
     const std::optional<pb::Extent> extent = find_source(context, dataset_id, source);
-    if (source.list_id() == draft.list_id() || (extent && !has_same_row(*extent, *copy))) {
+    if (source.list_id() == draft.list_id() || (extent && !has_same_row(update, *extent, *copy))) {
       return make_error(ErrorCode::kConflict, "the copy of the row at chunk_offset={} of segment {} differs from it",
                         source.chunk_offset(), SegmentId{source.segment_id()});
     }

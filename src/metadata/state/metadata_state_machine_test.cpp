@@ -130,7 +130,7 @@ TEST_F(StateMachineTest, ExtentIsRelocatedOnlyToAnEqualRowAndOnlyOnce) {
   source.set_segment_id(segment_id_);
   source.set_chunk_offset(100);
   pb::Extent other_row = make_row(0, 200);
-  other_row.set_cell_checksums(5, 1);
+  other_row.set_cell_checksums(2, 1);
   ASSERT_TRUE(is_ok(write_draft(300, {other_row})));
   EXPECT_TRUE(has_error(apply_mutation(relocation), ErrorCode::kConflict));
   for (const std::uint64_t chunk_offset : {300, 400}) {
@@ -142,6 +142,25 @@ TEST_F(StateMachineTest, ExtentIsRelocatedOnlyToAnEqualRowAndOnlyOnce) {
   seal_test_segment();
   EXPECT_EQ(read_summary().relocated_bytes(), 300U);
   EXPECT_EQ(read_summary().dead_bytes(), 900U);
+}
+
+TEST_F(StateMachineTest, RowWithAWrongParityChecksumIsRelocatedAtFormat3) {
+  pb::Extent stored_row = make_row(0, 0);
+  stored_row.set_cell_checksums(3, 1);
+  ASSERT_TRUE(is_ok(apply_mutation(make_close(kFilePath, 300, 7, {stored_row}))));
+  pb::Mutation relocation;
+  relocation.mutable_relocate_extents()->set_draft_id(1);
+  pb::ExtentReference& source = *relocation.mutable_relocate_extents()->add_sources();
+  source.set_file_id(1);
+  source.set_end_offset(300);
+  source.set_segment_id(segment_id_);
+  pb::Extent other_row = make_row(0, 100);
+  other_row.set_cell_checksums(2, 1);
+  ASSERT_TRUE(is_ok(write_draft(300, {other_row})));
+  EXPECT_TRUE(has_error(apply_mutation(relocation), ErrorCode::kConflict));
+  ASSERT_TRUE(is_ok(write_draft(300, {make_row(0, 200)})));
+  ASSERT_TRUE(is_ok(apply_mutation(relocation)));
+  EXPECT_EQ(read_extents(1), (Offsets{{0, 200}}));
 }
 
 TEST_F(StateMachineTest, KeyCountStaysFlatWhileDatasetsAreFilledAndRemoved) {
