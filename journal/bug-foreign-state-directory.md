@@ -13,6 +13,8 @@
 - Devices are attached before etcd answers, so the server takes the id that most of its devices name, with the state directory counting for one and a half. It leaves the others failed and untouched.
 - A read of a log chunk names the chain's device, and a leader counts a chunk on another device as lost. That also covers devices without a site id.
 
+The first version wrote the files before the devices had confirmed the configuration. An independent test showed that one start with a mistyped site name then locked a server out of its own directory. They are now written only once the site id is known.
+
 The file has no server id: the servers of one site may exchange their directories, and a test requires that.
 
 **Not covered:** a directory that only an earlier version has used has no mark, and gets that of the first site that opens it. The simulator has no directories, so it does not model a foreign one.

@@ -15,6 +15,13 @@ constexpr int kLockExpiryInFailureTimeouts = 16;
 constexpr Duration kJoinTimeout = 120s;
 constexpr int kMaxLearnerStartCount = 3;
 
+// A member that has not started has no client URL.
+void adopt_member_address(const json& urls, std::string& address) {
+  if (!urls.is_array() || urls.empty() || !urls.front().is_string()) return;
+  const std::string url = urls.front();
+  address = url.substr(std::min(url.size(), get_etcd_url("").size()));
+}
+
 }  // namespace
 
 const EtcdMemberRecord* EtcdMemberList::find_member(ServerId server_id) const {
@@ -61,14 +68,14 @@ EtcdMemberList EtcdMembership::parse_member_list(const json& reply, std::string 
       if (std::count(peer_urls.begin(), peer_urls.end(), get_etcd_url(candidate.etcd_peer_address)) > 0)
         server = candidate;
     }
-    if (!server && !peer_urls.empty() && peer_urls.front().is_string()) {
+    if (!server) {
       // The configuration has changed the peer address of its server.
       for (const auto& [server_id, candidate] : servers_) {
         if (candidate.name == get_json_string(entry, "name")) server = candidate;
       }
-      const std::string url = peer_urls.front();
-      if (server) server->etcd_peer_address = url.substr(std::min(url.size(), get_etcd_url("").size()));
+      if (server) adopt_member_address(peer_urls, server->etcd_peer_address);
     }
+    if (server) adopt_member_address(get_json_field(entry, "clientURLs"), server->etcd_client_address);
     list.members.push_back({.member_id = get_json_string(entry, "ID"),
                             .server = std::move(server),
                             .is_learner = get_json_flag(entry, "isLearner"),

@@ -13,7 +13,7 @@ namespace paldera {
 
 struct EtcdMemberRecord {
   std::string member_id;
-  // Unset if no configured server has its peer address or its name. The peer address is the member's.
+  // Unset if no configured server has its peer address or its name. The etcd addresses are the member's.
   std::optional<ServerConfig> server;
   bool is_learner = false;
   bool has_started = false;

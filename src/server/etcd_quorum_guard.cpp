@@ -14,6 +14,7 @@ constexpr int kVerdictWait = 16;
 constexpr int kResolutionPeriod = 2;
 
 constexpr int kFirstQueryTimeoutDivisor = 5;
+constexpr int kMaxRecoveryFailureCount = 3;
 constexpr Duration kWarningPeriod = 30s;
 
 }  // namespace
@@ -114,7 +115,7 @@ Status EtcdQuorumGuard::open_gate(std::uint64_t site_id) {
   RETURN_IF_ERROR(components_.node.get_chunk_store().adopt_site_id(site_id));
   if (!std::exchange(has_adopted_site_id_, true)) {
     components_.client.set_cluster_id(site_id);
-    components_.identity->set_site_id(site_id);
+    components_.identity->confirm_site_id(site_id);
     tasks_.spawn_task(mark_directories());
   }
   query_timeout_ = failure_timeout_ / kFirstQueryTimeoutDivisor;
@@ -131,6 +132,7 @@ Task<void> EtcdQuorumGuard::mark_directories() {
 // Not a task of the supervisor, which a recovery suspends.
 Task<void> EtcdQuorumGuard::resolve_stale_quorums() {
   EtcdSupervisor& supervisor = components_.supervisor;
+  int failure_count = 0;
   for (TimePoint next_warning_time;;) {
     co_await clock_.sleep_for(kResolutionPeriod * failure_timeout_);
     if (components_.gate.is_open() || !components_.member.get_state().has_directory()) continue;
@@ -143,7 +145,10 @@ Task<void> EtcdQuorumGuard::resolve_stale_quorums() {
     }
     if (action != StaleQuorumAction::kRecover) continue;
     const Status status = co_await components_.recovery.recover_cluster(EtcdRecovery::Cause::kStaleQuorum);
-    if (status.has_error(ErrorCode::kDataLoss)) is_stale_ = true;
+    // The next server then tries its directory.
+    if (status.has_error(ErrorCode::kDataLoss) ||
+        (status.has_error(ErrorCode::kIoError) && ++failure_count >= kMaxRecoveryFailureCount))
+      is_stale_ = true;
     if (status.is_ok() || clock_.get_time() < next_warning_time) continue;
     next_warning_time = clock_.get_deadline(kWarningPeriod);
     log_warning("cannot replace the stale etcd quorum from this server's directory: {}", status.get_error().message);

@@ -20,13 +20,17 @@ namespace {
 
 using std::filesystem::path;
 
-constexpr Duration kCopyStartTimeout = 60s;
+// Shorter than the default timeout of the operator's client, which must live to try the next server.
+constexpr Duration kCopyStartTimeout = 30s;
+constexpr Duration kCopyReadTimeout = 60s;
+constexpr Duration kCopyProbeTimeout = 1s;
 constexpr Duration kSnapshotPollInterval = 100ms;
 // In failure timeouts.
 constexpr int kEvidenceTimeoutFactor = 4;
 constexpr int kVerificationEvidenceTimeoutFactor = 2;
 constexpr int kVerificationReadTimeoutFactor = 8;
 constexpr int kRecoverySettleFactor = 40;
+constexpr int kFailureReplayFactor = 8;
 constexpr std::size_t kChunkListPageSize = 256;
 constexpr const char* kRecoveryKey = "etcd/recovery";
 
@@ -74,6 +78,18 @@ std::int64_t find_newest_snapshot_index(const path& data_directory) {
     newest_index = std::max(newest_index, index);
   }
   return newest_index;
+}
+
+// The copy of a damaged directory exits, and that of a learner never elects itself.
+Task<Status> wait_for_copy(Clock& clock, EtcdMember& copy, EtcdClient& client) {
+  const Deadline deadline = clock.get_deadline(kCopyStartTimeout);
+  while (copy.is_running() && clock.get_time() < deadline) {
+    const auto reply = co_await client.call_cluster(kEtcdRangeTarget, make_etcd_probe_request(),
+                                                    clock.get_deadline(kCopyProbeTimeout));
+    if (reply.is_ok()) co_return Status{};
+    co_await clock.sleep_for(kSnapshotPollInterval);
+  }
+  co_return Error{ErrorCode::kIoError, "etcd does not start from a copy of its directory"};
 }
 
 // --force-new-cluster drops the log entries after the stored commit index, although the database may contain them. A
@@ -224,6 +240,7 @@ Task<Status> EtcdRecovery::recover_cluster(Cause cause) {
   const Semaphore::Permit permit = co_await recovery_mutex_.acquire_permit();
   Clock& clock = node_.get_runtime().clock;
   if (clock.get_time() < recovery_end_time_) co_return Status{};
+  if (cause == Cause::kOperator && clock.get_time() < failure_end_time_) co_return last_failure_;
   if (!components_.member.get_state().has_directory())
     co_return Error{ErrorCode::kNotFound, "it has no etcd directory"};
   // Set before the others are asked, so that of two concurrent recoveries at least one sees the other.
@@ -243,9 +260,12 @@ Task<Status> EtcdRecovery::recover_cluster(Cause cause) {
     recovery_end_time_ = clock.get_deadline(kRecoverySettleFactor * node_.get_view().get_failure_timeout());
   }
   // The caller must not repeat a failed attempt as if it had not been made.
-  if (!status.is_ok() && is_transient(status.get_error().code))
-    co_return Error{ErrorCode::kIoError, status.get_error().message};
-  co_return status;
+  last_failure_ = !status.is_ok() && is_transient(status.get_error().code)
+                      ? Status(Error{ErrorCode::kIoError, status.get_error().message})
+                      : status;
+  if (!status.is_ok())
+    failure_end_time_ = clock.get_deadline(kFailureReplayFactor * node_.get_view().get_failure_timeout());
+  co_return last_failure_;
 }
 
 Task<Result<EtcdContents>> EtcdRecovery::read_forced_copy(ServerConfig server) {
@@ -256,7 +276,8 @@ Task<Result<EtcdContents>> EtcdRecovery::read_forced_copy(ServerConfig server) {
   CO_RETURN_IF_ERROR(co_await copy->force_new_cluster());
   CO_ASSIGN_OR_RETURN(const auto client, create_member_client(server.etcd_client_address));
   EtcdCoordinator coordinator(*client, node_.get_runtime());
-  const Deadline deadline = node_.get_runtime().clock.get_deadline(kCopyStartTimeout);
+  CO_RETURN_IF_ERROR(co_await wait_for_copy(node_.get_runtime().clock, *copy, *client));
+  const Deadline deadline = node_.get_runtime().clock.get_deadline(kCopyReadTimeout);
   CO_RETURN_IF_ERROR(co_await force_snapshot(node_.get_runtime().clock, *client, coordinator, server, deadline));
   co_return co_await read_contents(coordinator, node_.get_view().get_settings().shard_count(), deadline);
 }

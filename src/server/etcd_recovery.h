@@ -48,6 +48,10 @@ class EtcdRecovery {
   bool is_checking_ = false;
   // Until then, this server's recovery counts as in progress, and a repeated request succeeds.
   TimePoint recovery_end_time_{};
+  // Until then, a request gets `last_failure_`. The caller's retries have queued behind the attempt, and each further
+  // one would keep the member stopped and other servers from recovering.
+  TimePoint failure_end_time_{};
+  Status last_failure_;
 };
 
 }  // namespace paldera

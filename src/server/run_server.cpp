@@ -128,7 +128,7 @@ Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
   options.chunk_store.presumed_site_id = identity->get_site_id();
   CO_ASSIGN_OR_RETURN(const auto node, co_await start_node(environment, std::move(options)));
   if (const std::uint64_t site_id = node->get_chunk_store().get_site_id(); site_id != 0) {
-    identity->set_site_id(site_id);
+    identity->confirm_site_id(site_id);
     CO_RETURN_IF_ERROR(identity->claim_all_directories());
   }
   etcd_client->set_cluster_id(identity->get_site_id());

@@ -39,13 +39,19 @@ StateIdentity::StateIdentity(std::filesystem::path state_directory, const pb::Si
     : state_directory_(std::move(state_directory)),
       owner_(fmt::format("site {} of cluster {}", settings.site_name(), settings.cluster_id())) {}
 
+void StateIdentity::confirm_site_id(std::uint64_t site_id) {
+  site_id_ = site_id;
+  is_confirmed_ = true;
+}
+
 Status StateIdentity::claim_directory(const std::filesystem::path& directory) {
   const Result<std::string> text = read_host_file(directory / kMarkName);
   const std::optional<Mark> stored = text.is_ok() ? decode_mark(*text) : std::nullopt;
   if (stored && stored->owner != owner_) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} belongs to {}, not to {}; give the server its own or an empty state_directory",
-                      directory.string(), stored->owner, owner_);
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} belongs to {}, not to {}; correct the configuration, or give the server its own state_directory",
+        directory.string(), stored->owner, owner_);
   }
   std::uint64_t site_id = 0;
   site_id_.compare_exchange_strong(site_id, stored ? stored->site_id : 0);
@@ -57,6 +63,7 @@ Status StateIdentity::claim_directory(const std::filesystem::path& directory) {
                       "server its own or an empty state_directory",
                       directory.string(), owner_, stored->site_id, site_id);
   }
+  if (!is_confirmed_) return {};
   // The users of the directory report that it is full or has failed.
   const Status status =
       replace_host_file(directory / kMarkName, encode_mark({owner_, site_id}), FileAccess::kOwnerOnly);

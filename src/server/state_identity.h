@@ -15,9 +15,10 @@ class StateIdentity {
  public:
   StateIdentity(std::filesystem::path state_directory, const pb::SiteSettings& settings);
 
-  // See ChunkStore::get_site_id(). Taken from the first directory that has one, unless it is set earlier.
+  // See ChunkStore::get_site_id(). Taken from the first directory that has one, until it is confirmed.
   std::uint64_t get_site_id() const { return site_id_; }
-  void set_site_id(std::uint64_t site_id) { site_id_ = site_id; }
+  // Call it once the devices or etcd name `site_id`. Before that the configuration may be wrong, so nothing is marked.
+  void confirm_site_id(std::uint64_t site_id);
 
   // kInvalidArgument if `directory` belongs to another site. Otherwise marks it, if it exists and can be written.
   Status claim_directory(const std::filesystem::path& directory);
@@ -27,6 +28,7 @@ class StateIdentity {
   std::filesystem::path state_directory_;
   std::string owner_;
   std::atomic<std::uint64_t> site_id_ = 0;
+  std::atomic<bool> is_confirmed_ = false;
 };
 
 }  // namespace paldera

@@ -18,7 +18,7 @@ class StateIdentityTest : public testing::Test {
     settings.set_cluster_id(cluster_id);
     settings.set_site_name(site_name);
     StateIdentity identity(directory_.get_path(), settings);
-    identity.set_site_id(site_id);
+    if (site_id != 0) identity.confirm_site_id(site_id);
     const Status status = identity.claim_all_directories();
     site_id_ = identity.get_site_id();
     return status;
@@ -29,10 +29,10 @@ class StateIdentityTest : public testing::Test {
 };
 
 TEST_F(StateIdentityTest, RefusesAnotherClusterSiteOrInstallation) {
-  ASSERT_TRUE(is_ok(claim_state("a", "primary", 0)));
+  ASSERT_TRUE(is_ok(claim_state("a", "mistyped", 0)));
+  ASSERT_TRUE(is_ok(claim_state("a", "primary", 7)));
   EXPECT_TRUE(has_error(claim_state("b", "primary", 0), ErrorCode::kInvalidArgument));
   EXPECT_TRUE(has_error(claim_state("a", "north", 0), ErrorCode::kInvalidArgument));
-  ASSERT_TRUE(is_ok(claim_state("a", "primary", 7)));
   EXPECT_TRUE(has_error(claim_state("a", "primary", 8), ErrorCode::kInvalidArgument));
   ASSERT_TRUE(is_ok(claim_state("a", "primary", 0)));
   EXPECT_EQ(site_id_, 7);

@@ -2,6 +2,8 @@
 
 import json
 import shutil
+import signal
+import time
 
 import pytest
 
@@ -15,7 +17,7 @@ from fault_helpers import (
     wait_until_protected,
 )
 from hardware_helpers import assert_refused, list_audit_records
-from local_cluster import copy_sparse, kill_servers, wait_until
+from local_cluster import copy_sparse, is_process_running, kill_servers, list_child_pids, wait_until
 
 SITE = ("--sites", 1, "--servers", 8, "--code", "3+3", "--disks-per-server", 1, "--shards", 4)
 
@@ -70,6 +72,33 @@ def test_the_site_recovers_from_a_surviving_member(create_cluster, loses_power):
     wait_until(lambda: len(set(list_member_revisions(cluster))) == 1, "all members have one revision", timeout_s=30)
     cluster.run_command("admin", "restart")
     assert_files_intact(cluster, files | store_files(cluster, "restarted"))
+
+
+def test_recovery_continues_after_a_directory_from_which_etcd_does_not_start(create_cluster):
+    cluster = create_cluster(*SITE)
+    files = store_files(cluster, "before")
+    etcd_pids = [pid for server in cluster.get_servers() for pid in list_child_pids(server.pid)]
+    cluster.run_command("key", "create", "--read", "/")
+    # Paused servers start no takeover that the survivor could lack, and etcd stores its last entries meanwhile.
+    for server in cluster.get_servers():
+        server.send_signal(signal.SIGSTOP)
+    time.sleep(2)
+    kill_servers(cluster.get_servers())
+    wait_until(lambda: not any(map(is_process_running, etcd_pids)), "the etcd processes have exited")
+    *lost_servers, damaged_server, intact_server = [
+        server for server in cluster.get_servers() if (server.state_directory / "etcd/member").exists()
+    ]
+    for server in lost_servers:
+        erase_state_directory(server)
+    for path in (damaged_server.state_directory / "etcd/member/wal").glob("*.wal"):
+        path.write_bytes(b"\xff" * 4096)
+    for server in cluster.get_servers():
+        server.start_process()
+    result = run_recovery(cluster)
+    assert result.returncode == 0 and intact_server.name in result.stdout.decode(), result.stderr
+
+    cluster.start_cluster()
+    assert_files_intact(cluster, files)
 
 
 def test_a_surviving_member_that_is_out_of_date_is_refused(create_cluster):
