@@ -95,7 +95,8 @@ Task<Status> record_unreadable_file(Session& session, const AdminOptions& option
   }
   const Result<VerifyReport> report = co_await reader->verify_file();
   if (report.is_ok()) co_return make_error(ErrorCode::kConflict, "{} is readable, so it is not lost", options.path);
-  if (!report.has_error(ErrorCode::kDataLoss)) {
+  // A layout that contradicts the file's checksum can never be read or replicated.
+  if (!report.has_error(ErrorCode::kDataLoss) && !report.has_error(ErrorCode::kChecksumMismatch)) {
     // Only the operator knows whether the servers that are down will return.
     CO_ASSIGN_OR_RETURN(const FileHealth health, co_await reader->get_health());
     if (health.margin >= 0) co_return report.get_error();

@@ -1,5 +1,8 @@
 #include "rpc/request_memory.h"
 
+#include "proto/namespace.pb.h"
+#include "security/key_ring.h"
+
 namespace paldera {
 namespace {
 
@@ -9,6 +12,7 @@ constexpr std::uint64_t kRequestOverheadBytes = 4 * kKiB;
 
 RequestMemory::RequestMemory(std::uint64_t rpc_memory_bytes)
     : client_messages_(rpc_memory_bytes / 8),
+      client_polls_(rpc_memory_bytes / 32 * 3, rpc_memory_bytes / 1024),
       client_payloads_(rpc_memory_bytes / 16),
       server_payloads_(rpc_memory_bytes / 16),
       incomplete_server_messages_(rpc_memory_bytes / 16),
@@ -25,7 +29,15 @@ Semaphore* RequestMemory::choose_frame_memory(FrameSizes sizes, bool is_server) 
   return sizes.header_size >= kLargeFrameBytes ? &incomplete_server_messages_ : nullptr;
 }
 
-Status RequestMemory::admit_request(Reservation& reservation, FrameSizes sizes, bool is_server, MethodId method_id) {
+Status RequestMemory::admit_request(Reservation& reservation, FrameSizes sizes, std::string_view access_key,
+                                    MethodId method_id) {
+  const bool is_server = access_key == kServerAccessKey;
+  if (!is_server && method_id == get_method_id<pb::ReadEvents>()) {
+    reservation.method_permit = client_polls_.try_acquire_permit(access_key, get_request_bytes(sizes));
+    if (reservation.method_permit) return {};
+    return make_error(ErrorCode::kUnavailable, "the ReadEvents calls of access key {} exceed their share of rpc_memory",
+                      access_key);
+  }
   if (!is_server || sizes.payload_size >= kLargeFrameBytes) return {};
   const std::string_view owner(reinterpret_cast<const char*>(&method_id), sizeof method_id);
   reservation = {.method_permit = server_messages_.try_acquire_permit(owner, get_request_bytes(sizes))};

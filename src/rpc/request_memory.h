@@ -27,10 +27,11 @@ class RequestMemory {
   // The source of Reservation::frame_permit. Null if the frame may be read without one.
   Semaphore* choose_frame_memory(FrameSizes sizes, bool is_server);
   // Once the frame has been read. kUnavailable if the request must not start.
-  Status admit_request(Reservation& reservation, FrameSizes sizes, bool is_server, MethodId method_id);
+  Status admit_request(Reservation& reservation, FrameSizes sizes, std::string_view access_key, MethodId method_id);
 
  private:
   Semaphore client_messages_;
+  FairBudget client_polls_;  // By access key. A part of client_messages_, which a long poll holds for minutes.
   Semaphore client_payloads_;
   Semaphore server_payloads_;
   Semaphore incomplete_server_messages_;

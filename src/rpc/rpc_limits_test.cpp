@@ -10,7 +10,7 @@ namespace paldera {
 namespace {
 
 constexpr ServerId kServerId{1};
-constexpr RpcLimits kLimits{.memory_bytes = 16 * kMiB, .connection_count = 64};
+const RpcLimits kLimits{.memory_bytes = 16 * kMiB, .connection_count = 64};
 
 class RpcLimitsTest : public testing::Test {
  protected:

@@ -43,6 +43,7 @@ class RpcServerImpl final : public RpcServer {
         server_id_(server_id),
         key_ring_(key_ring),
         audit_log_(audit_log),
+        requires_channel_binding_(limits.requires_channel_binding),
         max_connection_count_(limits.connection_count),
         client_connections_(limits.connection_count, limits.connection_count / 64),
         admin_connections_(limits.connection_count / 8, limits.connection_count / 8),
@@ -133,9 +134,21 @@ class RpcServerImpl final : public RpcServer {
     co_await session.handlers.join_tasks();
   }
 
+  // A peer site that still runs version 0.1.0 must replicate, and its gateways connect with their users' keys.
+  Status check_channel_binding(const Session& session, const Principal& principal) {
+    if (session.connection->get_channel_binding().empty()) return {};
+    const bool is_unbound = session.client_format_version == 1;
+    has_unbound_peer_ |= is_unbound && principal.is_server();
+    if (!is_unbound || has_unbound_peer_ || !requires_channel_binding_ || !requires_channel_binding_()) return {};
+    return Error{
+        ErrorCode::kUnsupportedVersion,
+        "the handshake of version 0.1.0 is not bound to its TLS session; upgrade this client to reach the other site"};
+  }
+
   // The connections of servers are bounded by the number of servers.
   Status admit_connection(Session& session, const std::string& access_key) {
     ASSIGN_OR_RETURN(const auto principal, key_ring_.find_principal(access_key));
+    RETURN_IF_ERROR(check_channel_binding(session, *principal));
     session.access_key = access_key;
     if (principal->is_server()) return {};
     const std::uint64_t weight = session.endpoint.connection_weight;
@@ -195,7 +208,7 @@ class RpcServerImpl final : public RpcServer {
     CO_ASSIGN_OR_RETURN(request.frame, co_await receive);
     CO_ASSIGN_OR_RETURN(request.envelope, take_envelope<RequestEnvelope>(request.frame.header));
     request.admission_status =
-        request_memory_.admit_request(request.reservation, sizes, is_server, request.envelope.method_id);
+        request_memory_.admit_request(request.reservation, sizes, session.access_key, request.envelope.method_id);
     co_return request;
   }
 
@@ -274,6 +287,8 @@ class RpcServerImpl final : public RpcServer {
   KeyRing& key_ring_;
   AuditLog& audit_log_;
   std::map<MethodId, Method> methods_;
+  const std::function<bool()> requires_channel_binding_;
+  bool has_unbound_peer_ = false;
   const std::uint64_t max_connection_count_;
   FairBudget client_connections_;
   FairBudget admin_connections_;

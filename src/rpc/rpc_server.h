@@ -39,6 +39,8 @@ struct RpcLimits {
   std::uint64_t memory_bytes = 2 * kGiB;  // For requests in progress and unsent responses.
   // Of clients; one with TLS counts as 16. Admin keys have an eighth more, and servers are not counted.
   std::uint64_t connection_count = 32768;
+  // Optional. While it is true, a TLS listener refuses the users of version 0.1.0, whose handshake can be relayed.
+  std::function<bool()> requires_channel_binding;
 };
 
 // Authenticates connections and dispatches their requests. The handlers of one connection start in the order of

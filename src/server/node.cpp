@@ -10,6 +10,11 @@
 namespace paldera {
 namespace {
 
+RpcLimits make_rpc_limits(RpcLimits limits, const ClusterView& view) {
+  limits.requires_channel_binding = [&view] { return view.get_format_version() >= 3; };
+  return limits;
+}
+
 class NodeImpl final : public Node {
  public:
   NodeImpl(NodeEnvironment environment, const NodeOptions& options)
@@ -19,8 +24,8 @@ class NodeImpl final : public Node {
         view_(options.configured_map),
         key_ring_(environment.runtime.clock, options.cluster_secrets, view_.get_settings().site_name()),
         rpc_client_(RpcClient::create(environment.runtime, {key_ring_.get_credentials(kServerAccessKey)})),
-        rpc_server_(
-            RpcServer::create(environment.runtime, server_id_, key_ring_, options.rpc_limits, environment.audit_log)),
+        rpc_server_(RpcServer::create(environment.runtime, server_id_, key_ring_,
+                                      make_rpc_limits(options.rpc_limits, view_), environment.audit_log)),
         router_(ShardRouter::create(environment.runtime, *rpc_client_, view_)) {
     tasks_.spawn_task(track_map_changes());
   }
