@@ -1,6 +1,11 @@
 #include "replication/depth_replication.h"
 
+#include <algorithm>
+#include <map>
+
 #include "base/log.h"
+#include "base/path.h"
+#include "replication/dataset_positions.h"
 #include "topology/beamline_depths.h"
 #include "topology/datasets.h"
 #include "topology/map_entries.h"
@@ -10,16 +15,87 @@ namespace {
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kAdoptionTimeout = 10s;
+constexpr std::uint32_t kEntriesPerPage = 256;
+// The test of a depth lists all datasets of the site.
+constexpr Duration kRefusalRetryDelay = 1min;
+
+using RetryTimes = std::map<std::string, TimePoint>;  // By beamline path.
+
+// Whether this site has an entry more than `level_count` levels below `directory`.
+Task<Result<bool>> has_deeper_entry(Client& client, std::string directory, std::size_t level_count) {
+  const pb::SiteSettings& settings = client.get_settings();
+  pb::ListDirectory::Request request;
+  request.set_shard_id(to_integer(get_dataset_shard(settings, get_directory_dataset(settings, directory))));
+  request.set_path(std::move(directory));
+  request.set_limit(level_count == 0 ? 1 : kEntriesPerPage);
+  while (true) {
+    const auto page = co_await client.get_router().call_leader<pb::ListDirectory>(
+        request, client.get_runtime().clock.get_deadline(kAdoptionTimeout));
+    if (page.has_error(ErrorCode::kNotFound)) co_return false;
+    CO_RETURN_IF_ERROR(page);
+    if (level_count == 0) co_return !page->entries().empty();
+    for (const pb::Entry& entry : page->entries()) {
+      request.set_start_after(get_sort_key(entry));
+      if (entry.type() != pb::ENTRY_TYPE_DIRECTORY) continue;
+      CO_ASSIGN_OR_RETURN(const bool has_entry, co_await has_deeper_entry(client, entry.path(), level_count - 1));
+      if (has_entry) co_return true;
+    }
+    if (!page->has_more()) co_return false;
+  }
+}
+
+// Both depths assign the entries of the datasets above `common_depth`, and the direct ones of those at it, alike. This
+// asks the shards for their datasets, because a reconciliation can leave them without ancestors for a while.
+Task<Result<bool>> has_entry_beyond_depth(Client& client, std::string beamline_path, std::size_t common_depth) {
+  bool has_entry = false;
+  CO_RETURN_IF_ERROR(co_await visit_site_datasets(client, {}, [&](const pb::Dataset& dataset) -> Task<Status> {
+    const std::size_t depth = get_path_depth(dataset.path());
+    if (has_entry || !is_path_within(dataset.path(), beamline_path) || depth < common_depth) co_return Status{};
+    if (depth > common_depth) {
+      has_entry = dataset.last_sequence() > 0;
+    } else if (depth == get_dataset_depth(client.get_settings(), beamline_path)) {
+      CO_ASSIGN_OR_RETURN(has_entry, co_await has_deeper_entry(client, dataset.path(), 1));
+    }
+    co_return Status{};
+  }));
+  co_return has_entry;
+}
+
+// The beamlines of `primary` whose depth differs here, and can change without hiding an entry. After a rollback, the
+// primary may have created a beamline again with another depth than that of the files at this site.
+Task<Result<pb::SiteSettings>> select_adoptable_depths(const ClusterView& view, SiteClients& clients,
+                                                       pb::SiteSettings primary, RetryTimes& retry_times) {
+  pb::SiteSettings selected;
+  for (const pb::BeamlineSettings& beamline : primary.beamlines()) {
+    const std::string path = "/" + beamline.name();
+    const std::size_t depth = get_dataset_depth(view.get_settings(), path);
+    if (depth == get_effective_depth(beamline) || beamline.pending_dataset_depth() != 0) continue;
+    CO_ASSIGN_OR_RETURN(Client* const local_client, co_await clients.get_local_client());
+    if (get_dataset_depth(local_client->get_settings(), path) != depth) continue;  // Its map is outdated.
+    TimePoint& retry_time = retry_times[path];
+    if (local_client->get_runtime().clock.get_time() < retry_time) continue;
+    CO_ASSIGN_OR_RETURN(
+        const bool hides_entry,
+        co_await has_entry_beyond_depth(*local_client, path, std::min(depth, get_effective_depth(beamline))));
+    if (hides_entry) {
+      retry_time = local_client->get_runtime().clock.get_deadline(kRefusalRetryDelay);
+    } else {
+      *selected.add_beamlines() = beamline;
+    }
+  }
+  co_return selected;
+}
 
 Task<Status> copy_dataset_depths(Clock& clock, const ClusterView& view, SiteClients& clients,
-                                 ManagerService& manager_service) {
+                                 ManagerService& manager_service, RetryTimes& retry_times) {
   CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients.get_peer_client());
   if (!is_primary_site(peer_client->get_view().get_map().role()) &&
       peer_client->get_view().get_map().role() != pb::SITE_ROLE_PROMOTED) {
     co_return Status{};
   }
-  const pb::SiteSettings primary = peer_client->get_settings();
-  if (pb::SiteSettings settings = view.get_settings(); !adopt_primary_depths(settings, primary)) co_return Status{};
+  CO_ASSIGN_OR_RETURN(const pb::SiteSettings primary,
+                      co_await select_adoptable_depths(view, clients, peer_client->get_settings(), retry_times));
+  if (primary.beamlines().empty()) co_return Status{};
   const auto change = [&](pb::ClusterMap& map) {
     if (map.role() == pb::SITE_ROLE_REPLICA) adopt_primary_depths(*map.mutable_settings(), primary);
     return Status{};
@@ -33,8 +109,9 @@ Task<Status> copy_dataset_depths(Clock& clock, const ClusterView& view, SiteClie
 
 Task<void> replicate_dataset_depths(Clock& clock, const ClusterView& view, SiteClients& clients,
                                     ManagerService& manager_service) {
+  RetryTimes retry_times;
   for (;; co_await clock.sleep_for(view.get_failure_timeout())) {
-    const Status status = co_await copy_dataset_depths(clock, view, clients, manager_service);
+    const Status status = co_await copy_dataset_depths(clock, view, clients, manager_service, retry_times);
     if (!status.is_ok()) log_debug("cannot copy the primary site's dataset depths: {}", status.get_error().message);
   }
 }
@@ -62,8 +139,10 @@ Task<Status> wait_for_primary_depth(const ClusterView& view, Client& local_clien
         has_depth(peer_client.get_settings()))
       co_return Status{};
     if (clock.get_time() < deadline) continue;
-    co_return make_error(ErrorCode::kUnavailable, "this site has not adopted dataset_depth={} of beamline {} yet",
-                         primary_depth, beamline_name);
+    co_return make_error(
+        ErrorCode::kUnavailable,
+        "beamline {} has dataset_depth={} at the primary site and {} here, which changes only if that hides no entry",
+        beamline_name, primary_depth, get_dataset_depth(view.get_settings(), dataset_path));
   }
 }
 

@@ -3,7 +3,8 @@
 #include "manager/manager_service.h"
 #include "replication/site_clients.h"
 
-// A replica site gives each beamline the dataset_depth that it has at the primary, whatever its own configuration says.
+// A replica site gives each beamline the dataset_depth that it has at the primary, whatever its own configuration says,
+// unless that would hide entries.
 namespace paldera {
 
 // Runs on the manager of a replica site until it is cancelled.
