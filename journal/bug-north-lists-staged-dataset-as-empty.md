@@ -4,8 +4,8 @@ Found by an independent test of the S3 gateway, by a model that wrote none of th
 
 **Cause.** Only an empty listing of exactly `dataset/` asked the primary.
 
-**Fix.** Every empty dataset that a listing enters, and the dataset of every empty listing, is checked. Listings with a delimiter above the dataset are unchanged. If the primary does not answer, the dataset is still listed as empty.
+**Fix.** Every empty dataset that a listing enters, and the dataset of every empty listing, is checked. Listings with a delimiter above the dataset are unchanged.
 
-**Cost.** One call to the primary for each empty dataset. A recursive listing at North fails while it contains a staging dataset.
+**Cost.** One call to the primary for each empty dataset. A recursive listing at North fails while it contains a staging dataset, or an empty one about which the primary cannot be asked.
 
 **Tests.** `tests/regressions/test_staged_listing_at_north_is_empty.py` and `tests/interop/test_s3_staged_datasets.py`.

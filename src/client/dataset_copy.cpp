@@ -12,12 +12,21 @@ constexpr Duration kPrimaryTimeout = 3s;
 
 }  // namespace
 
+void adopt_newer_entry(const Client& client, const pb::Entry& entry, pb::Dataset& dataset) {
+  if (entry.type() == pb::ENTRY_TYPE_DIRECTORY && entry.sequence() > dataset.parent_sequence()) {
+    dataset.set_state(pb::DATASET_STATE_OPEN);
+    dataset.set_is_replicated_from_peer(entry.is_replicated_from_peer());
+    dataset.set_may_lack_events(entry.is_replicated_from_peer() ||
+                                client.get_view().get_map().role() == pb::SITE_ROLE_FENCED);
+  }
+}
+
 Task<Result<pb::Dataset>> read_local_dataset(Client& client, std::string dataset_path) {
   pb::ReadEvents::Request request;
   request.set_dataset_path(dataset_path);
   CO_ASSIGN_OR_RETURN(const pb::ReadEvents::Response response, co_await client.read_local_events(request));
   pb::Dataset dataset = response.dataset();
-  if (dataset.last_sequence() > 0 && dataset.state() != pb::DATASET_STATE_REMOVED) co_return dataset;
+  if (dataset.last_sequence() > 0) co_return dataset;
   if (dataset_path == "/") {
     dataset.set_is_replicated_from_peer(has_interrupted_datasets(client.get_view().get_map()));
     co_return dataset;
@@ -25,12 +34,7 @@ Task<Result<pb::Dataset>> read_local_dataset(Client& client, std::string dataset
   const Result<pb::Entry> entry = co_await client.look_up_local_entry(dataset_path);
   if (entry.has_error(ErrorCode::kNotFound)) co_return dataset;
   CO_RETURN_IF_ERROR(entry);
-  if (entry->type() == pb::ENTRY_TYPE_DIRECTORY && entry->sequence() > dataset.parent_sequence()) {
-    dataset.set_state(pb::DATASET_STATE_OPEN);
-    dataset.set_is_replicated_from_peer(entry->is_replicated_from_peer());
-    dataset.set_may_lack_events(entry->is_replicated_from_peer() ||
-                                client.get_view().get_map().role() == pb::SITE_ROLE_FENCED);
-  }
+  adopt_newer_entry(client, *entry, dataset);
   co_return dataset;
 }
 

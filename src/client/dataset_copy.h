@@ -6,6 +6,9 @@
 // Whether a site has the whole of a dataset.
 namespace paldera {
 
+// A dataset that is made again keeps the state "removed" until its next event. This opens it if `entry`, from its
+// parent, is newer.
+void adopt_newer_entry(const Client& client, const pb::Entry& entry, pb::Dataset& dataset);
 // The dataset at the client's own site. If the site has only the entry in its parent, it is open, and replicated if
 // that entry is. kNotFound if the site has neither an entry nor a record.
 Task<Result<pb::Dataset>> read_local_dataset(Client& client, std::string dataset_path);

@@ -238,6 +238,7 @@ void RowCommitter::record_committed_rows(const RowList& rows, std::uint64_t size
 
 pb::Mutation RowCommitter::make_commit(pb::WriteFile write, const RowList& rows) {
   write.set_path(path_);
+  if (!has_draft_) write.set_open_duration_ns((context_.site.get_clock().get_time() - open_time_).count());
   for (const std::shared_ptr<PendingRow>& row : rows) {
     // An extent of length 0 removes the stored one. Of two extents with one offset, the later applies.
     for (const std::uint64_t offset : list_replaced_fragments(*row)) write.add_extents()->set_file_offset(offset);

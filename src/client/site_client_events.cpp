@@ -1,4 +1,5 @@
 #include "base/path.h"
+#include "client/dataset_copy.h"
 #include "client/site_client.h"
 #include "topology/datasets.h"
 #include "topology/event_identity.h"
@@ -21,6 +22,12 @@ Task<Result<pb::ReadEvents::Response>> SiteClient::read_local_events(pb::ReadEve
   }
   request.set_dataset_path(path);
   auto response = co_await site_->call_dataset<pb::ReadEvents>(path, request, Duration(request.wait_ns()));
+  if (response.is_ok() && response->dataset().state() == pb::DATASET_STATE_REMOVED) {
+    const Result<pb::Entry> entry = co_await look_up_local_entry(path);
+    if (entry.has_error(ErrorCode::kNotFound) || entry.has_error(ErrorCode::kNotDirectory)) co_return response;
+    CO_RETURN_IF_ERROR(entry);
+    adopt_newer_entry(*this, *entry, *response->mutable_dataset());
+  }
   if (!response.has_error(ErrorCode::kNotFound)) co_return response;
   CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await look_up_local_directory(path));
   pb::ReadEvents::Response empty;

@@ -16,6 +16,11 @@ constexpr std::string_view kUserPrefix = "user.";
 constexpr std::string_view kComputedPrefix = "user.paldera.";
 constexpr Duration kUsageLifetime = 2s;
 
+// The gateways' records about the bytes of one file. They too are read-only and not listed.
+bool is_gateway_record(std::string_view name) {
+  return name.starts_with("user.s3.x-amz-checksum-") || name == "user.s3.upload-id";
+}
+
 void reply_attributes(const Request& request, const NodeState& node) {
   const fuse_entry_param entry = make_entry_reply(node);
   fuse_reply_attr(request.get_handle(), &entry.attr, entry.attr_timeout);
@@ -231,6 +236,7 @@ void FileSystem::list_extended_attributes(Request request, NodeId id, std::size_
     std::string names;
     for (const pb::ExtendedAttribute& attribute : attributes->extended()) {
       const std::string& name = attribute.name();
+      if (is_gateway_record(name)) continue;
       if (name.starts_with(kUserPrefix) && name.find('\0') == std::string::npos) names.append(name).push_back('\0');
     }
     reply_extended_value(request, names, size);
@@ -242,7 +248,8 @@ void FileSystem::set_extended_attribute(Request request, NodeId id, std::string 
   // After this answer for an ACL, cp and tar set the mode instead.
   if (!name.starts_with(kUserPrefix)) return request.reply_error_number(EOPNOTSUPP);
   post_node_operation(id, [=, this](Worker& worker, NodeState node) -> Task<void> {
-    if (name.starts_with(kComputedPrefix)) co_return request.refuse_operation(EPERM, node.path, name + " is read-only");
+    if (name.starts_with(kComputedPrefix) || (value && is_gateway_record(name)))
+      co_return request.refuse_operation(EPERM, node.path, name + " is read-only");
     if (flags != 0) {
       const Result<std::optional<std::string>> previous = co_await fetch_extended_value(worker, node, name);
       if (!previous.is_ok()) co_return request.reply_status(previous.get_error(), node.path);

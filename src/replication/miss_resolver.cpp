@@ -3,6 +3,7 @@
 #include "base/path.h"
 #include "client/dataset_copy.h"
 #include "client/remote_safety.h"
+#include "metadata/service/authorization.h"
 #include "metadata/service/pending_events.h"
 #include "proto/replication.pb.h"
 #include "replication/dataset_positions.h"
@@ -45,6 +46,11 @@ MissResolver::MissResolver(Clock& clock, ClusterView& view, RpcServer& rpc_serve
         CO_ASSIGN_OR_RETURN(
             *response.mutable_entry(),
             co_await ask_primary(look_up_at_primary(path), fmt::format("{} is not at this site, but may exist", path)));
+        // The primary has answered for the servers' key. Above its grants, the caller's key sees only directories.
+        if (response.entry().type() != pb::ENTRY_TYPE_DIRECTORY &&
+            !metadata::has_any_permission(*call.principal, path)) {
+          CO_RETURN_IF_ERROR(call.principal->check_permission(pb::PERMISSION_READ, path));
+        }
         co_return response;
       });
   rpc_server.register_method<pb::GetPendingEventsAtPrimary>(Access::kAnyKey,

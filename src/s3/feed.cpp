@@ -103,6 +103,10 @@ class Follower {
  private:
   // The shard checks the key's grant in this read, which returns no event.
   Task<Status> open_tail() {
+    // Any grant permits a read at kEndOfFeed, so a key without the read grant on the dataset must pass another one.
+    if (!call_.check_permission(pb::PERMISSION_READ).is_ok()) {
+      CO_RETURN_IF_ERROR(co_await read_feed_batch(call_.get_client(), call_.get_path(), kEndOfFeed - 1, 0s, {}));
+    }
     CO_ASSIGN_OR_RETURN(const auto batch, co_await read_feed_batch(call_.get_client(), call_.get_path(), kEndOfFeed, 0s,
                                                                    previous_event_));
     is_history_checked_ = batch->dataset.last_sequence() >= previous_event_.sequence();

@@ -17,6 +17,8 @@ constexpr std::size_t kBatchOverheadBytes = 512;
 // Bounds the cost of a busy dataset: each follower gets at most one write per interval.
 constexpr Duration kBatchInterval = 40ms;
 constexpr Duration kLongPollDuration = 2s;
+// No event announces a rollback of the replica site, so time bounds how long `remote_safe` is repeated.
+constexpr Duration kRemoteSafeLifetime = 1s;
 constexpr Duration kMissingDatasetInterval = 50ms;
 
 }  // namespace
@@ -52,6 +54,7 @@ Task<Result<std::shared_ptr<FeedBatch>>> read_feed_batch(Client& client, std::st
   for (int index = 0; const pb::Event& event : response->events()) {
     const std::size_t offset = text.size();
     const bool is_remote_safe = index < response->is_remote_safe_size() && response->is_remote_safe(index++);
+    if (is_remote_safe) batch->expiry_time = client.get_runtime().clock.get_deadline(kRemoteSafeLifetime);
     text += format_event_message(event, dataset_path, is_remote_safe);
     batch->items.push_back({event.sequence(), is_file_event(event), offset, text.size() - offset});
   }
@@ -72,7 +75,8 @@ FeedTail::FeedTail(const Call& call, const FeedBatch& end)
 
 std::shared_ptr<const FeedBatch> FeedTail::find_batch(std::uint64_t sequence) const {
   const auto found = std::ranges::upper_bound(batches_, sequence, {}, &FeedBatch::next_sequence);
-  return found != batches_.end() && (*found)->first_sequence <= sequence ? *found : nullptr;
+  if (found == batches_.end() || (*found)->first_sequence > sequence) return nullptr;
+  return gateway_.clock.get_time() < (*found)->expiry_time ? *found : nullptr;
 }
 
 std::optional<std::uint64_t> FeedTail::get_primary_last_sequence() const {

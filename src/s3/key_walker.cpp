@@ -22,8 +22,6 @@ constexpr std::size_t kMaxPageLinkedDirectoryCount = 20'000;
 // the checksum of its target's path.
 constexpr std::uint64_t kLinkKeySizeId = UINT64_MAX - 1;
 constexpr std::uint64_t kLinkTargetId = UINT64_MAX;
-// After a check for a staging dataset has taken this long, the primary counts as unreachable for the rest of the page.
-constexpr Duration kMaxStagingCheckDuration = 2s;
 
 class KeyWalker {
  public:
@@ -110,16 +108,6 @@ class KeyWalker {
     co_return make_error(ErrorCode::kConflict, "the link to {} has changed since the first page", path);
   }
 
-  // A replica site has no entry of a staging dataset, and a copy must not take it for an empty one.
-  Task<Status> check_empty_directory(std::string path) {
-    if (is_primary_unreachable_) co_return Status{};
-    Clock& clock = client_.get_runtime().clock;
-    const Deadline deadline = clock.get_deadline(kMaxStagingCheckDuration);
-    const Status status = co_await check_not_staged_at_primary(client_, std::move(path));
-    is_primary_unreachable_ = clock.get_time() >= deadline;
-    co_return status;
-  }
-
   // Succeeds if the listing can show `target`, to which a link leads.
   Task<Status> check_target(const pb::Entry& target) {
     CO_RETURN_IF_ERROR(principal_->check_permission(pb::PERMISSION_READ, target.path()));
@@ -175,7 +163,8 @@ class KeyWalker {
       has_more = response.has_more();
       const bool is_empty =
           response.entries().empty() && !has_more && request.start_after.empty() && request.name_prefix.empty();
-      if (is_empty) CO_RETURN_IF_ERROR(co_await check_empty_directory(directory.path));
+      // A replica site has no entry of a staging dataset, and a copy must not take it for an empty one.
+      if (is_empty) CO_RETURN_IF_ERROR(co_await check_not_staged_at_primary(client_, directory.path));
       if (is_empty && directory.marker) add_item(directory.key, &*directory.marker, sequences);
       if (drop_excess_entries(response)) has_more = true;
       const std::size_t response_bytes = response.ByteSizeLong();
@@ -331,7 +320,6 @@ class KeyWalker {
   std::size_t page_key_bytes_ = 0;
   std::size_t retained_bytes_ = 0;
   std::size_t linked_directory_count_ = 0;
-  bool is_primary_unreachable_ = false;
 };
 
 }  // namespace

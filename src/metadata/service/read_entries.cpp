@@ -62,7 +62,10 @@ Result<bool> extend_listing(const ShardSession& session, const Principal& princi
   RETURN_IF_ERROR(check_expected_directory(session, dataset, request));
   // Staged entries have no snapshots. A listing that began with them continues with what the finish made of them.
   const bool is_staged = serves_staged_entries(dataset, session.get_role());
-  if (!request.has_at_sequence() || is_staged) request.set_at_sequence(dataset.dataset().last_sequence());
+  // One that began before the dataset was staged has expired.
+  if (!request.has_at_sequence() || (is_staged && request.at_sequence() >= dataset.oldest_snapshot_sequence())) {
+    request.set_at_sequence(dataset.dataset().last_sequence());
+  }
   const std::uint64_t at_sequence = std::max(request.at_sequence(), dataset.staging_end_sequence());
   const std::int64_t time_unix_ns = read_event_time(session.get_state(), dataset, request.at_sequence());
   const bool is_other_history = !is_staged && request.at_unix_ns() != 0 && request.at_unix_ns() != time_unix_ns;

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/path.h"
+#include "metadata/state/dataset_time.h"
 #include "metadata/state/directory_times.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
@@ -60,7 +61,7 @@ std::int64_t DatasetWriter::append_event(pb::Event event, std::optional<pb::Inod
   pb::Dataset& dataset = *record_.mutable_dataset();
   if (event.sequence() == 0) {
     event.set_sequence(dataset.last_sequence() + 1);
-    event.set_time_unix_ns(update_.get_time_unix_ns());
+    event.set_time_unix_ns(advance_dataset_time(update_, record_));
     if (record_.has_unpublished_parent_sequence()) event.set_parent_sequence(dataset.parent_sequence());
     if (update_.get_format_version() >= 2 && record_.leadership_id() != update_.get_leadership_id()) {
       record_.set_leadership_id(update_.get_leadership_id());
@@ -71,6 +72,7 @@ std::int64_t DatasetWriter::append_event(pb::Event event, std::optional<pb::Inod
   std::uint64_t new_bytes = inode ? event.size() : 0;
   // Holes are not copied to the peer.
   if (inode && update_.get_format_version() >= 3) new_bytes = count_stored_bytes(inode->content());
+  record_dataset_time(update_, record_, event.time_unix_ns());
   record_.set_has_unpublished_parent_sequence(false);
   record_.set_published_bytes(record_.published_bytes() + new_bytes);
   dataset.set_backlog_bytes(dataset.backlog_bytes() + new_bytes);

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/checksum.h"
+#include "metadata/state/dataset_time.h"
 #include "metadata/state/drafts.h"
 #include "metadata/state/limits.h"
 #include "metadata/state/namespace_mutations.h"
@@ -17,6 +18,8 @@ namespace {
 constexpr std::uint64_t kChecksumPeriodBytes = std::uint64_t{32767} * 131071;
 // The gateways' checksums of an object, which describe one version only.
 constexpr std::string_view kDigestAttributePrefix = "user.s3.x-amz-checksum-";
+// rclone and s3fs-fuse prefer it to Last-Modified.
+constexpr std::string_view kClientTimeAttribute = "user.s3.x-amz-meta-mtime";
 
 using ExtentMap = std::map<std::uint64_t, pb::Extent>;  // By file offset.
 
@@ -99,7 +102,9 @@ class VersionChange {
       extent.set_version(entry.staged().version());
       add_list_extent(update, list_id_, extent);
     }
+    std::int64_t time_unix_ns = update.get_time_unix_ns();
     if (pb::DatasetRecord* dataset = node_.links().empty() ? nullptr : update.find_dataset(node_.dataset_path())) {
+      time_unix_ns = advance_dataset_time(update, *dataset);
       add_staged_usage(update, *dataset, static_cast<std::int64_t>(size_ - entry.size()) * node_.links_size(), 0);
     }
     pb::FileContent::Part& part = *node_.mutable_content()->mutable_parts(0);
@@ -110,12 +115,15 @@ class VersionChange {
     entry.set_size(size_);
     part.set_size(size_);
     entry.set_checksum(checksum);
-    entry.set_creation_unix_ns(std::max(update.get_time_unix_ns(), entry.creation_unix_ns() + 1));
+    entry.set_creation_unix_ns(std::max(time_unix_ns, entry.creation_unix_ns() + 1));
     entry.clear_md5();
     entry.mutable_attributes()->clear_modification_unix_ns();
     auto& attributes = *entry.mutable_attributes()->mutable_extended();
-    const auto is_digest = [](const auto& attribute) { return attribute.name().starts_with(kDigestAttributePrefix); };
-    attributes.erase(std::remove_if(attributes.begin(), attributes.end(), is_digest), attributes.end());
+    const auto is_outdated = [&](const auto& attribute) {
+      return attribute.name().starts_with(kDigestAttributePrefix) ||
+             (attribute.name() == kClientTimeAttribute && update.get_format_version() >= 3);
+    };
+    attributes.erase(std::remove_if(attributes.begin(), attributes.end(), is_outdated), attributes.end());
   }
 
  private:

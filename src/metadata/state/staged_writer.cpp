@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "base/path.h"
 #include "io/random.h"
+#include "metadata/state/dataset_time.h"
 #include "metadata/state/dataset_writer.h"
 #include "metadata/state/directory_times.h"
 #include "metadata/state/limits.h"
@@ -29,7 +30,7 @@ pb::StagedNode StagedWriter::make_node(pb::EntryType type, const pb::Attributes&
   node.set_closed_version(1);
   pb::Entry& entry = *node.mutable_entry();
   entry.set_type(type);
-  entry.set_creation_unix_ns(update_.get_time_unix_ns());
+  entry.set_creation_unix_ns(advance_dataset_time(update_, record_));
   merge_attributes(*entry.mutable_attributes(), attributes);
   entry.mutable_staged()->set_staged_id(update_.allocate_serial());
   entry.mutable_staged()->set_version(1);

@@ -102,6 +102,7 @@ class FileWrite {
   void store_draft() {
     draft_.set_change_count(draft_.change_count() + 1);
     draft_.set_change_unix_ns(update_.get_time_unix_ns());
+    if (update_.get_format_version() >= 3) draft_.set_change_clock_ns(update_.get_clock_ns());
     update_.put_draft(write_.draft_id(), draft_);
   }
 
