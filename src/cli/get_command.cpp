@@ -171,7 +171,7 @@ class TreeDownloader {
 bool may_change_root(const fs::path& path, const pb::Attributes& attributes) {
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) return true;
-  return attributes.has_mode() && ((status.st_mode ^ attributes.mode()) & (S_IRWXG | S_IRWXO)) == 0;
+  return attributes.has_mode() && ((status.st_mode ^ attributes.mode()) & (S_IRWXG | S_IRWXO | S_ISVTX)) == 0;
 }
 
 Task<Status> download_path(Session& session, TransferPool& pool, CompleteWalk& walk, const GetOptions& options) {

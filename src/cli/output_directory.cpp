@@ -336,9 +336,13 @@ Status OutputDirectory::set_attributes(const std::string& path, const pb::Attrib
   ASSIGN_OR_RETURN(const Location location, resolve_path(path, false));
   const int directory = location.directory.get();
   const char* name = location.name.c_str();
+  struct stat status{};
+  if (fstatat(directory, name, &status, AT_SYMLINK_NOFOLLOW) != 0)
+    return make_system_error(errno, get_display_path(path));
+  // A local directory's set-group-ID bit decides the group of the files to come.
+  const mode_t mode = get_local_mode(attributes) | (S_ISDIR(status.st_mode) ? status.st_mode & S_ISGID : 0);
   if (is_attribute_error(utimensat(directory, name, make_file_times(attributes).data(), AT_SYMLINK_NOFOLLOW)) ||
-      (attributes.has_mode() &&
-       is_attribute_error(fchmodat(directory, name, get_local_mode(attributes), AT_SYMLINK_NOFOLLOW)))) {
+      (attributes.has_mode() && is_attribute_error(fchmodat(directory, name, mode, AT_SYMLINK_NOFOLLOW)))) {
     return make_system_error(errno, get_display_path(path));
   }
   return {};
