@@ -124,6 +124,7 @@ Task<Result<pb::Entry>> MergeTarget::copy_file(FileReader& reader, std::string p
       .attributes = reader.get_entry().attributes(), .accepts_identical = false, .recovers_after_finish = false};
   if (path != reader.get_entry().path()) restrict_to_owner(options.attributes);
   CO_ASSIGN_OR_RETURN(const auto writer, co_await primary_.create_file(path, std::move(options)));
+  if (reader.get_entry().is_incomplete() && primary_.get_view().get_format_version() >= 3) writer->mark_incomplete();
   CO_RETURN_IF_ERROR(co_await copy_file_content(reader, *writer));
   const Result<pb::Entry> stored = co_await writer->close_file();
   if (!stored.has_error(ErrorCode::kAlreadyExists)) co_return stored;

@@ -182,7 +182,7 @@ Task<void> ReplicationService::restore_lost_segments() {
   while (true) {
     co_await dependencies_.runtime.clock.sleep_for(kRestoreInterval);
     for (const pb::ShardSummary& summary : metadata_service_.get_shard_summaries()) {
-      if (summary.damaged_segment_count() == 0) continue;
+      if (!may_have_lost_segments(summary, dependencies_.view)) continue;
       const Status status = co_await restorer.restore_shard(summary);
       if (status.is_ok()) continue;
       log_warning("cannot restore files of shard {} from the peer site: {}", summary.shard_id(),

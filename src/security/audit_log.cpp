@@ -3,33 +3,20 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "base/file_descriptor.h"
 #include "base/log.h"
 #include "base/text_format.h"
 #include "io/event_loop.h"
+#include "security/audit_retention.h"
 
 namespace paldera {
 namespace {
 
 constexpr int kAuditFormat = 1;
-
-// After a failed rename the records are appended to the full file, and the next batch tries again. Only the files below
-// the first unused number move, so that the attempts delete nothing more.
-void rotate_full_file(const std::filesystem::path& path, AuditLogLimits limits) {
-  std::error_code error;
-  if (std::filesystem::file_size(path, error) < limits.max_file_bytes || error) return;
-  const auto make_path = [&](int number) {
-    return number == 0 ? path.string() : fmt::format("{}.{}", path.string(), number);
-  };
-  int number = 1;
-  while (number < limits.rotated_file_count && std::filesystem::exists(make_path(number), error)) ++number;
-  if (std::filesystem::exists(make_path(number), error))
-    log_warning("the oldest audit records, in {}, are deleted", make_path(number));
-  for (; number > 0 && !error; --number) std::filesystem::rename(make_path(number - 1), make_path(number), error);
-  if (error) log_warning("cannot rotate {}: {}", path.string(), error.message());
-}
 
 // The file is opened for each batch, so that it can be rotated by a rename. It may therefore be new in its directory.
 bool append_durably(const std::filesystem::path& path, std::string_view text) {
@@ -42,6 +29,33 @@ bool append_durably(const std::filesystem::path& path, std::string_view text) {
     return false;
   }
   return ::fdatasync(file.get()) == 0 && ::fsync(directory.get()) == 0;
+}
+
+void delete_oldest_file(const std::filesystem::path& path, const std::filesystem::path& next_path) {
+  log_warning("the oldest audit records of the most active access keys, in {}, are deleted", path.string());
+  std::ostringstream lines;
+  lines << std::ifstream(path).rdbuf();
+  const std::string retained = select_retained_records(lines.view());
+  // The file is removed at once, so that a failed rename does not append its records again.
+  std::error_code ignored;
+  if (!retained.empty() && append_durably(next_path, retained)) std::filesystem::remove(path, ignored);
+}
+
+// After a failed rename the records are appended to the full file, and the next batch tries again. Only the files below
+// the first unused number move, so that the attempts delete nothing more.
+void rotate_full_file(const std::filesystem::path& path, AuditLogLimits limits) {
+  std::error_code error;
+  if (std::filesystem::file_size(path, error) < limits.max_file_bytes || error) return;
+  const auto make_path = [&](int number) {
+    return number == 0 ? path.string() : fmt::format("{}.{}", path.string(), number);
+  };
+  int number = 1;
+  while (number < limits.rotated_file_count && std::filesystem::exists(make_path(number), error)) ++number;
+  if (std::filesystem::is_regular_file(make_path(number), error))
+    delete_oldest_file(make_path(number), make_path(number - 1));
+  error.clear();
+  for (; number > 0 && !error; --number) std::filesystem::rename(make_path(number - 1), make_path(number), error);
+  if (error) log_warning("cannot rotate {}: {}", path.string(), error.message());
 }
 
 void log_records(std::string_view lines) {

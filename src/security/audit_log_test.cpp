@@ -40,6 +40,17 @@ TEST_F(AuditLogTest, KeepsTheNewestRecordsWithinItsLimits) {
   EXPECT_THAT(read_files(), ElementsAre(Pair("audit", "g\n"), Pair("audit.1", "e\nf\n"), Pair("audit.2", "c\nd\n")));
 }
 
+TEST_F(AuditLogTest, RecordsOfOneKeyDisplaceNeitherThoseOfOthersNorItsOwnSuccesses) {
+  const std::string other_record = "{\"access_key\":\"other\",\"succeeded\":false}\n";
+  const std::string success_record = "{\"access_key\":\"busy\",\"succeeded\":true}\n";
+  std::string failure_records;
+  for (int index = 0; index < 10; ++index) failure_records += "{\"access_key\":\"busy\",\"succeeded\":false}\n";
+  loop_->run_task(audit_log_.append_lines(other_record + success_record + failure_records));
+  for (int index = 0; index < 10; ++index) loop_->run_task(audit_log_.append_lines(failure_records));
+  EXPECT_EQ(read_files().size(), 3U);
+  EXPECT_EQ(read_files().at("audit.2"), failure_records + success_record + other_record);
+}
+
 TEST_F(AuditLogTest, FailedRotationLosesNoRecord) {
   std::filesystem::create_directory(directory_.get_path() / "audit.2");
   append_records("abcdef");
