@@ -237,6 +237,11 @@ class MutateCall {
     if (const pb::WriteFile& write = mutation.write_file(); write.draft_id() != 0 && !write.publishes()) {
       result.set_draft_change_count(read_draft_change_count(session_, write.draft_id()).value_or(0));
     }
+    // A staging dataset that is being finished has not ended yet, so the writer may keep its bytes.
+    if (mutation.write_file().publishes() && !result.has_finished_duration_ns() &&
+        from_proto(result.status()).has_error(ErrorCode::kDatasetFinished) && session_.get_format_version() >= 2) {
+      result.set_finished_duration_ns(0);
+    }
     Status status;
     if (outcome.blocker() == pb::BLOCKER_DATASET) {
       status = co_await lifecycle_.ensure_dataset(
