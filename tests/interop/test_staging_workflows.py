@@ -142,10 +142,13 @@ def start_python(script, directory):
 
 
 def run_swmr(writer_directory, reader_directory):
-    with start_python(SWMR_WRITER, writer_directory) as writer, start_python(SWMR_READER, reader_directory) as reader:
-        for _ in range(8):
-            writer.stdin.write(b"\n")
-            assert reader.stdout.readline() == b"\n"
+    with start_python(SWMR_WRITER, writer_directory) as writer:
+        header = (writer_directory / "frames.h5").read_bytes()
+        wait_until(lambda: (reader_directory / "frames.h5").read_bytes() == header, "the header is published")
+        with start_python(SWMR_READER, reader_directory) as reader:
+            for _ in range(8):
+                writer.stdin.write(b"\n")
+                assert reader.stdout.readline() == b"\n"
 
 
 def test_swmr_reader_on_another_host_sees_each_frame(shared_cluster, mounts, dataset_path, tmp_path):
