@@ -21,6 +21,6 @@ Found by independent tests of the mount, of partitions and of guards, by models 
 
 The close of a new file expects nothing: it replaces nothing, and a refusal would cost the file its name. After another host has renamed its directory, it is therefore published at the old path.
 
-**Cost.** A directory that was renamed elsewhere stays stale for those inside it. A rename waits for the calls below it. A listing takes two more round trips. Before format 3, each change takes one to four more lookups.
+**Cost.** A directory that was renamed elsewhere stays stale for those inside it. A rename waits for the calls below it. A listing takes two more round trips. Before format 3, each lookup takes a second one, and each change one to four.
 
 **Tests.** `PathLocksTest`, `tests/cluster/test_mount_identity.py`, and in `tests/regressions`: `test_unlink_removes_another_hard_link.py`, `test_working_directory_follows_name_to_another_directory.py`, `test_fchmod_changes_the_file_that_replaced_it.py`, `test_timed_out_unlink_deletes_later_file.py`, `test_listing_of_renamed_directory_ends_silently.py`, `test_file_is_absent_while_its_directory_is_renamed.py` and `test_close_during_directory_rename_publishes_at_old_path.py`.

@@ -1,6 +1,7 @@
 #include <sys/xattr.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/path.h"
 #include "fuse/file_system.h"
@@ -185,10 +186,16 @@ void FileSystem::set_attributes(Request request, NodeId id, const struct stat& v
   }
   const bool changes_size = (field_mask & FUSE_SET_ATTR_SIZE) != 0;
   NodeOperation operation = [=, this](Worker& worker, NodeState node) -> Task<void> {
+    const bool shrinks = changes_size && std::cmp_less(values.st_size, node.attributes.size);
+    const pid_t thread_id = request.get_caller().pid;
     if (changes_size && !co_await resize_file(worker, request, node, values.st_size)) co_return;
+    if (shrinks) nodes_.begin_truncation(id);
     Status status = co_await change_attributes(worker, node, make_attribute_change(values, field_mask));
     if (status.is_ok() && changes_size) status = co_await node.file->close_unused_file();
-    status.is_ok() ? reply_attributes(request, nodes_.get_node(id)) : request.reply_status(status, node.path);
+    const auto reply = [&] {
+      status.is_ok() ? reply_attributes(request, nodes_.get_node(id)) : request.reply_status(status, node.path);
+    };
+    shrinks ? reply_to_truncation(worker, id, thread_id, reply) : reply();
   };
   changes_size ? post_writing_operation(request, id, std::move(operation))
                : post_node_operation(id, std::move(operation));

@@ -55,8 +55,6 @@ void FileSystem::record_free_name(FreeName name) {
 
 Task<Result<bool>> FileSystem::check_creation(Worker& worker, NodeId parent_id, std::string name) {
   Client& client = worker.get_client();
-  if (!checks_expected_entries(client))
-    CO_RETURN_IF_ERROR(co_await check_directory(client, nodes_.get_node(parent_id)));
   {
     const std::string path = get_child_path(parent_id, name);
     const std::lock_guard lock(mutex_);
@@ -197,6 +195,9 @@ void FileSystem::read_data(Request request, NodeId id, const fuse_file_info& inf
 void FileSystem::read_open_file(Request request, NodeId id, FileHandle& handle, std::uint64_t offset,
                                 std::size_t size) {
   post_node_operation(id, [=, this, &handle](Worker& worker, NodeState node) -> Task<void> {
+    if (node.is_truncating) {
+      co_return defer_read([=, this, &handle] { read_open_file(request, id, handle, offset, size); });
+    }
     if (node.file) {
       const Result<Buffer> data = co_await node.file->read_data(offset, size);
       if (!data.is_ok()) co_return request.reply_status(data.get_error(), node.path);

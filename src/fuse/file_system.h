@@ -23,7 +23,7 @@ struct FileSystemOptions {
 
 // The FUSE operations. They are called on any thread and never block it: each replies at once or from a worker.
 // The definitions are in name_operations.cpp, file_operations.cpp, staged_operations.cpp, staged_appends.cpp,
-// directory_operations.cpp and attribute_operations.cpp.
+// truncation_barrier.cpp, directory_operations.cpp and attribute_operations.cpp.
 class FileSystem {
  public:
   // `owner` is the loop of the thread that destroys this object.
@@ -133,6 +133,10 @@ class FileSystem {
                                              NodeAttributes attributes);
   // Replies only if it fails, and returns whether it succeeded.
   Task<bool> resize_file(Worker& worker, Request request, const NodeState& node, std::uint64_t size);
+  // Calls `reply`, and ends the node's truncation once the kernel has applied that.
+  void reply_to_truncation(Worker& worker, NodeId id, pid_t thread_id, const std::function<void()>& reply);
+  // For a node that `is_truncating`.
+  void defer_read(std::function<void()> read);
   void open_for_writing(Request request, NodeId id, fuse_file_info info);
   // Fills in `info` for the reply.
   FileHandle& create_handle(Worker& worker, fuse_file_info& info, const NodeState& node);

@@ -44,7 +44,10 @@ void FileSystem::reply_found_entry(Request request, NodeId parent_id, std::strin
 
 Task<Result<NameState>> FileSystem::look_up_child(Worker& worker, NodeId parent_id, std::string name) {
   const NodeState parent = nodes_.get_node(parent_id);
-  return worker.get_client().look_up_name_in(join_path(parent.path, name), expect_directory(parent));
+  Client& client = worker.get_client();
+  Result<NameState> state = co_await client.look_up_name_in(join_path(parent.path, name), expect_directory(parent));
+  if (state.is_ok() && !checks_expected_entries(client)) CO_RETURN_IF_ERROR(co_await check_directory(client, parent));
+  co_return state;
 }
 
 Task<void> FileSystem::look_up_at_site(Worker& worker, Request request, NodeId parent_id, std::string name) {

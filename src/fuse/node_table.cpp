@@ -42,7 +42,8 @@ NodeState NodeTable::make_state(NodeId id) const {
           node.open_child_count,
           node.removal_count,
           node.has_staged_children,
-          node.is_advanced};
+          node.is_advanced,
+          node.truncation_count > 0};
 }
 
 NodeState NodeTable::get_node(NodeId id) const {
@@ -148,7 +149,7 @@ void NodeTable::rename_node(NodeId id, NodeId parent_id, std::string_view name) 
 void NodeTable::erase_if_unused(NodeId id) {
   while (id != kRootNodeId) {
     const Node& node = nodes_.at(id);
-    if (node.lookup_count > 0 || node.child_count > 0 || node.file) return;
+    if (node.lookup_count > 0 || node.child_count > 0 || node.truncation_count > 0 || node.file) return;
     const NodeId parent_id = node.parent_id;
     detach_node(id);
     unregister_staged_node(id);
@@ -313,6 +314,17 @@ NodeAttributes NodeTable::change_attributes(NodeId id, const std::function<void(
 
 void NodeTable::record_content_change(NodeId id, std::int64_t change_unix_ns) {
   change_attributes(id, [&](NodeAttributes& attributes) { advance_content_time(attributes, change_unix_ns); });
+}
+
+void NodeTable::begin_truncation(NodeId id) {
+  const std::lock_guard lock(mutex_);
+  ++nodes_.at(id).truncation_count;
+}
+
+void NodeTable::end_truncation(NodeId id) {
+  const std::lock_guard lock(mutex_);
+  --nodes_.at(id).truncation_count;
+  erase_if_unused(id);
 }
 
 void NodeTable::expire_attributes(NodeId id, TimePoint time) {

@@ -31,7 +31,8 @@ struct NodeState {
   std::uint32_t open_child_count = 0;
   std::uint64_t removal_count = 0;  // Of names in this directory.
   bool has_staged_children = false;
-  bool is_advanced = false;  // It has followed an append, so the kernel may have an older size.
+  bool is_advanced = false;    // It has followed an append, so the kernel may have an older size.
+  bool is_truncating = false;  // The kernel may have the size before a truncation.
 
   // An open file of an ordinary dataset, whose name exists only on this mount.
   bool is_unpublished() const { return file && !attributes.is_staged(); }
@@ -53,7 +54,7 @@ struct NodeName {
 class NodeTable {
  public:
   // Each node takes about this much memory.
-  static constexpr std::size_t kNodeBytes = 488;
+  static constexpr std::size_t kNodeBytes = 496;
 
   NodeTable(const NodeAttributes& root_attributes, std::size_t node_limit, const InheritanceOptions& inheritance = {});
 
@@ -95,6 +96,9 @@ class NodeTable {
   NodeAttributes change_attributes(NodeId id, const std::function<void(NodeAttributes&)>& change);
   // This mount has changed a name in the directory: at the site's time `change_unix_ns`, or at one that is unknown.
   void record_content_change(NodeId id, std::int64_t change_unix_ns);
+  // The node exists, and `is_truncating`, between these two.
+  void begin_truncation(NodeId id);
+  void end_truncation(NodeId id);
   void expire_attributes(NodeId id, TimePoint time);
   // True once after a file was written here. The kernel may have cached pages of writes that have failed.
   bool take_written_flag(NodeId id);
@@ -127,6 +131,7 @@ class NodeTable {
     std::uint64_t lookup_count = 0;
     std::uint64_t removal_count = 0;
     std::uint64_t direct_read_bytes = 0;
+    std::uint32_t truncation_count = 0;
     std::uint32_t child_count = 0;
     std::uint32_t open_child_count = 0;  // Of unpublished files.
 

@@ -137,6 +137,7 @@ std::optional<ThreadStatus> read_thread_status(pid_t thread_id) {
                       .parent_id = static_cast<pid_t>(get_status_value(*status, "\nPPid:")),
                       .thread_count = static_cast<int>(get_status_value(*status, "\nThreads:")),
                       .descriptor_capacity = static_cast<int>(get_status_value(*status, "\nFDSize:")),
+                      .sleep_count = get_status_value(*status, "\nvoluntary_ctxt_switches:"),
                       .is_zombie = status->find("\nState:\tZ") != std::string::npos,
                       .has_memory = program_size >= 0,
                       .is_in_exec = program_size == 0};

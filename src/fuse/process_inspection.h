@@ -17,7 +17,8 @@ struct ThreadStatus {
   pid_t process_id = 0;
   pid_t parent_id = 0;
   int thread_count = 0;
-  int descriptor_capacity = 0;  // Above its highest descriptor.
+  int descriptor_capacity = 0;   // Above its highest descriptor.
+  std::int64_t sleep_count = 0;  // Its voluntary context switches.
   bool is_zombie = false;
   bool has_memory = false;  // False once it is exiting.
   bool is_in_exec = false;  // It has a new address space without a program yet.

@@ -110,7 +110,12 @@ Task<void> FileSystem::reopen_staged_file(Worker& worker, Request request, NodeS
   lease_closed_version(node.id);
   path_lock.reset();
   lock.reset();
-  if (!successor && !status.has_error(ErrorCode::kNotFound)) co_return request.reply_status(status, node.path);
+  // The name has passed to a file that this mount writes, which the retry can share.
+  const bool is_leased_here = status.has_error(ErrorCode::kConflict) &&
+                              status.get_error().message.find(options.writer_name + ";") != std::string::npos;
+  if (!successor && !is_leased_here && !status.has_error(ErrorCode::kNotFound)) {
+    co_return request.reply_status(status, node.path);
+  }
   request.reply_error_number(ESTALE);
   if (!successor) co_return;
   co_await worker.get_clock().sleep_for(kHandoverTimeout);
@@ -162,7 +167,9 @@ void FileSystem::select_staged_version(FileHandle& handle, const NodeState& node
 void FileSystem::read_staged_file(Request request, NodeId id, FileHandle& handle, std::uint64_t offset,
                                   std::size_t size) {
   const NodeState node = nodes_.get_node(id);
-  if (node.file || node.attributes.entry_key == 0) return read_open_file(request, id, handle, offset, size);
+  if (node.file || node.is_truncating || node.attributes.entry_key == 0) {
+    return read_open_file(request, id, handle, offset, size);
+  }
   Worker& worker = *handle.staged_worker;
   if (offset + size > node.attributes.size && offset < node.attributes.appended_size &&
       node.attributes.has_open_append()) {

@@ -107,6 +107,23 @@ def test_opens_do_not_fail_while_another_host_replaces_the_file(views):
         writing.result()
 
 
+@pytest.mark.xfail(reason="the kernel repeats an open only once after ESTALE", strict=False)
+def test_opens_for_writing_do_not_fail_while_both_hosts_replace_the_name(views):
+    def write_and_rename(path):
+        errors = set()
+        names = [path, path.with_name("other")]
+        for index in range(60):
+            try:
+                names[index % 2].write_bytes(b"content")
+                names[index // 2 % 2].replace(names[1 - index // 2 % 2])
+            except OSError as error:
+                errors.add(error.errno)
+        return errors
+
+    with ThreadPoolExecutor(6) as pool:
+        assert errno.ESTALE not in set().union(*pool.map(write_and_rename, [views.first, views.second] * 3))
+
+
 def test_second_writing_host_is_refused_and_reads_live(shared_cluster, mounts, views):
     with open(views.first, "wb", buffering=0) as writer, open(views.second, "rb", buffering=0) as reader:
         for change in (lambda: open(views.second, "wb"), lambda: os.truncate(views.second, 0)):
@@ -175,6 +192,20 @@ def test_large_attribute_of_an_open_file_can_be_replaced(views):
         with expect_error(errno.E2BIG):
             os.setxattr(file.fileno(), "user.second", bytes(20_000))
     assert os.getxattr(views.second, "user.large") == bytes([3]) * 20_000
+
+
+@pytest.mark.parametrize("truncate_file", [lambda path: path.write_bytes(b""), lambda path: os.truncate(path, 0)])
+def test_read_during_a_local_truncation_returns_no_zeros(views, truncate_file):
+    content = b"x" * 100
+    with ThreadPoolExecutor() as pool:
+        for _ in range(40):
+            views.first.write_bytes(content)
+            with open(views.first, "rb", buffering=0) as reader:
+                truncation = pool.submit(truncate_file, views.first)
+                while not truncation.done():
+                    os.posix_fadvise(reader.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                    assert os.pread(reader.fileno(), 200, 0) in (content, b"")
+                truncation.result()
 
 
 def test_processes_of_one_host_append_concurrently(views):
