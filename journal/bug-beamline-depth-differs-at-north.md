@@ -12,6 +12,8 @@ The first version skipped that comparison only in the roles replica and promoted
 
 The same test found a loss that the first version had introduced. A primary that was rolled back to before a beamline existed created it again with the default depth. North copied that over its own, and its remote-safe files became unreachable, also after a promotion. The case had been considered and dismissed as remote. North now adopts a depth only if it has no entry below the levels that both depths treat alike; otherwise it keeps its depth and reports the datasets as held back (`test_rolled_back_primary_changes_depth_at_north.py`). A walk from the beamline's directory failed that test, because `reconcile` empties the ancestors at North for a moment, so the check starts from the shards' lists of datasets.
 
+Two more faults of the first version came from that test. Adoption before format 3 stopped North's rolling upgrade, because its older servers refused the changed depth; it now waits for format 3, and no test in the suite covers that. And a depth that only North had configured stalled a beamline without files, which the primary does not list (`test_replica_depth_stalls_directories.py`).
+
 **Cost.** The first replication of such a beamline needs North's etcd, and starts up to two failure timeouts later.
 
 **Tests.** `src/topology/beamline_depths_test.cpp`, `test_new_beamline_never_replicates.py`, `test_replica_depth_setting_stops_site_after_switch.py` and `test_beamline_depth_reloaded_at_primary_never_replicates.py`.

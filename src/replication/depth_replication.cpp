@@ -65,6 +65,13 @@ Task<Result<bool>> has_entry_beyond_depth(Client& client, std::string beamline_p
 // primary may have created a beamline again with another depth than that of the files at this site.
 Task<Result<pb::SiteSettings>> select_adoptable_depths(const ClusterView& view, SiteClients& clients,
                                                        pb::SiteSettings primary, RetryTimes& retry_times) {
+  // The primary lists a beamline of the default depth only once it has files.
+  for (const pb::BeamlineSettings& beamline : extract_beamline_depths(view.get_settings())) {
+    if (find_beamline_settings(primary, beamline.name()) != nullptr) continue;
+    CO_ASSIGN_OR_RETURN(Client* const local_client, co_await clients.get_local_client());
+    if ((co_await local_client->look_up_local_entry("/" + beamline.name())).is_ok())
+      ensure_beamline(primary, beamline.name());
+  }
   pb::SiteSettings selected;
   for (const pb::BeamlineSettings& beamline : primary.beamlines()) {
     const std::string path = "/" + beamline.name();
@@ -88,6 +95,8 @@ Task<Result<pb::SiteSettings>> select_adoptable_depths(const ClusterView& view, 
 
 Task<Status> copy_dataset_depths(Clock& clock, const ClusterView& view, SiteClients& clients,
                                  ManagerService& manager_service, RetryTimes& retry_times) {
+  // Older servers replay the log with the depths of their map, and exit if those contradict their configuration.
+  if (view.get_format_version() < 3) co_return Status{};
   CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients.get_peer_client());
   if (!is_primary_site(peer_client->get_view().get_map().role()) &&
       peer_client->get_view().get_map().role() != pb::SITE_ROLE_PROMOTED) {
