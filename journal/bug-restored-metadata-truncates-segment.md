@@ -8,6 +8,8 @@
 
 **Fix:** a sealed copy is never shortened. The shorter seal succeeds, because an error or a damage mark would make repair replace the longer copy.
 
-**Not fixed:** if the old metadata has the segment as open and empty, it removes the segment, and the servers delete its chunks. A removal record has no length, so they cannot tell that from an ordinary removal. This was read, not run.
+Old metadata that has the segment as open and empty would remove it, and a removal record has no length by which a server could refuse. Before it removes an empty segment, the leader therefore asks the servers that are not down, and keeps the segment if one has sealed bytes of it.
 
-**Tests:** `tests/regressions/test_restored_metadata_truncates_open_segment.py`, `ChunkStoreTest.SealNeverShortensASealedChunk`.
+**Cost:** one call to each server of an empty segment before its removal. If the newer metadata never returns, such a segment keeps its space and is asked for again every second.
+
+**Tests:** `tests/regressions/test_restored_metadata_truncates_open_segment.py`, `ChunkStoreTest.SealNeverShortensASealedChunk`, `QuarantineSimulation.KeepsSealedBytesOfASegmentThatTheShardHasAsEmpty`.

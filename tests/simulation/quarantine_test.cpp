@@ -1,6 +1,8 @@
+#include "rpc/conversions.h"
 #include "simulation/repair_fixture.h"
 #include "simulation/simulator/quarantine_audit.h"
 #include "status/space_alerts.h"
+#include "topology/datasets.h"
 
 namespace paldera {
 namespace {
@@ -35,6 +37,34 @@ TEST_F(QuarantineSimulation, KeepsAChunkWithoutASegmentRecordUntilItIsReleased) 
   expect_exact_inventory();
   EXPECT_EQ(count_quarantined_chunks(), 0);
   expect_intact_files();
+}
+
+// As after a rollback of the metadata to a time between the creation of the segment and its first commit.
+TEST_F(QuarantineSimulation, KeepsSealedBytesOfASegmentThatTheShardHasAsEmpty) {
+  start_cluster();
+  pb::OpenSegment::Request request;
+  request.set_dataset_path("/beamline/proposal/scan");
+  request.set_shard_id(to_integer(get_dataset_shard(client_->get_view().get_settings(), request.dataset_path())));
+  request.set_client_id(1);
+  request.set_requested_length(kBlockSize);
+  const Deadline deadline = get_world().get_clock().get_deadline(1min);
+  const pb::Segment segment =
+      require_value(get_world().run_task(client_->get_router().call_leader<pb::OpenSegment>(request, deadline)))
+          .location()
+          .segment();
+
+  const ChunkId chunk_id{SegmentId{segment.segment_id()}};
+  Node& node = *get_server(segment.chunks(0).server_id() - 1).get_node();
+  const Buffer bytes = Buffer::copy_from(std::string("bytes"));
+  pb::AppendChunk::Request append;
+  *append.mutable_chunk_id() = to_proto(chunk_id);
+  append.set_checksum(compute_checksum(bytes));
+  ASSERT_TRUE(is_ok(get_world().run_task(node.get_rpc_client().call_with_payload<pb::AppendChunk>(
+      node.get_server_id(), append, {.deadline = kNoDeadline, .payload = {bytes}}))));
+  ASSERT_TRUE(is_ok(get_world().run_task(node.get_chunk_store().seal_chunk(chunk_id, bytes.size()))));
+
+  get_world().run_for(3 * kComparisonPeriod);
+  EXPECT_EQ(node.get_chunk_store().find_chunk(chunk_id).value_or(LocalChunk{}).length, bytes.size());
 }
 
 TEST_F(QuarantineSimulation, AServerThatReturnsMuchLaterDeletesTheChunksOfRemovedSegments) {

@@ -151,6 +151,21 @@ Task<std::set<ServerId>> ChunkServerClient::find_running_servers(std::vector<Ser
   co_return running_ids;
 }
 
+Task<bool> ChunkServerClient::has_sealed_bytes(pb::Segment segment) {
+  const Deadline deadline = clock_.get_deadline(kSlowServerTimeoutFactor * view_.get_failure_timeout());
+  std::vector<Task<Result<pb::FenceChunk::Response>>> calls;
+  for (int index = 0; index < segment.chunks_size(); ++index) {
+    const ServerId server_id{segment.chunks(index).server_id()};
+    if (view_.is_server_down(server_id)) continue;
+    pb::FenceChunk::Request request;
+    *request.mutable_chunk_id() = to_proto(get_chunk_id(segment, index));
+    calls.push_back(rpc_client_.call_method<pb::FenceChunk>(server_id, request, deadline));
+  }
+  co_return std::ranges::any_of(co_await wait_for_all(std::move(calls)), [](const auto& response) {
+    return response.is_ok() && response->is_sealed() && response->length() > 0;
+  });
+}
+
 template <typename Method>
 void ChunkServerClient::push_request(ServerId server_id, const typename Method::Request& request,
                                      const std::shared_ptr<ShardLeader>& leader) {

@@ -28,6 +28,9 @@ class ChunkServerClient {
   // Returns those that answered. A server that has recently refused to create a chunk is probed only if it is
   // preferred.
   Task<std::set<ServerId>> find_running_servers(std::vector<ServerId> server_ids, std::set<ServerId> preferred_ids);
+  // True if a server has sealed a chunk of `segment` with bytes in it. A server that is down or silent has not.
+  // `segment` must be sealed.
+  Task<bool> has_sealed_bytes(pb::Segment segment);
   // Sends SealChunk and DeleteChunk once, in the background. The servers' reconcilers make up for lost calls.
   void push_effects(const CommandEffects& effects, const std::shared_ptr<ShardLeader>& leader);
   // The servers that failed to create a chunk recently, and those of list_unusable_servers().

@@ -20,6 +20,7 @@ class SegmentAllocator {
                                                              pb::ReleaseSegment::Request request);
 
   AdmissionGate& get_admission_gate() { return admission_gate_; }
+  ChunkServerClient& get_chunk_servers() { return chunk_servers_; }
   // Seals the open segments that are idle or old or have a server that has become unusable.
   Task<Status> seal_expired_segments(ShardSession& session, Deadline deadline);
   // Keeps session.open_segments equal to the shard's open segments.

@@ -4,6 +4,7 @@
 #include "metadata/service/draft_leases.h"
 #include "metadata/service/list_deleted_files.h"
 #include "metadata/service/open_segment_pressure.h"
+#include "metadata/service/removable_segments.h"
 #include "metadata/service/removal_backfill.h"
 #include "metadata/service/staging_maintenance.h"
 #include "metadata/service/unreplicated_copies.h"
@@ -243,12 +244,15 @@ class ShardMaintenance {
   }
 
   Task<Status> remove_segments(const KeyValues& items) {
-    std::vector<pb::Operation> operations;
+    std::vector<std::uint64_t> segment_ids;
     for (const auto& [key, value] : items) {
       std::string_view suffix = std::string_view(key).substr(1);
-      operations.emplace_back().set_remove_segment_id(take_key_integer(suffix));
+      segment_ids.push_back(take_key_integer(suffix));
     }
-    return submit_operations(std::move(operations));
+    segment_ids = co_await select_removable_segments(session_, allocator_.get_chunk_servers(), std::move(segment_ids));
+    std::vector<pb::Operation> operations;
+    for (const std::uint64_t segment_id : segment_ids) operations.emplace_back().set_remove_segment_id(segment_id);
+    co_return co_await submit_operations(std::move(operations));
   }
 
   Task<Status> trim_removed_datasets() {
