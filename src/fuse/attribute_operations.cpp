@@ -130,7 +130,7 @@ void FileSystem::get_attributes(Request request, NodeId id) {
   const Duration age = get_monotonic_time() - cached.fetch_time;
   const bool is_readable_by_id = cached.attributes.is_staged_file() && cached.attributes.entry_key != 0;
   const bool is_directory = S_ISDIR(cached.attributes.mode);
-  const bool is_final = cached.is_detached && (is_directory ? cached.attributes.link_count == 0 : !is_readable_by_id);
+  const bool is_final = is_directory ? cached.is_removed_directory() : cached.is_detached && !is_readable_by_id;
   if (cached.file ? !cached.file->has_expired_attributes() : is_final) return reply_attributes(request, cached);
   if (const Duration lifetime = get_attribute_lifetime(cached.attributes);
       age < lifetime && !cached.file && !(is_directory && cached.is_detached)) {

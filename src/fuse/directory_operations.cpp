@@ -76,7 +76,9 @@ void FileSystem::open_directory(Request request, NodeId id, fuse_file_info info)
     Clock& clock = worker.get_clock();
     const Status status = co_await run_with_deadline(clock, clock.get_deadline(kOpenCheckTimeout),
                                                      check_directory(worker.get_client(), node));
-    if (status.has_error(ErrorCode::kExpired)) co_return request.reply_status(status, node.path);
+    if (status.has_error(ErrorCode::kExpired) && !node.is_removed_directory()) {
+      co_return request.reply_status(status, node.path);
+    }
     info.fh = reinterpret_cast<std::uint64_t>(new DirectoryHandle);
     fuse_reply_open(request.get_handle(), &info);
   });

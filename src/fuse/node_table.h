@@ -34,6 +34,8 @@ struct NodeState {
   bool is_advanced = false;    // It has followed an append, so the kernel may have an older size.
   bool is_truncating = false;  // The kernel may have the size before a truncation.
 
+  // By this mount, so that the kernel refuses calls in it by itself.
+  bool is_removed_directory() const { return is_detached && S_ISDIR(attributes.mode) && attributes.link_count == 0; }
   // An open file of an ordinary dataset, whose name exists only on this mount.
   bool is_unpublished() const { return file && !attributes.is_staged(); }
 };

@@ -87,6 +87,7 @@ def test_directory_that_was_removed_here_keeps_its_attributes(shared_cluster, mo
     with open_descriptor(first / "removed") as descriptor:
         (first / "removed").rmdir()
         assert os.fstat(descriptor).st_nlink == 0
+        assert os.listdir(f"/proc/self/fd/{descriptor}") == []
 
 
 def test_descriptor_changes_and_links_its_file_after_another_host_has_renamed_it(shared_cluster, mounts):
