@@ -311,8 +311,8 @@ def test_reads_fault_times_of_an_operator(tmp_path):
 
 def test_cluster_keeps_promises_under_faults(tmp_path):
     interfaces = INTERFACES if os.access("/dev/fuse", os.R_OK | os.W_OK) else (COMMAND_LINE, S3)
-    # A sanitizer build has no C library.
-    all_interfaces = (*interfaces, LIBRARY) if LIBRARY_PATH.exists() else interfaces
+    # A sanitizer build has no C library. With the environment variable CI set, its absence fails the run.
+    all_interfaces = (*interfaces, LIBRARY) if LIBRARY_PATH.exists() or os.environ.get("CI") else interfaces
     history = record_history(tmp_path, seed=1, duration_s=20, interfaces=all_interfaces)
     assert list(map(str, check_history(history))) == []
     reads = {(read.site, read.interface) for read in history.select_operations("get") if read.exit_status == 0}
