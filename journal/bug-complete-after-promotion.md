@@ -8,4 +8,4 @@ Found by independent tests of recorded histories, of the clients and of the two 
 
 **Cost.** Format 3. The operator repeats `finish` for directories and unsealed datasets, also at a site that was promoted before the upgrade. Merged datasets are read-only until the rejoin ends.
 
-**Tests.** `test_promoted_site_denies_names_of_unsealed_datasets.py`, `test_interrupted_rejoin_calls_partial_dataset_complete.py`, `test_get_at_fenced_site_reports_stale_tree_as_complete.py` in `tests/regressions`, `SiteHistoryTest.FinishBeforeThePromotionDoesNotMakeAnUnsealedDatasetComplete` and `HandoverTest.SwitchIsRefusedWhileDatasetsOfALostPrimaryAreUnfinished`.
+**Tests.** `test_promoted_site_denies_names_of_unsealed_datasets.py`, `test_interrupted_rejoin_calls_partial_dataset_complete.py`, `test_get_at_fenced_site_reports_stale_tree_as_complete.py` in `tests/regressions`, `SiteHistoryTest.FinishBeforeThePromotionDoesNotMakeAnUnsealedDatasetComplete` and `HandoverTest.SwitchIsRefusedWhileDatasetsOfALostPrimaryAreUnfinished`. The switch on real processes: `tests/regressions/test_role_switch_forgets_lost_datasets.py`.

@@ -8,4 +8,4 @@ Found by an independent test of the S3 gateway, by a model that wrote none of th
 
 **Cost.** One call to the primary for each empty dataset. A recursive listing at North fails while it contains a staging dataset, or an empty one about which the primary cannot be asked.
 
-**Tests.** `tests/regressions/test_staged_listing_at_north_is_empty.py` and `tests/interop/test_s3_staged_datasets.py`.
+**Tests.** `tests/regressions/test_staged_listing_at_north_is_empty.py`, `tests/regressions/test_proposal_listing_at_north_omits_staged_files.py` and `tests/interop/test_s3_staged_datasets.py`.

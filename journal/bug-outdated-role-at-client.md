@@ -8,4 +8,4 @@ Known from the developers' notes.
 
 **Cost.** One refresh of the map for each miss at a fenced site.
 
-**Tests.** `HandoverTest.ClientWithAnOutdatedMapFindsANameOfNeitherSiteAbsent`. `ClientWithAnOutdatedMapDoesNotCallTheNewPrimarysFileAbsent` expects one error again instead of either of two.
+**Tests.** `HandoverTest.ClientWithAnOutdatedMapFindsANameOfNeitherSiteAbsent`. `ClientWithAnOutdatedMapDoesNotCallTheNewPrimarysFileAbsent` expects one error again instead of either of two. On real processes: `tests/regressions/test_client_with_old_map_calls_absent_file_unreplicated.py`.

@@ -8,4 +8,6 @@ Known from the developers' notes. It also makes acknowledged files that neither 
 
 **Cost.** A switch after a rejoin needs `resume-purges` first.
 
-**Tests.** `SiteRolesTest.RejoinDoesNotResumePurges`.
+**Tests.** `SiteRolesTest.RejoinDoesNotResumePurges`. `tests/regressions/test_rejoin_of_older_copy_denies_acknowledged_file.py` shows what remains, and is expected to fail.
+
+**Left to try.** Keep the unknown names of interrupted datasets at exit status 4 after a rejoin, until an operator finishes them. Every ordinary rejoin would then need that step.

@@ -10,4 +10,4 @@ The primary is not fixed. It cannot observe North's rollback during a cut: a lea
 
 **Cost.** After all of North's servers have stopped during a cut, it answers no reads until contact or promotion. Four tests that read at such a site now expect the refusal, read as a server, or keep one server running.
 
-**Tests.** `SiteHistoryTest.RolledBackNorthRefusesReadsUntilItReachesThePrimary` and `NorthKeepsServingThroughARollingRestartDuringACut`.
+**Tests.** `SiteHistoryTest.RolledBackNorthRefusesReadsUntilItReachesThePrimary` and `NorthKeepsServingThroughARollingRestartDuringACut`. On real processes: `tests/regressions/test_rolled_back_north_serves_old_bytes_during_wan_cut.py`. `tests/regressions/test_primary_calls_file_remote_safe_that_north_lacks.py` and `tests/regressions/test_rolled_back_primary_denies_remote_safe_file.py` show what remains, and are expected to fail.

@@ -8,4 +8,4 @@ Found by an independent test of the clients, by a model that wrote none of the c
 
 **Cost.** An ordinary open dataset that is empty cannot be listed at North during a cut.
 
-**Tests.** `test_north_lists_staging_dataset_as_empty_during_wan_cut.py` in `tests/regressions`.
+**Tests.** `test_north_lists_staging_dataset_as_empty_during_wan_cut.py` and `test_proposal_listing_during_wan_cut_omits_staged_files.py` in `tests/regressions`.

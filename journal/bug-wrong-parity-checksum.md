@@ -8,4 +8,4 @@
 
 **Fix:** at format 3, a relocation compares only the checksums of the data cells. A repeated write accepts a wrong parity checksum if all data cells are readable and equal, and then stores the row again. With a data cell missing it is still refused, because the parity is then the evidence.
 
-**Tests:** `StateMachineTest.RowWithAWrongParityChecksumIsRelocatedAtFormat3`. The repeated write of such a row was not run.
+**Tests:** `StateMachineTest.RowWithAWrongParityChecksumIsRelocatedAtFormat3`. The repeated write of such a row was not run. `tests/regressions/test_wrong_parity_checksum_prevents_compaction.py` shows the compaction on real processes.

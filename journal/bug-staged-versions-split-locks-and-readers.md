@@ -1,0 +1,11 @@
+# Locks and readers of a staged file stay with its old version
+
+**Found by:** the project's own test runs.
+
+**Symptom:** after another host has changed a staged file, a second process of a mount gets an exclusive `flock` that the first still holds. After an append of over 64 MiB, a reader gets end-of-file for ever, without an error.
+
+**Cause:** each version has an inode of its own, so that a reader never sees mixed bytes, and the kernel keeps locks by inode. An inode takes a longer version only after the mount has [checksummed the appended bytes](staged-files-in-the-mount.md), which it limits to 64 MiB.
+
+**Not fixed.** Left to try: implement FUSE's lock operations in the mount, by the file's staged id; and have the writer record in each version which one it only appends to. Neither was built.
+
+**Tests:** `tests/regressions/test_flock_does_not_exclude_opener_of_changed_staged_file.py`, `tests/regressions/test_staged_reader_stops_following_after_large_append.py`, expected to fail.

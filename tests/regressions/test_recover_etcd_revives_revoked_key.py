@@ -1,0 +1,38 @@
+"""The only surviving etcd member lacks a revocation, and all servers restart. After `recover-etcd` the key works.
+
+With --control the member has the revocation.
+"""
+
+import time
+
+from core_scenarios import open_cluster
+from etcd_loss_scenarios import snapshot_etcd_member
+from guard_scenarios import create_key, run_with_key
+from test_etcd_recovery import SITE, run_recovery
+from two_site_scenarios import format_result
+from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+
+FILE_PATH = "/mx/p1/scan/frame"
+
+
+@intermittent_known_issue
+def test_recover_etcd_revives_revoked_key():
+    with open_cluster(*SITE, "--failure-timeout", "1s") as cluster:
+        cluster.put_bytes(FILE_PATH, b"frame")
+        key = create_key(cluster, "--read", "/mx")
+        if IS_CONTROL:
+            cluster.run_command("key", "revoke", key["access_key"])
+        time.sleep(3)  # The snapshot must have the shards' last updates, or the recovery is refused.
+        restart_with_snapshot = snapshot_etcd_member(cluster)
+        if not IS_CONTROL:
+            cluster.run_command("key", "revoke", key["access_key"])
+        restart_with_snapshot()
+        recovery = run_recovery(cluster)
+        if recovery.returncode == 0:
+            cluster.start_cluster()
+        is_accepted = recovery.returncode == 0 and run_with_key(cluster, key, "get", FILE_PATH, "-").stdout == b"frame"
+        require_promise(
+            not is_accepted,
+            "the recovery or the revoked key is refused",
+            f"recover-etcd: {format_result(recovery)}; is_accepted={is_accepted}",
+        )

@@ -1,0 +1,28 @@
+"""A site whose state directories are full, and have lost their reserves, serves no reads after a restart.
+
+With --control the servers keep their reserves.
+"""
+
+from core_scenarios import open_cluster
+from site_checks import count_outcomes, set_operation_timeout
+from test_full_state_directory import CLUSTER_OPTIONS, fill_state_directories, mount_state_directories
+from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+
+FILE_PATH = "/mx/p1/scan/frame"
+
+
+@intermittent_known_issue
+def test_restart_without_reserve_stops_reads():
+    with open_cluster(*CLUSTER_OPTIONS, "--flash-size", "32MiB", "--disk-size", "128MiB") as cluster:
+        servers = cluster.get_servers()
+        with mount_state_directories(cluster, servers):
+            cluster.put_bytes(FILE_PATH, b"frame")
+            cluster.stop_cluster()
+            for server in () if IS_CONTROL else servers:
+                (server.state_directory / "reserve").write_bytes(b"")
+            fill_state_directories(servers)
+            for server in servers:
+                server.start_process()
+            set_operation_timeout(cluster, "5s")
+            outcomes = count_outcomes(cluster, {FILE_PATH: b"frame"}, timeout_s=60 if IS_CONTROL else 15)
+        require_promise(outcomes == {"intact": 1}, "the file is intact", outcomes)
