@@ -7,6 +7,7 @@
 #include "base/path.h"
 #include "base/task_group.h"
 #include "manager/proposal_evaluation.h"
+#include "manager/proposal_merge.h"
 #include "rpc/audited_method.h"
 #include "topology/datasets.h"
 #include "topology/map_entries.h"
@@ -25,22 +26,20 @@ Checksum compute_bucket_digest(const pb::ProposalBucket& bucket) {
   return compute_checksum(as_byte_span(bucket.SerializeAsString()));
 }
 
-Status apply_change(const pb::ChangeProposals::Request& request, std::int64_t now_unix_ns, pb::ProposalBucket& bucket) {
-  std::map<std::string, pb::ProposalRule> rules;
-  for (const pb::ProposalRule& rule : bucket.rules()) rules[rule.path()] = rule;
+Status apply_change(const pb::ChangeProposals::Request& request, std::int64_t now_unix_ns, pb::ProposalBucket& bucket,
+                    bool records_change_time = false) {
+  ProposalRules rules = read_bucket_rules(bucket);
   for (const std::string& path : request.paths()) {
     if (get_proposal_bucket_index(path) != bucket.index()) continue;
     pb::ProposalRule& rule = rules[path];
     rule.set_path(path);
+    if (records_change_time) rule.set_change_unix_ns(std::max(now_unix_ns, rule.change_unix_ns() + 1));
     if (request.has_quota_bytes()) rule.set_quota_bytes(request.quota_bytes());
     if (request.has_is_closed() && request.is_closed() != (rule.close_unix_ns() != 0)) {
       rule.set_close_unix_ns(request.is_closed() ? now_unix_ns : 0);
     }
   }
-  bucket.clear_rules();
-  for (auto& [path, rule] : rules) {
-    if (rule.quota_bytes() != 0 || rule.close_unix_ns() != 0) *bucket.add_rules() = std::move(rule);
-  }
+  write_bucket_rules(std::move(rules), bucket);
   if (bucket.ByteSizeLong() <= kMaxBucketBytes) return {};
   return make_error(ErrorCode::kLimitExceeded, "the rules in {} would have {} bytes; the limit is {}",
                     make_proposal_bucket_key(bucket.index()), bucket.ByteSizeLong(), kMaxBucketBytes);
@@ -106,7 +105,8 @@ Task<Result<pb::ChangeProposals::Response>> ProposalService::change_proposals(Ca
   BucketChanges changes;
   for (const std::string& path : request.paths()) {
     changes[get_proposal_bucket_index(path)] = [&](pb::ProposalBucket& bucket) {
-      return apply_change(request, to_unix_nanoseconds(clock_.get_wall_time()), bucket);
+      return apply_change(request, to_unix_nanoseconds(clock_.get_wall_time()), bucket,
+                          view_.get_format_version() >= 3);
     };
   }
   CO_RETURN_IF_ERROR(co_await store_changes(std::move(changes), call.deadline));
@@ -172,13 +172,16 @@ Task<Result<pb::ListProposals::Request>> ProposalService::make_copy_request() {
 }
 
 Task<Status> ProposalService::adopt_buckets(pb::ListProposals::Response response, Deadline deadline) {
+  const bool is_replica = view_.get_map().role() == pb::SITE_ROLE_REPLICA;
   BucketChanges changes;
   for (const pb::ProposalBucket& peer_bucket : response.buckets()) {
     if (peer_bucket.index() >= kProposalBucketCount) {
       co_return make_error(ErrorCode::kInternal, "the peer site sent proposal bucket {}", peer_bucket.index());
     }
-    changes[peer_bucket.index()] = [&peer_bucket](pb::ProposalBucket& bucket) {
-      bucket = peer_bucket;
+    const pb::ProposalBucket& known = table_.get_bucket(peer_bucket.index());
+    if (compute_bucket_digest(merge_buckets(known, peer_bucket, is_replica)) == compute_bucket_digest(known)) continue;
+    changes[peer_bucket.index()] = [&peer_bucket, is_replica](pb::ProposalBucket& bucket) {
+      bucket = merge_buckets(bucket, peer_bucket, is_replica);
       return Status{};
     };
   }

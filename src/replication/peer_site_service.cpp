@@ -122,9 +122,10 @@ Task<Status> PeerSiteService::copy_keys_and_proposals() {
   CO_ASSIGN_OR_RETURN(std::vector<pb::AccessKey> keys, co_await list_all_keys(*peer_client));
   CO_RETURN_IF_ERROR(
       co_await manager_service_.merge_keys(std::move(keys), runtime_.clock.get_deadline(kKeyCopyTimeout)));
-  // A site that rejoins has older rules than this one.
-  if (view_.get_map().role() != pb::SITE_ROLE_REPLICA) co_return Status{};
-  if (view_.get_format_version() < 2 || peer_client->get_view().get_format_version() < 2) co_return Status{};
+  // Before format 3 the rules have no times, so only a replica can tell which site has the newer ones.
+  const std::uint32_t format_version =
+      std::min(view_.get_format_version(), peer_client->get_view().get_format_version());
+  if (format_version < (view_.get_map().role() == pb::SITE_ROLE_REPLICA ? 2 : 3)) co_return Status{};
   CO_ASSIGN_OR_RETURN(const pb::ListProposals::Request request, co_await proposal_service_.make_copy_request());
   CO_ASSIGN_OR_RETURN(pb::ListProposals::Response buckets, co_await peer_client->call_site<pb::ListProposals>(request));
   co_return co_await proposal_service_.adopt_buckets(std::move(buckets), runtime_.clock.get_deadline(kKeyCopyTimeout));
