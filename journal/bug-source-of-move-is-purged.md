@@ -4,7 +4,7 @@ Found by independent tests of recorded histories and of clock faults, by models 
 
 **Cause.** The search for unreplicated copies read only the backlog, and compared the times of two leaders.
 
-**Fix.** It also reads staged files and files that are recorded as lost, and compares no times. A deleted copy holds back only replicated sources, so two deleted files cannot hold each other back.
+**Fix.** It also reads staged files and files that are recorded as lost, and no time releases a replicated source. Times only order two deleted files that are both unreplicated, so that they cannot hold each other back. At first neither held the other back, which an existing test of `admin purge` rejected.
 
 **Cost.** Each search reads the whole backlog, all staged files and all dataset records of a shard. An unrelated file of equal size and CRC delays a purge; `admin purge --force` overrides that.
 

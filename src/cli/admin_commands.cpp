@@ -22,8 +22,16 @@ struct AdminOptions {
   bool is_forced = false;
 };
 
-Task<Status> purge_in_dataset(Client& client, std::string dataset_path, std::string path, std::uint64_t& purged_count) {
+// The last deletion that was checked, by dataset.
+using DeletionSequences = std::map<std::string, std::uint64_t>;
+
+Task<Status> purge_in_dataset(Client& client, std::string dataset_path, std::string path,
+                              const std::optional<DeletionSequences>& checked, std::uint64_t& purged_count) {
   pb::Mutation mutation;
+  if (checked) {
+    const auto found = checked->find(dataset_path);
+    mutation.mutable_purge_files()->set_max_deletion_sequence(found != checked->end() ? found->second : 0);
+  }
   mutation.set_dataset_path(std::move(dataset_path));
   mutation.mutable_purge_files()->set_path(std::move(path));
   CO_ASSIGN_OR_RETURN(const pb::MutationResult result, co_await client.apply_mutation(std::move(mutation)));
@@ -31,10 +39,26 @@ Task<Status> purge_in_dataset(Client& client, std::string dataset_path, std::str
   co_return Status{};
 }
 
-// Fails if a deleted file at or below `path` is the source of a move whose target the replica site lacks.
-Task<Status> check_moved_files(Client& client, std::string path) {
+// Fails if a deleted file at or below `path` is the source of a move whose target the replica site lacks. Returns
+// nothing at a site that has no such files.
+Task<Result<std::optional<DeletionSequences>>> check_moved_files(Client& client, std::string path) {
   const ClusterView& view = client.get_view();
-  if (view.get_map().role() != pb::SITE_ROLE_PRIMARY || view.get_format_version() < 2) co_return Status{};
+  if (view.get_map().role() != pb::SITE_ROLE_PRIMARY || view.get_format_version() < 2) co_return std::nullopt;
+  // They are read first, because the listing may pass a path before it is deleted.
+  DeletionSequences sequences;
+  const std::string_view entry_dataset = get_entry_dataset(view.get_settings(), path);
+  const auto add_dataset = [&](const pb::Dataset& dataset) -> Task<Status> {
+    if (dataset.path() == entry_dataset || is_path_within(dataset.path(), path)) {
+      sequences[dataset.path()] = dataset.last_sequence();
+    }
+    co_return Status{};
+  };
+  if (get_directory_dataset(view.get_settings(), path) == path) {
+    CO_RETURN_IF_ERROR(co_await visit_site_datasets(client, {}, add_dataset));
+  } else {
+    CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(client, std::string(entry_dataset)));
+    CO_RETURN_IF_ERROR(co_await add_dataset(dataset));
+  }
   std::vector<pb::DeletedFile> files;
   const auto check_files = [&]() -> Task<Status> {
     const Deadline deadline = client.get_runtime().clock.get_deadline(kCopySearchTimeout);
@@ -55,7 +79,8 @@ Task<Status> check_moved_files(Client& client, std::string path) {
     if (files.size() < metadata::kMaxPageItemCount) co_return Status{};
     co_return co_await check_files();
   }));
-  co_return co_await check_files();
+  CO_RETURN_IF_ERROR(co_await check_files());
+  co_return sequences;
 }
 
 Task<Status> purge_files(Session& session, const AdminOptions& options) {
@@ -68,17 +93,20 @@ Task<Status> purge_files(Session& session, const AdminOptions& options) {
       fmt::format("Purge the deleted files at or below {}, so that they cannot be restored?", options.path),
       options.is_confirmed));
   Client& client = session.get_client();
-  if (!options.is_forced) CO_RETURN_IF_ERROR(co_await check_moved_files(client, options.path));
+  std::optional<DeletionSequences> checked;
+  if (!options.is_forced) {
+    CO_ASSIGN_OR_RETURN(checked, co_await check_moved_files(client, options.path));
+  }
   const pb::SiteSettings settings = client.get_view().get_settings();
   const std::string entry_dataset(get_entry_dataset(settings, options.path));
   std::uint64_t purged_count = 0;
   if (options.path != "/")
-    CO_RETURN_IF_ERROR(co_await purge_in_dataset(client, entry_dataset, options.path, purged_count));
+    CO_RETURN_IF_ERROR(co_await purge_in_dataset(client, entry_dataset, options.path, checked, purged_count));
   if (get_directory_dataset(settings, options.path) == options.path) {
     // The shards also list the removed datasets, which no directory does.
     CO_RETURN_IF_ERROR(co_await visit_site_datasets(client, {}, [&](const pb::Dataset& dataset) -> Task<Status> {
       if (!is_path_within(dataset.path(), options.path)) co_return Status{};
-      co_return co_await purge_in_dataset(client, dataset.path(), dataset.path(), purged_count);
+      co_return co_await purge_in_dataset(client, dataset.path(), dataset.path(), checked, purged_count);
     }));
   }
   co_await session.print_result(JsonObject().add_string("path", options.path).add_number("purged_count", purged_count),

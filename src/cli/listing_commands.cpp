@@ -5,6 +5,7 @@
 #include "cli/descriptions.h"
 #include "cli/formatting.h"
 #include "cli/session.h"
+#include "client/dataset_copy.h"
 #include "client/deleted_files.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
@@ -178,9 +179,14 @@ Task<Status> check_not_staged_elsewhere(Session& session, std::string dataset_pa
   const auto response = co_await session.get_reader().read_events(events);
   if (!response.is_ok() || response->dataset().file_count() > 0) co_return Status{};
   pb::CheckDatasetCopy::Request request;
-  request.set_dataset_path(std::move(dataset_path));
+  request.set_dataset_path(dataset_path);
   const auto copy = co_await session.check_dataset_copy(std::move(request));
-  co_return copy.is_ok() && copy->state() == pb::DATASET_STATE_STAGING ? from_proto(copy->incompleteness()) : Status{};
+  const Status status = copy.is_ok() ? check_not_staged(dataset_path, *copy) : Status{};
+  if (!status.has_error(ErrorCode::kPrimaryUnreachable)) co_return status;
+  // This site has no directory or link of a staging dataset either.
+  CO_ASSIGN_OR_RETURN(const auto page,
+                      co_await session.get_reader().list_directory({.path = dataset_path, .limit = 1}));
+  co_return page.entries().empty() ? status : Status{};
 }
 
 Task<Status> run_ls(Session& session, const ListingOptions& options) {

@@ -239,6 +239,7 @@ Task<Result<std::unique_ptr<StoredFileReader>>> SiteClient::open_at_primary(std:
   if (const Semaphore::Permit lock = co_await primary_client_mutex_.acquire_permit(); !primary_client_) {
     ClientOptions options = site_->get_options();
     options.remote_site = get_view().get_map().peer();
+    options.get_current_remote_site = [this]() -> const pb::PeerSite& { return get_view().get_map().peer(); };
     CO_ASSIGN_OR_RETURN(auto primary, co_await SiteConnection::connect(get_runtime(), std::move(options)));
     primary_client_ = std::make_unique<SiteClient>(std::move(primary));
   }

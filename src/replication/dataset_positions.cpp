@@ -76,11 +76,12 @@ Task<Result<pb::Dataset>> read_dataset(Client& client, std::string dataset_path)
 }
 
 Task<Status> acknowledge_position(const Client& local_client, Client& primary_client, std::string dataset_path,
-                                  std::uint64_t sequence, Checksum digest, bool allows_rewind) {
+                                  std::uint64_t sequence, Checksum digest, bool allows_rewind, bool is_sealed) {
   pb::Mutation mutation;
   mutation.set_dataset_path(std::move(dataset_path));
   mutation.mutable_acknowledge_events()->set_sequence(sequence);
   mutation.mutable_acknowledge_events()->set_digest(digest);
+  mutation.mutable_acknowledge_events()->set_is_sealed(is_sealed);
   mutation.mutable_acknowledge_events()->set_site_name(local_client.get_settings().site_name());
   mutation.mutable_acknowledge_events()->set_allows_rewind(allows_rewind);
   co_return to_status(co_await primary_client.apply_mutation(std::move(mutation)));

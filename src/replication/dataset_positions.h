@@ -27,7 +27,7 @@ Task<Result<std::uint64_t>> find_common_sequence(Client& local_client, Client& p
 Task<Result<pb::Dataset>> read_dataset(Client& client, std::string dataset_path);
 
 Task<Status> acknowledge_position(const Client& local_client, Client& primary_client, std::string dataset_path,
-                                  std::uint64_t sequence, Checksum digest, bool allows_rewind);
+                                  std::uint64_t sequence, Checksum digest, bool allows_rewind, bool is_sealed = false);
 
 Task<Result<pb::ListDatasets::Response>> list_dataset_page(Client& client, pb::ListDatasets::Request request);
 // Visits the datasets that `request` selects in its shard, page by page.

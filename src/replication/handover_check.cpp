@@ -91,12 +91,13 @@ class BlockerSearch {
   Task<Status> check_dataset(const DatasetPair& pair) {
     const auto& [local, peer] = pair;
     std::optional<Blocker::Cause> cause = find_listed_cause(pair, is_rejoin_);
-    const bool is_acknowledged =
-        peer.acknowledged_sequence() == local.last_sequence() && peer.last_digest() == local.last_digest();
+    const bool is_acknowledged = peer.acknowledged_sequence() == local.last_sequence() &&
+                                 peer.last_digest() == local.last_digest() && (peer.is_sealed() || !local.is_sealed());
     if (!cause && local.last_sequence() != 0 && !is_acknowledged) {
       // The peer compares the digest.
-      const Status status = co_await acknowledge_position(local_client_, peer_client_, local.path(),
-                                                          local.last_sequence(), local.last_digest(), false);
+      const Status status =
+          co_await acknowledge_position(local_client_, peer_client_, local.path(), local.last_sequence(),
+                                        local.last_digest(), false, local.is_sealed());
       if (!status.has_error(ErrorCode::kConflict)) co_return status;
       cause = Blocker::CAUSE_OTHER_HISTORY;
     }

@@ -11,7 +11,7 @@ constexpr std::uint32_t kMarkFormatVersion = 2;
 
 // A mark from before a promotion or a rollback refers to another history, and its event may never arrive.
 bool has_outdated_mark(const pb::Dataset& local, const pb::Dataset& primary) {
-  return local.catch_up_sequence() > std::max(local.last_sequence(), primary.released_name_sequence());
+  return local.catch_up_sequence() > std::max(local.last_sequence(), primary.last_sequence());
 }
 
 // The records need not be of the same time, so false only means that they must be read again in order.

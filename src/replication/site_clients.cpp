@@ -8,6 +8,11 @@ namespace {
 constexpr Duration kConnectTimeout = 5s;
 constexpr Duration kReconnectDelay = 250ms;
 
+bool has_same_code(const pb::SiteSettings& first, const pb::SiteSettings& second) {
+  return first.data_chunk_count() == second.data_chunk_count() &&
+         first.parity_chunk_count() == second.parity_chunk_count();
+}
+
 }  // namespace
 
 Task<Result<Client*>> SiteClients::get_local_client() {
@@ -18,6 +23,10 @@ Task<Result<Client*>> SiteClients::get_local_client() {
 }
 
 Task<Result<Client*>> SiteClients::get_peer_client() {
+  // A client keeps the erasure code of its first map, and the peer may have been replaced by a site with another.
+  if (peer_.client && !has_same_code(peer_.client->get_settings(), peer_.initial_settings)) {
+    replaced_peer_clients_.push_back(std::move(peer_.client));
+  }
   if (peer_.client) co_return peer_.client.get();
   ClientOptions options;
   options.remote_site = view_.get_map().peer();
@@ -37,6 +46,7 @@ Task<Result<Client*>> SiteClients::connect_once(LazyClient& lazy_client, ClientO
         clock, clock.get_deadline(kConnectTimeout), Client::connect(runtime_, std::move(options)));
     if (connected.is_ok()) {
       lazy_client.client = *std::move(connected);
+      lazy_client.initial_settings = lazy_client.client->get_settings();
     } else {
       lazy_client.last_error = connected.get_error();
       lazy_client.retry_time = clock.get_deadline(kReconnectDelay);

@@ -28,6 +28,7 @@ class SiteClients {
  private:
   struct LazyClient {
     std::unique_ptr<Client> client;
+    pb::SiteSettings initial_settings;
     Semaphore connect_mutex{1};
     Error last_error;
     TimePoint retry_time{};
@@ -42,6 +43,7 @@ class SiteClients {
   ClientOptions local_options_;
   LazyClient local_;
   LazyClient peer_;
+  std::vector<std::unique_ptr<Client>> replaced_peer_clients_;
 };
 
 }  // namespace paldera

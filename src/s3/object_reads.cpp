@@ -157,31 +157,12 @@ Task<Status> send_directory_marker(Call& call) {
   co_return co_await call.exchange.send_response({200, make_object_fields(call, *entry, trail, false, false)});
 }
 
-// The id may come from the primary's feed, so a replica site knows only about the ids that it has reached (I14).
-Task<Result<std::unique_ptr<FileReader>>> open_object_by_id(Call& call, std::uint64_t file_id) {
-  Client& client = call.get_client();
-  auto reader = co_await client.open_file_by_id(call.get_path(), file_id);
-  if (!reader.has_error(ErrorCode::kNotFound)) co_return reader;
-  pb::ReadEvents::Request request;
-  request.set_dataset_path(call.get_path());
-  CO_ASSIGN_OR_RETURN(const auto response, co_await client.read_events(std::move(request)));
-  const pb::Dataset& dataset = response.dataset();
-  const bool is_incomplete = call.get_site_role() == pb::SITE_ROLE_REPLICA ||
-                             (dataset.is_replicated_from_peer() && dataset.state() == pb::DATASET_STATE_OPEN);
-  if (is_incomplete && dataset.last_sequence() < file_id) {
-    co_return make_error(ErrorCode::kNotReplicated, "this site has dataset {} only up to sequence number {}",
-                         call.get_path(), dataset.last_sequence());
-  }
-  // The file may have arrived meanwhile.
-  co_return co_await client.open_file_by_id(call.get_path(), file_id);
-}
-
 }  // namespace
 
 Task<Status> get_object(Call& call) {
   if (call.get_parameters().has_field(kFileIdParameter)) {
     CO_ASSIGN_OR_RETURN(const std::uint64_t file_id, call.parse_number(kFileIdParameter, 0));
-    CO_ASSIGN_OR_RETURN(auto reader, co_await open_object_by_id(call, file_id));
+    CO_ASSIGN_OR_RETURN(auto reader, co_await call.get_client().open_file_by_id(call.get_path(), file_id));
     co_return co_await send_object(call, {std::move(reader)});
   }
   if (call.resource.names_directory) co_return co_await send_directory_marker(call);

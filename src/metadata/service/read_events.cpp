@@ -23,6 +23,17 @@ Deadline get_wait_deadline(const ShardSession& session, const CallContext& call,
   return now + std::min(wait, remaining - std::min(remaining / 2, session.get_failure_timeout()));
 }
 
+// Format 1 recorded vacated names only at a site with a replica, so any event that may have been acknowledged, or that
+// was applied without a replica, may have released one. Later formats give a dataset's first event a leadership_id.
+std::uint64_t get_format_1_released_sequence(const ShardSession& session, const pb::DatasetRecord& record) {
+  const pb::Dataset& dataset = record.dataset();
+  if (session.get_format_version() < 2 || !is_live_dataset(record)) return 0;
+  const std::optional<pb::EventRecord> first = DatasetReader(session.get_state(), record).read_event(1);
+  if (!first || first->event().leadership_id() != 0) return 0;
+  const std::uint64_t sequence = std::max(dataset.remote_safe_sequence(), dataset.withdrawn_sequence());
+  return sequence == 0 || dataset.is_replicated_from_peer() ? dataset.last_sequence() : sequence;
+}
+
 // The stored acknowledgement state is kept at every site, and means something only where there is a replica.
 pb::Dataset describe_dataset(const ShardSession& session, const pb::DatasetRecord& record) {
   const pb::SiteRole role = session.get_role();
@@ -38,7 +49,8 @@ pb::Dataset describe_dataset(const ShardSession& session, const pb::DatasetRecor
   dataset.set_open_file_count(record.acknowledged_draft_count());
   dataset.set_acknowledged_sequence(dataset.remote_safe_sequence());
   if (has_replica_site(role)) {
-    dataset.set_released_name_sequence(get_released_name_sequence(record));
+    dataset.set_released_name_sequence(
+        std::max(get_released_name_sequence(record), get_format_1_released_sequence(session, record)));
     return dataset;
   }
   dataset.set_remote_safe_sequence(role == pb::SITE_ROLE_REPLICA ? dataset.last_sequence() : 0);

@@ -17,7 +17,7 @@ using Request = pb::GetPendingEvents::Request;
 using Response = pb::GetPendingEvents::Response;
 
 // A copy passes from a staging dataset to the backlog, and may leave that as a lost file, so the scans have this order.
-// They compare no times, because a copy and its source get theirs from different leaders.
+// No time releases a replicated source, because a copy and its source get theirs from different leaders.
 class CopySearch {
  public:
   CopySearch(const ShardSession& session, const CallContext& call, const Request& request, Response& response)
@@ -102,14 +102,15 @@ class CopySearch {
            (request_.purged_path().empty() || !is_path_within(deletion.path(), request_.purged_path()));
   }
 
-  // A deleted copy holds back only replicated sources, so two deleted files never hold each other back.
+  // Of two deleted files that are both unreplicated, only the newer holds the other back, so there is no cycle.
   void match_sources(const pb::DatasetRecord& record, const pb::EventRecord& creation) {
     const pb::Event& event = creation.event();
     if (!source_indexes_.contains({event.size(), event.checksum()})) return;
     const Result<LocatedFile> file = DatasetReader(session_.get_state(), record).locate_file(creation);
     add_copies(event.size(), event.checksum(), file.is_ok() ? file->path : "/", [&](const pb::MoveSource& source) {
       return source.dataset_path() != record.dataset().path() &&
-             !(creation.inode().has_deletion() && source.is_unreplicated());
+             !(creation.inode().has_deletion() && source.is_unreplicated() &&
+               event.time_unix_ns() <= source.creation_unix_ns());
     });
   }
 

@@ -41,7 +41,7 @@ Status dispatch_mutation(const MutationContext& context, const Mutation& mutatio
     case Mutation::kRestoreFile:
       return restore_file(context, mutation.restore_file().path());
     case Mutation::kPurgeFiles:
-      return purge_files(context, mutation.purge_files().path());
+      return purge_files(context, mutation.purge_files());
     case Mutation::kRecordMd5:
       return record_md5(context, mutation.record_md5());
     case Mutation::kRecordLostFile:

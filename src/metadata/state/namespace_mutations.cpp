@@ -310,19 +310,27 @@ Status restore_file(const MutationContext& context, const std::string& path) {
   return {};
 }
 
-Status purge_files(const MutationContext& context, const std::string& path) {
+Status purge_files(const MutationContext& context, const Mutation::PurgeFiles& request) {
   pb::DatasetRecord* const dataset = context.get_update().find_dataset(context.get_dataset_path());
   if (dataset == nullptr) return {};
   DatasetWriter writer(context.get_update(), *dataset);
   const std::vector<std::uint64_t> file_ids =
-      writer.list_deleted_files(path, true, kMaxStepItemCount, context.get_operation().resume_path());
+      writer.list_deleted_files(request.path(), true, kMaxStepItemCount, context.get_operation().resume_path());
+  const bool is_bounded = request.has_max_deletion_sequence() && context.get_update().get_format_version() >= 3;
   std::string last_path;
+  std::uint64_t purged_count = 0;
   for (const std::uint64_t file_id : file_ids) {
     ASSIGN_OR_RETURN(LocatedFile file, writer.find_file(file_id));
     last_path = file.path;
+    if (is_bounded && file.creation.inode().deletion().sequence() > request.max_deletion_sequence()) continue;
     writer.purge_file(make_event(pb::EVENT_TYPE_PURGE, last_path), std::move(file));
+    ++purged_count;
   }
-  context.get_result().set_affected_count(context.get_operation().prior_affected_count() + file_ids.size());
+  context.get_result().set_affected_count(context.get_operation().prior_affected_count() + purged_count);
+  // A step resumes at its last path, and cannot pass the later deletions of that path if they fill it.
+  if (purged_count == 0 && file_ids.size() == kMaxStepItemCount && last_path == context.get_operation().resume_path()) {
+    return make_error(ErrorCode::kConflict, "'{}' was deleted too often during the purge; repeat it", last_path);
+  }
   return file_ids.size() == kMaxStepItemCount ? context.request_next_step(last_path) : Status{};
 }
 

@@ -11,7 +11,7 @@ Status change_live_dataset(const MutationContext& context, const pb::Mutation& m
 // These also apply to a dataset that was removed.
 Status remove_dataset_entry(const MutationContext& context, const pb::Mutation::RemoveDatasetEntry& request);
 Status restore_file(const MutationContext& context, const std::string& path);
-Status purge_files(const MutationContext& context, const std::string& path);
+Status purge_files(const MutationContext& context, const pb::Mutation::PurgeFiles& request);
 Status record_md5(const MutationContext& context, const pb::Mutation::RecordMd5& request);
 Status record_lost_file(const MutationContext& context, std::uint64_t file_id);
 Status waive_remote_copy(const MutationContext& context, const pb::Mutation::WaiveRemoteCopy& request);

@@ -250,6 +250,11 @@ Status acknowledge_events(const MutationContext& context, const pb::Mutation::Ac
     }
     acknowledged_bytes = stored->published_bytes();
   }
+  // This site may have applied the event that began the seal in format 1, which has none.
+  if (request.is_sealed() && request.sequence() == dataset.last_sequence() &&
+      context.get_update().get_format_version() >= 3) {
+    record->set_has_sealed_names(true);
+  }
   const bool has_format_2 = context.get_update().get_format_version() >= 2;
   if (request.sequence() <= dataset.remote_safe_sequence() && !request.allows_rewind()) return {};
   if (has_format_2 && request.sequence() < dataset.remote_safe_sequence()) {
