@@ -37,13 +37,7 @@ ClientThread::~ClientThread() {
 }
 
 Result<std::shared_ptr<ClientThread>> ClientThread::connect(ClientOptions options) {
-  std::shared_ptr<ClientThread> thread;
-  try {
-    thread = std::make_shared<ClientThread>();
-  } catch (const std::exception& error) {  // The process is out of descriptors or threads.
-    return make_error(ErrorCode::kIoError, "cannot start the client's thread: {}", error.what());
-  }
-  register_client_thread(thread);
+  ASSIGN_OR_RETURN(std::shared_ptr<ClientThread> thread, start_client_thread());
   ASSIGN_OR_RETURN(thread->client_, thread->run_task([&] {
     return Client::connect(thread->thread_->get_loop().get_runtime(), std::move(options));
   }));

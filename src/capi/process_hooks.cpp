@@ -7,9 +7,11 @@
 #include <condition_variable>
 #include <cstdlib>
 #include <mutex>
+#include <thread>
 
 #include "base/buffer_pool.h"
 #include "io/io_loops.h"
+#include "io/monotonic_time.h"
 
 namespace paldera {
 namespace {
@@ -28,6 +30,8 @@ class ThreadPause : public std::enable_shared_from_this<ThreadPause> {
     std::unique_lock lock(mutex_);
     changed_.wait_for(lock, kPauseTimeout, [&] { return running_count_ == 0; });
   }
+
+  std::size_t get_client_count() const { return threads_.size(); }
 
   void resume_clients() {
     {
@@ -69,6 +73,7 @@ struct ProcessState {
   // Never destroyed after the exit has begun, or in a child: both would wait for threads that do not run.
   std::vector<std::shared_ptr<ThreadPause>> pauses;
   std::unique_lock<std::mutex> pool_lock;
+  std::atomic<std::size_t> thread_count = 0;  // Includes those that are being destroyed.
   std::atomic<bool> is_exiting = false;
 };
 
@@ -93,6 +98,7 @@ void resume_parent() {
 }
 
 void reset_child() {
+  state.thread_count = 0;
   state.threads.clear();
   state.pool_lock = {};
   state.mutex.unlock();
@@ -103,6 +109,11 @@ void stop_clients() {
   state.is_exiting = true;
   pause_all_clients();
   state.threads.clear();
+  // A client that another thread is destroying cannot be paused, and soon ends.
+  const Deadline deadline = get_monotonic_time() + kPauseTimeout;
+  while (state.thread_count > state.pauses.back()->get_client_count() && get_monotonic_time() < deadline) {
+    std::this_thread::sleep_for(1ms);
+  }
 }
 
 // Exit handlers run in reverse order: first those that the host registers after it has loaded the library, which may
@@ -115,10 +126,22 @@ void stop_clients() {
 
 }  // namespace
 
-void register_client_thread(const std::shared_ptr<ClientThread>& thread) {
+Result<std::shared_ptr<ClientThread>> start_client_thread() {
   const std::lock_guard lock(state.mutex);
+  if (state.is_exiting) return Error{ErrorCode::kUnavailable, "the process is exiting"};
+  std::shared_ptr<ClientThread> thread;
+  try {
+    thread.reset(new ClientThread, [](const ClientThread* ended) {
+      delete ended;
+      --state.thread_count;
+    });
+  } catch (const std::exception& error) {
+    return make_error(ErrorCode::kIoError, "cannot start the client's thread: {}", error.what());
+  }
+  ++state.thread_count;
   std::erase_if(state.threads, [](const std::weak_ptr<ClientThread>& known) { return known.expired(); });
   state.threads.push_back(thread);
+  return thread;
 }
 
 bool is_process_exiting() { return state.is_exiting; }

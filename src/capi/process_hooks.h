@@ -7,8 +7,8 @@
 // The library's threads pause while the host program forks, and stop when it exits.
 namespace paldera {
 
-// Has no effect in a child of this process.
-void register_client_thread(const std::shared_ptr<ClientThread>& thread);
+// Fails if the process is exiting, or out of descriptors or threads.
+Result<std::shared_ptr<ClientThread>> start_client_thread();
 // True once the threads have stopped. A call that waited for one would then never return.
 bool is_process_exiting();
 
