@@ -8,6 +8,6 @@ Found by three independent tests, by models that wrote none of the code.
 
 **Cost.** Such a file cannot be restored at a promoted North, where it never was.
 
-**Remaining.** An unreadable file that lies directly in a proposal or beamline directory still holds back the datasets made there after it, because North publishes only prefixes of a history. Its alert now says so.
+**Remaining.** An unreadable file that lies directly in a proposal or beamline directory still holds back the datasets made there after it, because North publishes only prefixes of a history. Its alert now says so, and `test_unreadable_file_in_proposal_holds_back_new_datasets.py` shows it as an expected failure.
 
 **Tests.** `test_unreadable_file_holds_back_other_datasets.py` and `test_removed_dataset_holds_back_new_datasets.py` in `tests/regressions`; `tests/simulation/blocked_event_test.cpp`.

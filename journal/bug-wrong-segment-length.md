@@ -8,6 +8,6 @@ Found by an independent test of the servers' guards, by a model that wrote none 
 
 **Cost.** A segment with abandoned rows does not pass to the next writer.
 
-**Remaining.** A client that commits an extent which it never appended has the same effect, because damaged chunks do not drain. Deleting and purging the files of that segment frees it.
+**Remaining.** A client that commits an extent which it never appended has the same effect, because damaged chunks do not drain. `test_invented_extent_keeps_segment_on_flash.py` shows it as an expected failure. A fix has to drain and evict damaged copies with their mark, and was not attempted.
 
 **Tests.** `tests/regressions/test_wrong_segment_length_fills_flash_for_all_beamlines.py`.
