@@ -72,7 +72,17 @@ Task<Result<FetchedRange>> RowFetcher::fetch_range() {
   Clock& clock = context_.site.get_clock();
   const bool reads_all = mode_ == FetchMode::kAllCells;
   while (!plan_.is_complete() || (reads_all && unfinished_count_ > 0)) {
-    if (plan_.is_impossible()) co_return make_failure();
+    if (plan_.is_impossible()) {
+      // The outstanding reads may show that the damage alone exceeds the parity, which no returning server can change.
+      const bool has_damage =
+          std::ranges::any_of(errors_, [](const auto& entry) { return !is_transient(entry.second.code); });
+      const Deadline deadline = clock.get_deadline(context_.site.get_view().get_failure_timeout());
+      while (has_damage && unfinished_count_ > 0 && make_failure().code == ErrorCode::kUnavailable &&
+             clock.get_time() < deadline) {
+        co_await clock.wait_for_notification(changed_, deadline);
+      }
+      co_return make_failure();
+    }
     if (std::exchange(needs_planning_, false)) {
       for (const CellPlan::Request& request : plan_.plan_requests(reads_all)) {
         tasks_.spawn_task(read_cells(calls_.emplace_back(request, clock.get_time())));
