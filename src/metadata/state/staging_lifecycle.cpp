@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/path.h"
+#include "metadata/state/dataset_time.h"
 #include "metadata/state/drafts.h"
 #include "metadata/state/limits.h"
 #include "metadata/state/staged_writer.h"
@@ -83,10 +84,17 @@ class FinishStep {
     if (!entry.attributes().has_modification_unix_ns()) {
       event.mutable_attributes()->set_modification_unix_ns(entry.creation_unix_ns());
     }
-    // A directory shows the last change of its names, unless its time was set afterwards.
-    if (update_.get_format_version() >= 3 &&
-        entry.content_change_unix_ns() > std::max(entry.creation_unix_ns(), entry.modification_set_unix_ns())) {
+    bool needs_later_events = false;
+    // The mount shows the last change of a directory's names, unless its time was set afterwards. `get` restores the
+    // time that was set, so that stays if the events of the directory's entries can replace it on the mount.
+    const bool has_later_name_change =
+        update_.get_format_version() >= 3 &&
+        entry.content_change_unix_ns() > std::max(entry.creation_unix_ns(), entry.modification_set_unix_ns());
+    if (has_later_name_change && (!entry.attributes().has_modification_unix_ns() ||
+                                  DatasetReader(update_.get_store(), tree_).is_directory_empty(get_staged_id(node)))) {
       event.mutable_attributes()->set_modification_unix_ns(entry.content_change_unix_ns());
+    } else if (has_later_name_change) {
+      needs_later_events = true;
     }
     // Further links become files of their own.
     if (!node.has_event()) event.set_inode_number(entry.inode_number());
@@ -98,6 +106,7 @@ class FinishStep {
     if (entry.type() == pb::ENTRY_TYPE_FILE) return publish_file(std::move(event), location, node);
     const pb::EntryRecord created = writer_.create_entry(std::move(event), location, std::nullopt, entry.is_implicit());
     if (entry.type() != pb::ENTRY_TYPE_DIRECTORY) return;
+    if (needs_later_events) record_dataset_time(update_, record_, created.entry().creation_unix_ns() + 1);
     pb::FinishPosition& position = *positions_.Add();
     position.set_staged_id(get_staged_id(node));
     position.set_directory_id(created.entry().sequence());
