@@ -87,6 +87,7 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
   if (last_failure_) request.set_limit(1);
   TransferScheduler& scheduler = copier_.get_scheduler();
   bool has_started_copy = false;
+  bool has_checked_depth = false;
   do {
     co_await scheduler.wait_for_demand();
     while (pending_events_.size() + kEventsPerFetch > get_max_pending_count()) co_await changed_.wait();
@@ -96,6 +97,7 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
     CO_ASSIGN_OR_RETURN(pb::ReadEvents::Response response,
                         co_await resources_.peer_client.get_router().call_leader<pb::ReadEvents>(
                             request, clock_.get_deadline(kRequestTimeout)));
+    if (!std::exchange(has_checked_depth, true)) CO_RETURN_IF_ERROR(co_await policy.depth_status.take_value());
     if (response.events().empty()) break;
     if (response.layouts_size() != response.events_size()) {
       co_return make_error(ErrorCode::kInternal, "the primary sent {} layouts for {} events", response.layouts_size(),

@@ -17,6 +17,7 @@ class DatasetReplicator {
   struct SlotPolicy {
     std::function<bool(std::uint64_t fetched_sequence)> should_yield;
     std::function<bool()> may_idle;  // Whether to wait for further events when there are none.
+    Promise<Status> depth_status;    // Nothing is copied or published before both sites have the same dataset depth.
   };
 
   // A retry after `last_failure` copies only the next file. If this site was full, it publishes purged files without

@@ -122,16 +122,20 @@ Task<void> ShardReplicator::run_dataset(std::string dataset_path) {
 }
 
 Task<Result<std::optional<Dependency>>> ShardReplicator::attempt_replication(std::string dataset_path) {
-  Status status =
-      co_await wait_for_primary_depth(resources_.view, resources_.local_client, resources_.peer_client, dataset_path);
+  // It overlaps the first fetch, because a round trip over full links takes seconds.
+  const Promise<Status> depth_status;
+  TaskGroup depth_check;
+  depth_check.spawn_task([&]() -> Task<void> {
+    depth_status.set_value(co_await wait_for_primary_depth(resources_.view, resources_.local_client,
+                                                           resources_.peer_client, dataset_path));
+  });
   LinkShares& shares = resources_.link_shares;
   DatasetReplicator replicator(resources_, dataset_path, shares.find_failure_code(dataset_path));
   const std::uint64_t& awaited_sequence = awaited_sequences_.at(dataset_path);
-  if (status.is_ok()) {
-    status = co_await replicator.replicate_dataset(
-        {.should_yield = [&](std::uint64_t sequence) { return !queued_paths_.empty() && sequence >= awaited_sequence; },
-         .may_idle = [this] { return active_count_ <= kMaxActiveDatasets / 2; }});
-  }
+  const Status status = co_await replicator.replicate_dataset(
+      {.should_yield = [&](std::uint64_t sequence) { return !queued_paths_.empty() && sequence >= awaited_sequence; },
+       .may_idle = [this] { return active_count_ <= kMaxActiveDatasets / 2; },
+       .depth_status = depth_status});
   if (status.is_ok()) {
     shares.record_success(dataset_path);
     co_return replicator.get_dependency();
