@@ -75,6 +75,15 @@ def test_backlog_bytes_agrees_with_the_listings_of_both_sites(create_cluster):
         assert north_status["backlog_bytes"] is None and north_status["backlog_event_count"] is None
         cluster.heal_wan()
 
+    north_count = len(list_file_sizes(cluster, "north"))
+    wait_until(lambda: len(list_file_sizes(cluster, "north")) > north_count, "North progresses")
+    cluster.cut_wan()
+    kill_servers(cluster.get_servers("north"))
+    cluster.start_cluster()
+    safe_paths = list_remote_safe_paths(cluster)
+    cluster.run_command("admin", "declare-primary-lost", "--yes", site="north")
+    assert safe_paths and safe_paths <= list_file_sizes(cluster, "north").keys()
+
 
 def test_remote_safe_files_survive_the_primary_and_failures_at_north(create_cluster, tmp_path):
     cluster = create_cluster(*SMALL_CLUSTER, "--wan-rate", "4MB/s")

@@ -87,6 +87,21 @@ def test_promoted_north_reports_and_restores_the_source_of_a_lost_move(create_cl
         deleted_paths = {line["path"] for line in report if line["type"] == "deletion"}
         assert deleted_paths == {f"{PROPOSAL}/source/f", f"{PROPOSAL}/whole/d/f"}
 
+        client = Gateway.create_for_admin(cluster).select_server("north").create_boto3_client()
+        client.create_bucket(Bucket="saxs")
+        for bucket, key, content in (
+            ("mx1", "p1/marked/", b""),
+            ("mx1", "p1/marked/f", b"s3"),
+            ("saxs", "p3/s/f", b"s3"),
+        ):
+            client.put_object(Bucket=bucket, Key=key, Body=content)
+        files |= {f"{PROPOSAL}/marked/f": b"s3", "/saxs/p3/s/f": b"s3"}
+        cluster.run_command("mkdir", f"{PROPOSAL}/made", site="north")
+        assert client.list_objects_v2(Bucket="mx1", Prefix="p1/made/sub/")["KeyCount"] == 0
+        files |= put_files(cluster, [f"{PROPOSAL}/made/f", f"{PROPOSAL}/put/f"], size=10, site="north")
+        mount.get_path(f"{PROPOSAL}/made/mounted").write_bytes(b"mount")
+        files[f"{PROPOSAL}/made/mounted"] = b"mount"
+
         assert get_stat_error(mount.get_path(f"{PROPOSAL}/mounted")) == errno.EHOSTUNREACH
         cluster.run_command("finish", PROPOSAL, site="north")
         cluster.run_command("mkdir", "/tomo", site="north")
@@ -95,14 +110,6 @@ def test_promoted_north_reports_and_restores_the_source_of_a_lost_move(create_cl
             mount.get_path(f"{path}/f").write_bytes(b"mount")
             files[f"{path}/f"] = b"mount"
         assert get_stat_error(mount.get_path(f"{PROPOSAL}/target/f")) == errno.EHOSTUNREACH
-    client = Gateway.create_for_admin(cluster).select_server("north").create_boto3_client()
-    client.create_bucket(Bucket="saxs")
-    for bucket, key, content in (("mx1", "p1/marked/", b""), ("mx1", "p1/marked/f", b"s3"), ("saxs", "p3/s/f", b"s3")):
-        client.put_object(Bucket=bucket, Key=key, Body=content)
-    files |= {f"{PROPOSAL}/marked/f": b"s3", "/saxs/p3/s/f": b"s3"}
-    cluster.run_command("mkdir", f"{PROPOSAL}/made", site="north")
-    assert client.list_objects_v2(Bucket="mx1", Prefix="p1/made/sub/")["KeyCount"] == 0
-    files |= put_files(cluster, [f"{PROPOSAL}/made/f", f"{PROPOSAL}/put/f"], size=10, site="north")
 
     assert cluster.get_status("north")["purges_suspended"]
     assert b"resume-purges" in cluster.run_command("admin", "purge", "/", "-y", site="north", expected_status=1).stderr

@@ -185,14 +185,14 @@ TEST_F(SiteLossTest, DatasetOfWhichNorthHasOnlyTheEntryIsReportedAndUnknown) {
 TEST_F(SiteLossTest, NamesOfNewDatasetAreFreeOnceItsParentIsFinished) {
   lose_primary();
   EXPECT_TRUE(has_error(run_task(north_->look_up_name("/a/p/new")), ErrorCode::kPrimaryUnreachable));
-  ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/a/p", false))));
-  const Result<NameState> directory = run_task(north_->look_up_name("/a/p/new"));
-  ASSERT_TRUE(is_ok(directory));
-  EXPECT_FALSE(directory->entry);
   ASSERT_TRUE(is_ok(run_task(north_->make_directory("/a/p/new", false))));
   const Result<NameState> file = run_task(north_->look_up_name("/a/p/new/frame"));
   ASSERT_TRUE(is_ok(file));
   EXPECT_TRUE(is_ok(file->creation_status));
+  ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/a/p", false))));
+  const Result<NameState> directory = run_task(north_->look_up_name("/a/p/other"));
+  ASSERT_TRUE(is_ok(directory));
+  EXPECT_FALSE(directory->entry);
   EXPECT_TRUE(has_error(run_task(north_->look_up_name("/a/p/open/unreplicated")), ErrorCode::kPrimaryUnreachable));
 }
 
