@@ -157,18 +157,10 @@ Task<Result<bool>> DatasetReplicator::may_skip_content(const pb::Event& event, E
   request.set_includes_layouts(true);
   CO_ASSIGN_OR_RETURN(const auto response, co_await read_history(resources_.peer_client, std::move(request)));
   if (response.layouts().empty() || response.events(0).digest() != event.digest()) co_return false;
-  if (response.layouts(0).is_purged()) co_return true;
-  if (code != ErrorCode::kDataLoss && code != ErrorCode::kChecksumMismatch) co_return false;
-  // The parent's later events, and so its new datasets, wait for all events of a removed dataset.
-  pb::Mutation mutation;
-  mutation.set_dataset_path(dataset_path_);
-  mutation.mutable_waive_remote_copy()->set_file_id(event.sequence());
-  mutation.mutable_waive_remote_copy()->set_digest(event.digest());
-  if (resources_.peer_client.get_view().get_format_version() < 3) co_return false;
-  co_return (co_await resources_.peer_client.apply_mutation(std::move(mutation))).is_ok();
+  co_return response.layouts(0).is_purged();
 }
 
-// An event is published without bytes only if the primary has none, or has purged the file or waived its copy. Any
+// An event is published without bytes only if the primary has none, or has purged the file. Any
 // other failure ends this attempt, after the events that precede the file have been published and acknowledged.
 Task<Status> DatasetReplicator::handle_failed_copy(PendingEvent& pending, Error error) {
   const auto current = co_await resources_.peer_client.open_file_by_id(dataset_path_, pending.event.sequence());

@@ -8,7 +8,7 @@ import subprocess
 import sys
 
 from two_site_scenarios import open_cluster, wait_until_remote_safe
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 PALDERA_NOT_FOUND = 3
 CLIENT_PROGRAM = f"""
@@ -25,7 +25,6 @@ except LibraryError as error:
 """
 
 
-@intermittent_known_issue
 def test_client_with_old_map_calls_absent_file_unreplicated():
     with open_cluster() as (cluster, _):
         cluster.put_bytes("/mx/p1/scan/frame", b"frame")

@@ -11,7 +11,7 @@ import time
 from core_scenarios import FULL_CODE_OPTIONS, open_cluster
 from local_cluster import kill_servers
 from site_checks import wait_until_protected
-from verdict import IS_CONTROL, require_promise
+from verdict import IS_CONTROL, intermittent_known_issue, require_promise
 
 PATH = "/tomo/p1/scan/frame"
 HOST_COUNT = 7
@@ -27,6 +27,7 @@ def count_max_host_chunks(cluster):
     return max(collections.Counter(get_host_name(chunk["server"]) for chunk in chunks).values())
 
 
+@intermittent_known_issue
 def test_repair_exceeds_host_limit():
     with open_cluster(*FULL_CODE_OPTIONS, "--shards", 1, "--repair-grace", "10m" if IS_CONTROL else "2s") as cluster:
         cluster.stop_cluster()

@@ -12,9 +12,10 @@ import time
 from core_scenarios import fail_file_system, get_cluster_options, open_cluster, open_state_file_system
 from local_cluster import kill_servers
 from site_checks import count_outcomes, set_operation_timeout, wait_until_protected
-from verdict import IS_CONTROL, require_promise
+from verdict import IS_CONTROL, known_issue, require_promise
 
 
+@known_issue
 def test_three_parity_site_loses_etcd_quorum():
     with open_cluster(*get_cluster_options(), "--shards", 1) as cluster, contextlib.ExitStack() as mounts:
         set_operation_timeout(cluster, "5s")

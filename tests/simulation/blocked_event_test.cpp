@@ -1,52 +1,10 @@
 #include "simulation/replication_fixture.h"
 #include "support/colliding_bytes.h"
-#include "support/metadata_mutations.h"
 
 namespace paldera {
 namespace {
 
 using BlockedEventTest = ReplicationFixture;
-
-TEST_F(BlockedEventTest, RestoredFileWhoseCopyWasWaivedIsReplicatedAsANewFile) {
-  put_file("/b/p/first/f", 1000);
-  wait_until_remote_safe("/");
-  cluster_.set_wan_cut(true);
-  const std::uint64_t file_id = put_file("/b/p/d/f", 100'000).sequence();
-  const auto server = connect_as_server(cluster_.get_primary());
-  pb::Mutation waiver;
-  waiver.set_dataset_path("/b/p/d");
-  waiver.mutable_waive_remote_copy()->set_file_id(file_id);
-  waiver.mutable_waive_remote_copy()->set_digest(
-      require_value(run_task(read_event_page(*server, "/b/p/d", file_id, 1))).at(0).digest());
-  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/d/f"))));
-  EXPECT_TRUE(has_error(run_task(server->apply_mutation(waiver)), ErrorCode::kConflict));
-  ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/b/p/d"))));
-  ASSERT_TRUE(is_ok(run_task(server->apply_mutation(waiver))));
-  cluster_.set_wan_cut(false);
-  wait_until_remote_safe("/b/p");
-
-  EXPECT_GT(require_value(run_task(primary_->apply_mutation(metadata::make_restore("/b/p/d/f")))).entry().sequence(),
-            file_id);
-  wait_until_remote_safe("/b/p/d/f");
-  world_.run_for(3min);
-  for (Client* client : {primary_.get(), north_.get()}) EXPECT_TRUE(is_ok(check_file(*client, "/b/p/d/f")));
-}
-
-TEST_F(BlockedEventTest, UnreadableFileOfARemovedDatasetHoldsNothingBackAndIsNeverRemoteSafe) {
-  put_file("/b/p/first/f", 1000);
-  wait_until_remote_safe("/");
-  cluster_.set_wan_cut(true);
-  put_file("/b/p/d/f", 100'000);
-  destroy_stored_data(cluster_.get_primary());
-  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/d/f"))));
-  ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/b/p/d"))));
-  put_file("/b/p/later/f", 1000);
-  cluster_.set_wan_cut(false);
-  wait_until_remote_safe("/b/p/later/f");
-
-  ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(metadata::make_restore("/b/p/d/f")))));
-  EXPECT_FALSE(run_task(primary_->wait_until_remote_safe("/b/p/d/f", get_deadline())).is_ok());
-}
 
 TEST_F(BlockedEventTest, FileWhoseDraftWasRolledBackCannotBeClosed) {
   const std::unique_ptr<Client> client = cluster_.connect_client(cluster_.get_primary());

@@ -322,8 +322,9 @@ TEST_F(ConfiguredStaging, LongFinishIsPacedByItsBacklogAndSurvivesARestart) {
   const std::uint64_t stored_bytes = get_stored_bytes();
   cluster_.set_wan_cut(true);
   EXPECT_TRUE(has_error(run_task(primary_->finish_dataset("/b/p/d", false)), ErrorCode::kFull));
+  EXPECT_FALSE(run_task(primary_->delete_file("/b/p/d/absent")).is_ok());
   EXPECT_LT(read_dataset().backlog_bytes(), 3 * kMiB);
-  // The deletion of an admin key would complete the finish.
+  // An admin key's deletion of a file that exists would complete the finish.
   pb::CreateKey::Request key_request;
   pb::Grant& grant = *key_request.mutable_key()->add_grants();
   grant.set_permission(pb::PERMISSION_DELETE);

@@ -138,9 +138,6 @@ class MutateCall {
     if (needs_staging(mutation) && session_.get_format_version() < 2) {
       return Error{ErrorCode::kUnsupportedVersion, "a staging dataset needs format 2 on every server of the site"};
     }
-    if (mutation.has_waive_remote_copy() && session_.get_format_version() < 3) {
-      return Error{ErrorCode::kUnsupportedVersion, "waiving a remote copy needs format 3 on every server of the site"};
-    }
     if (!principal_.is_server() && mutation.make_directory().restores_access()) {
       return Error{ErrorCode::kPermissionDenied, "only servers may set restores_access"};
     }
@@ -163,7 +160,7 @@ class MutateCall {
       }
       if (status.is_ok() && (mutation.has_delete_file() || mutation.has_remove_directory()) &&
           principal_.has_permission(pb::PERMISSION_ADMIN, mutation.dataset_path())) {
-        status = co_await force_finish(session_, mutation.dataset_path(), deadline_);
+        status = co_await force_finish(session_, mutation.dataset_path(), get_target_path(mutation), deadline_);
       }
       if (status.is_ok() && mutation.has_apply_event() && session_.get_role() == pb::SITE_ROLE_REPLICA) {
         Status& dataset_status = event_errors[mutation.dataset_path()];

@@ -1,6 +1,7 @@
 #include "metadata/service/staging_maintenance.h"
 
 #include "metadata/service/authorization.h"
+#include "metadata/state/staged_reader.h"
 #include "metadata/state/staged_writer.h"
 
 namespace paldera::metadata {
@@ -41,7 +42,15 @@ bool has_reader(const ShardSession& session, std::string_view retirement_key) {
   return false;
 }
 
-Task<Status> force_finish(ShardSession& session, std::string dataset_path, Deadline deadline) {
+Task<Status> force_finish(ShardSession& session, std::string dataset_path, std::string target_path, Deadline deadline) {
+  const std::optional<pb::DatasetRecord> record = session.read_dataset(dataset_path);
+  if (!record || record->dataset().staging().final_state() == pb::DATASET_STATE_OPEN) co_return Status{};
+  // The deletion of an absent name frees nothing, so it must not lift the bound on the backlog.
+  if (target_path != dataset_path) {
+    const pb::DatasetRecord tree = make_staged_tree(*record);
+    const Result<PathLocation> location = DatasetReader(session.get_state(), tree).resolve_path(target_path);
+    if (!location.is_ok() || !location->record) co_return Status{};
+  }
   pb::Operation operation;
   operation.set_finish_staging_path(dataset_path);
   while (!is_read_only_site(session.get_role())) {

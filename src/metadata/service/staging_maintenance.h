@@ -17,6 +17,6 @@ bool has_reader(const ShardSession& session, std::string_view retirement_key);
 Status check_finish_backlog(const ShardSession& session, std::string_view dataset_path);
 // Completes a finish in progress, whatever the backlog. Its dataset accepts no deletion before, and a full replica
 // site or an unreadable file lets the backlog fall only after one.
-Task<Status> force_finish(ShardSession& session, std::string dataset_path, Deadline deadline);
+Task<Status> force_finish(ShardSession& session, std::string dataset_path, std::string target_path, Deadline deadline);
 
 }  // namespace paldera::metadata

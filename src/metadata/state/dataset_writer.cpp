@@ -333,25 +333,6 @@ pb::EntryRecord DatasetWriter::restore_file(pb::Event event, LocatedFile file, c
   return std::move(file.record);
 }
 
-pb::EntryRecord DatasetWriter::restore_as_new_file(LocatedFile file, const PathLocation& location) {
-  const pb::Entry& entry = file.record.entry();
-  pb::Event event = make_event(entry.is_incomplete() ? pb::EVENT_TYPE_RECOVERED : pb::EVENT_TYPE_FILE, file.path);
-  if (entry.is_incomplete()) event.set_old_path(file.path);
-  event.set_size(entry.size());
-  event.set_checksum(entry.checksum());
-  *event.mutable_attributes() = entry.attributes();
-  pb::EntryRecord record = create_entry(std::move(event), location, file.creation.inode().content());
-  record_.set_last_rewrite_sequence(get_last_sequence());
-  pb::Event purge = make_event(pb::EVENT_TYPE_PURGE, file.path);
-  purge_file(std::move(purge), std::move(file));
-  return record;
-}
-
-void DatasetWriter::waive_remote_copy(LocatedFile file) {
-  file.record.set_lacks_remote_copy(true);
-  store_file_entry(file);
-}
-
 void DatasetWriter::purge_file(pb::Event event, LocatedFile file) {
   const std::uint64_t file_id = file.record.entry().sequence();
   append_entry_event(std::move(event), file.record.entry());

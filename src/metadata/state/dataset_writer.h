@@ -31,8 +31,6 @@ class DatasetWriter : public DatasetReader {
   void remove_directory(pb::Event event, const PathLocation& location);
   void delete_file(pb::Event event, const PathLocation& location);
   pb::EntryRecord restore_file(pb::Event event, LocatedFile file, const PathLocation& location);
-  // For a file whose bytes the peer lacks: closes a new file with its content, and purges the deleted one.
-  pb::EntryRecord restore_as_new_file(LocatedFile file, const PathLocation& location);
   void purge_file(pb::Event event, LocatedFile file);
   void record_lost_file(pb::Event event, LocatedFile file);
   // Deletes the lost file at `location`, closes a new one under its name, and purges the lost one.
@@ -43,7 +41,6 @@ class DatasetWriter : public DatasetReader {
   void end_dataset(pb::DatasetState state);
 
   // These three are not events: extents are local to a site.
-  void waive_remote_copy(LocatedFile file);
   void mark_file_lost(LocatedFile file);
   pb::EntryRecord relocate_file(LocatedFile file, pb::FileContent content);
   // Nor are these two, which change only the fields of an entry that are local to a site.

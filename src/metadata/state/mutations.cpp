@@ -46,8 +46,6 @@ Status dispatch_mutation(const MutationContext& context, const Mutation& mutatio
       return record_md5(context, mutation.record_md5());
     case Mutation::kRecordLostFile:
       return record_lost_file(context, mutation.record_lost_file().file_id());
-    case Mutation::kWaiveRemoteCopy:
-      return waive_remote_copy(context, mutation.waive_remote_copy());
     case Mutation::kApplyEvent:
       return apply_replicated_event(context, mutation.apply_event());
     case Mutation::kAcknowledgeEvents:

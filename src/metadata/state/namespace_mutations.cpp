@@ -295,16 +295,9 @@ Status restore_file(const MutationContext& context, const std::string& path) {
   RETURN_IF_ERROR(context.find_live_dataset());
   ASSIGN_OR_RETURN(LocatedFile file, writer.find_file(file_ids.front()));
   ASSIGN_OR_RETURN(PathLocation location, writer.resolve_path(path));
-  const bool has_format_3 = context.get_update().get_format_version() >= 3;
-  const bool needs_new_file = has_format_3 && file.record.lacks_remote_copy() && !file.record.entry().is_lost();
-  pb::Entry entry = file.record.entry();
-  if (needs_new_file) entry.clear_sequence();
-  RETURN_IF_ERROR(context.check_binding(writer, path, location, true, &entry));
-  if (has_format_3) restore_missing_directories(context.get_update(), writer, path, location);
-  if (needs_new_file) {
-    context.set_entry(writer, writer.restore_as_new_file(std::move(file), location), path);
-    return {};
-  }
+  RETURN_IF_ERROR(context.check_binding(writer, path, location, true, &file.record.entry()));
+  if (context.get_update().get_format_version() >= 3)
+    restore_missing_directories(context.get_update(), writer, path, location);
   context.set_entry(writer, writer.restore_file(make_event(pb::EVENT_TYPE_RESTORE, path), std::move(file), location),
                     path);
   return {};
@@ -343,21 +336,6 @@ Status record_md5(const MutationContext& context, const Mutation::RecordMd5& req
   DatasetWriter writer(context.get_update(), *dataset);
   ASSIGN_OR_RETURN(LocatedFile file, writer.find_file(request.file_id()));
   if (!file.record.entry().is_lost()) writer.record_md5(std::move(file), request.md5());
-  return {};
-}
-
-Status waive_remote_copy(const MutationContext& context, const Mutation::WaiveRemoteCopy& request) {
-  ASSIGN_OR_RETURN(pb::DatasetRecord* const dataset, context.find_dataset());
-  DatasetWriter writer(context.get_update(), *dataset);
-  ASSIGN_OR_RETURN(LocatedFile file, writer.find_file(request.file_id()));
-  // The parent's entry is removed only after the last event of the dataset that had this file.
-  const bool was_dataset_removed = !is_live_dataset(*dataset) || request.file_id() < dataset->removal_sequence();
-  if (!was_dataset_removed || !file.creation.inode().has_deletion() ||
-      file.creation.event().digest() != request.digest()) {
-    return make_error(ErrorCode::kConflict, "file {} is not a deleted file of the removed dataset '{}'",
-                      request.file_id(), writer.get_path());
-  }
-  writer.waive_remote_copy(std::move(file));
   return {};
 }
 

@@ -14,7 +14,6 @@ Status restore_file(const MutationContext& context, const std::string& path);
 Status purge_files(const MutationContext& context, const pb::Mutation::PurgeFiles& request);
 Status record_md5(const MutationContext& context, const pb::Mutation::RecordMd5& request);
 Status record_lost_file(const MutationContext& context, std::uint64_t file_id);
-Status waive_remote_copy(const MutationContext& context, const pb::Mutation::WaiveRemoteCopy& request);
 
 // These checks also apply in a staging dataset.
 Status check_directory_move(const pb::Mutation::Rename& request, std::size_t subtree_path_bytes,
