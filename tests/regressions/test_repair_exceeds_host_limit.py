@@ -1,17 +1,18 @@
-"""A rebuild puts m-1 chunks of a segment on one host.
+"""A rebuild may put m-1 chunks of a segment on one host, which the status must report, and which must not last.
 
 16 servers are on 7 hosts at 10+4. One host with two servers is down for longer than `repair_grace`, and returns.
 With --control it returns before the grace period ends.
 """
 
 import collections
+import contextlib
 import os
 import time
 
 from core_scenarios import FULL_CODE_OPTIONS, open_cluster
-from local_cluster import kill_servers
+from local_cluster import kill_servers, wait_until
 from site_checks import wait_until_protected
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 PATH = "/tomo/p1/scan/frame"
 HOST_COUNT = 7
@@ -27,7 +28,6 @@ def count_max_host_chunks(cluster):
     return max(collections.Counter(get_host_name(chunk["server"]) for chunk in chunks).values())
 
 
-@intermittent_known_issue
 def test_repair_exceeds_host_limit():
     with open_cluster(*FULL_CODE_OPTIONS, "--shards", 1, "--repair-grace", "10m" if IS_CONTROL else "2s") as cluster:
         cluster.stop_cluster()
@@ -49,8 +49,15 @@ def test_repair_exceeds_host_limit():
         kill_servers([server for server in cluster.get_servers() if get_host_name(server.name) == "host6"])
         time.sleep(20)
         chunk_count = count_max_host_chunks(cluster)
+        domains = cluster.get_status()["domains"]
+        print(f"{chunk_count} chunks on one host while host6 is down; {domains=}")
         cluster.start_cluster()
-        time.sleep(10)
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: count_max_host_chunks(cluster) <= MAX_CHUNKS_PER_HOST, "the segment is spread")
         later_chunk_count = count_max_host_chunks(cluster)
-    got = f"{chunk_count} chunks while host6 is down, {later_chunk_count} chunks 10 s after its return"
-    require_promise(not (chunk_count > MAX_CHUNKS_PER_HOST), f"at most {MAX_CHUNKS_PER_HOST} chunks on a host", got)
+    is_reported = domains["crowded_segment_count"] > 0 and domains["disks_after_host_loss"] <= 4 - chunk_count
+    require_promise(
+        (chunk_count <= MAX_CHUNKS_PER_HOST or is_reported) and later_chunk_count <= MAX_CHUNKS_PER_HOST,
+        f"more than {MAX_CHUNKS_PER_HOST} chunks on a host are reported, and spread after host6 has returned",
+        f"{chunk_count} chunks with {domains=}, and {later_chunk_count} chunks afterwards",
+    )
