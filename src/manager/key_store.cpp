@@ -16,8 +16,10 @@ namespace {
 
 constexpr char kKeyPrefix[] = "site/keys/";
 constexpr std::size_t kMaxKeyRecordBytes = 64 * kKiB;
-// Of the keys in one response. A heartbeat's response must also hold the map.
+// Of the keys in a heartbeat's response, which must also hold the map.
 constexpr std::size_t kMaxKeyBatchBytes = 2 * kMiB;
+// Each page reloads all keys, so it nearly fills a frame.
+constexpr std::size_t kMaxKeyPageBytes = 12 * kMiB;
 // Unauthenticated callers can request reloads by naming unknown keys, so their rate is bounded.
 constexpr Duration kMinReloadInterval = 50ms;
 constexpr const char* kBarrierKey = "etcd/commit_barrier";
@@ -259,7 +261,7 @@ Task<Result<pb::ListKeys::Response>> KeyStore::list_keys(pb::ListKeys::Request r
   pb::ListKeys::Response response;
   std::size_t size_bytes = 0;
   for (auto record = records_.upper_bound(request.start_after()); record != records_.end(); ++record) {
-    response.set_has_more(request.is_paged() && size_bytes >= kMaxKeyBatchBytes);
+    response.set_has_more(request.is_paged() && size_bytes >= kMaxKeyPageBytes);
     if (response.has_more()) break;
     *response.add_keys() = record->second.key;
     size_bytes += record->second.key.ByteSizeLong();
