@@ -9,7 +9,7 @@ limit_count = $(shell echo $$(( $(1) < $(2) ? ($(1) > 0 ? $(1) : 1) : ($(2) > 0 
 JOBS ?= $(call limit_count,$(CORE_COUNT),$(MEMORY_MIB) / 1536)
 CLUSTER_JOBS ?= $(call limit_count,$(CORE_COUNT) / 6,$(MEMORY_MIB) / 8192)
 # The regression tests have smaller clusters, and mostly wait.
-REGRESSION_JOBS ?= $(call limit_count,$(CORE_COUNT) / 3,$(MEMORY_MIB) / 6144)
+REGRESSION_JOBS ?= $(call limit_count,$(CORE_COUNT) / 2,$(MEMORY_MIB) / 6144)
 FORMAT_1_COMMIT := e20fbfe
 # Each sanitizer needs a build of its own, so `make test` includes them and the mutations from 8 cores on.
 SANITIZE ?= $(shell [ $(CORE_COUNT) -ge 8 ] && echo 1)

@@ -6,4 +6,4 @@
 
 **Why the behaviour stays.** The rebuilt chunk only adds to what survives while the host is down, so refusing it would lose protection. The sentence now speaks of writes.
 
-**Test.** `test_repair_exceeds_host_limit.py` first required the limit. It now requires that the status reports the segment as crowded with the right `disks_after_host_loss`, which was 1, and that the chunk moves after the host has returned.
+**Test.** `test_repair_exceeds_host_limit.py` first required the limit. After an independent review, it requires that the rebuild happens and exceeds the limit by only one chunk, that the status reports the segment as crowded with the right `disks_after_host_loss`, which was 1, and that the chunk moves after the host has returned.
