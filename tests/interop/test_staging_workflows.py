@@ -144,7 +144,7 @@ def start_python(script, directory):
 def run_swmr(writer_directory, reader_directory):
     with start_python(SWMR_WRITER, writer_directory) as writer:
         header = (writer_directory / "frames.h5").read_bytes()
-        wait_until(lambda: (reader_directory / "frames.h5").read_bytes() == header, "the header is published")
+        wait_until(lambda: (reader_directory / "frames.h5").read_bytes() == header, "the header is published", 5)
         with start_python(SWMR_READER, reader_directory) as reader:
             for _ in range(8):
                 writer.stdin.write(b"\n")
