@@ -4,7 +4,7 @@ Known from the developers' notes. North served a reused name's old bytes after 5
 
 **Cause.** Without its peer, a rolled-back site looks exactly like one that was switched off when the copy was made.
 
-**Fix.** North is fixed. A rollback ends every process, so its servers keep the set of compared shards in memory and pass it to each other. A new leader that cannot reach the primary serves only such a shard. Recording the processes in etcd was the first plan, and is not needed.
+**Fix.** North is fixed. A rollback ends every process, so its servers keep the set of compared shards in memory and pass it to each other. A new leader that cannot reach the primary serves only such a shard. Recording the processes in etcd was the first plan, and is not needed. The refusal at first kept `fsck` from reporting such a North, so `fsck` now compares the sites' listings of datasets.
 
 The primary is not fixed. It cannot observe North's rollback during a cut: a lease would withdraw remote-safety in every outage, and still miss a rollback within the lease. Gating a restarted primary like North would stop ingest after a power failure during a cut, which is a tolerated failure, to guard against an operator's restore, whose conflicts `reconcile` keeps.
 
