@@ -84,7 +84,11 @@ def test_too_few_servers_are_red_and_the_stalls_stay_visible_under_the_next_mana
         browser.wait_for_text("#health", cause, *(f"Beamline bl0{index} has been stalled for" for index in (1, 2, 3)))
         assert "Admission is open" not in browser.read_text("#ingest")
         assert cluster.get_status()["admission"] == "refusing"
-        cluster.wait_for_status(lambda status: status["stalls"]["ongoing_seconds"] > 12, "a stall spans a whole sample")
+        # The last sample is up to 10 s old, and has a report that was up to 2 s old.
+        cluster.wait_for_status(
+            lambda status: all(beamline["stalls"]["ongoing_seconds"] > 15 for beamline in status["beamlines"]),
+            "a sample has a stall of over 2 s for each beamline",
+        )
     cluster.wait_for_status(lambda status: status["health"] == "warning", "the writers continue")
     bench.kill()
 
