@@ -42,20 +42,22 @@ Task<Status> advance_pending_depth(const ClusterView& view, ShardRouter& router,
   const auto& beamlines = view.get_settings().beamlines();
   const auto found = std::ranges::find_if(beamlines, &pb::BeamlineSettings::pending_dataset_depth);
   if (found == beamlines.end()) co_return Status{};
-  const pb::BeamlineSettings before = *found;
+  // The view's map can be replaced at each suspension.
+  const std::string name = found->name();  // NOLINT(performance-unnecessary-copy-initialization)
+  const std::uint32_t depth = found->dataset_depth();
+  const std::uint32_t pending_depth = found->pending_dataset_depth();
   CO_RETURN_IF_ERROR(co_await distribute_depths(view, router, deadline));
-  bool is_last_step = before.dataset_depth() == before.pending_dataset_depth();
+  bool is_last_step = depth == pending_depth;
   if (!is_last_step) {
-    CO_ASSIGN_OR_RETURN(is_last_step, co_await check_beamline_exists(view, router, before.name(), deadline));
+    CO_ASSIGN_OR_RETURN(is_last_step, co_await check_beamline_exists(view, router, name, deadline));
     if (is_last_step) {
-      log_error("beamline {} already exists, so it cannot get dataset_depth={}", before.name(),
-                before.pending_dataset_depth());
+      log_error("beamline {} already exists, so it cannot get dataset_depth={}", name, pending_depth);
     }
   }
   const MapStore::MapChange change = [&](pb::ClusterMap& map) {
-    pb::BeamlineSettings& beamline = ensure_beamline(*map.mutable_settings(), before.name());
+    pb::BeamlineSettings& beamline = ensure_beamline(*map.mutable_settings(), name);
     // Another manager may have taken this step.
-    if (beamline.dataset_depth() != before.dataset_depth() || beamline.pending_dataset_depth() == 0) return Status{};
+    if (beamline.dataset_depth() != depth || beamline.pending_dataset_depth() == 0) return Status{};
     if (is_last_step) {
       beamline.clear_pending_dataset_depth();
     } else {

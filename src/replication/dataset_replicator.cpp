@@ -37,7 +37,10 @@ DatasetReplicator::DatasetReplicator(ReplicationResources resources, std::string
       copier_(resources, dataset_path_) {}
 
 Task<Status> DatasetReplicator::replicate_dataset(SlotPolicy policy) {
-  CO_RETURN_IF_ERROR(co_await load_published_position());
+  const Status load_status = co_await load_published_position();
+  // The path is no dataset here while the beamline has another depth, which is the cause to report.
+  if (load_status.has_error(ErrorCode::kInvalidArgument)) CO_RETURN_IF_ERROR(co_await policy.depth_status.take_value());
+  CO_RETURN_IF_ERROR(load_status);
   const ScopeExit cancel([this] { stages_.cancel_tasks(); });
   spawn_stage(fetch_events(policy));
   spawn_stage(publish_events());

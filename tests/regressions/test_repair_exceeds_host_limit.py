@@ -55,7 +55,7 @@ def test_repair_exceeds_host_limit():
         with contextlib.suppress(TimeoutError):
             wait_until(lambda: count_max_host_chunks(cluster) <= MAX_CHUNKS_PER_HOST, "the segment is spread")
         later_chunk_count = count_max_host_chunks(cluster)
-    is_reported = domains["crowded_segment_count"] > 0 and domains["disks_after_host_loss"] <= 4 - chunk_count
+    is_reported = domains["crowded_segment_count"] > 0 and domains["disks_after_host_loss"] == 4 - chunk_count
     is_rebuilt_and_reported = chunk_count == MAX_CHUNKS_PER_HOST + 1 and is_reported
     require_promise(
         (chunk_count <= MAX_CHUNKS_PER_HOST if IS_CONTROL else is_rebuilt_and_reported)

@@ -1,10 +1,26 @@
 #include "simulation/replication_fixture.h"
 #include "support/colliding_bytes.h"
+#include "support/metadata_mutations.h"
 
 namespace paldera {
 namespace {
 
 using BlockedEventTest = ReplicationFixture;
+
+TEST_F(BlockedEventTest, RestoredUnreadableFileOfARemovedDatasetIsNeverRemoteSafe) {
+  put_file("/b/p/first/f", 1000);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  put_file("/b/p/d/f", 100'000);
+  destroy_stored_data(cluster_.get_primary());
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/d/f"))));
+  ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/b/p/d"))));
+  cluster_.set_wan_cut(false);
+  world_.run_for(30s);
+
+  ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(metadata::make_restore("/b/p/d/f")))));
+  EXPECT_FALSE(run_task(primary_->wait_until_remote_safe("/b/p/d/f", get_deadline())).is_ok());
+}
 
 TEST_F(BlockedEventTest, FileWhoseDraftWasRolledBackCannotBeClosed) {
   const std::unique_ptr<Client> client = cluster_.connect_client(cluster_.get_primary());
