@@ -10,4 +10,4 @@
 
 **Cost.** After several silent gateways, the benchmark leaves the next one later. The stalls of about 20 s on two cores have another cause, which is not traced.
 
-**Tests.** `test_beamtime_through_s3_survives_failures_and_a_wan_cut` under `taskset -c 0,1`.
+**Tests.** `test_beamtime_through_s3_survives_failures_and_a_wan_cut` under `taskset -c 0,1`, which needs an idle machine and has not been run with this fix.
