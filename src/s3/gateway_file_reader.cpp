@@ -14,6 +14,7 @@ class GatewayFileReader final : public FileReader {
       : connection_(connection),
         request_(std::move(request)),
         entry_(std::move(entry)),
+        entity_tag_(response.header.fields.get_value("etag")),
         is_redirected_(response.is_redirected),
         first_response_(std::move(response)) {}
 
@@ -73,7 +74,7 @@ class GatewayFileReader final : public FileReader {
   Task<Result<GatewayResponse>> request_range(ByteRange range, Deadline deadline) {
     GatewayRequest request = request_;
     request.fields.add_field("range", fmt::format("bytes={}-{}", range.offset, range.offset + range.size - 1));
-    request.fields.add_field("if-match", format_entity_tag(get_entity_tag(entry_)));
+    request.fields.add_field("if-match", entity_tag_);
     CO_ASSIGN_OR_RETURN(GatewayResponse response, co_await connection_.send_request(std::move(request), deadline));
     if (response.header.status == 206) co_return response;
     co_return Error{ErrorCode::kInvalidArgument, "the endpoint ignores the Range field"};
@@ -82,6 +83,7 @@ class GatewayFileReader final : public FileReader {
   GatewayConnection& connection_;
   GatewayRequest request_;
   pb::Entry entry_;
+  std::string entity_tag_;
   bool is_redirected_;
   std::optional<GatewayResponse> first_response_;  // Its body is the whole file.
 };

@@ -22,6 +22,8 @@ constexpr std::size_t kMaxPageLinkedDirectoryCount = 20'000;
 // the checksum of its target's path.
 constexpr std::uint64_t kLinkKeySizeId = UINT64_MAX - 1;
 constexpr std::uint64_t kLinkTargetId = UINT64_MAX;
+// With this bit of its id inverted, a dataset has a second pair: the time of the event that its sequence number names.
+constexpr std::uint64_t kEventTimeIdBit = std::uint64_t{1} << 32;
 
 class KeyWalker {
  public:
@@ -149,17 +151,23 @@ class KeyWalker {
     }
     ListRequest request{.path = directory.path, .name_prefix = std::move(name_prefix)};
     const std::uint64_t dataset_id = directory.dataset_id;
+    const std::uint64_t time_id = dataset_id ^ kEventTimeIdBit;
     if (position_.key.starts_with(directory.key)) {
       request.start_after = position_.key.substr(directory.key.size());
       const Sequences& resumed = position_.sequences_by_dataset;
-      if (resumed.contains(dataset_id)) sequences.emplace(dataset_id, resumed.at(dataset_id));
+      for (const std::uint64_t id : {dataset_id, time_id}) {
+        if (resumed.contains(id)) sequences.emplace(id, resumed.at(id));
+      }
     }
     if (sequences.contains(dataset_id)) request.at_sequence = sequences[dataset_id];
+    if (sequences.contains(time_id)) request.at_unix_ns = static_cast<std::int64_t>(sequences[time_id]);
     PendingDirectories pending;
     for (bool is_first = true, has_more = true; has_more && !page_.next; is_first = false) {
       request.limit = static_cast<std::uint32_t>(query_.max_item_count - get_item_count() + 1);
       CO_ASSIGN_OR_RETURN(auto response, co_await client_.list_directory(request));
-      request.at_sequence = sequences[dataset_id] = response.at_sequence();
+      request.select_snapshot(response);
+      sequences[dataset_id] = response.at_sequence();
+      sequences[time_id] = static_cast<std::uint64_t>(response.at_unix_ns());
       has_more = response.has_more();
       const bool is_empty =
           response.entries().empty() && !has_more && request.start_after.empty() && request.name_prefix.empty();

@@ -13,6 +13,7 @@ constexpr std::size_t kMaxDigestCount = 16384;
 constexpr std::size_t kMaxRecordingCount = 4096;
 // Below the 5 minutes after which rclone stops waiting for a response.
 constexpr Duration kWaitTimeout = 4min;
+constexpr std::array<std::string_view, 5> kProductsWithoutMd5{"aws-cli/", "aws-sdk-", "botocore/", "minio", "s3fs/"};
 
 // The same at both sites, and after a rename.
 std::string make_file_key(const Call& call, const pb::Entry& file) {
@@ -29,8 +30,13 @@ Task<void> submit_recording(GatewayContext& gateway, pb::Mutation mutation) {
 }  // namespace
 
 bool requires_md5(const http::Fields& request_fields) {
-  return request_fields.has_field(kMd5RequestField) ||
-         boost::icontains(request_fields.get_value("user-agent"), "rclone");
+  const std::string_view user_agent = request_fields.get_value("user-agent");
+  const auto names_product = [&](std::string_view product) { return boost::icontains(user_agent, product); };
+  if (request_fields.has_field(kMd5RequestField) || names_product("rclone")) return true;
+  // rclone can have any user agent, or none. Unlike browsers and libcurl, it sends no Accept field.
+  if (request_fields.has_field("accept")) return false;
+  if (user_agent.empty()) return request_fields.has_field("amz-sdk-invocation-id");
+  return std::ranges::none_of(kProductsWithoutMd5, names_product);
 }
 
 std::optional<std::string> Md5Cache::find_md5(const Call& call, const pb::Entry& file) const {

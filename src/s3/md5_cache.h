@@ -11,7 +11,7 @@ namespace paldera::s3 {
 // Where rclone reads the MD5 of an object whose entity tag is not one. The value is in base64.
 inline constexpr char kMd5Field[] = "x-amz-meta-md5chksum";
 
-// True for the clients that would compare only sizes if an object had no MD5.
+// True unless the client is known not to be rclone, which would compare only sizes if an object had no MD5.
 bool requires_md5(const http::Fields& request_fields);
 
 // A close computes no MD5. A gateway computes it when a client first requires it, and records it in the file's entry at

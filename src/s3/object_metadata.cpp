@@ -90,7 +90,7 @@ std::optional<pb::Attributes> plan_metadata_change(const pb::Attributes& current
 EntityTag get_entity_tag(const pb::Entry& entry) {
   const std::uint64_t version =
       static_cast<std::uint64_t>(entry.creation_unix_ns()) + entry.sequence() + entry.staged().staged_id();
-  return {entry.checksum(), entry.size(), entry.has_versioned_tag() ? version : 0};
+  return {entry.checksum(), entry.size(), entry.type() == pb::ENTRY_TYPE_FILE ? version : 0};
 }
 
 http::Fields describe_object(const pb::Entry& entry, pb::SiteRole role) {

@@ -1,5 +1,6 @@
 #include "io/base64.h"
 #include "s3/md5_cache.h"
+#include "s3/object_aliases.h"
 #include "s3/object_metadata.h"
 #include "s3/object_transfer.h"
 #include "s3/operations.h"
@@ -77,6 +78,8 @@ http::Fields make_object_fields(const Call& call, pb::Entry entry, const LinkTra
   if (!fields.has_field("content-type")) fields.add_field("content-type", "application/octet-stream");
   if (call.get_fields().has_field(kEntryField)) {
     entry.mutable_attributes()->clear_extended();
+    // The command lines of versions 0.2.0 and 0.3.0 derive the entity tag from this entry.
+    entry.set_has_versioned_tag(entry.type() == pb::ENTRY_TYPE_FILE);
     fields.add_field(kEntryField, encode_base64(entry.SerializeAsString()));
   }
   return fields;
@@ -88,6 +91,7 @@ Task<Status> add_md5_field(Call& call, const OpenObject& object, http::Fields& f
   const bool is_required = requires_md5(call.get_fields());
   std::optional<std::string> md5;
   if (is_required && call.exchange.get_request().method == "HEAD") {
+    if (object.trail.has_links()) CO_RETURN_IF_ERROR(co_await record_alias(call, entry.path()));
     CO_ASSIGN_OR_RETURN(md5, co_await call.gateway.md5_cache.obtain_md5(call, object.reader));
   } else if (is_required || load_fields(entry.attributes()).has_field(kMd5Field)) {
     md5 = call.gateway.md5_cache.find_md5(call, entry);

@@ -4,6 +4,7 @@
 #include "io/base64.h"
 #include "s3/implicit_directories.h"
 #include "s3/md5_cache.h"
+#include "s3/object_aliases.h"
 #include "s3/object_metadata.h"
 #include "s3/object_transfer.h"
 #include "s3/operations.h"
@@ -204,6 +205,10 @@ Task<Status> put_object(Call& call) {
 }
 
 Task<Status> delete_object(Call& call) {
+  // Other clients copy an object before they delete it, even if the destination seems equal.
+  if (requires_md5(call.get_fields()) && !call.resource.names_directory) {
+    CO_RETURN_IF_ERROR(co_await check_object_has_no_alias(call));
+  }
   CO_RETURN_IF_ERROR(co_await delete_resource(call, call.resource));
   CO_RETURN_IF_ERROR(co_await remove_implicit_directories(call.get_client(), {call.get_path()}));
   co_return co_await call.exchange.send_response({204});

@@ -6,14 +6,13 @@ With --control the present program stores them.
 from history_scenarios import create_s3_client
 from operator_scenarios import NEW_PROGRAM, OLD_PROGRAM, SMALL_SITE, open_cluster, require_success, run_client
 from promise_check.rebinding import make_colliding_content
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 FILE_PATH = "/mx1/p1/scan/frame"
 RETAKE_PATH = "/mx1/p1/scan/retake"
 CONTENT = b"the first take of a frame"
 
 
-@known_issue
 def test_format_1_files_share_an_etag():
     program = NEW_PROGRAM if IS_CONTROL else OLD_PROGRAM
     with open_cluster(*SMALL_SITE, "--sites", 1, program=program) as cluster:

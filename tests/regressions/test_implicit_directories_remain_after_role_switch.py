@@ -4,10 +4,9 @@ its directory and its dataset as common prefixes. --control leaves the switch ou
 
 from guard_scenarios import open_cluster
 from s3_scenarios import create_s3_client
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 
-@known_issue
 def test_implicit_directories_remain_after_role_switch():
     with open_cluster() as cluster:
         s3 = create_s3_client(cluster)

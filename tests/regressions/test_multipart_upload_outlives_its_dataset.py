@@ -5,10 +5,9 @@ With --control the client aborts the upload.
 
 from guard_scenarios import open_cluster
 from s3_scenarios import create_s3_client
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 
-@known_issue
 def test_multipart_upload_outlives_its_dataset():
     with open_cluster("--sites=1") as cluster:
         cluster.put_bytes("/mx1/p1/scan/first", b"first")

@@ -12,12 +12,11 @@ import pytest
 
 from guard_scenarios import open_cluster
 from s3_scenarios import get_admin_key, get_endpoint, run_client, send_request
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/mx1/p1/work"
 
 
-@known_issue
 @pytest.mark.needs_current_clients
 def test_rclone_move_onto_link_deletes_target():
     with open_cluster("--sites=1") as cluster, tempfile.TemporaryDirectory() as tree:

@@ -7,10 +7,9 @@ import pytest
 
 from client_scenarios import open_cluster
 from s3_scenarios import run_client
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 
-@known_issue
 @pytest.mark.needs_current_clients
 def test_rclone_with_other_user_agent_deletes_retake():
     with open_cluster("--sites=1") as (cluster, work_directory):

@@ -34,6 +34,15 @@ Duration get_draft_age(const ShardSession& session, const pb::DraftRecord& draft
   return session.get_clock().get_wall_time() - WallTime(Duration(draft.change_unix_ns()));
 }
 
+pb::Operation make_expiry(std::uint64_t draft_id, const pb::DraftRecord& draft) {
+  pb::Operation operation;
+  pb::Operation::ExpireDraft& expiry = *operation.mutable_expire_draft();
+  expiry.set_draft_id(draft_id);
+  expiry.set_list_id(draft.list_id());
+  expiry.set_change_count(draft.change_count());
+  return operation;
+}
+
 // The files can no longer be closed at this site, and the handover waits for their recovery.
 bool is_handing_over(const ShardSession& session) {
   return session.get_view().get_map().role_state().handover_id() != 0;
@@ -78,13 +87,9 @@ Task<std::optional<pb::Operation>> DraftLeases::prepare_expiry(std::uint64_t dra
     renewal->second = clock.get_time();
     co_return std::nullopt;
   }
-  pb::Operation operation;
-  pb::Operation::ExpireDraft& expiry = *operation.mutable_expire_draft();
-  expiry.set_draft_id(draft_id);
-  expiry.set_list_id(draft->list_id());
-  expiry.set_change_count(draft->change_count());
+  pb::Operation operation = make_expiry(draft_id, *draft);
   if (draft->kind() == pb::DRAFT_KIND_ACKNOWLEDGED)
-    expiry.set_checksum(co_await compute_draft_checksum(session_, *draft));
+    operation.mutable_expire_draft()->set_checksum(co_await compute_draft_checksum(session_, *draft));
   co_return operation;
 }
 
@@ -115,6 +120,39 @@ Task<Status> DraftLeases::expire_due_drafts(std::vector<std::uint64_t> due_ids, 
     CO_RETURN_IF_ERROR(
         co_await session_.submit_operations(std::exchange(operations, {}), CommandPriority::kMaintenance, deadline));
     co_await yield_execution();
+  }
+  co_return Status{};
+}
+
+Task<Status> discard_purged_uploads(ShardSession& session, std::string dataset_path, Deadline deadline) {
+  // An upload continues in a dataset that S3 removed with its last object.
+  const auto is_removed = [&] {
+    const std::optional<pb::DatasetRecord> dataset = session.read_dataset(dataset_path);
+    return dataset && !is_live_dataset(*dataset) && !dataset->removal_requires_implicit();
+  };
+  const std::string end_key = get_prefix_end(make_key(Table::kDraft));
+  for (std::string begin_key = make_key(Table::kDraft); !begin_key.empty() && is_removed();) {
+    std::vector<pb::Operation> operations;
+    std::size_t scanned_count = 0;
+    const auto visit_draft = [&](std::string_view key, std::string_view value) {
+      if (++scanned_count > kMaxStepItemCount) {
+        begin_key = key;
+        return false;
+      }
+      const auto draft = parse_record<pb::DraftRecord>(value);
+      key.remove_prefix(1);
+      if (draft.kind() == pb::DRAFT_KIND_MULTIPART && draft.dataset_path() == dataset_path) {
+        operations.push_back(make_expiry(take_key_integer(key), draft));
+      }
+      return true;
+    };
+    session.get_state().scan_range(std::exchange(begin_key, {}), end_key, visit_draft);
+    if (!operations.empty()) {
+      CO_RETURN_IF_ERROR(
+          co_await session.submit_operations(std::move(operations), CommandPriority::kMaintenance, deadline));
+    }
+    co_await yield_execution();
+    CO_RETURN_IF_ERROR(session.check_active());
   }
   co_return Status{};
 }

@@ -23,6 +23,9 @@ class DraftLeases {
   std::optional<TimePoint> last_check_time_;
 };
 
+// After a purge of the whole dataset: if it is removed, discards its multipart uploads.
+Task<Status> discard_purged_uploads(ShardSession& session, std::string dataset_path, Deadline deadline);
+
 Task<Result<pb::RenewDrafts::Response>> serve_renew_drafts(ShardSession& session, const CallContext& call,
                                                            pb::RenewDrafts::Request request);
 

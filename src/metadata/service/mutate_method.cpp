@@ -4,6 +4,7 @@
 #include <set>
 
 #include "metadata/service/authorization.h"
+#include "metadata/service/draft_leases.h"
 #include "metadata/service/file_writers.h"
 #include "metadata/service/history_checks.h"
 #include "metadata/service/identity_checks.h"
@@ -260,6 +261,8 @@ class MutateCall {
       retries_[index].set_resume_path(outcome.resume_path());
     } else if (result.status().code() == 0 && mutation.remove_directory().path() == dataset_path) {
       status = co_await lifecycle_.complete_removal(session_, dataset_path, deadline_);
+    } else if (result.status().code() == 0 && mutation.purge_files().path() == dataset_path) {
+      status = co_await discard_purged_uploads(session_, dataset_path, deadline_);
     }
     if (status.is_ok()) co_return outcome.blocker() == pb::BLOCKER_NONE;
     if (is_transient(status.get_error().code)) co_return status.get_error();

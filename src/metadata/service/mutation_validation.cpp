@@ -205,6 +205,7 @@ Status normalize_operation(const pb::SiteSettings& settings, pb::Mutation& mutat
       if (path != "/" && get_directory_dataset(settings, path) == dataset_path) return {};
       return make_invalid_error("directory '{}' cannot be removed through dataset '{}'", path, dataset_path);
     case pb::Mutation::kDeleteFile:
+    case pb::Mutation::kRecordAlias:
     case pb::Mutation::kRestoreFile:
     case pb::Mutation::kRemoveDatasetEntry:
       return check_entry_path(settings, dataset_path, path);

@@ -189,7 +189,11 @@ Task<Result<pb::LookUp::Response>> look_up_entry(ShardSession& session, const Ca
   if (includes_layout || !is_entry_visible(principal, path, entry.type())) {
     CO_RETURN_IF_ERROR(principal.check_permission(pb::PERMISSION_READ, path));
   }
-  if (is_staged) co_return look_up_staged_entry(session, principal, request, *location.record);
+  if (is_staged) {
+    CO_ASSIGN_OR_RETURN(response, look_up_staged_entry(session, principal, request, *location.record));
+  }
+  if (principal.is_server()) *response.mutable_alias_paths() = location.record->alias_paths();
+  if (is_staged) co_return response;
   if (includes_layout) {
     const LocatedFile file{path, *location.record, reader.read_event(entry.sequence()).value_or(pb::EventRecord{})};
     CO_ASSIGN_OR_RETURN(

@@ -220,6 +220,10 @@ pb::EntryRecord DatasetWriter::create_entry(pb::Event event, const PathLocation&
   if (update_.get_format_version() >= 2) {
     if (event.sequence() == 0) event.set_has_versioned_tag(entry.type() == pb::ENTRY_TYPE_FILE);
     entry.set_has_versioned_tag(event.has_versioned_tag());
+    if (update_.get_format_version() >= 4) {
+      if (event.sequence() == 0) event.set_is_implicit(is_implicit);
+      is_implicit = event.is_implicit();
+    }
     entry.set_is_implicit(is_implicit);
     entry.set_inode_number(event.inode_number());
   }
@@ -416,6 +420,12 @@ void DatasetWriter::record_md5(LocatedFile file, std::string md5) {
 
 void DatasetWriter::mark_directory_explicit(std::string_view path, const PathLocation& location) {
   pb::EntryRecord record = *location.record;
+  // The other site takes the flag from the event that made the directory, and any change of attributes clears it.
+  if (update_.get_format_version() >= 4 &&
+      read_event(record.entry().sequence()).value_or(pb::EventRecord{}).event().is_implicit()) {
+    set_attributes(make_event(pb::EVENT_TYPE_SET_ATTRIBUTES, path), location);
+    return;
+  }
   record.mutable_entry()->clear_is_implicit();
   update_.put_record(make_entry_key(location.directory_id, path, record), record);
 }

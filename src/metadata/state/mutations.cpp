@@ -4,6 +4,7 @@
 #include "metadata/state/drafts.h"
 #include "metadata/state/expected_entries.h"
 #include "metadata/state/extent_relocation.h"
+#include "metadata/state/file_aliases.h"
 #include "metadata/state/mutation_context.h"
 #include "metadata/state/namespace_mutations.h"
 #include "metadata/state/replication_mutations.h"
@@ -44,6 +45,8 @@ Status dispatch_mutation(const MutationContext& context, const Mutation& mutatio
       return purge_files(context, mutation.purge_files());
     case Mutation::kRecordMd5:
       return record_md5(context, mutation.record_md5());
+    case Mutation::kRecordAlias:
+      return record_alias(context, mutation.record_alias());
     case Mutation::kRecordLostFile:
       return record_lost_file(context, mutation.record_lost_file().file_id());
     case Mutation::kApplyEvent:
@@ -63,7 +66,8 @@ Status dispatch_mutation(const MutationContext& context, const Mutation& mutatio
 
 bool has_stored_outcome(const Mutation& mutation) {
   if (mutation.has_acknowledge_events()) return mutation.acknowledge_events().allows_rewind();
-  return !mutation.has_apply_event() && !mutation.has_remove_dataset_entry() && !mutation.has_record_md5();
+  return !mutation.has_apply_event() && !mutation.has_remove_dataset_entry() && !mutation.has_record_md5() &&
+         !mutation.has_record_alias();
 }
 
 const std::string& get_target_path(const Mutation& mutation) {
@@ -86,6 +90,8 @@ const std::string& get_target_path(const Mutation& mutation) {
       return mutation.remove_directory().path();
     case Mutation::kDeleteFile:
       return mutation.delete_file().path();
+    case Mutation::kRecordAlias:
+      return mutation.record_alias().path();
     case Mutation::kRestoreFile:
       return mutation.restore_file().path();
     case Mutation::kPurgeFiles:

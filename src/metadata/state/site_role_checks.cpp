@@ -77,6 +77,7 @@ Status check_site_role(const MutationContext& context, const Mutation& mutation)
       if (accepts_acknowledgement(update, mutation.acknowledge_events())) return {};
       return Error{ErrorCode::kReadOnlySite, "this site is not a primary and accepts no acknowledgements"};
     case Mutation::kDiscardDraft:
+    case Mutation::kRecordAlias:
     case Mutation::kRecordMd5:
       return {};
     case Mutation::kRelocateExtents:
