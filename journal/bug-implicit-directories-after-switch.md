@@ -1,11 +1,13 @@
-# Implicit directories remain after a role switch (open)
+# Implicit directories remained after a role switch
 
 **Found by** an independent test of S3, by a model that wrote none of it.
 
-**How it shows.** After `switch-roles`, deleting the last object of a directory that S3 made implicitly leaves the directory and its dataset as common prefixes. No file is affected.
+**How it showed.** After `switch-roles`, deleting the last object of a directory that S3 made implicitly left the directory and its dataset as common prefixes. No file was affected.
 
-**Cause.** `is_implicit` is not replicated, so the new primary treats every replicated directory as explicit.
+**Cause.** `is_implicit` was not replicated, so the new primary treated every replicated directory as explicit.
 
-**Fix left to try.** Replicating the flag alone is wrong: `mark_directory_explicit` has no event, so the new primary would remove directories that a user had named in `mkdir`. That change needs an event of its own first, in a format that both sites have. It was not attempted.
+**Fix.** In format 4 the event that makes a directory has the flag. Replicating it alone would be wrong: a later `mkdir -p` cleared it without an event, so the new primary would remove a directory that a user had named. That now appends an empty change of attributes, which clears the flag in every format since 2. A new event type was expected to be needed, and would have stopped an older peer.
 
-**Test.** `test_implicit_directories_remain_after_role_switch.py`, expected to fail.
+**Cost.** One more event when `mkdir -p` or a PUT of `directory/` names an implicit directory. Directories that were replicated before both sites had format 4 stay explicit there.
+
+**Test.** `tests/regressions/test_implicit_directories_remain_after_role_switch.py`.

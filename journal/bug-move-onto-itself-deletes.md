@@ -6,6 +6,8 @@ Found by a further independent test of the clients, by a model that wrote none o
 
 **Fix.** Such a copy is 400 unless it has `REPLACE` and metadata other than the default content type. Requiring only `REPLACE`, as Amazon does, failed: s5cmd always sends it.
 
-**Cost.** A copy onto itself cannot remove all metadata. A move onto itself with new metadata still deletes the object.
+**Cost.** A copy onto itself cannot remove all metadata.
 
-**Tests.** `tests/regressions/test_s5cmd_move_onto_same_key_deletes_object.py`.
+**Open: a move onto itself with new metadata.** No fix is possible in the gateway. A recording of s5cmd 2.3 shows that `mv --metadata` sends the same CopyObject as `cp --metadata`, with the user agent of Amazon's Go library, and then an ordinary deletion. So it is the sequence of `cp` followed by `rm`, of which the first must succeed and the second must delete. Refusing deletions for some seconds after such a copy would break those two. Outside staging datasets the file can be restored.
+
+**Tests.** `tests/regressions/test_s5cmd_move_onto_same_key_deletes_object.py`; `test_s5cmd_move_with_metadata_deletes_object.py` is expected to fail.

@@ -20,4 +20,4 @@ For the conditions:
 
 `If-Modified-Since` had the same fault: an older file that was renamed onto a name, alone or with a directory, kept the time of its close. Checking the ancestors in the gateway would have added calls to every read, and would not have fixed listings, which `aws s3 sync` compares. The shard now returns the last rename along the path, and reads the ancestors only if a directory of the dataset was renamed after the file got its name.
 
-An old tag never matches a new file, so only two files of format 1 can still share a tag. Equal bytes under two names no longer have equal ETags; `x-paldera-checksum` and the MD5 serve that comparison.
+An old tag never matches a new file, so only two files of format 1 could still share a tag, until [they got versions too](bug-format-1-entity-tags.md). Equal bytes under two names no longer have equal ETags; `x-paldera-checksum` and the MD5 serve that comparison.

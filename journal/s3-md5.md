@@ -20,7 +20,7 @@ Only the last was built.
 
 The gateway records the digest with the servers' key, so a visitor with a read grant causes it and no client can forge it. Requests for one file share a computation, which outlives them: a 1 TiB file needs longer than rclone's timeout of 5 minutes, and its retries find it running. Hashing runs on worker threads, and the reads count as downloads. The verified `Content-MD5` of an rclone PUT is kept in memory for the HEAD that follows, and only that HEAD records it, so a PUT still has one commit.
 
-The costs: rclone's first `sync` of a tree that it did not upload reads the tree, and a renamed user agent needs a header field. Treating every unknown user agent as rclone would close that gap and make any new client read whole files to open them.
+The costs: rclone's first `sync` of a tree that it did not upload reads the tree. Since [a renamed rclone deleted a retake](bug-rclone-with-other-user-agent.md), an unknown client also reads a whole file to open it.
 
 A lost file answers with an error although its digest may be known, because a match would let `rclone move` delete the last readable copy.
 

@@ -49,8 +49,8 @@ Task<Status> add_expected_entry(SiteConnection& site, std::string path, pb::Muta
   CO_RETURN_IF_ERROR(response);
   const pb::Entry& entry = response->entry();
   expected = make_expected_entry(std::move(path), entry);
-  // The version of an open file can change faster than a lookup returns.
-  if (!entry.staged().is_open()) expected.mutable_identity()->set_staged_version(entry.staged().version());
+  // Also of an open file, although its version may change so fast that every attempt fails.
+  expected.mutable_identity()->set_staged_version(entry.staged().version());
   co_return Status{};
 }
 

@@ -34,9 +34,7 @@ bool requires_md5(const http::Fields& request_fields) {
   const auto names_product = [&](std::string_view product) { return boost::icontains(user_agent, product); };
   if (request_fields.has_field(kMd5RequestField) || names_product("rclone")) return true;
   // rclone can have any user agent, or none. Unlike browsers and libcurl, it sends no Accept field.
-  if (request_fields.has_field("accept")) return false;
-  if (user_agent.empty()) return request_fields.has_field("amz-sdk-invocation-id");
-  return std::ranges::none_of(kProductsWithoutMd5, names_product);
+  return !request_fields.has_field("accept") && std::ranges::none_of(kProductsWithoutMd5, names_product);
 }
 
 std::optional<std::string> Md5Cache::find_md5(const Call& call, const pb::Entry& file) const {

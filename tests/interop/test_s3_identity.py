@@ -14,7 +14,7 @@ from local_cluster import wait_until
 from s3_helpers import BUCKET, ProgramRunner, get_error, get_object_key, make_colliding_content
 
 MD5_FIELD = "x-amz-meta-md5chksum"
-MD5_REQUEST = {"x-paldera-md5": "1"}
+MD5_REQUEST = {"x-paldera-md5": "1", "accept": "*/*"}
 
 
 def encode_md5(content):
@@ -58,7 +58,7 @@ def test_md5_is_computed_on_request_and_recorded_without_an_event(gateway, site)
     tag = gateway.send_request("PUT", path, content, {MD5_FIELD: encode_md5(b"unverified")}).headers["ETag"]
     paldera.wait_until_remote_safe(path, connection=gateway.get_connection())
     first, second = (gateway.select_server(site, index) for index in range(2))
-    assert first.send_request("HEAD", path).headers[MD5_FIELD] is None
+    assert first.send_request("HEAD", path, headers={"accept": "*/*"}).headers[MD5_FIELD] is None
     assert first.send_request("GET", path, headers=MD5_REQUEST).headers[MD5_FIELD] is None
     assert first.send_request("HEAD", path, headers=MD5_REQUEST).headers.get_all(MD5_FIELD) == [encode_md5(content)]
     # A GET never computes the digest, so the other gateway has it from the shard.
@@ -116,3 +116,19 @@ def test_completion_takes_the_newest_part_and_repeats_only_for_its_own_upload(pl
     upload, parts = upload_part(make_colliding_content(content))
     client.abort_multipart_upload(**upload)
     assert get_error(client.complete_multipart_upload, **upload, **parts) == (404, "NoSuchUpload")
+
+
+@pytest.mark.parametrize("user_agent", ["", "Mozilla/5.0"])
+def test_rclone_gets_the_md5_with_any_user_agent(plain_gateway, rclone_directory, user_agent, tmp_path):
+    path = make_dataset_path() + "/file"
+    plain_gateway.cluster.put_bytes(path, b"take 1")
+    runner = ProgramRunner(plain_gateway, rclone_directory, tmp_path)
+    output = runner.run_rclone_command("md5sum", "--user-agent", user_agent, "store:" + path[1:])
+    assert output.decode().split() == [hashlib.md5(b"take 1").hexdigest(), "file"]
+
+
+@pytest.mark.parametrize("fields", [{"user-agent": "Boto3/1.26 Botocore/1.29"}, {"user-agent": "x", "accept": "*/*"}])
+def test_other_clients_cause_no_md5_computation(gateway, fields):
+    path = make_dataset_path() + "/file"
+    gateway.cluster.put_bytes(path, b"data")
+    assert gateway.send_request("HEAD", path, headers=fields).headers[MD5_FIELD] is None

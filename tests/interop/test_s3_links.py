@@ -142,3 +142,27 @@ def test_north_never_denies_a_path_through_a_link_that_it_lacks(create_cluster):
     assert visitor.send_request("GET", f"/{BUCKET}").status == 503
     listing = visitor.send_request("GET", f"/{BUCKET}?prefix={quote_key(dataset + '/early/')}")
     assert listing.find_texts("Key") == [f"{get_object_key(dataset)}/early/f"]
+
+
+@pytest.mark.parametrize("links_directory", [False, True])
+def test_file_that_was_compared_through_a_link_is_deleted_only_after_the_link(gateway, links_directory):
+    source, destination = make_dataset_path(), make_dataset_path()
+    rclone_fields = {"user-agent": "rclone/v1.60.1"}
+    for path in (source + "/frame", source + "/other", destination + "/notes"):
+        gateway.send_request("PUT", path, b"data")
+    create_links(gateway.cluster, destination, {"link": source if links_directory else source + "/frame"})
+    alias = destination + ("/link/frame" if links_directory else "/link")
+    assert gateway.send_request("HEAD", alias, headers=rclone_fields).status == 200
+
+    other_gateway = gateway.select_server(index=1)
+    response = other_gateway.send_request("DELETE", source + "/frame", headers=rclone_fields)
+    assert (response.status, response.find_texts("Code")) == (409, ["ObjectHasAlias"])
+    assert destination + "/link" in response.find_texts("Message")[0]
+    narrow_key = gateway.create_key("--read", source, "--delete", source)
+    response = narrow_key.send_request("DELETE", source + "/frame", headers=rclone_fields)
+    assert response.status == 409 and destination not in response.find_texts("Message")[0]
+    assert gateway.send_request("GET", alias).body == b"data"
+
+    for path in (source + "/other", destination + "/link", source + "/frame"):
+        assert other_gateway.send_request("DELETE", path, headers=rclone_fields).status == 204
+    assert gateway.send_request("GET", source + "/frame").status == 404

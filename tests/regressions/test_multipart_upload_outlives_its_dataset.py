@@ -21,3 +21,11 @@ def test_multipart_upload_outlives_its_dataset():
         cluster.run_command("admin", "purge", "/mx1/p1/scan", "--yes")
         keys = [row["Key"] for row in client.list_multipart_uploads(Bucket="mx1").get("Uploads", [])]
         require_promise(keys == [], "no upload", keys)
+
+        # S3 removes a dataset with its last object, which must not end an upload into it.
+        client.put_object(Bucket="mx1", Key="p2/scan/first", Body=b"first")
+        client.create_multipart_upload(Bucket="mx1", Key="p2/scan/frame")
+        client.delete_object(Bucket="mx1", Key="p2/scan/first")
+        cluster.run_command("admin", "purge", "/mx1/p2/scan", "--yes")
+        keys = [row["Key"] for row in client.list_multipart_uploads(Bucket="mx1").get("Uploads", [])]
+        require_promise(keys == ["p2/scan/frame"], "the upload continues", keys)
