@@ -19,7 +19,7 @@ Found by independent tests of the mount, of partitions and of guards, by models 
 - `PathLocks` orders renames with the calls and closes at or below their two paths. One lock for each dataset was rejected, because a throttled close would then stop the whole dataset behind any rename.
 - A staged file that was renamed elsewhere is found by its id, so `fchmod` and `link` still work. A removal or rename that loses the race for a staged name is repeated with the present file, unless a directory is sticky.
 
-The close of a new file expects nothing: it replaces nothing, and a refusal would cost the file its name. After another host has renamed its directory, it is therefore published at the old path.
+The close of a new file at first expected nothing, because a refusal would cost the file its name. It now [follows its directory](bug-open-file-published-at-old-path.md).
 
 **Cost.** A directory that was renamed elsewhere stays stale for those inside it. A rename waits for the calls below it. A listing takes two more round trips. Before format 3, each lookup takes a second one, and each change one to four.
 

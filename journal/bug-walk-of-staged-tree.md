@@ -4,7 +4,7 @@ Found by an independent test that checked recorded histories, by a model that wr
 
 **Cause.** The walk treated staged trees as snapshots.
 
-**Fix.** It continues, names each entry that it could not read, and exits with 4. A manifest names the dataset again, as a prefix. An entry that moves into a directory that the walk has already passed is still missed if its old directory had not been listed yet.
+**Fix.** It continues, names each entry that it could not read, and exits with 4. A manifest names the dataset again, as a prefix. An entry that moves into a directory that the walk has already passed was still missed, [which is now reported](bug-walk-misses-moved-staged-entry.md).
 
 **Cost.** Exit status 4 beside running jobs.
 

@@ -23,7 +23,7 @@ Descriptors are compared by `statx` with `AT_STATX_DONT_SYNC` on `/proc/PID/fd/N
 
 Any doubt means "not the last": the FLUSH saves a draft, and RELEASE publishes. A later open or FLUSH of the file also cancels a verdict.
 
-The search cannot see a descriptor that was sent over a socket to an older process which has not written yet. The file is then published at the sender's close, and the receiver's writes fail with `EPERM`.
+The processes at the other ends of the writers' UNIX domain sockets are [candidates too](bug-descriptor-sent-over-socket.md).
 
 ## Killed writers
 

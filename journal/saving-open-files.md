@@ -29,7 +29,7 @@ Bytes stored as fragments while one row of 2.5 MiB fills, in multiples of the ro
 
 A file that is closed within 700 ms, and a stream that fills a row in that time, store nothing twice; the simulation tests check the stream's count exactly. One writer on a local site of 7 servers with 2+3, alternating three times at a load average near 100, cost the mount 810 to 950 ms of CPU time for 600 files of 2 KiB before and 830 to 930 ms after, and 190 to 210 ms against 180 to 210 ms for a stream of 120 MiB. The rates varied too much with the load to compare.
 
-A fragment that cannot be stored is dropped and tried again. Failing the file, as for a row, would turn a full tier into an error for writers that were only idle.
+A fragment that cannot be stored is dropped and tried again. Failing the file, as for a row, would turn a full tier into an error for writers that were only idle. The [next write waits](bug-unsaved-writes-are-not-reported.md) instead.
 
 ## `finish`
 
@@ -45,4 +45,4 @@ The library does not look a name up at the create, so it cannot tell a file that
 
 ## Signalled writers
 
-"The creator's normal close publishes" and "a killed sole writer publishes nothing" conflict when a parent waits for a child that wrote everything and was killed. A pool in which one worker happened to take every task looks exactly the same, so the order decides: a close after the writes vouches for them. A sole writer that is killed after writing on beyond its creator's last close, as with `Popen(stdout=f); f.close()`, publishes nothing.
+"The creator's normal close publishes" and "a killed sole writer publishes nothing" conflict when a parent waits for a child that wrote everything and was killed. A pool in which one worker happened to take every task looks exactly the same, so the order decides: a close after the writes vouches for them. A sole writer that is killed after writing on beyond its creator's last close, as with `Popen(stdout=f); f.close()`, at first published nothing, and [now marks the file](bug-closed-file-of-signalled-writer.md).

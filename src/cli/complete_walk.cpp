@@ -1,5 +1,6 @@
 #include "cli/complete_walk.h"
 
+#include "base/path.h"
 #include "cli/descriptions.h"
 #include "cli/exit_status.h"
 #include "rpc/conversions.h"
@@ -39,6 +40,7 @@ Task<Status> CompleteWalk::walk_tree(std::string path, StoreReader::EntryVisitor
   dataset_visitor_ = std::move(dataset_visitor);
   CO_RETURN_IF_ERROR(co_await check_dataset(std::string(get_directory_dataset(reader.get_settings(), path))));
   const auto visit_entry = [&](pb::Entry entry) -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await leave_staging_datasets(entry.path()));
     if (entry.type() == pb::ENTRY_TYPE_DIRECTORY &&
         get_directory_dataset(reader.get_settings(), entry.path()) == entry.path()) {
       // The dataset may have been removed since its parent was listed.
@@ -49,7 +51,33 @@ Task<Status> CompleteWalk::walk_tree(std::string path, StoreReader::EntryVisitor
     print_incomplete_notice(entry);
     co_return co_await visitor(std::move(entry));
   };
-  co_return co_await reader.walk_tree(path, visit_entry, false, std::bind_front(&CompleteWalk::report_omission, this));
+  CO_RETURN_IF_ERROR(
+      co_await reader.walk_tree(path, visit_entry, false, std::bind_front(&CompleteWalk::report_omission, this)));
+  co_return co_await leave_staging_datasets({});
+}
+
+Task<Result<std::uint64_t>> CompleteWalk::read_move_count(std::string dataset_path) {
+  pb::ReadEvents::Request request;
+  request.set_dataset_path(std::move(dataset_path));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await session_.get_reader().read_events(std::move(request)));
+  co_return response.dataset().staged_move_count();
+}
+
+Task<Status> CompleteWalk::leave_staging_datasets(std::string next_path) {
+  while (!staging_datasets_.empty() &&
+         (next_path.empty() || !is_path_within(next_path, staging_datasets_.back().path))) {
+    const StagingDataset dataset = std::move(staging_datasets_.back());
+    staging_datasets_.pop_back();
+    const Result<std::uint64_t> move_count = co_await read_move_count(dataset.path);
+    if (move_count.has_error(ErrorCode::kNotFound)) continue;
+    CO_RETURN_IF_ERROR(move_count);
+    if (*move_count == dataset.move_count) continue;
+    CO_RETURN_IF_ERROR(co_await report_incomplete_dataset(
+        dataset.path,
+        make_error(ErrorCode::kNotReplicated,
+                   "entries of {} were renamed or linked during the walk, which may have missed them", dataset.path)));
+  }
+  co_return Status{};
 }
 
 Task<Status> CompleteWalk::visit_closed_version(std::string path, const StoreReader::EntryVisitor& visitor) {
@@ -61,9 +89,13 @@ Task<Status> CompleteWalk::visit_closed_version(std::string path, const StoreRea
 }
 
 Task<Status> CompleteWalk::report_omission(std::string path) {
-  report_incompleteness(session_, make_omission_error(path), accepts_prefix_);
+  return report_incomplete_dataset(std::string(get_entry_dataset(session_.get_reader().get_settings(), path)),
+                                   make_omission_error(path));
+}
+
+Task<Status> CompleteWalk::report_incomplete_dataset(std::string dataset_path, Error error) {
+  report_incompleteness(session_, std::move(error), accepts_prefix_);
   is_complete_ = false;
-  const std::string dataset_path(get_entry_dataset(session_.get_reader().get_settings(), path));
   if (!dataset_visitor_ || std::exchange(last_omitting_dataset_, dataset_path) == dataset_path) co_return Status{};
   co_return co_await dataset_visitor_({dataset_path, pb::DATASET_STATE_STAGING, false});
 }
@@ -82,6 +114,8 @@ Task<Status> CompleteWalk::check_dataset(std::string dataset_path) {
   const Status incompleteness = from_proto(response.incompleteness());
   if (response.state() == pb::DATASET_STATE_STAGING && incompleteness.is_ok()) {
     print_notice(fmt::format("{} is a staging dataset: its files can change and are not remote-safe", dataset_path));
+    CO_ASSIGN_OR_RETURN(const std::uint64_t move_count, co_await read_move_count(dataset_path));
+    staging_datasets_.push_back({dataset_path, move_count});
   }
   if (!incompleteness.is_ok()) {
     report_incompleteness(session_, incompleteness.get_error(), accepts_prefix_);

@@ -35,13 +35,24 @@ class CompleteWalk {
   JsonObject extend_summary(JsonObject summary) const;
 
  private:
+  // A staging dataset that is being listed. It has no snapshots, so an entry can move behind the walk's position.
+  struct StagingDataset {
+    std::string path;
+    std::uint64_t move_count = 0;
+  };
+
   Task<Status> check_dataset(std::string dataset_path);
+  Task<Result<std::uint64_t>> read_move_count(std::string dataset_path);
+  // Reports each dataset that does not contain `next_path`, if an entry has moved in it. Empty: the walk has ended.
+  Task<Status> leave_staging_datasets(std::string next_path);
+  Task<Status> report_incomplete_dataset(std::string dataset_path, Error error);
   Task<Status> visit_closed_version(std::string path, const StoreReader::EntryVisitor& visitor);
 
   Session& session_;
   bool accepts_prefix_;
   DatasetVisitor dataset_visitor_;
   std::string last_omitting_dataset_;
+  std::vector<StagingDataset> staging_datasets_;
   bool is_complete_ = true;
   bool is_primary_unreachable_ = false;
   std::uint64_t aborted_dataset_count_ = 0;

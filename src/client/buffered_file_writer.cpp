@@ -9,8 +9,6 @@ namespace paldera {
 namespace {
 
 constexpr std::uint64_t kBookkeepingBytes = 2 * kKiB;  // Of a row.
-// A file that is closed, or a row that is filled, within this time is stored only once.
-constexpr Duration kSaveDelay = 700ms;
 constexpr Duration kSaveRetryDelay = 20ms;
 
 }  // namespace
@@ -156,6 +154,7 @@ void BufferedFileWriter::submit_row(std::uint64_t row_index, Semaphore::Permit p
   row->memory_permit = std::move(permit);
   row->shared_permit = std::move(dirty->second.shared_permit);
   row->shared_permit.shrink_to(get_shared_bytes(row->encoded.length));
+  record_pending_change(row_index, dirty->second.save_time);
   erase_dirty_row(dirty);
   RowSummary& summary = summaries_[row_index];
   row->unreported_bytes = std::max(row->encoded.length, summary.length) - summary.length;
@@ -265,15 +264,17 @@ Checksum BufferedFileWriter::compute_file_checksum() const {
 }
 
 Task<Result<pb::Entry>> BufferedFileWriter::commit_file(pb::DraftKind kind, bool publishes,
-                                                        std::uint64_t identical_file_id) {
+                                                        std::uint64_t identical_file_id,
+                                                        std::optional<bool> reserves_path) {
   if (is_staged()) co_return co_await commit_version(publishes);
   CO_RETURN_IF_ERROR(check_open());
   while (!dirty_rows_.empty()) co_await flush_row(dirty_rows_.begin()->first);
   co_await encoder_.wait_for_rows();
   // The rows have superseded all fragments except tiles.
   CO_RETURN_IF_ERROR(co_await committer_.wait_for_fragments(0, kMaxFileBytes));
-  size_save_time_ = kNoDeadline;
+  size_save_time_ = failed_save_time_ = kNoDeadline;
   pb::WriteFile write;
+  if (reserves_path) write.set_reserves_path(*reserves_path);
   write.set_size(size_);
   write.set_draft_kind(kind);
   *write.mutable_attributes() = options_.attributes;
@@ -297,6 +298,11 @@ Task<Result<SavedDraft>> BufferedFileWriter::save_draft(pb::DraftKind kind) {
   co_return SavedDraft{committer_.get_draft_id(), size_, compute_file_checksum()};
 }
 
+Task<Status> BufferedFileWriter::set_path_reservation(bool is_reserved) {
+  committer_.keep_draft(pb::DRAFT_KIND_ACKNOWLEDGED);
+  co_return to_status(co_await commit_file(pb::DRAFT_KIND_ACKNOWLEDGED, false, 0, is_reserved));
+}
+
 void BufferedFileWriter::keep_draft_current(std::function<void()> before_commit) {
   keeps_draft_current_ = true;
   committer_.keep_draft(pb::DRAFT_KIND_ACKNOWLEDGED);
@@ -311,6 +317,21 @@ void BufferedFileWriter::schedule_save(Deadline& save_time) {
   if (!keeps_draft_current_ || save_time != kNoDeadline) return;
   save_time = context_.site.get_clock().get_deadline(kSaveDelay);
   if (save_tasks_.get_task_count() == 0) save_tasks_.spawn_task(run_saves());
+}
+
+void BufferedFileWriter::record_pending_change(std::uint64_t row_index, Deadline save_time) {
+  if (!keeps_draft_current_) return;
+  Deadline& time = pending_save_times_.try_emplace(row_index, save_time).first->second;
+  time = committer_.has_pending_change(row_index * context_.row_bytes) ? std::min(time, save_time) : save_time;
+}
+
+TimePoint BufferedFileWriter::find_oldest_unsaved_time() {
+  std::erase_if(pending_save_times_,
+                [this](const auto& item) { return !committer_.has_pending_change(item.first * context_.row_bytes); });
+  Deadline time = failed_save_time_;
+  for (const auto& [row_index, save_time] : pending_save_times_) time = std::min(time, save_time);
+  for (const auto& [row_index, row] : dirty_rows_) time = std::min(time, row.save_time);
+  return time == kNoDeadline ? kNoDeadline : time - kSaveDelay;
 }
 
 // Runs beside the caller's operations, so it keeps no reference to a row while it waits.
@@ -347,7 +368,8 @@ Task<void> BufferedFileWriter::save_fragments(std::uint64_t row_index) {
   dirty = dirty_rows_.find(row_index);
   if (!can_save()) co_return;
   DirtyRow& row = dirty->second;
-  row.save_time = kNoDeadline;
+  const Deadline save_time = std::exchange(row.save_time, kNoDeadline);
+  record_pending_change(row_index, save_time);
   const BufferList pieces = row.buffer.get_pieces();
   RowList fragments;
   for (const RowFragments::Range& range : row.fragments.plan_save(row.buffer.get_size(), context_.row_bytes)) {
@@ -359,8 +381,9 @@ Task<void> BufferedFileWriter::save_fragments(std::uint64_t row_index) {
     fragment->file_offset = row_offset + range.begin;
   }
   if (!fragments.empty()) fragments.front()->memory_permit = std::move(permit);
-  committer_.add_fragments(row_offset, std::move(fragments), [this, row_index](const Error& error) {
+  committer_.add_fragments(row_offset, std::move(fragments), [this, row_index, save_time](const Error& error) {
     if (is_staged()) return committer_.fail_file(error);
+    failed_save_time_ = std::min(failed_save_time_, save_time);
     if (!std::exchange(has_failed_save_, true)) {
       log_warning("the last writes to {} are not yet in its draft, and are sent again: {}", committer_.get_path(),
                   error.message);

@@ -28,8 +28,11 @@ class BufferedFileWriter final : public FileWriter {
   void set_attributes(pb::Attributes attributes) override { options_.attributes = std::move(attributes); }
   void mark_incomplete() override { is_incomplete_ = true; }
   Status set_path(std::string path) override;
+  void set_directory(pb::EntryIdentity directory) override { committer_.set_directory(std::move(directory)); }
   Task<Result<SavedDraft>> save_draft(pb::DraftKind kind) override;
   void keep_draft_current(std::function<void()> before_commit) override;
+  TimePoint find_oldest_unsaved_time() override;
+  Task<Status> set_path_reservation(bool is_reserved) override;
   Task<Result<pb::Entry>> close_file() override;
   Task<Status> end_draft_lease() override;
   Task<Status> discard_file() override;
@@ -42,6 +45,9 @@ class BufferedFileWriter final : public FileWriter {
   Task<Result<pb::Entry>> commit_version(bool closes_file);
 
  private:
+  // A file that is closed, or a row that is filled, within this time is stored only once.
+  static constexpr Duration kSaveDelay = 700ms;
+
   struct DirtyRow {
     RowBuffer buffer;
     bool is_overwritten = false;  // It is likely to change again, so it is not sent as soon as it is full.
@@ -79,12 +85,15 @@ class BufferedFileWriter final : public FileWriter {
   Task<void> flush_row(std::uint64_t row_index);
   Task<void> evict_dirty_rows();
   // Flushes every dirty row, and commits them with the file's size and attributes.
-  Task<Result<pb::Entry>> commit_file(pb::DraftKind kind, bool publishes, std::uint64_t identical_file_id = 0);
+  Task<Result<pb::Entry>> commit_file(pb::DraftKind kind, bool publishes, std::uint64_t identical_file_id = 0,
+                                      std::optional<bool> reserves_path = std::nullopt);
   Checksum compute_file_checksum() const;
   Task<Error> recover_after_finish(Error error);
 
   // Sets `save_time` unless it is set already or drafts are not kept current.
   void schedule_save(Deadline& save_time);
+  // Precedes the passing of a row's changes, which were due at `save_time`, to the committer.
+  void record_pending_change(std::uint64_t row_index, Deadline save_time);
   Task<void> run_saves();
   Task<void> save_fragments(std::uint64_t row_index);
 
@@ -117,6 +126,9 @@ class BufferedFileWriter final : public FileWriter {
   bool is_reopened_ = false;  // It is a staged file that had bytes.
   bool keeps_draft_current_ = false;
   Deadline size_save_time_ = kNoDeadline;  // Set by a truncation.
+  // By row index: the `save_time` of its oldest change in the committer. Outdated once the row has none there.
+  std::map<std::uint64_t, Deadline> pending_save_times_;
+  Deadline failed_save_time_ = kNoDeadline;  // The same of the fragments that were dropped since commit_file().
   TaskGroup save_tasks_;
 };
 

@@ -62,6 +62,7 @@ Task<Status> BufferedFileWriter::write_tiles(std::uint64_t row_index, std::size_
   RowSummary& summary = summaries_.at(row_index);
   summary.checksum ^= combine_checksums(difference, 0, row_bytes - offset - data.size());
   summary.is_tiled = true;
+  record_pending_change(row_index, context_.site.get_clock().get_deadline(kSaveDelay));
   committer_.add_fragments(row_index * row_bytes, std::move(tiles),
                            [this](const Error& error) { committer_.fail_file(error); });
   co_return Status{};

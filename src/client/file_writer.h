@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "base/result.h"
 #include "base/task.h"
+#include "base/units.h"
 #include "proto/namespace.pb.h"
 
 namespace paldera {
@@ -38,12 +39,20 @@ class FileWriter {
   virtual void mark_incomplete() = 0;
   // The new path must be in the same dataset.
   virtual Status set_path(std::string path) = 0;
+  // In format 3. Identifies the directory of the path, so that the file follows it if another client renames it. With
+  // sequence 0, or if the directory is removed, the path applies as it is.
+  virtual void set_directory(pb::EntryIdentity directory) = 0;
 
   // Makes everything written so far durable and leaves it invisible. The writer stays usable, and renews the lease.
   virtual Task<Result<SavedDraft>> save_draft(pb::DraftKind kind) = 0;
   // From now on, written bytes reach an acknowledged draft within about a second, in the background. `before_commit`
   // precedes each such commit, and may call set_attributes() and set_path().
   virtual void keep_draft_current(std::function<void()> before_commit) = 0;
+  // After keep_draft_current(): when the oldest write was made that is not yet in the draft, or kNoDeadline.
+  virtual TimePoint find_oldest_unsaved_time() = 0;
+  // In format 4. Saves an acknowledged draft, and begins or ends the reservation of its path. See
+  // pb::WriteFile::reserves_path.
+  virtual Task<Status> set_path_reservation(bool is_reserved) = 0;
   // Publishes the file. Success means that it is saved.
   virtual Task<Result<pb::Entry>> close_file() = 0;
   // Closes the writer without publishing, and lets its saved draft expire now instead of at the end of its lease.

@@ -48,6 +48,29 @@ class VersionFollower final : public LiveFileReader {
     co_return buffers;
   }
 
+  Task<Result<std::optional<pb::Entry>>> find_appended_version(std::uint64_t size, Checksum checksum) override {
+    pb::Entry entry = entry_;
+    while (size < entry.size()) {
+      CO_ASSIGN_OR_RETURN(const pb::GetLayout::Response page, co_await fetch_page(size, 0));
+      entry = page.entry();
+      for (const pb::Extent& extent : page.layout().extents()) {
+        const std::uint64_t end_offset = extent.file_offset() + extent.length();
+        if (extent.file_offset() < size) {
+          CO_ASSIGN_OR_RETURN(const BufferList suffix, co_await read_range(size, end_offset - size));
+          checksum = compute_checksum(suffix, checksum);
+        } else {
+          checksum = extend_checksum_with_zeros(checksum, extent.file_offset() - size);
+          checksum = combine_checksums(checksum, extent.data_checksum(), extent.length());
+        }
+        size = end_offset;
+      }
+      const std::uint64_t page_end_offset = std::max(size, std::min(page.layout().end_offset(), entry.size()));
+      checksum = extend_checksum_with_zeros(checksum, page_end_offset - size);
+      size = page_end_offset;
+    }
+    co_return size == entry.size() && checksum == entry.checksum() ? std::optional(entry) : std::nullopt;
+  }
+
  private:
   Task<Result<pb::GetLayout::Response>> fetch_page(std::uint64_t offset, std::uint64_t known_version) {
     pb::GetLayout::Request request = request_;

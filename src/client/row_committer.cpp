@@ -1,5 +1,6 @@
 #include "client/row_committer.h"
 
+#include "base/path.h"
 #include "base/scope_exit.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
@@ -13,6 +14,8 @@ constexpr std::size_t kCommitRowCount = 8;
 constexpr Duration kCommitDelay = 100ms;
 // With the widest code, this many extents stay below the size limit of a mutation.
 constexpr std::size_t kMaxCommitRowCount = 48;
+// One commit follows this many renames of the file's directory, and then fails with kExpired.
+constexpr int kMaxMoveCount = 64;
 
 }  // namespace
 
@@ -51,6 +54,15 @@ RowCommitter::~RowCommitter() {
   context_.open_files.erase(open_file_position_);
   if (draft_id_ != 0 && !keeps_draft_) context_.mutations.post_mutation(make_discard());
   forget_draft();
+}
+
+void RowCommitter::set_directory(pb::EntryIdentity directory) {
+  if (directory.sequence() == directory_.sequence() && directory.creation_unix_ns() == directory_.creation_unix_ns()) {
+    return;
+  }
+  directory_ = std::move(directory);
+  moved_directory_path_.clear();
+  is_directory_removed_ = false;
 }
 
 void RowCommitter::add_row(std::shared_ptr<PendingRow> row) {
@@ -237,7 +249,7 @@ void RowCommitter::record_committed_rows(const RowList& rows, std::uint64_t size
 }
 
 pb::Mutation RowCommitter::make_commit(pb::WriteFile write, const RowList& rows) {
-  write.set_path(path_);
+  write.set_path(moved_directory_path_.empty() ? path_ : join_path(moved_directory_path_, get_base_name(path_)));
   if (!has_draft_) write.set_open_duration_ns((context_.site.get_clock().get_time() - open_time_).count());
   for (const std::shared_ptr<PendingRow>& row : rows) {
     // An extent of length 0 removes the stored one. Of two extents with one offset, the later applies.
@@ -256,8 +268,27 @@ pb::Mutation RowCommitter::make_commit(pb::WriteFile write, const RowList& rows)
   write.set_min_change_count(draft_change_count_);
   pb::Mutation mutation;
   mutation.set_dataset_path(dataset_path_);
+  if ((write.publishes() || write.reserves_path()) && directory_.sequence() != 0 && !is_directory_removed_) {
+    pb::ExpectedEntry& expected = *mutation.add_expected_entries();
+    expected.set_path(std::string(get_parent_path(write.path())));
+    *expected.mutable_identity() = directory_;
+  }
   *mutation.mutable_write_file() = std::move(write);
   return mutation;
+}
+
+// A server of an earlier version takes the request for one of a missing file, for which the key may have no grant.
+Task<Status> RowCommitter::follow_directory() {
+  pb::GetLayout::Request request;
+  request.set_dataset_path(dataset_path_);
+  request.set_directory_id(directory_.sequence());
+  const auto response = co_await context_.site.call_dataset<pb::GetLayout>(dataset_path_, request);
+  const bool may_be_earlier_version =
+      response.has_error(ErrorCode::kPermissionDenied) && context_.site.get_view().get_format_version() < 4;
+  if (!response.has_error(ErrorCode::kNotFound) && !may_be_earlier_version) CO_RETURN_IF_ERROR(response);
+  is_directory_removed_ = !response.is_ok() || response->entry().creation_unix_ns() != directory_.creation_unix_ns();
+  moved_directory_path_ = is_directory_removed_ ? "" : response->entry().path();
+  co_return Status{};
 }
 
 Task<std::optional<Result<pb::Entry>>> RowCommitter::send_commit(pb::WriteFile write, RowList rows) {
@@ -275,6 +306,11 @@ Task<std::optional<Result<pb::Entry>>> RowCommitter::send_commit(pb::WriteFile w
     rewrite_sealed_rows(context_.row_store, dataset_path_, rows, *result);
     co_return std::nullopt;
   }
+  if (result->has_unexpected_entry_index() && directory_.sequence() != 0 && ++directory_move_count_ <= kMaxMoveCount) {
+    CO_RETURN_IF_ERROR(co_await follow_directory());
+    co_return std::nullopt;
+  }
+  directory_move_count_ = 0;
   if (result->has_finished_duration_ns()) {
     was_open_at_finish_ = context_.site.get_clock().get_time() - open_time_ >= Duration(result->finished_duration_ns());
   }

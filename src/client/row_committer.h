@@ -23,6 +23,8 @@ class RowCommitter {
 
   const std::string& get_path() const { return path_; }
   void set_path(std::string path) { path_ = std::move(path); }
+  // See FileWriter::set_directory().
+  void set_directory(pb::EntryIdentity directory);
   void set_caller_check(CallerCheck check_caller) { check_caller_ = std::move(check_caller); }
   const std::string& get_dataset_path() const { return dataset_path_; }
   // 0 until a commit into a draft has been sent.
@@ -102,9 +104,11 @@ class RowCommitter {
   RowList list_stored_rows() const;
   std::size_t count_request_rows() const;
   Deadline get_commit_time(const RowList& stored_rows) const;
-  // Returns nothing if rows had to be rewritten, so that the commit must be repeated.
+  // Returns nothing if rows had to be rewritten or the directory has moved, so that the commit must be repeated.
   Task<std::optional<Result<pb::Entry>>> send_commit(pb::WriteFile write, RowList rows);
   pb::Mutation make_commit(pb::WriteFile write, const RowList& rows);
+  // Finds the present path of directory_, which a commit has not found at its expected path.
+  Task<Status> follow_directory();
   // The stored fragments that `row` replaces, apart from one at its own offset.
   std::vector<std::uint64_t> list_replaced_fragments(const PendingRow& row) const;
   void record_committed_rows(const RowList& rows, std::uint64_t size);
@@ -114,6 +118,10 @@ class RowCommitter {
   WriteContext& context_;
   std::list<RowCommitter*>::iterator open_file_position_;
   std::string path_;
+  pb::EntryIdentity directory_;
+  std::string moved_directory_path_;  // If it is set, it replaces the directory in path_.
+  bool is_directory_removed_ = false;
+  int directory_move_count_ = 0;
   std::string dataset_path_;
   std::shared_ptr<BeamlineActivity> activity_;
   std::function<void(std::uint64_t)> on_progress_;

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/checksum.h"
 #include "base/result.h"
 #include "base/task.h"
 #include "proto/namespace.pb.h"
@@ -60,6 +62,9 @@ class LiveFileReader {
   virtual Task<Status> refresh_entry() = 0;
   // Shorter at the end of the file. The caller bounds `size`.
   virtual Task<Result<BufferList>> read_range(std::uint64_t offset, std::uint64_t size) = 0;
+  // Returns the version of get_entry() or a later one, if its first `size` bytes have `checksum`. It reads at most one
+  // row, because the layout has the checksums of the others.
+  virtual Task<Result<std::optional<pb::Entry>>> find_appended_version(std::uint64_t size, Checksum checksum) = 0;
 };
 
 }  // namespace paldera

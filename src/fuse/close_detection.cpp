@@ -13,15 +13,20 @@ constexpr int kMaxSmallTableCapacity = 256;
 
 class HolderSearch {
  public:
-  // Without `cache` the search does not block, and assumes a holder where it would have to.
-  HolderSearch(const FileUsers& users, CloseVerdict& verdict, DescriptorCache* cache)
-      : users_(users), verdict_(verdict), cache_(cache) {}
+  // Without `cache` and `peers` the search does not block, and assumes a holder where it would have to.
+  HolderSearch(const FileUsers& users, CloseVerdict& verdict, DescriptorCache* cache, SocketPeers* peers)
+      : users_(users), verdict_(verdict), cache_(cache), peers_(peers) {}
 
   bool has_holder(const Closer& closer) {
+    closer_process_id_ = closer.status.process_id;
+    return has_related_holder(closer) || has_receiving_holder(closer);
+  }
+
+ private:
+  bool has_related_holder(const Closer& closer) {
     if (closer.status.has_memory && is_held_by_closer(closer)) return true;
-    const pid_t closer_process_id = closer.status.process_id;
     std::vector<pid_t> ids(users_.writer_ids.begin(), users_.writer_ids.end());
-    std::erase(ids, closer_process_id);
+    std::erase(ids, closer_process_id_);
     ProcessEpoch epoch = users_.creation_epoch;
     // A holder may fork and close while it is inspected, so the search ends only after a round without candidates.
     for (int round = 0; round < kMaxRoundCount; ++round) {
@@ -30,8 +35,8 @@ class HolderSearch {
           may_block() ? list_new_processes(previous_epoch, epoch) : probe_new_processes(previous_epoch, epoch);
       if (!listed_ids) return true;
       std::vector<pid_t>& new_ids = *listed_ids;
-      std::erase_if(new_ids, [&](pid_t id) { return !new_ids_.insert(id).second || id == closer_process_id; });
-      if (!new_ids.empty() && lineage_ids_.empty()) collect_lineage(closer_process_id);
+      std::erase_if(new_ids, [&](pid_t id) { return !new_ids_.insert(id).second || id == closer_process_id_; });
+      if (!new_ids.empty() && lineage_ids_.empty()) collect_lineage();
       std::ranges::copy_if(new_ids, std::back_inserter(ids), [this](pid_t id) { return may_have_inherited(id); });
       if (ids.empty()) return false;
       if (!may_block() || std::ranges::any_of(ids, [this](pid_t id) { return is_held_by_process(id); })) return true;
@@ -40,16 +45,26 @@ class HolderSearch {
     return true;
   }
 
- private:
+  // A descriptor that was sent over a socket is in the peer's receive queue, and afterwards in its table.
+  bool has_receiving_holder(const Closer& closer) {
+    if (socket_inodes_.empty()) return false;
+    if (!may_block()) return true;
+    const std::optional<std::vector<pid_t>> ids = peers_->find_receivers(std::exchange(socket_inodes_, {}));
+    return !ids || std::ranges::any_of(*ids, [&](pid_t id) {
+      return id == closer_process_id_ ? closer.status.thread_count != 1 && is_held_by_closer(closer)
+                                      : is_held_by_process(id);
+    });
+  }
+
   bool may_block() const { return cache_ != nullptr; }
   bool is_writer(pid_t process_id) const { return users_.writer_ids.contains(process_id); }
 
   // An orphan becomes the child of an ancestor, so a process that inherits a descriptor descends from one of these.
-  void collect_lineage(pid_t closer_process_id) {
+  void collect_lineage() {
     lineage_ids_ = {0, 1};
     std::vector<pid_t> ids(users_.writer_ids.begin(), users_.writer_ids.end());
     ids.insert(ids.end(), users_.writer_parent_ids.begin(), users_.writer_parent_ids.end());
-    for (ids.push_back(closer_process_id); !ids.empty();) {
+    for (ids.push_back(closer_process_id_); !ids.empty();) {
       const pid_t id = ids.back();
       ids.pop_back();
       if (!lineage_ids_.insert(id).second) continue;
@@ -95,12 +110,16 @@ class HolderSearch {
       return is_held_by_thread(closer.thread_id, closer.status) || is_held_by_thread(closer.thread_id, closer.status);
     }
     if (is_table_small) return is_held_by_thread(closer.thread_id, closer.status);
-    return has_reference(closer.thread_id, closer.status,
-                         cache_->find_writable_descriptor(closer.table_id, closer.thread_id, users_.file));
+    return has_reference(
+        closer.thread_id, closer.status,
+        cache_->find_writable_descriptor(closer.table_id, closer.thread_id, users_.file, &socket_inodes_));
   }
 
   bool is_held_by_thread(pid_t thread_id, const ThreadStatus& status) {
-    return has_reference(thread_id, status, find_writable_descriptor(thread_id, users_.file));
+    const bool may_have_sent = is_writer(status.process_id) || status.process_id == closer_process_id_;
+    return has_reference(
+        thread_id, status,
+        find_writable_descriptor(thread_id, users_.file, nullptr, may_have_sent ? &socket_inodes_ : nullptr));
   }
 
   bool has_reference(pid_t thread_id, const ThreadStatus& status, Reference descriptor) {
@@ -115,6 +134,9 @@ class HolderSearch {
   const FileUsers& users_;
   CloseVerdict& verdict_;
   DescriptorCache* cache_;
+  SocketPeers* peers_;
+  pid_t closer_process_id_ = 0;
+  std::vector<std::uint64_t> socket_inodes_;  // The UNIX domain sockets of the closer and the writers.
   std::set<pid_t> new_ids_;
   std::set<pid_t> lineage_ids_;  // The closer, the writers and their ancestors.
   bool has_unknown_ancestors_ = users_.has_unknown_ancestors;
@@ -122,21 +144,21 @@ class HolderSearch {
 
 }  // namespace
 
-CloseVerdict inspect_close(const FileUsers& users, const Closer& closer, DescriptorCache& cache) {
+CloseVerdict inspect_close(const FileUsers& users, const Closer& closer, DescriptorCache& cache, SocketPeers& peers) {
   CloseVerdict verdict;
   if (!closer.status.has_memory) verdict.closer_state = read_exit_state(closer.thread_id);
   if (verdict.closer_state == ExitState::kUnknown && users.writer_ids.contains(closer.status.process_id)) {
     verdict.watched_ids.push_back(closer.status.process_id);
     return verdict;
   }
-  verdict.is_last = !HolderSearch(users, verdict, &cache).has_holder(closer);
+  verdict.is_last = !HolderSearch(users, verdict, &cache, &peers).has_holder(closer);
   return verdict;
 }
 
 bool is_evident_last_close(const FileUsers& users, const Closer& closer) {
   CloseVerdict verdict;
   return closer.status.has_memory && !closer.status.is_in_exec &&
-         !HolderSearch(users, verdict, nullptr).has_holder(closer);
+         !HolderSearch(users, verdict, nullptr, nullptr).has_holder(closer);
 }
 
 }  // namespace paldera::mount

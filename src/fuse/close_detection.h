@@ -3,6 +3,7 @@
 #include <set>
 
 #include "fuse/descriptor_cache.h"
+#include "fuse/socket_peers.h"
 
 // FUSE reports every close() as FLUSH, and the last one only afterwards, as RELEASE. These functions decide during the
 // FLUSH. journal/last-close-detection.md has the reasoning.
@@ -33,7 +34,7 @@ struct Closer {
 };
 
 // Blocks.
-CloseVerdict inspect_close(const FileUsers& users, const Closer& closer, DescriptorCache& cache);
+CloseVerdict inspect_close(const FileUsers& users, const Closer& closer, DescriptorCache& cache, SocketPeers& peers);
 // Does not block. Whether the close is the last one, and that is certain without the inspection of any running thread.
 bool is_evident_last_close(const FileUsers& users, const Closer& closer);
 

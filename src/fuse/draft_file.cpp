@@ -1,6 +1,7 @@
 #include "fuse/draft_file.h"
 
 #include "base/log.h"
+#include "fuse/expected_entries.h"
 
 namespace paldera::mount {
 
@@ -29,6 +30,12 @@ Status DraftFile::prepare_commit() {
   pb::Attributes attributes = to_stored_attributes(node.attributes);
   attributes.MergeFrom(extended_attributes_);
   writer_->set_attributes(std::move(attributes));
+  // The root of a dataset keeps its path.
+  const NodeState directory = get_directory(node);
+  const bool can_move =
+      directory.path != get_worker().get_dataset_path(node.path) && checks_expected_entries(get_worker().get_client());
+  writer_->set_directory(can_move ? expect_entry(directory.path, directory.attributes).identity()
+                                  : pb::EntryIdentity{});
   return writer_->set_path(node.path);
 }
 
@@ -39,6 +46,34 @@ Task<Status> DraftFile::save_changes() {
   CO_RETURN_IF_ERROR(co_await writer_->save_draft(pb::DRAFT_KIND_ACKNOWLEDGED));
   is_saved_ = has_draft_ = true;
   co_return Status{};
+}
+
+Task<Status> DraftFile::save_with_reservation(bool is_reserved) {
+  if (take_unsaved_attributes_flag()) is_saved_ = false;
+  CO_RETURN_IF_ERROR(prepare_commit());
+  CO_RETURN_IF_ERROR(co_await writer_->set_path_reservation(is_reserved));
+  is_saved_ = has_draft_ = true;
+  is_name_reserved_ = is_reserved;
+  co_return Status{};
+}
+
+// Before format 4 the name cannot be reserved, so only a conflict that exists already is reported.
+Task<Status> DraftFile::save_for_later_publication() {
+  const NodeState node = get_node();
+  if (is_name_reserved_ || node.is_detached) co_return co_await save_changes();
+  Client& client = get_worker().get_client();
+  Status status;
+  if (client.get_view().get_format_version() >= 4) {
+    status = co_await save_with_reservation(true);
+  } else if ((co_await client.look_up_local_entry(node.path)).is_ok()) {
+    status = make_error(ErrorCode::kAlreadyExists, "'{}' already exists", node.path);
+  }
+  CO_RETURN_IF_ERROR(co_await save_changes());
+  co_return status;
+}
+
+Task<Status> DraftFile::update_name_reservation() {
+  co_return is_name_reserved_ ? co_await save_with_reservation(!get_node().is_detached) : Status{};
 }
 
 // Before format 3 only a recovered file can have the mark, and the output of a pool must keep its name.

@@ -17,22 +17,27 @@ class DraftFile final : public WritableFile {
     return writer_->read_data(offset, size);
   }
   Task<Status> save_changes() override;
+  Task<Status> update_name_reservation() override;
 
  private:
   Task<Status> store_data(std::uint64_t offset, Buffer data) override;
   Task<Status> store_size(std::uint64_t size) override;
   // Each commit takes all attributes from the node.
   Status store_attributes(const pb::Attributes& /*change*/) override { return {}; }
+  TimePoint find_oldest_unsaved_time() override { return writer_->find_oldest_unsaved_time(); }
+  Task<Status> save_for_later_publication() override;
   bool has_content() const override { return is_written_ || !extended_attributes_.extended().empty(); }
   bool prepare_doubtful_publication(WriterOutcome outcome) override;
   Task<Status> publish_file() override;
   Task<void> recover_file(std::string reason) override;
   Status prepare_commit();
+  Task<Status> save_with_reservation(bool is_reserved);
 
   std::unique_ptr<FileWriter> writer_;
   bool is_written_ = false;
   bool is_saved_ = false;  // The draft has every change of the bytes.
   bool has_draft_ = false;
+  bool is_name_reserved_ = false;
 };
 
 }  // namespace paldera::mount

@@ -41,7 +41,10 @@ FileHandle& FileSystem::create_handle(Worker& worker, fuse_file_info& info, cons
 }
 
 // Writers use the page cache. Only then does the kernel update mapped pages, and send FSYNC for O_SYNC.
+// No open may drop the pages of a node that can be written: the kernel changes a page before it sends the WRITE, and a
+// READ in between would restore the old bytes.
 void FileSystem::create_write_handle(fuse_file_info& info, const NodeState& node, const WriteHandle& write_handle) {
+  info.keep_cache = !nodes_.take_written_flag(node.id);
   FileHandle& handle = create_handle(node.file->get_worker(), info, node);
   handle.file = node.file;
   handle.write_handle = write_handle;
@@ -153,9 +156,10 @@ void FileSystem::open_for_writing(Request request, NodeId id, fuse_file_info inf
 void FileSystem::open_for_reading(Worker& worker, Request request, const NodeState& node, fuse_file_info info) {
   FileHandle& handle = create_handle(worker, info, node);
   if (node.attributes.is_staged()) add_staged_reader(handle);
-  // Cached pages would show the writes out of order.
-  info.direct_io = node.file ? has_coherent_direct_io_.load() : node.attributes.is_live;
-  info.keep_cache = !node.file && !node.attributes.is_live && !nodes_.take_written_flag(node.id);
+  // Cached pages would show another host's writes out of order. Beside local writers, the mapping of a descriptor with
+  // direct_io would drop their pages.
+  info.direct_io = node.attributes.is_live;
+  info.keep_cache = !node.attributes.is_live && (node.file || !nodes_.take_written_flag(node.id));
   fuse_reply_open(request.get_handle(), &info);
 }
 

@@ -98,7 +98,7 @@ Task<PathLocks::Lock> FileSystem::lock_path(Worker& worker, NodeId id, std::stri
 }
 
 WritableFile::Dependencies FileSystem::make_file_dependencies(Worker& worker) {
-  return {nodes_, path_locks_, descriptors_, worker, [this](NodeId id) { lease_closed_version(id); }};
+  return {nodes_, path_locks_, descriptors_, socket_peers_, worker, [this](NodeId id) { lease_closed_version(id); }};
 }
 
 std::string FileSystem::get_child_path(NodeId parent_id, std::string_view name) const {

@@ -120,7 +120,7 @@ class FileSystem {
                                       PathReference source, std::optional<PathReference> target);
   Task<Status> rename_stored_entry(Worker& worker, const NodeState& node, PathReference source, PathReference target,
                                    bool keeps_target);
-  Task<Status> rename_open_file(Worker& worker, const NodeState& node, PathReference target);
+  Task<Status> rename_open_file(Worker& worker, const NodeState& node, PathReference source, PathReference target);
 
   void record_free_name(FreeName name);
   // Returns whether the name lies in a staging dataset. kAlreadyExists if it is taken. The path must be locked.
@@ -174,6 +174,7 @@ class FileSystem {
   NodeTable nodes_;
   PathLocks path_locks_{nodes_};
   DescriptorCache descriptors_;
+  SocketPeers socket_peers_;
   std::mutex staged_readers_mutex_;
   std::set<std::pair<NodeId, FileHandle*>> staged_readers_;  // The handles of staged files that only read.
   std::vector<std::unique_ptr<Worker>> workers_;

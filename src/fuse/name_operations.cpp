@@ -187,6 +187,8 @@ void FileSystem::remove_file(Request request, NodeId parent_id, std::string name
       nodes_.expire_attributes(parent_id, get_monotonic_time());
     }
     if (status.is_ok()) nodes_.remove_child(parent_id, name);
+    // After a failure the name stays reserved until the file's last close.
+    if (node.is_unpublished()) static_cast<void>(co_await node.file->update_name_reservation());
     request.reply_status(status, path);
   });
 }
@@ -222,7 +224,7 @@ void FileSystem::rename_entry(Request request, NodeId parent_id, std::string nam
     const PathLocks::Lock lock = co_await path_locks_.lock_exclusive(worker.get_loop(), source, target);
     const std::string path = get_child_path(parent_id, name);
     const Status status = node.is_unpublished()
-                              ? co_await rename_open_file(worker, node, target)
+                              ? co_await rename_open_file(worker, node, source, target)
                               : co_await rename_stored_entry(worker, node, source, target, flags == RENAME_NOREPLACE);
     if (status.has_error(ErrorCode::kAlreadyExists)) {
       if (flags == RENAME_NOREPLACE) co_return request.reply_error_number(EEXIST);
@@ -230,7 +232,7 @@ void FileSystem::rename_entry(Request request, NodeId parent_id, std::string nam
           EPERM, get_child_path(new_parent_id, new_name),
           fmt::format("renaming {} cannot replace an existing entry; {}", path, kStagingHint));
     }
-    if (status.is_ok()) nodes_.move_child(parent_id, name, new_parent_id, new_name);
+    if (status.is_ok() && !node.is_unpublished()) nodes_.move_child(parent_id, name, new_parent_id, new_name);
     request.reply_status(status, path);
   });
 }
@@ -256,13 +258,18 @@ Task<Status> FileSystem::rename_stored_entry(Worker& worker, const NodeState& no
 }
 
 // The site learns the new name with the file's next commit.
-Task<Status> FileSystem::rename_open_file(Worker& worker, const NodeState& node, PathReference target) {
+Task<Status> FileSystem::rename_open_file(Worker& worker, const NodeState& node, PathReference source,
+                                          PathReference target) {
   const std::string new_path = get_child_path(target.node_id, target.name);
   if (worker.get_dataset_path(node.path) != worker.get_dataset_path(new_path)) {
     co_return make_error(ErrorCode::kCrossDataset, "{} is in another dataset", new_path);
   }
   CO_RETURN_IF_ERROR(co_await check_creation(worker, target.node_id, target.name));
-  co_return node.file->change_attributes({});
+  CO_RETURN_IF_ERROR(node.file->change_attributes({}));
+  nodes_.move_child(source.node_id, source.name, target.node_id, target.name);
+  const Status status = co_await node.file->update_name_reservation();
+  if (!status.is_ok()) nodes_.move_child(target.node_id, target.name, source.node_id, source.name);
+  co_return status;
 }
 
 void FileSystem::refuse_name(Request request, NodeId parent_id, std::string_view name, std::string_view reason) {

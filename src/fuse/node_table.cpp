@@ -334,6 +334,11 @@ void NodeTable::expire_attributes(NodeId id, TimePoint time) {
   node.is_expired = true;
 }
 
+void NodeTable::record_failed_write_back(NodeId id) {
+  const std::lock_guard lock(mutex_);
+  nodes_.at(id).is_written = true;
+}
+
 bool NodeTable::take_written_flag(NodeId id) {
   const std::lock_guard lock(mutex_);
   return std::exchange(nodes_.at(id).is_written, false);
@@ -352,7 +357,7 @@ void NodeTable::complete_file(NodeId id, const std::optional<NodeAttributes>& pu
     advance_content_time(nodes_.at(node.parent_id).attributes, published->change_unix_ns);
   detach_node(id);
   node.file = nullptr;
-  node.is_written = true;
+  node.is_written |= !node.attributes.is_staged();
   if (published) {
     update_node(node, *published, std::max(time, node.fetch_time));
   } else {

@@ -102,7 +102,9 @@ class NodeTable {
   void begin_truncation(NodeId id);
   void end_truncation(NodeId id);
   void expire_attributes(NodeId id, TimePoint time);
-  // True once after a file was written here. The kernel may have cached pages of writes that have failed.
+  void record_failed_write_back(NodeId id);
+  // True once after that, or after an ordinary file was written here. The kernel may have cached pages of failed
+  // writes.
   bool take_written_flag(NodeId id);
   // Returns the sum of `size` over all calls for the node.
   std::uint64_t add_direct_read_bytes(NodeId id, std::uint64_t size);

@@ -9,6 +9,7 @@
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/wait.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 #include <array>
@@ -127,6 +128,13 @@ mode_t read_access_mode(int directory, const std::string& name) {
   return fstatat(directory, name.c_str(), &link, AT_SYMLINK_NOFOLLOW) == 0 ? link.st_mode & (S_IRUSR | S_IWUSR) : 0;
 }
 
+bool is_unix_socket(pid_t thread_id, std::size_t number) {
+  std::array<char, 32> protocol{};
+  const std::string path = fmt::format("/proc/{}/fd/{}", thread_id, number);
+  return getxattr(path.c_str(), "system.sockprotoname", protocol.data(), protocol.size() - 1) > 0 &&
+         std::string_view(protocol.data()).starts_with("UNIX");
+}
+
 }  // namespace
 
 std::optional<ThreadStatus> read_thread_status(pid_t thread_id) {
@@ -218,10 +226,12 @@ std::vector<pid_t> list_new_processes(const ProcessEpoch& begin, const ProcessEp
 std::optional<FileIdentity> read_file_identity(int directory_descriptor, const char* path) {
   struct statx status{};
   if (statx(directory_descriptor, path, AT_STATX_DONT_SYNC, STATX_INO | STATX_TYPE, &status) != 0) return std::nullopt;
-  return FileIdentity{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino, S_ISREG(status.stx_mode)};
+  return FileIdentity{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino,
+                      static_cast<mode_t>(status.stx_mode & S_IFMT)};
 }
 
-Reference find_writable_descriptor(pid_t thread_id, const FileIdentity& file, DescriptorInodes* known_inodes) {
+Reference find_writable_descriptor(pid_t thread_id, const FileIdentity& file, DescriptorInodes* known_inodes,
+                                   std::vector<std::uint64_t>* socket_inodes) {
   const FileDescriptor directory(open(fmt::format("/proc/{}/fd", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
   if (directory.get() < 0) return classify_inspection_error();
   const auto is_skipped = [&](std::size_t number) {
@@ -245,7 +255,10 @@ Reference find_writable_descriptor(pid_t thread_id, const FileIdentity& file, De
       const std::optional<FileIdentity> identity = read_file_identity(directory.get(), name.c_str());
       has_followed_link |= identity.has_value();
       has_refused_link |= !identity && errno == EACCES;
-      if (!identity || identity->device != file.device || !identity->is_regular) continue;
+      if (socket_inodes != nullptr && identity && identity->type == S_IFSOCK && is_unix_socket(thread_id, number)) {
+        socket_inodes->push_back(identity->inode_number);
+      }
+      if (!identity || identity->device != file.device || identity->type != S_IFREG) continue;
       if (identity == file) {
         if ((read_access_mode(directory.get(), name) & S_IWUSR) != 0) return Reference::kPresent;
       } else if (known_inodes != nullptr && number < kMaxKnownDescriptorCount &&
@@ -274,6 +287,26 @@ Reference find_shared_mapping(pid_t thread_id, const FileIdentity& file) {
 
 std::vector<pid_t> list_threads(pid_t process_id) {
   return list_numeric_names(fmt::format("/proc/{}/task", process_id));
+}
+
+std::vector<SocketDescriptor> list_sockets(pid_t process_id) {
+  constexpr std::string_view kLinkPrefix = "socket:[";
+  std::vector<SocketDescriptor> sockets;
+  const DirectoryStream directory = open_directory(fmt::format("/proc/{}/fd", process_id));
+  while (const dirent* entry = directory ? readdir(directory.get()) : nullptr) {
+    std::array<char, 32> buffer{};
+    const ssize_t size = readlinkat(dirfd(directory.get()), entry->d_name, buffer.data(), buffer.size());
+    const std::string_view target(buffer.data(), std::max<ssize_t>(size, 0));
+    if (!target.starts_with(kLinkPrefix)) continue;
+    sockets.push_back({static_cast<int>(parse_leading_integer(entry->d_name)),
+                       static_cast<std::uint64_t>(parse_leading_integer(target.substr(kLinkPrefix.size())))});
+  }
+  return sockets;
+}
+
+bool has_queued_descriptors(pid_t process_id, int socket_number) {
+  const std::optional<std::string> text = read_text(fmt::format("/proc/{}/fdinfo/{}", process_id, socket_number));
+  return text && get_status_value(*text, "\nscm_fds:") > 0;
 }
 
 }  // namespace paldera::mount

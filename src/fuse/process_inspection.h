@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/stat.h>
 #include <sys/types.h>
 
 #include <cstdint>
@@ -66,7 +67,7 @@ std::optional<std::vector<pid_t>> probe_new_processes(const ProcessEpoch& begin,
 struct FileIdentity {
   dev_t device = 0;
   std::uint64_t inode_number = 0;
-  bool is_regular = true;
+  mode_t type = S_IFREG;
 
   bool operator==(const FileIdentity&) const = default;
 };
@@ -81,8 +82,19 @@ using DescriptorInodes = std::vector<std::uint64_t>;
 
 // Whether the thread has a descriptor of the file that is open for writing. Skips the descriptors that `known_inodes`
 // assigns to other files, and adds to it those that it finds on the file's device.
-Reference find_writable_descriptor(pid_t thread_id, const FileIdentity& file, DescriptorInodes* known_inodes = nullptr);
+// Adds the inode numbers of the UNIX domain sockets that it passes to `socket_inodes`.
+Reference find_writable_descriptor(pid_t thread_id, const FileIdentity& file, DescriptorInodes* known_inodes = nullptr,
+                                   std::vector<std::uint64_t>* socket_inodes = nullptr);
 Reference find_shared_mapping(pid_t thread_id, const FileIdentity& file);
 std::vector<pid_t> list_threads(pid_t process_id);
+
+struct SocketDescriptor {
+  int number = 0;
+  std::uint64_t inode_number = 0;
+};
+// Of any address family. Empty if the process may not be inspected.
+std::vector<SocketDescriptor> list_sockets(pid_t process_id);
+// Whether descriptors of any files wait in the receive queue of a UNIX domain socket. Always false before Linux 5.6.
+bool has_queued_descriptors(pid_t process_id, int socket_number);
 
 }  // namespace paldera::mount

@@ -4,25 +4,6 @@
 #include "fuse/file_system.h"
 
 namespace paldera::mount {
-namespace {
-
-constexpr std::uint64_t kComparedBlockBytes = 4 * kMiB;
-constexpr std::uint64_t kMaxFollowedAppendBytes = 64 * kMiB;
-
-// Whether the newest version, which `reader` has afterwards, begins with the bytes that `previous` shows.
-Task<Result<bool>> check_append(LiveFileReader& reader, const NodeAttributes& previous) {
-  const std::uint64_t previous_size = previous.get_visible_size();
-  std::uint64_t size = previous_size;
-  Checksum checksum = previous.has_open_append() ? previous.appended_checksum : previous.checksum;
-  while (size < reader.get_entry().size() && reader.get_entry().size() - previous_size <= kMaxFollowedAppendBytes) {
-    CO_ASSIGN_OR_RETURN(const BufferList block, co_await reader.read_range(size, kComparedBlockBytes));
-    checksum = compute_checksum(block, checksum);
-    for (const Buffer& buffer : block) size += buffer.size();
-  }
-  co_return size == reader.get_entry().size() && checksum == reader.get_entry().checksum();
-}
-
-}  // namespace
 
 std::unique_ptr<LiveFileReader> open_live_reader(Worker& worker, const NodeState& node) {
   return worker.get_client().open_live_file(make_file_entry(node.attributes, node.path));
@@ -30,9 +11,12 @@ std::unique_ptr<LiveFileReader> open_live_reader(Worker& worker, const NodeState
 
 Task<Result<bool>> FileSystem::follow_append(Worker& worker, const NodeState& node, LiveFileReader& reader,
                                              TimePoint time) {
-  CO_ASSIGN_OR_RETURN(const bool is_append, co_await check_append(reader, node.attributes));
-  if (!is_append) co_return false;
-  nodes_.advance_version(node.id, node.attributes, convert_entry(worker, reader.get_entry()), time);
+  const NodeAttributes& previous = node.attributes;
+  const Checksum checksum = previous.has_open_append() ? previous.appended_checksum : previous.checksum;
+  CO_ASSIGN_OR_RETURN(const std::optional<pb::Entry> entry,
+                      co_await reader.find_appended_version(previous.get_visible_size(), checksum));
+  if (!entry) co_return false;
+  nodes_.advance_version(node.id, previous, convert_entry(worker, *entry), time);
   lease_closed_version(node.id);
   co_return true;
 }

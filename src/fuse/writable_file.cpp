@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/log.h"
+#include "io/monotonic_time.h"
 #include "topology/datasets.h"
 
 namespace paldera::mount {
@@ -11,6 +12,8 @@ namespace {
 // An inspection blocks while a process that it reads is in execve(), which may itself be waiting for this mount.
 constexpr Duration kInspectionTimeout = 10s;
 constexpr Duration kExitCodeTimeout = 1s;
+// A write waits for the site once an earlier one has been unsaved for this long. A healthy site needs under half of it.
+constexpr Duration kMaxUnsavedTime = 2s;
 constexpr std::uint64_t kQueuedWriteOverheadBytes = kKiB;
 // A write after a seek may read stored bytes back. Few are queued, because a throttled write waits for all of them.
 constexpr std::uint64_t kSeekOverheadBytes = 256 * kKiB;
@@ -33,6 +36,7 @@ WritableFile::WritableFile(const Dependencies& dependencies, NodeId node_id, Fil
     : nodes_(dependencies.nodes),
       path_locks_(dependencies.path_locks),
       descriptors_(dependencies.descriptors),
+      socket_peers_(dependencies.socket_peers),
       worker_(dependencies.worker),
       on_completion_(dependencies.on_completion),
       node_id_(node_id),
@@ -128,7 +132,10 @@ void WritableFile::write_data(Request request, WriteHandle& handle, pid_t thread
   const bool is_sequential = std::exchange(shared_.last_write_end_offset, offset + data.size()) == offset;
   const std::uint64_t charged_bytes = data.size() + (is_sequential ? kQueuedWriteOverheadBytes : kSeekOverheadBytes);
   // Like the page cache, the queue lets write() return at once. When it is full, the reply is what throttles.
-  const bool is_queued = !shared_.has_failed && worker_.reserve_write_queue(charged_bytes);
+  const TimePoint arrival_time = get_monotonic_time();
+  shared_.oldest_unsaved_time = std::min(shared_.oldest_unsaved_time, arrival_time);
+  const bool may_be_overdue = arrival_time - shared_.oldest_unsaved_time >= kMaxUnsavedTime;
+  const bool is_queued = !shared_.has_failed && !may_be_overdue && worker_.reserve_write_queue(charged_bytes);
   lock.unlock();
   const std::size_t size = data.size();
   nodes_.change_attributes(node_id_, [&](NodeAttributes& attributes) {
@@ -136,7 +143,7 @@ void WritableFile::write_data(Request request, WriteHandle& handle, pid_t thread
     attributes.modification_unix_ns = attributes.change_unix_ns = get_current_unix_ns();
   });
   worker_.post_task([=, self = shared_from_this(), owned_data = std::move(data)]() mutable -> Task<void> {
-    const Status status = co_await self->apply_write(offset, std::move(owned_data));
+    const Status status = co_await self->apply_write(offset, std::move(owned_data), arrival_time);
     if (is_queued) {
       self->worker_.release_write_queue(charged_bytes);
     } else if (status.is_ok()) {
@@ -149,12 +156,15 @@ void WritableFile::write_data(Request request, WriteHandle& handle, pid_t thread
 }
 
 void WritableFile::refuse_write(const Request& request, pid_t thread_id, const Status& status) {
-  if (thread_id == 0) descriptors_.disable_caching();
+  if (thread_id == 0) {
+    descriptors_.disable_caching();
+    nodes_.record_failed_write_back(node_id_);
+  }
   request.reply_status(status, nodes_.get_node(node_id_).path);
 }
 
 // The writer repeats its first error in every later call, so the failure of a queued write reaches FLUSH.
-Task<Status> WritableFile::apply_write(std::uint64_t offset, Buffer data) {
+Task<Status> WritableFile::apply_write(std::uint64_t offset, Buffer data, TimePoint arrival_time) {
   const Semaphore::Permit operation_lock = co_await lock_file();
   if (offset >= kMinStreamBytes && data.size() >= kMinStreamWriteBytes) worker_.offload_saturating_stream();
   // A truncation may have overtaken the size that this write has recorded on its arrival.
@@ -163,12 +173,26 @@ Task<Status> WritableFile::apply_write(std::uint64_t offset, Buffer data) {
       attributes.size = std::max(attributes.size, offset + data.size());
     });
   }
-  const Status status = is_open() ? co_await store_data(offset, std::move(data)) : make_closed_error();
+  Status status = is_open() ? co_await store_data(offset, std::move(data)) : make_closed_error();
+  if (status.is_ok()) status = co_await limit_unsaved_time(arrival_time);
   if (!status.is_ok() && final_status_.is_ok()) final_status_ = status;
   const std::lock_guard lock(mutex_);
   --shared_.pending_write_count;
   shared_.has_failed |= !status.is_ok();
   co_return status;
+}
+
+// The bound is renewed at half of its limit, so that the writes to a healthy site stay queued.
+Task<Status> WritableFile::limit_unsaved_time(TimePoint arrival_time) {
+  if (const std::lock_guard lock(mutex_); arrival_time - shared_.oldest_unsaved_time < kMaxUnsavedTime / 2) {
+    co_return Status{};
+  }
+  const TimePoint unsaved_time = std::min(arrival_time, find_oldest_unsaved_time());
+  const bool is_overdue = arrival_time - unsaved_time >= kMaxUnsavedTime;
+  if (is_overdue) CO_RETURN_IF_ERROR(co_await save_changes());
+  const std::lock_guard lock(mutex_);
+  shared_.oldest_unsaved_time = is_overdue ? arrival_time : unsaved_time;
+  co_return Status{};
 }
 
 void WritableFile::flush_file(Request request, WriteHandle& handle, DescriptorTableId table_id) {
@@ -207,8 +231,9 @@ Task<Status> WritableFile::handle_flush(std::optional<Closer> closer, bool is_ev
   const bool can_inspect = closer && !closer->status.is_in_exec;
   if (can_inspect && !is_evidently_last) {
     Clock& clock = worker_.get_clock();
-    const auto inspect = [users = get_users(), closer, &cache = descriptors_]() -> Result<CloseVerdict> {
-      return inspect_close(users, *closer, cache);
+    const auto inspect = [users = get_users(), closer, &cache = descriptors_,
+                          &peers = socket_peers_]() -> Result<CloseVerdict> {
+      return inspect_close(users, *closer, cache, peers);
     };
     verdict = co_await run_with_deadline(clock, clock.get_deadline(kInspectionTimeout),
                                          worker_.get_loop().run_blocking(inspect));
@@ -218,8 +243,12 @@ Task<Status> WritableFile::handle_flush(std::optional<Closer> closer, bool is_ev
   if (!is_open()) co_return final_status_;
   if (closer) record_verdict(*verdict, holder);
   if (verdict->is_last && begin_closing(change_count)) co_return co_await close_file();
+  if (!can_inspect) co_return co_await save_changes();
   // A shell closes a duplicate before the first write, when there is nothing to save.
-  co_return has_content() || !can_inspect ? co_await save_changes() : Status{};
+  if (!has_content()) co_return Status{};
+  // A child that only drops an inherited descriptor takes nothing for acknowledged.
+  const bool is_writer = get_users().writer_ids.contains(holder.process_id);
+  co_return co_await (is_writer ? save_for_later_publication() : save_changes());
 }
 
 void WritableFile::record_verdict(const CloseVerdict& verdict, const FileHolder& holder) {

@@ -27,6 +27,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
     NodeTable& nodes;
     PathLocks& path_locks;
     DescriptorCache& descriptors;
+    SocketPeers& socket_peers;
     Worker& worker;
     std::function<void(NodeId)> on_completion;  // Called when the node no longer has this file.
   };
@@ -62,6 +63,8 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   virtual Task<Status> save_changes() = 0;
   Status change_attributes(const pb::Attributes& change);
   const pb::Attributes& get_extended_attributes() const { return extended_attributes_; }
+  // After a rename or an unlink of an unpublished file on this mount. The path must be locked.
+  virtual Task<Status> update_name_reservation() { co_return Status{}; }
   // Ends the writing if the site's `version` of this staged file shows that another writer has taken it over.
   virtual Task<void> check_lease(std::uint64_t /*version*/) { co_return; }
   // Takes the permissions and extended attributes of the site's `entry`, unless the file has newer ones.
@@ -73,7 +76,12 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   virtual Task<Status> store_data(std::uint64_t offset, Buffer data) = 0;
   virtual Task<Status> store_size(std::uint64_t size) = 0;
   virtual Status store_attributes(const pb::Attributes& change) = 0;
-  // Whether a close that is not the last must call save_changes().
+  // When the oldest write was stored that a background save has yet to make durable, or kNoDeadline. A file whose
+  // store_data() waits for such saves need not report them.
+  virtual TimePoint find_oldest_unsaved_time() { return kNoDeadline; }
+  // As save_changes(), for a writer's close that is not the last. No later call may report a failed publication.
+  virtual Task<Status> save_for_later_publication() { return save_changes(); }
+  // Whether a close that is not the last must save the file.
   virtual bool has_content() const { return true; }
   // Prepares the publication of a file that may be incomplete. Returns false if it must be recovered instead.
   virtual bool prepare_doubtful_publication(WriterOutcome /*outcome*/) { return false; }
@@ -82,6 +90,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   virtual Task<void> recover_file(std::string reason) = 0;
 
   NodeState get_node() const { return nodes_.get_node(node_id_); }
+  NodeState get_directory(const NodeState& node) const { return nodes_.get_node(node.parent_id); }
   Task<PathLocks::Lock> lock_path() { return path_locks_.lock_shared(worker_.get_loop(), {node_id_}); }
   void adopt_permissions(const pb::Entry& entry);
   // Returns false, and changes nothing, if the file no longer accepts writes.
@@ -111,6 +120,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
     // Such a handle is open, also while its descriptor is not yet in /proc.
     std::size_t unflushed_handle_count = 0;
     std::size_t pending_write_count = 0;
+    TimePoint oldest_unsaved_time = kNoDeadline;  // Every write that arrived before it is durable.
     std::uint64_t last_write_end_offset = 0;
     std::uint64_t change_count = 0;  // Of opens and closes, each of which outdates a running inspection.
     bool has_unsaved_attributes = false;
@@ -121,7 +131,9 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   // Requires mutex_. Returns the process of the thread, or 0.
   pid_t add_writer(pid_t thread_id);
   FileUsers get_users();
-  Task<Status> apply_write(std::uint64_t offset, Buffer data);
+  Task<Status> apply_write(std::uint64_t offset, Buffer data, TimePoint arrival_time);
+  // Waits for the site if earlier writes have been unsaved for too long.
+  Task<Status> limit_unsaved_time(TimePoint arrival_time);
   void refuse_write(const Request& request, pid_t thread_id, const Status& status);
   // Requires mutex_.
   void record_attribute_change(const pb::Attributes& change);
@@ -137,6 +149,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   NodeTable& nodes_;
   PathLocks& path_locks_;
   DescriptorCache& descriptors_;
+  SocketPeers& socket_peers_;
   Worker& worker_;
   const std::function<void(NodeId)> on_completion_;
   const NodeId node_id_;

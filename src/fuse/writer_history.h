@@ -15,6 +15,9 @@ enum class WriterOutcome {
   kHelperKilled,
   // The creator was killed or has an unknown exit status, and may have had the file mapped then.
   kCreatorEndUnobserved,
+  // The only writer was killed after it had written beyond the last close of the creator, which that close has told
+  // that the file is saved.
+  kOnlyWriterKilled,
   kInterrupted,
 };
 
@@ -31,8 +34,7 @@ struct FileHolder {
 };
 
 // Decides whether processes that were ended by a signal have left a file incomplete. The file is interrupted if the
-// process held it and created it, or alone wrote it and did so after the creator's last close, or has written through
-// a descriptor which it opened itself.
+// process held it and created it, or has written through a descriptor which it opened itself.
 class WriterHistory {
  public:
   // The first process is the creator.

@@ -25,6 +25,13 @@ TEST_F(WriterHistoryTest, KilledChildThatWroteMarksTheFileAlsoBesideOtherWriters
   EXPECT_EQ(history_.get_verdict().process_id, kChildId);
 }
 
+TEST_F(WriterHistoryTest, KilledOnlyWriterDoesNotInterruptAFileThatItsCreatorHasClosed) {
+  history_.record_close(kCreatorId);
+  history_.record_write(kChildId);
+  history_.record_kill({.process_id = kChildId});
+  EXPECT_EQ(get_outcome(), WriterOutcome::kOnlyWriterKilled);
+}
+
 TEST_F(WriterHistoryTest, KilledHolderMattersOnlyIfNobodyWrites) {
   history_.record_resize(kCreatorId);
   history_.record_kill({.process_id = kChildId});

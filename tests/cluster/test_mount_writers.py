@@ -1,8 +1,10 @@
 """Real writers give the same bytes through a mount as on a local disk, and killed ones publish nothing."""
 
 import contextlib
+import errno
 import os
 import signal
+import socket
 import subprocess
 
 import pytest
@@ -10,7 +12,7 @@ import pytest
 from cli_helpers import describe_tree, read_files, write_files
 from local_cluster import wait_until
 from local_mount import open_mount
-from mount_helpers import generate_bytes, make_python_command, requires_fuse, wait_for_file
+from mount_helpers import expect_error, generate_bytes, make_python_command, requires_fuse, wait_for_file
 
 pytestmark = requires_fuse
 
@@ -234,7 +236,7 @@ def test_killed_writers_publish_only_under_recovered(mounts):
         assert (views[1] / "out").read_bytes() == b"second attempt"
 
 
-def test_killed_sole_writer_publishes_nothing_after_the_creator_has_closed(mounts):
+def test_killed_sole_writer_marks_the_file_that_its_creator_has_closed(mounts):
     written, other, _ = create_dataset(mounts)
     with open(written / "out", "wb") as file:
         child = subprocess.Popen(
@@ -242,8 +244,49 @@ def test_killed_sole_writer_publishes_nothing_after_the_creator_has_closed(mount
         )
     child.communicate(b"\n")
     assert child.returncode == -signal.SIGKILL
-    assert wait_for_file(other / ".recovered/out") == b"partial\n"
-    assert not (other / "out").exists()
+    assert wait_for_file(other / "out") == b"partial\n"
+    assert os.getxattr(other / "out", "user.paldera.incomplete") == b"true"
+    assert os.listdir(other) == ["out"]
+
+
+def test_other_host_cannot_take_a_name_after_a_close_that_is_not_the_last(shared_cluster, mounts):
+    written, other, _ = create_dataset(mounts)
+    with open(written / "first", "wb", buffering=0) as file:
+        file.write(b"mount")
+        os.close(os.dup(file.fileno()))
+        with expect_error(errno.EBUSY):
+            (other / "first").mkdir()
+        (written / "first").rename(written / "second")
+        (other / "first").write_bytes(b"other host")
+        result = shared_cluster.run_command("mkdir", mounts[0].get_store_path(written / "second"), expected_status=1)
+        assert b"is reserved" in result.stderr
+    with open(written / "third", "wb", buffering=0) as file:
+        file.write(b"unlinked")
+        os.close(os.dup(file.fileno()))
+        (written / "third").unlink()
+        (written / "third").write_bytes(b"successor")
+    assert read_files(other) == {"first": b"other host", "second": b"mount", "third": b"successor"}
+
+
+def test_open_file_follows_its_directory_when_another_host_renames_it(mounts):
+    written, other, _ = create_dataset(mounts)
+    for name in ("old/inner", "removed"):
+        (written / name).mkdir(parents=True)
+    with open(written / "old/inner/out", "wb") as moved_file, open(written / "removed/out", "wb") as orphaned_file:
+        moved_file.write(b"moved")
+        orphaned_file.write(b"orphaned")
+        (other / "old").rename(other / "new")
+        (other / "removed").rmdir()
+    assert read_files(other) == {"new/inner/out": b"moved", "removed/out": b"orphaned"}
+
+
+def test_close_of_a_writer_with_an_idle_socket_publishes_the_file(mounts):
+    written, other, _ = create_dataset(mounts)
+    own_socket, peer_socket = socket.socketpair()
+    with peer_socket, subprocess.Popen(["cat"], stdin=peer_socket), own_socket:
+        for index in range(5):
+            (written / f"out-{index}").write_bytes(b"content")
+            assert (other / f"out-{index}").read_bytes() == b"content"
 
 
 def test_duplicate_among_many_descriptors_keeps_the_file_open(mounts):

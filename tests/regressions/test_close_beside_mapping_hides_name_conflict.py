@@ -10,7 +10,7 @@ import os
 from guard_scenarios import open_cluster
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 CONTENT = b"bytes of the mount"
 LIBC = ctypes.CDLL(None, use_errno=True)
@@ -26,7 +26,6 @@ def map_file(descriptor):
     return ctypes.c_void_p(address), size
 
 
-@known_issue
 def test_close_beside_mapping_hides_name_conflict():
     with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
         path = mount.create_dataset() / "frame"

@@ -8,7 +8,7 @@ import time
 from guard_scenarios import open_cluster
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 FILE_PATH = "/mx1/p1/analysis/job.log"
 APPEND_BYTES = (1 if IS_CONTROL else 70) << 20
@@ -28,7 +28,6 @@ def poll_file(file):
     return "end-of-file"
 
 
-@known_issue
 def test_staged_reader_stops_following_after_large_append():
     with open_cluster("--sites=1") as cluster:
         cluster.run_command("stage", "/mx1/p1/analysis")

@@ -11,8 +11,9 @@ import time
 from local_cluster import kill_servers
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS
+from site_checks import set_operation_timeout
 from two_site_scenarios import format_result, open_cluster, try_command
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 WRITE_COUNT = 8
 WRITE_INTERVAL_S = 1
@@ -24,10 +25,11 @@ def try_write(descriptor):
     return False
 
 
-@known_issue
 def test_unsaved_write_on_mount_is_not_reported():
     options = ("--sites", 1, "--servers", 8, "--code", "4+3", "--flash-size", "64MiB", "--disk-size", "256MiB")
-    with open_cluster(base_options=options) as (cluster, _), open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
+    with open_cluster(base_options=options) as (cluster, _), contextlib.ExitStack() as stack:
+        set_operation_timeout(cluster, "15s")  # A write fails after this time.
+        mount = stack.enter_context(open_mount(cluster, *MOUNT_ARGUMENTS))
         dataset = mount.create_dataset()
         if not IS_CONTROL:
             kill_servers(cluster.get_servers()[-2:])

@@ -133,6 +133,24 @@ Result<pb::GetLayout::Response> read_draft_layout(const ShardSession& session, c
   return response;
 }
 
+// For the writer of a new file, whose directory may have been renamed.
+Result<pb::GetLayout::Response> locate_directory(const ShardSession& session, const Principal& principal,
+                                                 const pb::GetLayout::Request& request) {
+  const std::string& dataset_path = request.dataset_path();
+  const std::optional<pb::DatasetRecord> dataset = session.read_dataset(dataset_path);
+  if (!dataset) return make_error(ErrorCode::kNotFound, "dataset '{}' does not exist", dataset_path);
+  ASSIGN_OR_RETURN(const pb::Entry entry,
+                   DatasetReader(session.get_state(), *dataset).locate_directory(request.directory_id()));
+  if (!is_directory_visible(principal, entry.path())) {  // The message must not reveal the path.
+    return make_error(ErrorCode::kPermissionDenied, "access key {} has no grant for directory {} of dataset '{}'",
+                      principal.get_access_key(), request.directory_id(), dataset_path);
+  }
+  pb::GetLayout::Response response;
+  response.mutable_entry()->set_path(entry.path());
+  response.mutable_entry()->set_creation_unix_ns(entry.creation_unix_ns());
+  return response;
+}
+
 // What publishing a file of unknown bytes under the free name `path` would fail with.
 Status check_file_creation(const ShardSession& session, const Principal& principal, std::string_view path) {
   const std::optional<pb::DatasetRecord> dataset =
@@ -237,11 +255,13 @@ Task<Result<pb::GetLayout::Response>> serve_get_layout(ShardSession& session, co
   const std::string& dataset_path = request.dataset_path();
   CO_RETURN_IF_ERROR(session.check_dataset_path(dataset_path));
   const bool is_draft = request.draft_id() != 0;
+  const bool is_for_writer = is_draft || request.directory_id() != 0;
   CO_RETURN_IF_ERROR(check_dataset_grant(principal, session.get_settings(), dataset_path,
-                                         is_draft ? pb::PERMISSION_WRITE : pb::PERMISSION_READ));
+                                         is_for_writer ? pb::PERMISSION_WRITE : pb::PERMISSION_READ));
   session.report_read(principal, dataset_path);
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
   if (is_draft) co_return read_draft_layout(session, principal, request);
+  if (request.directory_id() != 0) co_return locate_directory(session, principal, request);
   if (request.has_staged()) co_return read_staged_layout(session, principal, request);
 
   const std::optional<pb::DatasetRecord> dataset = session.read_dataset(dataset_path);

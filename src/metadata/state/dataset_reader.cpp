@@ -195,16 +195,35 @@ Result<LocatedFile> DatasetReader::locate_file(pb::EventRecord creation) const {
   const pb::Inode& inode = creation.inode();
   if (inode.has_deletion()) return LocatedFile{inode.deletion().path(), inode.deletion().entry(), creation};
 
+  std::optional<pb::EntryRecord> record = find_version(inode.directory_id(), get_inode_name(creation), kLatestSequence);
+  std::optional<std::string> path = record ? build_inode_path(creation) : std::nullopt;
+  if (!path) return make_missing_error();
+  return LocatedFile{std::move(*path), std::move(*record), std::move(creation)};
+}
+
+Result<pb::Entry> DatasetReader::locate_directory(std::uint64_t directory_id) const {
+  const std::optional<pb::EventRecord> creation = read_event(directory_id);
+  if (creation && creation->has_inode() && creation->event().type() == pb::EVENT_TYPE_MAKE_DIRECTORY) {
+    const std::string sort_key = make_sort_key(get_inode_name(*creation), pb::ENTRY_TYPE_DIRECTORY);
+    std::optional<pb::EntryRecord> record = find_version(creation->inode().directory_id(), sort_key, kLatestSequence);
+    const std::optional<std::string> path = build_inode_path(*creation);
+    if (record && path && record->entry().sequence() == directory_id) {
+      record->mutable_entry()->set_path(*path);
+      return std::move(*record->mutable_entry());
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "dataset '{}' has no directory with id {}", get_path(), directory_id);
+}
+
+std::optional<std::string> DatasetReader::build_inode_path(const pb::EventRecord& creation) const {
   std::string relative_path(get_inode_name(creation));
-  std::optional<pb::EntryRecord> record = find_version(inode.directory_id(), relative_path, kLatestSequence);
-  if (!record) return make_missing_error();
-  for (std::uint64_t directory_id = inode.directory_id(); directory_id != kRootDirectoryId;) {
+  for (std::uint64_t directory_id = creation.inode().directory_id(); directory_id != kRootDirectoryId;) {
     const std::optional<pb::EventRecord> directory = read_event(directory_id);
-    if (!directory) return make_missing_error();
+    if (!directory) return std::nullopt;
     relative_path = fmt::format("{}/{}", get_inode_name(*directory), relative_path);
     directory_id = directory->inode().directory_id();
   }
-  return LocatedFile{join_path(get_path(), relative_path), std::move(*record), std::move(creation)};
+  return join_path(get_path(), relative_path);
 }
 
 std::vector<std::uint64_t> DatasetReader::list_deleted_files(std::string_view path, bool includes_subtree,

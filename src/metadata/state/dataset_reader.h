@@ -100,6 +100,8 @@ class DatasetReader {
   // Finds a file or symbolic link, also a deleted one, as long as it has an inode.
   Result<LocatedFile> find_file(std::uint64_t file_id) const;
   Result<LocatedFile> locate_file(pb::EventRecord creation) const;
+  // The entry of a directory that exists, with its path.
+  Result<pb::Entry> locate_directory(std::uint64_t directory_id) const;
   // The ids of up to `limit` restorable files of `path`, most recently deleted first, and optionally of those below it.
   // Paths before `first_path` are skipped.
   std::vector<std::uint64_t> list_deleted_files(std::string_view path, bool includes_subtree, std::size_t limit,
@@ -130,6 +132,8 @@ class DatasetReader {
 
  private:
   std::optional<pb::EntryRecord> find_child(std::uint64_t directory_id, std::string_view name) const;
+  // The path of the entry that the event created. Unset if an ancestor has no event.
+  std::optional<std::string> build_inode_path(const pb::EventRecord& creation) const;
   std::vector<std::string_view> split_relative_path(std::string_view path) const;
 
   const KeyValueReader& store_;

@@ -6,6 +6,7 @@
 #include "metadata/state/dataset_writer.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
+#include "metadata/state/name_reservations.h"
 #include "metadata/state/row_reservations.h"
 #include "metadata/state/staged_files.h"
 #include "metadata/state/staged_writer.h"
@@ -110,6 +111,7 @@ Result<pb::DraftRecord> find_draft(const KeyValueReader& store, std::uint64_t dr
 void consume_draft(ShardUpdate& update, std::uint64_t draft_id, const pb::DraftRecord& draft) {
   update.erase_draft(draft_id);
   release_reservations(update, draft);
+  release_name(update, draft);
   if (draft.kind() != pb::DRAFT_KIND_ACKNOWLEDGED) return;
   if (pb::DatasetRecord* dataset = update.find_dataset(draft.dataset_path())) {
     dataset->set_acknowledged_draft_count(dataset->acknowledged_draft_count() - 1);

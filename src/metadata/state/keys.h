@@ -30,6 +30,7 @@ enum class Table : char {
   kRemovedDirectory = 'd',  // dataset id, path -> Attributes, with only the mode and the owner
   kRetention = 'U',         // shard clock at the deletion, dataset id, file id -> FileReference
   kDraft = 'A',             // draft id -> DraftRecord
+  kReservedName = 'n',      // dataset id, directory id, name -> UInt64Value, the id of the reserving draft
   kExtent = 'X',            // list id, end offset -> Extent
   kListOwner = 'F',         // list id -> FileReference
   kDiscardedList = 'G',     // serial -> DiscardedList

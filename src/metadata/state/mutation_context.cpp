@@ -2,6 +2,7 @@
 
 #include "base/path.h"
 #include "metadata/state/drafts.h"
+#include "metadata/state/name_reservations.h"
 #include "rpc/conversions.h"
 
 namespace paldera::metadata {
@@ -27,6 +28,10 @@ Result<pb::DraftRecord> MutationContext::find_draft(std::uint64_t draft_id) cons
 Status MutationContext::check_binding(const DatasetWriter& writer, std::string_view path, const PathLocation& location,
                                       bool creates_parents, const pb::Entry* entry) const {
   RETURN_IF_ERROR(check_free_name(path, location, creates_parents));
+  if (!operation_.is_server()) {
+    const std::uint64_t draft_id = operation_.mutation().write_file().draft_id();
+    RETURN_IF_ERROR(check_name_reservation(update_, writer, path, location, draft_id));
+  }
   const std::uint64_t sequence = entry == nullptr ? 0 : writer.get_blocking_sequence(path, *entry);
   if (sequence == 0) return {};
   return request_acknowledgement(sequence, make_unreleased_name_error(path, sequence));

@@ -54,6 +54,12 @@ class StagedMutation {
     return {};
   }
 
+  // A hard link and the deletion of the first name move a file too.
+  void count_move() {
+    if (update_.get_format_version() < 4) return;
+    dataset_.mutable_dataset()->set_staged_move_count(dataset_.dataset().staged_move_count() + 1);
+  }
+
   // For a rename or a hard link. The caller stores the node.
   template <typename Request>
   Status change_attached_attributes(pb::StagedNode& node, const Request& request) const {
@@ -102,6 +108,7 @@ class StagedMutation {
     if (update_.get_format_version() >= 3)
       node.mutable_entry()->set_binding_unix_ns(advance_dataset_time(update_, dataset_));
     writer_.link_node(node, request.new_path(), destination);
+    count_move();
     return return_entry(node, request.new_path());
   }
 
@@ -127,6 +134,7 @@ class StagedMutation {
     node.mutable_entry()->set_binding_unix_ns(advance_dataset_time(update_, dataset_));
     writer_.link_node(node, request.new_path(), target);
     writer_.unlink_node(node, request.old_path(), source.directory_id);
+    count_move();
     return return_entry(node, request.new_path());
   }
 

@@ -5,6 +5,7 @@
 #include "metadata/state/drafts.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
+#include "metadata/state/name_reservations.h"
 #include "metadata/state/staged_files.h"
 #include "metadata/state/staged_mutations.h"
 #include "topology/datasets.h"
@@ -22,7 +23,7 @@ class FileWrite {
     RETURN_IF_ERROR(write_.part_draft_ids().empty() ? load_draft() : load_parts());
     if (draft_.kind() == pb::DRAFT_KIND_STAGED || write_.draft_kind() == pb::DRAFT_KIND_STAGED)
       return write_staged_file();
-    if (!write_.publishes()) return save_draft();
+    if (!write_.publishes()) return changes_reservation() ? save_draft_with_reservation() : save_draft();
     if (write_.relocated_staged_id() != 0) return relocate_staged_file();
     return write_.relocated_file_id() != 0 ? relocate_file() : publish_file();
   }
@@ -128,6 +129,25 @@ class FileWrite {
     if (write_.has_attributes()) *draft_.mutable_attributes() = write_.attributes();
     store_extents();
     store_draft();
+    return {};
+  }
+
+  bool changes_reservation() const { return write_.has_reserves_path() && update_.get_format_version() >= 4; }
+
+  Status save_draft_with_reservation() {
+    ASSIGN_OR_RETURN(pb::DatasetRecord* const dataset, context_.find_live_dataset());
+    const DatasetWriter writer(update_, *dataset);
+    std::optional<PathLocation> location;
+    if (write_.reserves_path() && !dataset->dataset().has_staging()) {
+      ASSIGN_OR_RETURN(location, writer.resolve_path(write_.path()));
+      RETURN_IF_ERROR(check_dataset_open(*dataset));
+      RETURN_IF_ERROR(context_.check_binding(writer, write_.path(), *location, write_.creates_parents(), nullptr));
+    }
+    RETURN_IF_ERROR(save_draft());
+    release_name(update_, draft_);
+    draft_.clear_reserved_name_key();
+    if (location) reserve_name(update_, writer, write_.path(), *location, write_.draft_id(), draft_);
+    update_.put_draft(write_.draft_id(), draft_);
     return {};
   }
 

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "metadata/state/dataset_reader.h"
+#include "metadata/state/shard_update.h"
+
+// In format 4 a draft can reserve its name, so that no other client binds it before the draft's publication. The
+// reservation belongs to the directory, whatever path that has, and ends with the draft.
+namespace paldera::metadata {
+
+// kConflict if a draft other than `draft_id` has reserved the first missing component of `path`.
+Status check_name_reservation(const ShardUpdate& update, const DatasetReader& names, std::string_view path,
+                              const PathLocation& location, std::uint64_t draft_id);
+// `draft` has no reservation, and the caller stores it.
+void reserve_name(ShardUpdate& update, const DatasetReader& names, std::string_view path, const PathLocation& location,
+                  std::uint64_t draft_id, pb::DraftRecord& draft);
+void release_name(ShardUpdate& update, const pb::DraftRecord& draft);
+
+}  // namespace paldera::metadata

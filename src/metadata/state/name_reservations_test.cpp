@@ -1,0 +1,58 @@
+#include "support/state_machine_fixture.h"
+
+namespace paldera::metadata {
+namespace {
+
+class NameReservationTest : public StateMachineTest {
+ protected:
+  Status save_draft(const std::string& path, std::optional<bool> reserves_path, std::uint64_t draft_id = 1) {
+    pb::Mutation mutation = make_draft_write(path, draft_id, pb::DRAFT_KIND_ACKNOWLEDGED, 0, {});
+    if (reserves_path) mutation.mutable_write_file()->set_reserves_path(*reserves_path);
+    return apply_mutation(mutation);
+  }
+};
+
+TEST_F(NameReservationTest, ExcludesEveryOtherBindingUntilThePublication) {
+  ASSERT_TRUE(is_ok(apply_mutation(make_close("/b/p/d/other"))));
+  ASSERT_TRUE(is_ok(save_draft(kFilePath, true)));
+  ASSERT_TRUE(is_ok(save_draft(kFilePath, std::nullopt)));
+  for (const pb::Mutation& mutation : {make_close(kFilePath), make_close(kFilePath + "/child"), make_mkdir(kFilePath),
+                                       make_rename("/b/p/d/other", kFilePath)}) {
+    EXPECT_TRUE(has_error(apply_mutation(mutation), ErrorCode::kConflict));
+  }
+  EXPECT_TRUE(has_error(save_draft(kFilePath, true, 2), ErrorCode::kConflict));
+  EXPECT_TRUE(is_ok(apply_mutation(make_draft_close(kFilePath, 1, 0))));
+  EXPECT_TRUE(list_keys(Table::kReservedName).empty());
+}
+
+TEST_F(NameReservationTest, FailsAsAPublicationWouldAndKeepsThePreviousReservation) {
+  ASSERT_TRUE(is_ok(apply_mutation(make_close("/b/p/d/other"))));
+  ASSERT_TRUE(is_ok(save_draft(kFilePath, true)));
+  EXPECT_TRUE(has_error(save_draft("/b/p/d/other", true), ErrorCode::kAlreadyExists));
+  EXPECT_TRUE(has_error(apply_mutation(make_close(kFilePath)), ErrorCode::kConflict));
+}
+
+TEST_F(NameReservationTest, MovesWithItsDirectory) {
+  ASSERT_TRUE(is_ok(apply_mutation(make_mkdir("/b/p/d/old"))));
+  ASSERT_TRUE(is_ok(save_draft("/b/p/d/old/f", true)));
+  ASSERT_TRUE(is_ok(apply_mutation(make_rename("/b/p/d/old", "/b/p/d/new"))));
+  EXPECT_TRUE(has_error(apply_mutation(make_close("/b/p/d/new/f")), ErrorCode::kConflict));
+}
+
+TEST_F(NameReservationTest, EndsWithAnotherReservationAReleaseOrTheDraft) {
+  ASSERT_TRUE(is_ok(save_draft("/b/p/d/first", true)));
+  ASSERT_TRUE(is_ok(save_draft("/b/p/d/second", true)));
+  EXPECT_TRUE(is_ok(apply_mutation(make_close("/b/p/d/first"))));
+  ASSERT_TRUE(is_ok(save_draft("/b/p/d/second", false)));
+  ASSERT_TRUE(is_ok(save_draft("/b/p/d/second", true, 2)));
+  pb::Mutation discard;
+  discard.mutable_discard_draft()->set_draft_id(1);
+  ASSERT_TRUE(is_ok(apply_mutation(discard)));
+  EXPECT_EQ(list_keys(Table::kReservedName).size(), 1U);
+  discard.mutable_discard_draft()->set_draft_id(2);
+  ASSERT_TRUE(is_ok(apply_mutation(discard)));
+  EXPECT_TRUE(is_ok(apply_mutation(make_close("/b/p/d/second"))));
+}
+
+}  // namespace
+}  // namespace paldera::metadata
