@@ -10,6 +10,7 @@
 #include "cli/formatting.h"
 #include "cli/proposal_follower.h"
 #include "topology/datasets.h"
+#include "topology/event_identity.h"
 #include "topology/proposal_refusals.h"
 
 namespace paldera {
@@ -23,13 +24,21 @@ struct FollowOptions {
   bool skips_datasets = false;
 };
 
-// The last printed sequence number, by get_dataset_key().
-using Positions = std::map<std::string, std::uint64_t>;
+// The last printed event, by get_dataset_key().
+using Positions = std::map<std::string, pb::EventIdentity>;
 
 // Empty if the line names no dataset.
 std::string get_dataset_key(const nlohmann::json& line) {
   const auto field = line.find(line.contains("dataset_hex") ? "dataset_hex" : "dataset");
   return field != line.end() && field->is_string() ? field->get<std::string>() : "";
+}
+
+// A trimmed event has another time at each site.
+pb::EventIdentity get_event_identity(const nlohmann::json& line) {
+  const auto time = line.find("time_unix_ns");
+  const auto type = line.find("type");
+  const bool has_time = time != line.end() && time->is_number_integer() && type != line.end() && *type != "trimmed";
+  return make_event_identity(line["sequence"].get<std::uint64_t>(), has_time ? time->get<std::int64_t>() : 0);
 }
 
 // The next event would otherwise be appended to the last line. A log that cannot be opened gets no further output.
@@ -52,8 +61,8 @@ Result<Positions> load_positions(const std::string& path) {
     if (!line.contains("sequence") || !line["sequence"].is_number_unsigned() || get_dataset_key(line).empty()) {
       return make_error(ErrorCode::kInvalidArgument, "{} is not the output of 'follow --json' for a proposal", path);
     }
-    std::uint64_t& position = positions[get_dataset_key(line)];
-    position = std::max(position, line["sequence"].get<std::uint64_t>());
+    pb::EventIdentity& position = positions[get_dataset_key(line)];
+    if (line["sequence"].get<std::uint64_t>() >= position.sequence()) position = get_event_identity(line);
   }
   if (input.bad()) return make_system_error(errno, path);
   if (lacks_newline && std::filesystem::is_regular_file(path)) RETURN_IF_ERROR(end_last_line(path));
@@ -85,13 +94,16 @@ Task<Result<pb::DatasetState>> follow_proposal(Session& session, const FollowOpt
   if (options.resume_path) {
     CO_ASSIGN_OR_RETURN(positions, load_positions(*options.resume_path));
   }
-  const auto get_first_sequence = [&](const std::string& path) {
+  const auto get_resumed_event = [&](const std::string& path) {
     const std::string key = get_dataset_key(nlohmann::json::parse(JsonObject().add_string("dataset", path).get_text()));
-    return std::max(positions[key] + 1, path == options.dataset_path ? options.from_sequence : 1);
+    const bool starts_later = path == options.dataset_path && options.from_sequence > positions[key].sequence() + 1;
+    return starts_later ? make_event_identity(options.from_sequence - 1, 0) : positions[key];
   };
-  ProposalFollower follower(session, options.dataset_path, std::move(directory), get_first_sequence,
+  ProposalFollower follower(session, options.dataset_path, std::move(directory), get_resumed_event,
                             std::bind_front(print_event, std::ref(session), true));
-  co_return co_await follower.follow_proposal();
+  const Result<pb::DatasetState> state = co_await follower.follow_proposal();
+  if (!options.resume_path || !state.has_error(ErrorCode::kConflict)) co_return state;
+  co_return add_context(state.get_error(), fmt::format("{} cannot be resumed; use a new file", *options.resume_path));
 }
 
 Task<Result<pb::DatasetState>> follow_dataset(Session& session, const FollowOptions& options,

@@ -17,14 +17,19 @@ constexpr Duration kMinIdlePollInterval = 500ms;
 constexpr Duration kIdlePollIntervalPerFeed = 5ms;
 constexpr Duration kRetryDelay = 1s;
 
+bool is_replaced_event(const pb::EventIdentity& expected, const pb::EventIdentity& actual) {
+  return expected.sequence() == actual.sequence() && expected.time_unix_ns() != 0 && actual.time_unix_ns() != 0 &&
+         expected.time_unix_ns() != actual.time_unix_ns();
+}
+
 }  // namespace
 
 ProposalFollower::ProposalFollower(Session& session, std::string proposal_path,
-                                   std::optional<OutputDirectory> directory, StartFunction get_first_sequence,
+                                   std::optional<OutputDirectory> directory, StartFunction get_resumed_event,
                                    Visitor visitor)
     : session_(session),
       directory_(std::move(directory)),
-      get_first_sequence_(std::move(get_first_sequence)),
+      get_resumed_event_(std::move(get_resumed_event)),
       visitor_(std::move(visitor)),
       pool_(session),
       root_(create_feed(proposal_path)) {}
@@ -33,7 +38,9 @@ std::unique_ptr<ProposalFollower::Feed> ProposalFollower::create_feed(const std:
   auto feed = std::make_unique<Feed>();
   feed->path = path;
   feed->has_children = get_path_depth(path) < get_dataset_depth(session_.get_reader().get_settings(), path);
-  feed->visit_sequence = std::max<std::uint64_t>(get_first_sequence_(path), 1);
+  feed->resumed_event = get_resumed_event_(path);
+  feed->visit_sequence = feed->resumed_event.sequence() + 1;
+  if (feed->resumed_event.time_unix_ns() != 0) feed->last_event = feed->resumed_event;
   // The earlier events of a parent name its datasets.
   feed->read_sequence = feed->has_children ? 1 : feed->visit_sequence;
   return feed;
@@ -127,6 +134,8 @@ Task<Result<pb::DatasetState>> ProposalFollower::read_new_events(Feed& feed, std
       // A trimmed event has another time at each site.
       feed.last_event =
           make_event_identity(event.sequence(), event.type() == pb::EVENT_TYPE_TRIMMED ? 0 : event.time_unix_ns());
+      // A replica site may have lacked the resumed event at the first read.
+      if (is_replaced_event(feed.resumed_event, feed.last_event)) co_return make_replaced_history_error(feed.path);
       CO_RETURN_IF_ERROR(co_await dispatch_event(feed, std::move(event), visitor));
     }
     const std::uint64_t next_sequence = std::min(page.next_sequence(), last_sequence + 1);

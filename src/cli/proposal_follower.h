@@ -12,12 +12,12 @@ namespace paldera {
 class ProposalFollower {
  public:
   using Visitor = std::function<Task<Status>(std::string dataset_path, pb::Event)>;
-  // Returns the first sequence number of a dataset that is visited.
-  using StartFunction = std::function<std::uint64_t(const std::string& dataset_path)>;
+  // Returns the last event of a dataset that is not visited. The follower fails if its history has another one there.
+  using StartFunction = std::function<pb::EventIdentity(const std::string& dataset_path)>;
 
   // With `directory`, each dataset is mirrored to its relative path there.
   ProposalFollower(Session& session, std::string proposal_path, std::optional<OutputDirectory> directory,
-                   StartFunction get_first_sequence, Visitor visitor);
+                   StartFunction get_resumed_event, Visitor visitor);
 
   // Returns the proposal's state when it and all of its datasets have ended, or the first error.
   Task<Result<pb::DatasetState>> follow_proposal();
@@ -32,6 +32,7 @@ class ProposalFollower {
     std::uint64_t read_sequence = 1;   // The next event to apply.
     std::uint64_t visit_sequence = 1;  // Earlier events are not visited.
     pb::EventIdentity last_event;      // The site refuses a read once its history has another event there.
+    pb::EventIdentity resumed_event;
     bool has_read_events = false;
     std::uint64_t entry_sequence = UINT64_MAX;  // Of the parent's event that made its directory.
     // Set once the parent's events have removed it: its last event.
@@ -63,7 +64,7 @@ class ProposalFollower {
 
   Session& session_;
   std::optional<OutputDirectory> directory_;
-  StartFunction get_first_sequence_;
+  StartFunction get_resumed_event_;
   Visitor visitor_;
   TransferPool pool_;
   Semaphore active_slots_{kMaxActiveDatasetCount};

@@ -37,11 +37,7 @@ Task<Status> reconcile_datasets(Session& session, const ReconcileOptions& option
     co_return make_error(ErrorCode::kConflict, "site {} is not a replica: run this at the site that pulls",
                          map.settings().site_name());
   }
-  CO_ASSIGN_OR_RETURN(auto paths, co_await list_diverged_datasets(session.get_client()));
-  // A dataset replicates only after its ancestors.
-  std::erase_if(paths, [&](const std::string& path) {
-    return !is_path_within(path, options.path) && !is_path_within(options.path, path);
-  });
+  CO_ASSIGN_OR_RETURN(const auto paths, co_await plan_reconciliation(session.get_client(), options.path));
   if (paths.empty()) co_return Status{};
   CO_RETURN_IF_ERROR(co_await session.confirm_action(
       fmt::format("Copy what only this site has of {} diverged datasets to the primary, and replicate them again?",

@@ -102,9 +102,14 @@ Task<Status> export_dataset(Session& session, TransferPool& pool, OutputDirector
 Task<Status> export_unreplicated(Session& session, const ReplicationOptions& options) {
   CO_ASSIGN_OR_RETURN(const OutputDirectory directory, OutputDirectory::open_root(options.path, true));
   TransferPool pool(session);
-  const Status status = co_await visit_site_datasets(session.get_client(), {}, [&](const pb::Dataset& dataset) {
-    return export_dataset(session, pool, directory, dataset);
-  });
+  const Status status =
+      co_await visit_site_datasets(session.get_client(), {}, [&](const pb::Dataset& dataset) -> Task<Status> {
+        // The other datasets may hold the only copies of their files too.
+        const Status outcome = co_await export_dataset(session, pool, directory, dataset);
+        if (!outcome.is_ok())
+          session.report_status(add_context(outcome.get_error(), "cannot export " + dataset.path()));
+        co_return Status{};
+      });
   co_await pool.join_transfers();
   co_await session.print_result(pool.get_summary(), "");
   co_return status;

@@ -37,6 +37,9 @@ struct ClientOptions {
   SharedBudgets* shared_budgets = nullptr;
   // Lookups and listings show a staged file as it was at its last close, or not at all.
   bool hides_open_files = false;
+  // look_up_entry() returns kNotFound also at a primary that may have been rolled back. It is for clients whose users
+  // look a name up before they write it.
+  bool accepts_provisional_misses = false;
 };
 
 // Returns an error if nobody waits for a mutation any more. The mutation is then not sent.

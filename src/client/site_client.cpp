@@ -204,9 +204,11 @@ Task<Result<pb::Entry>> SiteClient::look_up_local_entry(std::string path) {
 
 Task<Result<pb::Entry>> SiteClient::look_up_entry(std::string path) {
   CO_ASSIGN_OR_RETURN(path, normalize_path(path));
-  Result<pb::Entry> entry = co_await look_up_local_entry(path);
-  if (!entry.is_ok()) co_return co_await resolve_miss(path, entry.get_error());
-  co_return entry;
+  pb::LookUp::Request request;
+  request.set_requires_final_miss(!site_->get_options().accepts_provisional_misses);
+  Result<pb::LookUp::Response> response = co_await look_up_path(path, std::move(request));
+  if (!response.is_ok()) co_return co_await resolve_miss(path, response.get_error());
+  co_return std::move(*response->mutable_entry());
 }
 
 Task<Result<NameState>> SiteClient::look_up_name_in(std::string path, std::optional<pb::ExpectedEntry> directory) {

@@ -24,7 +24,10 @@ Task<Result<pb::ReadEvents::Response>> SiteClient::read_local_events(pb::ReadEve
   auto response = co_await site_->call_dataset<pb::ReadEvents>(path, request, Duration(request.wait_ns()));
   if (response.is_ok() && response->dataset().state() == pb::DATASET_STATE_REMOVED) {
     const Result<pb::Entry> entry = co_await look_up_local_entry(path);
-    if (entry.has_error(ErrorCode::kNotFound) || entry.has_error(ErrorCode::kNotDirectory)) co_return response;
+    // A fenced site calls no name absent.
+    const bool is_fenced_miss = entry.has_error(ErrorCode::kNotReplicated) && get_role() == pb::SITE_ROLE_FENCED;
+    if (entry.has_error(ErrorCode::kNotFound) || entry.has_error(ErrorCode::kNotDirectory) || is_fenced_miss)
+      co_return response;
     CO_RETURN_IF_ERROR(entry);
     adopt_newer_entry(*this, *entry, *response->mutable_dataset());
   }

@@ -37,6 +37,20 @@ Task<Result<bool>> check_beamline_exists(const ClusterView& view, ShardRouter& r
 
 }  // namespace
 
+Task<Status> check_new_depths(const ClusterView& view, ShardRouter& router, pb::SiteSettings configured,
+                              Deadline deadline) {
+  if (view.get_map().role() == pb::SITE_ROLE_REPLICA) co_return Status{};  // It takes the depths of its primary.
+  for (const pb::BeamlineSettings& beamline : extract_beamline_depths(configured)) {
+    if (find_beamline_settings(view.get_settings(), beamline.name()) != nullptr) continue;
+    CO_ASSIGN_OR_RETURN(const bool exists, co_await check_beamline_exists(view, router, beamline.name(), deadline));
+    if (!exists) continue;
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "beamline {} already exists, so it cannot get dataset_depth={}; remove its directory first",
+                         beamline.name(), beamline.dataset_depth());
+  }
+  co_return Status{};
+}
+
 Task<Status> advance_pending_depth(const ClusterView& view, ShardRouter& router, MapStore& map_store,
                                    Deadline deadline) {
   const auto& beamlines = view.get_settings().beamlines();

@@ -14,4 +14,9 @@ namespace paldera {
 Task<Status> advance_pending_depth(const ClusterView& view, ShardRouter& router, MapStore& map_store,
                                    Deadline deadline);
 
+// Fails if `configured` gives a dataset_depth to a beamline that exists, but that the map does not list because it has
+// no files. check_fixed_settings() covers the listed ones.
+Task<Status> check_new_depths(const ClusterView& view, ShardRouter& router, pb::SiteSettings configured,
+                              Deadline deadline);
+
 }  // namespace paldera

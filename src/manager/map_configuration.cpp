@@ -101,8 +101,11 @@ void apply_shared_configuration(pb::ClusterMap& map, const pb::ClusterMap& confi
   if (has_current_role && map.has_role_state()) map.mutable_role_state()->clear_outdated_configured_role();
   // After a promotion, a configuration with another role names either the lost peer or a future one.
   const bool is_promoted = map.has_lost_primary() || map.role() == pb::SITE_ROLE_PROMOTED;
-  if (configuration.role() == map.role() || (!is_promoted && map.has_peer() && configuration.has_peer() &&
-                                             configuration.role() != pb::SITE_ROLE_STANDALONE)) {
+  const bool names_lost_peer = map.role() == pb::SITE_ROLE_PROMOTED && configuration.role() == pb::SITE_ROLE_REPLICA &&
+                               configuration.peer().site_name() == map.peer().site_name();
+  if (configuration.role() == map.role() || names_lost_peer ||
+      (!is_promoted && map.has_peer() && configuration.has_peer() &&
+       configuration.role() != pb::SITE_ROLE_STANDALONE)) {
     *map.mutable_peer() = configuration.peer();
   }
   map.set_configuration_digest(configuration.configuration_digest());

@@ -64,7 +64,11 @@ Task<Status> MapStore::try_change_map(const MapChange& change, Deadline deadline
   CO_ASSIGN_OR_RETURN(pb::SiteRecord record, decode_site_record(entry));
   pb::ClusterMap& map = *record.mutable_map();
   const std::string stored_bytes = map.SerializeAsString();
-  if (entry.revision == 0) map = make_initial_map(configured_map_);
+  if (entry.revision == 0) {
+    map = make_initial_map(configured_map_);
+    if (map.role() == pb::SITE_ROLE_REPLICA)
+      map.mutable_role_state()->set_instance_id(runtime_.random.generate_uint64() | 1);
+  }
   // Either the entry has just been replaced, and the swap fails, or the coordinator has lost changes.
   if (map.version() < view_.get_map().version()) map = view_.get_map();
 

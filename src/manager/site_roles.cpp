@@ -41,6 +41,8 @@ void start_epoch(pb::ClusterMap& map, std::int64_t unix_time_ns) {
 void complete_role_change(pb::ClusterMap& map, pb::SiteRole role) {
   change_role(map, role);
   map.mutable_role_state()->clear_takeover_token();
+  // The new primary may not have copied the last value.
+  if (role == pb::SITE_ROLE_REPLICA) map.mutable_role_state()->clear_contact_serial();
   pb::DatasetOrigin& origin = *map.mutable_role_state()->mutable_dataset_origin();
   origin.set_serial(origin.serial() + 1);
   origin.set_is_peer(role == pb::SITE_ROLE_REPLICA);

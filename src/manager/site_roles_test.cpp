@@ -60,6 +60,17 @@ TEST_F(SiteRolesTest, ConfigurationFromBeforeASwitchDoesNotGiveAPromotedSiteItsL
   EXPECT_EQ(campus_.role(), pb::SITE_ROLE_PROMOTED);
 }
 
+TEST_F(SiteRolesTest, PromotedSiteTakesTheChangedCertificateOfItsLostPeerButNoOtherPeer) {
+  pb::ClusterMap configured_map = north_;
+  ASSERT_TRUE(is_ok(promote_site(north_, 0)));
+  configured_map.mutable_peer()->set_ca_certificate("rotated");
+  apply_shared_configuration(north_, extract_shared_configuration(configured_map));
+  EXPECT_EQ(north_.peer().ca_certificate(), "rotated");
+  configured_map.mutable_peer()->set_site_name("third");
+  apply_shared_configuration(north_, extract_shared_configuration(configured_map));
+  EXPECT_EQ(north_.peer().site_name(), "campus");
+}
+
 TEST_F(SiteRolesTest, ComparisonFromBeforeACancellationCommitsNoLaterHandover) {
   ASSERT_TRUE(is_ok(start_handover(campus_, false, 1)));
   ASSERT_TRUE(is_ok(cancel_handover(campus_)));

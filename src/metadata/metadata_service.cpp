@@ -49,6 +49,10 @@ class MetadataServiceImpl final : public MetadataService {
 
   void set_read_observer(ReadObserver observer) override { read_observer_ = std::move(observer); }
   void set_read_gate(ReadGate gate) override { read_gate_ = std::move(gate); }
+  void set_miss_gate(ReadGate gate) override { miss_gate_ = std::move(gate); }
+  void set_comparison_observer(std::function<void(ShardId)> observer) override {
+    comparison_observer_ = std::move(observer);
+  }
 
  private:
   void register_methods() {
@@ -64,7 +68,8 @@ class MetadataServiceImpl final : public MetadataService {
     register_read_method<pb::ReadEvents>(serve_read_events);
     register_method<pb::GetPendingEvents>(Access::kAnyKey,
                                           std::bind_front(&PendingEventFinder::serve_request, &pending_event_finder_));
-    register_method<pb::ListDatasets>(Access::kAdmin, serve_list_datasets);
+    register_method<pb::ListDatasets>(Access::kAdmin,
+                                      std::bind_front(&MetadataServiceImpl::serve_dataset_listing, this));
     register_method<pb::ListReusableFiles>(Access::kServer, serve_list_reusable_files);
     register_method<pb::OpenSegment>(Access::kAnyKey, std::bind_front(&SegmentAllocator::open_segment, &allocator_));
     register_method<pb::ExtendSegment>(Access::kAnyKey,
@@ -88,7 +93,7 @@ class MetadataServiceImpl final : public MetadataService {
 
   template <typename Method, typename Handler>
   void register_read_method(Handler handler) {
-    register_method<Method>(Access::kAnyKey, add_history_checks<Method>(read_gate_, handler));
+    register_method<Method>(Access::kAnyKey, add_history_checks<Method>(read_gate_, miss_gate_, handler));
   }
 
   template <typename Method, typename Handler>
@@ -110,6 +115,15 @@ class MetadataServiceImpl final : public MetadataService {
     auto response = co_await handler(*session);
     // After a failure of the local store, reads find nothing, so not even an error may be passed on.
     CO_RETURN_IF_ERROR(session->check_active());
+    co_return response;
+  }
+
+  Task<Result<pb::ListDatasets::Response>> serve_dataset_listing(ShardSession& session, const CallContext& call,
+                                                                 pb::ListDatasets::Request request) {
+    const bool is_compared =
+        call.principal->is_server() && request.compared_leadership_id() == session.get_leadership_id();
+    Result<pb::ListDatasets::Response> response = co_await serve_list_datasets(session, call, std::move(request));
+    if (is_compared && response.is_ok()) comparison_observer_(session.get_shard_id());
     co_return response;
   }
 
@@ -176,6 +190,8 @@ class MetadataServiceImpl final : public MetadataService {
   Dependencies dependencies_;
   ReadObserver read_observer_;
   ReadGate read_gate_;
+  ReadGate miss_gate_;
+  std::function<void(ShardId)> comparison_observer_ = [](ShardId) {};
   ProposalTable proposal_table_;
   DatasetLifecycle lifecycle_;
   PendingEventFinder pending_event_finder_;

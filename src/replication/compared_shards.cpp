@@ -1,5 +1,7 @@
 #include "replication/compared_shards.h"
 
+#include "topology/map_entries.h"
+
 namespace paldera {
 namespace {
 
@@ -30,14 +32,23 @@ void ComparedShards::apply_role() {
   const pb::SiteRole old_role = std::exchange(role_, view_.get_map().role());
   const std::uint32_t serial = view_.get_map().role_state().dataset_origin().serial();
   const std::uint32_t old_serial = std::exchange(handover_serial_, serial);
-  if (role_ == old_role && serial == old_serial) return;
-  shard_ids_.clear();
-  if (old_role == pb::SITE_ROLE_SWITCHING && role_ == pb::SITE_ROLE_REPLICA && serial == old_serial + 1) {
-    for (std::uint32_t shard_id = 0; shard_id < view_.get_settings().shard_count(); ++shard_id) {
-      shard_ids_.insert(shard_id);
-    }
+  const bool had_stored_map = std::exchange(has_stored_map_, view_.get_map().version() != 0);
+  const bool keeps_role = role_ == old_role || (is_primary_site(role_) && is_primary_site(old_role));
+  if (!keeps_role || serial != old_serial) {
+    shard_ids_.clear();
+    const bool has_switched =
+        old_role == pb::SITE_ROLE_SWITCHING && role_ == pb::SITE_ROLE_REPLICA && serial == old_serial + 1;
+    if (has_switched || (had_stored_map && is_primary_site(role_))) add_all_shards();
+    changed_.notify_all();
   }
-  changed_.notify_all();
+  // No replica has ever answered, or only one that does not report its comparisons.
+  if (has_stored_map_ && is_primary_site(role_) && view_.get_map().role_state().peer_instance_id() == 0)
+    add_all_shards();
+}
+
+void ComparedShards::add_all_shards() {
+  for (std::uint32_t shard_id = 0; shard_id < view_.get_settings().shard_count(); ++shard_id)
+    shard_ids_.insert(shard_id);
 }
 
 bool ComparedShards::has_shard(ShardId shard_id) {
@@ -69,7 +80,7 @@ void ComparedShards::merge_message(const pb::ComparedShardSet& message) {
 // Calls the servers in rotation, while this one lacks a shard or has one that no other may have.
 Task<void> ComparedShards::run_exchanges() {
   for (std::size_t index = to_integer(server_id_);;) {
-    while (role_ != pb::SITE_ROLE_REPLICA ||
+    while ((role_ != pb::SITE_ROLE_REPLICA && !is_primary_site(role_)) ||
            (!has_new_shard_ && shard_ids_.size() >= view_.get_settings().shard_count())) {
       co_await changed_.wait();
     }

@@ -10,7 +10,7 @@
 
 namespace paldera {
 
-// The shards of a replica site that are known not to have been rolled back since a comparison with the primary's.
+// The shards of this site that are known not to have been rolled back since a comparison with the peer site's.
 //
 // A rollback restores everything that a site stores, but ends all of its processes. The servers therefore keep this
 // set in memory, and pass it to each other. It is lost only if all of them stop.
@@ -23,6 +23,7 @@ class ComparedShards {
 
  private:
   void apply_role();
+  void add_all_shards();
   pb::ComparedShardSet make_message();
   void merge_message(const pb::ComparedShardSet& message);
   Task<void> run_exchanges();
@@ -35,6 +36,7 @@ class ComparedShards {
   pb::SiteRole role_ = pb::SITE_ROLE_STANDALONE;
   std::uint32_t handover_serial_ = 0;
   std::set<std::uint32_t> shard_ids_;
+  bool has_stored_map_ = false;  // role_ is not that of the configuration.
   bool has_new_shard_ = false;
   Condition changed_;
   TaskGroup tasks_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "replication/site_identity.h"
 #include "topology/datasets.h"
 #include "topology/event_identity.h"
 
@@ -14,11 +15,17 @@ constexpr std::uint32_t kDatasetsPerPage = 1000;
 
 }  // namespace
 
+bool is_dataset_path(const pb::SiteSettings& settings, std::string_view path) {
+  return get_directory_dataset(settings, path) == path;
+}
+
 Task<Result<pb::ReadEvents::Response>> read_history(Client& client, pb::ReadEvents::Request request) {
   request.set_shard_id(to_integer(get_dataset_shard(client.get_settings(), request.dataset_path())));
   Result<pb::ReadEvents::Response> response = co_await client.get_router().call_leader<pb::ReadEvents>(
       request, client.get_runtime().clock.get_deadline(kRequestTimeout));
-  if (response.has_error(ErrorCode::kNotFound)) co_return pb::ReadEvents::Response{};
+  const bool has_other_depth = response.has_error(ErrorCode::kInvalidArgument) &&
+                               !is_dataset_path(client.get_settings(), request.dataset_path());
+  if (response.has_error(ErrorCode::kNotFound) || has_other_depth) co_return pb::ReadEvents::Response{};
   co_return response;
 }
 
@@ -82,7 +89,7 @@ Task<Status> acknowledge_position(const Client& local_client, Client& primary_cl
   mutation.mutable_acknowledge_events()->set_sequence(sequence);
   mutation.mutable_acknowledge_events()->set_digest(digest);
   mutation.mutable_acknowledge_events()->set_is_sealed(is_sealed);
-  mutation.mutable_acknowledge_events()->set_site_name(local_client.get_settings().site_name());
+  identify_site(local_client, *mutation.mutable_acknowledge_events());
   mutation.mutable_acknowledge_events()->set_allows_rewind(allows_rewind);
   co_return to_status(co_await primary_client.apply_mutation(std::move(mutation)));
 }

@@ -11,7 +11,9 @@
 // How far a site has come in a dataset's history.
 namespace paldera {
 
-// Asks the client's own site, and fills in the shard. The response is empty if the dataset has no record there.
+// False for a dataset of the peer site if its beamline has a lower dataset_depth in `settings`.
+bool is_dataset_path(const pb::SiteSettings& settings, std::string_view path);
+// Asks the client's own site, and fills in the shard. The response is empty if the path has no dataset record there.
 Task<Result<pb::ReadEvents::Response>> read_history(Client& client, pb::ReadEvents::Request request);
 // Up to `limit` events from `from_sequence` on. A trimmed event may have a later sequence number.
 Task<Result<std::vector<pb::Event>>> read_event_page(Client& client, std::string dataset_path,

@@ -28,9 +28,10 @@ bool has_content(const pb::Event& event) {
 }  // namespace
 
 DatasetReplicator::DatasetReplicator(ReplicationResources resources, std::string dataset_path,
-                                     std::optional<ErrorCode> last_failure)
+                                     std::optional<ErrorCode> last_failure, Target target)
     : resources_(resources),
       last_failure_(last_failure),
+      target_(target),
       clock_(resources.local_client.get_runtime().clock),
       dataset_path_(std::move(dataset_path)),
       shard_id_(get_dataset_shard(resources.local_client.get_view().get_settings(), dataset_path_)),
@@ -62,6 +63,11 @@ void DatasetReplicator::spawn_stage(Task<Status> stage) {
 
 Task<Status> DatasetReplicator::load_published_position() {
   CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(resources_.local_client, dataset_path_));
+  if (target_ == Target::kReplacement) {
+    published_sequence_ = dataset.replacement_sequence();
+    reusable_sequence_ = last_failure_ == ErrorCode::kConflict ? 0 : dataset.last_sequence();
+    co_return Status{};
+  }
   if (dataset.is_diverged()) co_return metadata::make_diverged_dataset_error(ErrorCode::kReadOnlySite, dataset_path_);
   published_sequence_ = dataset.last_sequence();
   published_digest_ = dataset.last_digest();
@@ -117,7 +123,8 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
       // A primary of format 1 does not share them.
       take_segment_locations(*response.mutable_layouts(index)->mutable_segments(), *segments);
       if (auto dependency =
-              find_dependency(resources_.local_client, resources_.peer_client, dataset_path_, response.events(index))) {
+              find_dependency(resources_.local_client, resources_.peer_client, dataset_path_, response.events(index));
+          dependency && target_ == Target::kHistory) {
         CO_ASSIGN_OR_RETURN(const bool is_satisfied, co_await check_dependency(*dependency));
         if (!is_satisfied) {
           dependency_ = std::move(dependency);
@@ -217,8 +224,10 @@ Task<Status> DatasetReplicator::acknowledge_events() {
   while (true) {
     while (acknowledged_sequence_ == published_sequence_) co_await changed_.wait();
     const std::uint64_t sequence = published_sequence_;
-    CO_RETURN_IF_ERROR(co_await acknowledge_position(resources_.local_client, resources_.peer_client, dataset_path_,
-                                                     sequence, published_digest_, false));
+    if (target_ == Target::kHistory) {
+      CO_RETURN_IF_ERROR(co_await acknowledge_position(resources_.local_client, resources_.peer_client, dataset_path_,
+                                                       sequence, published_digest_, false));
+    }
     acknowledged_sequence_ = sequence;
     changed_.notify_all();
   }

@@ -20,9 +20,13 @@ class DatasetReplicator {
     Promise<Status> depth_status;    // Nothing is copied or published before both sites have the same dataset depth.
   };
 
+  // A replacement of a diverged history waits for no other dataset, and its events are not acknowledged.
+  enum class Target { kHistory, kReplacement };
+
   // A retry after `last_failure` copies only the next file. If this site was full, it publishes purged files without
   // their bytes: otherwise it could never reach the purge events that follow them and free its space.
-  DatasetReplicator(ReplicationResources resources, std::string dataset_path, std::optional<ErrorCode> last_failure);
+  DatasetReplicator(ReplicationResources resources, std::string dataset_path, std::optional<ErrorCode> last_failure,
+                    Target target = Target::kHistory);
 
   // Returns when the dataset has caught up and stayed idle. If it should yield, or its next event depends on one of
   // another dataset that is not published, returns after the events in progress.
@@ -52,6 +56,7 @@ class DatasetReplicator {
 
   ReplicationResources resources_;
   std::optional<ErrorCode> last_failure_;
+  Target target_;
   Clock& clock_;
   std::string dataset_path_;
   ShardId shard_id_;

@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kAdoptionTimeout = 10s;
+constexpr Duration kOfferTimeout = 1min;
 constexpr std::uint32_t kEntriesPerPage = 256;
 // The test of a depth lists all datasets of the site.
 constexpr Duration kRefusalRetryDelay = 1min;
@@ -114,7 +115,73 @@ Task<Status> copy_dataset_depths(Clock& clock, const ClusterView& view, SiteClie
   co_return Status{};
 }
 
+Task<Result<bool>> has_beamline(Client& client, std::string name) {
+  const Result<pb::Entry> entry = co_await client.look_up_local_entry("/" + name);
+  if (entry.has_error(ErrorCode::kNotFound)) co_return false;
+  CO_RETURN_IF_ERROR(entry);
+  co_return true;
+}
+
+// Whether the beamline exists at the site of `source`, and is unknown at that of `target`.
+Task<Result<bool>> is_lost_beamline(Client& source, Client& target, std::string name) {
+  if (find_beamline_settings(target.get_settings(), name) != nullptr) co_return false;
+  CO_ASSIGN_OR_RETURN(const bool is_at_target, co_await has_beamline(target, name));
+  if (is_at_target) co_return false;
+  co_return co_await has_beamline(source, std::move(name));
+}
+
+Task<Status> request_lost_depths(Clock& clock, const ClusterView& view, SiteClients& clients,
+                                 ManagerService& manager_service) {
+  CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients.get_peer_client());
+  const pb::SiteRole peer_role = peer_client->get_view().get_map().role();
+  if (peer_role != pb::SITE_ROLE_REPLICA && peer_role != pb::SITE_ROLE_FENCED) co_return Status{};
+  for (const pb::BeamlineSettings& beamline : extract_beamline_depths(peer_client->get_settings())) {
+    if (beamline.pending_dataset_depth() != 0 || find_beamline_settings(view.get_settings(), beamline.name())) continue;
+    CO_ASSIGN_OR_RETURN(Client* const local_client, co_await clients.get_local_client());
+    CO_ASSIGN_OR_RETURN(const bool is_lost, co_await is_lost_beamline(*peer_client, *local_client, beamline.name()));
+    if (!is_lost) continue;
+    const auto change = [&](pb::ClusterMap& map) {
+      if (find_beamline_settings(map.settings(), beamline.name()) == nullptr) {
+        ensure_beamline(*map.mutable_settings(), beamline.name()).set_pending_dataset_depth(beamline.dataset_depth());
+      }
+      return Status{};
+    };
+    CO_RETURN_IF_ERROR(co_await manager_service.change_map(change, clock.get_deadline(kAdoptionTimeout)));
+    log_info("adopting dataset_depth={} of beamline {} from the peer site", beamline.dataset_depth(), beamline.name());
+  }
+  co_return Status{};
+}
+
 }  // namespace
+
+Task<void> adopt_depths_of_lost_beamlines(Clock& clock, const ClusterView& view, SiteClients& clients,
+                                          ManagerService& manager_service) {
+  for (;; co_await clock.sleep_for(view.get_failure_timeout())) {
+    const pb::SiteRole role = view.get_map().role();
+    if ((role != pb::SITE_ROLE_PRIMARY && role != pb::SITE_ROLE_PROMOTED) || view.get_format_version() < 4) continue;
+    const Status status = co_await request_lost_depths(clock, view, clients, manager_service);
+    if (!status.is_ok()) log_debug("cannot read the peer site's dataset depths: {}", status.get_error().message);
+  }
+}
+
+Task<Status> wait_for_offered_depths(Client& local_client, Client& peer_client, std::string dataset_path) {
+  if (peer_client.get_view().get_format_version() < 4) co_return Status{};
+  Clock& clock = local_client.get_runtime().clock;
+  for (const pb::BeamlineSettings& beamline : extract_beamline_depths(local_client.get_settings())) {
+    const std::string& name = beamline.name();
+    if (beamline.pending_dataset_depth() != 0 || (dataset_path != "/" && get_beamline_name(dataset_path) != name))
+      continue;
+    for (const Deadline deadline = clock.get_deadline(kOfferTimeout);; co_await clock.sleep_for(kPollInterval)) {
+      CO_ASSIGN_OR_RETURN(const bool is_lost, co_await is_lost_beamline(local_client, peer_client, name));
+      const pb::BeamlineSettings* const adopted = find_beamline_settings(peer_client.get_settings(), name);
+      if (!is_lost && (adopted == nullptr || adopted->pending_dataset_depth() == 0)) break;
+      if (clock.get_time() < deadline) continue;
+      co_return make_error(ErrorCode::kUnavailable, "the peer site has not adopted dataset_depth={} of beamline {}",
+                           beamline.dataset_depth(), name);
+    }
+  }
+  co_return Status{};
+}
 
 Task<void> replicate_dataset_depths(Clock& clock, const ClusterView& view, SiteClients& clients,
                                     ManagerService& manager_service) {

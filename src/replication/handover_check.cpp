@@ -10,6 +10,7 @@
 #include "client/dataset_copy.h"
 #include "replication/dataset_positions.h"
 #include "replication/reconciliation_client.h"
+#include "replication/site_identity.h"
 #include "replication/surviving_datasets.h"
 #include "topology/purge_suspension.h"
 
@@ -187,6 +188,16 @@ Task<Status> check_common_events(Client& local_client, Client& peer_client) {
   if (paths.empty()) co_return Status{};
   co_return make_error(ErrorCode::kUnavailable, "{} datasets are replicating the events that both sites had, first {}",
                        paths.size(), *paths.begin());
+}
+
+Task<Status> check_rejoin_preconditions(Client& peer_client, pb::ClusterMap map, pb::ClusterMap peer_map) {
+  if (!is_older_copy(map, peer_map)) co_return Status{};
+  const Status status = co_await check_interrupted_datasets(peer_client);
+  if (!status.has_error(ErrorCode::kConflict)) co_return status;
+  co_return add_context(status.get_error(),
+                        fmt::format("site {} was restored from an older copy. Its files are now at site {}, where the "
+                                    "rejoin can end only after a finish",
+                                    map.settings().site_name(), peer_map.settings().site_name()));
 }
 
 Task<Status> check_switch_preconditions(Client& local_client, pb::ClusterMap map) {

@@ -16,6 +16,10 @@ Task<Result<pb::AdvanceHandover::Response>> find_handover_blockers(Client& local
 // Fails if a switch of roles would discard what the primary knows about the loss of an earlier primary, or cannot end.
 Task<Status> check_switch_preconditions(Client& local_client, pb::ClusterMap map);
 
+// Fails if the fenced site of `map` is an older copy, and the rejoin would make the promoted site call the files absent
+// that neither site has.
+Task<Status> check_rejoin_preconditions(Client& peer_client, pb::ClusterMap map, pb::ClusterMap peer_map);
+
 // True from the commit of a handover at this site until the peer has taken over.
 inline bool is_takeover_pending(const pb::ClusterMap& map) { return map.role_state().peer_takeover_token() != 0; }
 

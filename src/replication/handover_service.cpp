@@ -3,7 +3,10 @@
 #include "base/log.h"
 #include "base/text_format.h"
 #include "manager/site_roles.h"
+#include "proto/compared_shards.pb.h"
+#include "replication/depth_replication.h"
 #include "replication/handover_check.h"
+#include "replication/site_identity.h"
 #include "rpc/audited_method.h"
 #include "topology/map_entries.h"
 
@@ -11,7 +14,8 @@ namespace paldera {
 namespace {
 
 constexpr std::uint32_t kHandoverFormatVersion = 2;
-constexpr int kPeerTimeoutFactor = 6;  // In failure timeouts. Less than a client's timeout for one attempt.
+constexpr int kPeerTimeoutFactor = 6;        // In failure timeouts. Less than a client's timeout for one attempt.
+constexpr int kReadinessTimeoutFactor = 20;  // A round trip over full links takes seconds.
 constexpr Duration kCompletionInterval = 1s;
 constexpr Duration kCompletionTimeout = 30s;
 
@@ -45,6 +49,11 @@ HandoverService::HandoverService(Runtime runtime, ClusterView& view, RpcServer& 
       Access::kServer,
       make_audited_handler<pb::TakeOverPrimaryRole>(std::bind_front(&HandoverService::serve_takeover, this)));
   manager_service.add_manager_task([this](ActiveManager&) { return complete_interrupted_handovers(); });
+  manager_service.add_manager_task(
+      [this](ActiveManager&) { return track_site_identities(runtime_, view_, clients_, manager_service_); });
+  manager_service.add_manager_task([this](ActiveManager&) {
+    return adopt_depths_of_lost_beamlines(runtime_.clock, view_, clients_, manager_service_);
+  });
 }
 
 Task<Result<pb::ClusterMap>> HandoverService::change_map(MapStore::MapChange change, Deadline deadline) {
@@ -84,25 +93,32 @@ Status HandoverService::check_format_version() const {
 }
 
 template <typename Method>
-HandoverService::Outcome<Method> HandoverService::call_peer(typename Method::Request request) {
+HandoverService::Outcome<Method> HandoverService::call_peer(typename Method::Request request,
+                                                            std::optional<Duration> timeout) {
   const auto call = [&]() -> Outcome<Method> {
     CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
     co_return co_await peer_client->call_site<Method>(request);
   };
-  const Deadline deadline = runtime_.clock.get_deadline(kPeerTimeoutFactor * view_.get_failure_timeout());
+  const Deadline deadline =
+      runtime_.clock.get_deadline(timeout.value_or(kPeerTimeoutFactor * view_.get_failure_timeout()));
   auto response = co_await run_with_deadline(runtime_.clock, deadline, call());
   if (response.is_ok() || !is_transient(response.get_error().code)) co_return response;
   co_return add_context(response.get_error(),
                         fmt::format("site {} does not answer", view_.get_map().peer().site_name()));
 }
 
-Task<Result<std::uint64_t>> HandoverService::request_takeover_token(bool is_rejoin) {
-  CO_ASSIGN_OR_RETURN(const auto peer, co_await call_peer<pb::GetClusterMap>({}));
+Task<Result<pb::ClusterMap>> HandoverService::read_peer_map(std::optional<Duration> timeout) {
+  CO_ASSIGN_OR_RETURN(const auto peer, co_await call_peer<pb::GetClusterMap>({}, timeout));
   if (peer.map().peer().site_name() != view_.get_settings().site_name()) {
     co_return make_error(ErrorCode::kConflict, "the peer of site {} is '{}', not site {}",
                          peer.map().settings().site_name(), peer.map().peer().site_name(),
                          view_.get_settings().site_name());
   }
+  co_return peer.map();
+}
+
+Task<Result<std::uint64_t>> HandoverService::request_takeover_token(bool is_rejoin) {
+  CO_RETURN_IF_ERROR(co_await read_peer_map());
   pb::AcceptHandover::Request request;
   request.set_is_rejoin(is_rejoin);
   CO_ASSIGN_OR_RETURN(const auto response, co_await call_peer<pb::AcceptHandover>(request));
@@ -110,20 +126,32 @@ Task<Result<std::uint64_t>> HandoverService::request_takeover_token(bool is_rejo
 }
 
 // Writes are not stopped for a switch that is known to fail.
-Task<Status> HandoverService::check_readiness(pb::ClusterMap map, bool is_rejoin) {
+Task<Status> HandoverService::check_readiness(pb::ClusterMap map, bool is_rejoin, Deadline deadline) {
   CO_RETURN_IF_ERROR(check_format_version());
   if (is_rejoin || map.role() != pb::SITE_ROLE_PRIMARY) co_return Status{};
   CO_ASSIGN_OR_RETURN(Client* const client, co_await clients_.get_local_client());
   CO_RETURN_IF_ERROR(co_await check_switch_preconditions(*client, std::move(map)));
-  const Result<std::uint64_t> token = co_await request_takeover_token(false);
-  if (token.is_ok()) co_return Status{};
-  co_return make_error(ErrorCode::kConflict, "the switch has not started: {}", token.get_error().message);
+  const Duration max_timeout = kReadinessTimeoutFactor * view_.get_failure_timeout();
+  const Duration timeout = std::min(max_timeout, (deadline - runtime_.clock.get_time()) * 3 / 4);
+  const Result<pb::ClusterMap> peer_map = co_await read_peer_map(timeout);
+  Status status = to_status(peer_map);
+  // The peer names the cause. Its acceptance takes several round trips, so it otherwise waits for the end of the
+  // writes.
+  if (status.is_ok() &&
+      (peer_map->role() != pb::SITE_ROLE_REPLICA || get_site_format_version(*peer_map) < kHandoverFormatVersion)) {
+    status = to_status(co_await request_takeover_token(false));
+  }
+  if (status.is_ok()) co_return Status{};
+  // The caller doubles the timeout of its next attempt after kTimeout.
+  const bool is_final = !is_transient(status.get_error().code) || timeout == max_timeout;
+  co_return make_error(is_final ? ErrorCode::kConflict : ErrorCode::kTimeout, "the switch has not started: {}",
+                       status.get_error().message);
 }
 
 HandoverService::Outcome<pb::StartHandover> HandoverService::serve_start(CallContext& call,
                                                                          pb::StartHandover::Request request) {
   CO_ASSIGN_OR_RETURN(pb::ClusterMap map, co_await change_map(keep_map, call.deadline));
-  CO_RETURN_IF_ERROR(co_await check_readiness(std::move(map), request.is_rejoin()));
+  CO_RETURN_IF_ERROR(co_await check_readiness(std::move(map), request.is_rejoin(), call.deadline));
   pb::StartHandover::Response response;
   const auto start = [&, new_id = runtime_.random.generate_uint64() | 1](pb::ClusterMap& stored_map) -> Status {
     // A caller that has given up may have cancelled the switch already.
@@ -155,6 +183,11 @@ HandoverService::Outcome<pb::AdvanceHandover> HandoverService::serve_advance(Cal
     CO_ASSIGN_OR_RETURN(auto response,
                         co_await find_handover_blockers(*local_client, *peer_client, map.version(), is_rejoin));
     if (response.blocker_count() > 0) co_return response;
+    if (is_rejoin) {
+      const Result<pb::ClusterMap> peer_map = co_await read_peer_map();
+      if (!peer_map.is_ok()) co_return report_peer_error(peer_map.get_error());
+      CO_RETURN_IF_ERROR(co_await check_rejoin_preconditions(*peer_client, map, *peer_map));
+    }
     const auto commit = [&](pb::ClusterMap& stored_map) {
       return commit_handover(stored_map, request.handover_id(), *token,
                              to_unix_nanoseconds(runtime_.clock.get_wall_time()));
@@ -164,6 +197,7 @@ HandoverService::Outcome<pb::AdvanceHandover> HandoverService::serve_advance(Cal
   }
   Status status = is_takeover_pending(view_.get_map()) ? co_await complete_handover(call.deadline)
                                                        : co_await check_peer_is_primary();
+  if (status.is_ok()) status = co_await check_shards_are_compared();
   // This site may have been promoted meanwhile.
   if (status.is_ok()) status = check_handover(view_.get_map(), 0);
   if (!status.is_ok()) co_return report_peer_error(status.get_error());
@@ -179,6 +213,18 @@ Task<Status> HandoverService::check_peer_is_primary() {
                        site_name, peer.map().settings().site_name(),
                        format_enum_name(pb::SiteRole_Name(peer.map().role()), "SITE_ROLE_"),
                        peer.map().peer().site_name());
+}
+
+// Only the comparison tells a rejoined site which names its peer has bound again. Until then it refuses reads, and its
+// promotion would serve their earlier bytes.
+Task<Status> HandoverService::check_shards_are_compared() {
+  if (view_.get_format_version() < 4) co_return Status{};
+  CO_ASSIGN_OR_RETURN(Client* const client, co_await clients_.get_local_client());
+  CO_ASSIGN_OR_RETURN(const auto response, co_await client->call_site<pb::ExchangeComparedShards>({}));
+  const std::uint32_t shard_count = response.shards().shard_ids_size();
+  if (shard_count == view_.get_settings().shard_count()) co_return Status{};
+  co_return make_error(ErrorCode::kUnavailable, "this site has compared {} of {} shards with the new primary",
+                       shard_count, view_.get_settings().shard_count());
 }
 
 Task<Status> HandoverService::complete_handover(Deadline deadline) {

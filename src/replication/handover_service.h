@@ -42,11 +42,13 @@ class HandoverService {
   Task<Status> change_role(MapStore::MapChange change, Deadline deadline);
   Task<void> wait_for_server_map(ServerId server_id, std::uint64_t map_version);
   Status check_format_version() const;
-  Task<Status> check_readiness(pb::ClusterMap map, bool is_rejoin);
+  Task<Status> check_readiness(pb::ClusterMap map, bool is_rejoin, Deadline deadline);
   template <typename Method>
-  Outcome<Method> call_peer(typename Method::Request request);
+  Outcome<Method> call_peer(typename Method::Request request, std::optional<Duration> timeout = std::nullopt);
+  Task<Result<pb::ClusterMap>> read_peer_map(std::optional<Duration> timeout = std::nullopt);
   Task<Result<std::uint64_t>> request_takeover_token(bool is_rejoin);
   Task<Status> check_peer_is_primary();
+  Task<Status> check_shards_are_compared();
   // Tells the peer of a committed handover, if the stored map has one.
   Task<Status> complete_handover(Deadline deadline);
   Task<void> complete_interrupted_handovers();

@@ -2,11 +2,13 @@
 
 #include "base/log.h"
 #include "replication/dataset_positions.h"
+#include "replication/site_identity.h"
 
 namespace paldera {
 namespace {
 
 constexpr Duration kMinComparisonInterval = 1s;
+constexpr Duration kReportTimeout = 30s;
 constexpr std::uint32_t kMarkFormatVersion = 2;
 
 // A mark from before a promotion or a rollback refers to another history, and its event may never arrive.
@@ -50,10 +52,13 @@ void HistoryComparer::observe_primary_leadership(std::uint64_t leadership_id) {
 }
 
 Task<Error> HistoryComparer::run_requested_comparisons() {
+  if (!(co_await report_comparison()).is_ok()) is_requested_ = true;
   while (true) {
     while (!is_requested_) co_await requested_.wait();
     is_requested_ = false;
-    if (const Status status = co_await compare_shard(); !status.is_ok()) {
+    Status status = co_await compare_shard();
+    if (status.is_ok()) status = co_await report_comparison();
+    if (!status.is_ok()) {
       if (status.has_error(ErrorCode::kPermissionDenied)) co_return status.get_error();
       log_warning("cannot compare shard {} with the primary site: {}", shard_id_, status.get_error().message);
       is_requested_ = true;
@@ -71,13 +76,26 @@ Task<Status> HistoryComparer::compare_shard() {
   co_return Status{};
 }
 
+// A primary that has missed the report refuses to call names absent. Any other leader ignores it.
+Task<Status> HistoryComparer::report_comparison() {
+  pb::ListDatasets::Request request;
+  request.set_shard_id(to_integer(shard_id_));
+  request.set_is_backlogged_only(true);
+  request.set_limit(1);
+  identify_site(local_client_, request);
+  request.set_compared_leadership_id(primary_leadership_id_);
+  co_return to_status(co_await primary_client_.get_router().call_leader<pb::ListDatasets>(
+      request, local_client_.get_runtime().clock.get_deadline(kReportTimeout)));
+}
+
 Task<Result<std::string>> HistoryComparer::compare_page(std::string start_after) {
   pb::ListDatasets::Request request;
   request.set_shard_id(to_integer(shard_id_));
   request.set_start_after(start_after);
-  request.set_site_name(local_client_.get_settings().site_name());
+  identify_site(local_client_, request);
   CO_ASSIGN_OR_RETURN(const auto primary_page, co_await list_dataset_page(primary_client_, request));
   request.clear_site_name();
+  request.clear_instance_id();
   // Until then it reports no released names.
   if (primary_page.role() == pb::SITE_ROLE_REPLICA || primary_page.role() == pb::SITE_ROLE_PROMOTED) {
     co_return make_error(ErrorCode::kUnavailable, "shard {} of the peer site does not have the primary role",
@@ -120,21 +138,25 @@ Task<Status> HistoryComparer::compare_dataset(std::string dataset_path) {
                                           held.last_digest(), true);
 }
 
-// A site in the middle of an upgrade stores no mark. That must not stop the replication of other datasets.
+// A site in the middle of an upgrade stores no mark, nor does a primary at which the path is no dataset. That must not
+// stop the replication of other datasets.
 Task<Status> HistoryComparer::update_mark(Client& client, std::string dataset_path, pb::Mutation::MarkHistory mark) {
-  if (client.get_view().get_format_version() < kMarkFormatVersion) {
+  const bool is_for_primary = &client == &primary_client_;
+  if (client.get_view().get_format_version() < kMarkFormatVersion ||
+      (is_for_primary && !is_dataset_path(client.get_settings(), dataset_path))) {
     request_comparison();
     co_return Status{};
   }
-  mark.set_is_for_primary(&client == &primary_client_);
-  if (mark.is_for_primary()) mark.set_site_name(local_client_.get_settings().site_name());
+  mark.set_is_for_primary(is_for_primary);
+  if (mark.is_for_primary()) identify_site(local_client_, mark);
   co_return co_await mark_history(client, std::move(dataset_path), std::move(mark));
 }
 
-Task<Status> HistoryComparer::discard_local_history(pb::Dataset local, std::uint64_t common_sequence) {
+Task<Status> HistoryComparer::discard_local_history(pb::Dataset local, std::uint64_t common_sequence,
+                                                    std::optional<std::uint64_t> replacement_sequence) {
   const Semaphore::Permit lock = co_await mutex_.acquire_permit();
   CO_ASSIGN_OR_RETURN(const pb::Dataset primary, co_await read_dataset(primary_client_, local.path()));
-  if (!primary.is_diverged()) {
+  if (!primary.is_diverged() && is_dataset_path(primary_client_.get_settings(), local.path())) {
     request_comparison();
     co_return make_error(ErrorCode::kUnavailable, "the primary site has not marked dataset {} as diverged",
                          local.path());
@@ -142,6 +164,7 @@ Task<Status> HistoryComparer::discard_local_history(pb::Dataset local, std::uint
   pb::Mutation::MarkHistory mark = make_mark(false, primary.released_name_sequence());
   mark.set_discarded_digest(local.last_digest());
   mark.set_reusable_sequence(common_sequence);
+  if (replacement_sequence) mark.set_replacement_sequence(*replacement_sequence);
   Status status = co_await update_mark(local_client_, local.path(), std::move(mark));
   if (status.is_ok()) status = co_await compare_dataset(local.path());
   if (!status.is_ok()) request_comparison();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/semaphore.h"
@@ -20,7 +21,8 @@ class HistoryComparer {
       : local_client_(local_client), primary_client_(primary_client), shard_id_(shard_id) {}
 
   Task<Status> compare_shard();
-  // Repeats compare_shard() after each request, until it succeeds. Ends only if the primary has another peer.
+  // Requires a successful compare_shard(). Repeats it after each request, until it succeeds, and reports each to the
+  // primary. Ends only if the primary has another peer.
   Task<Error> run_requested_comparisons();
   void request_comparison();
   void observe_primary_leadership(std::uint64_t leadership_id);
@@ -28,11 +30,14 @@ class HistoryComparer {
 
   // Discards the replica's history of the diverged dataset `local`, which then replicates from its first event.
   // The files up to `common_sequence` are not copied again.
-  Task<Status> discard_local_history(pb::Dataset local, std::uint64_t common_sequence);
+  // With `replacement_sequence`, it replicates from the end of its replacement, which must have that event.
+  Task<Status> discard_local_history(pb::Dataset local, std::uint64_t common_sequence,
+                                     std::optional<std::uint64_t> replacement_sequence);
 
  private:
   // Returns the start_after of the next page, which is empty at the end.
   Task<Result<std::string>> compare_page(std::string start_after);
+  Task<Status> report_comparison();
   Task<Status> compare_dataset(std::string dataset_path);
   Task<Status> update_mark(Client& client, std::string dataset_path, pb::Mutation::MarkHistory mark);
 

@@ -7,6 +7,7 @@
 #include "base/semaphore.h"
 #include "base/text_format.h"
 #include "replication/dataset_positions.h"
+#include "replication/depth_replication.h"
 #include "replication/merge_target.h"
 #include "topology/datasets.h"
 
@@ -28,7 +29,8 @@ class HistoryMerge {
         target_(primary_client, dataset_path_, are_users_refused, std::bind_front(&HistoryMerge::add_note, this)) {}
 
   // Directories come first, so that they get their own attributes and not those of a missing parent.
-  Task<Result<std::uint64_t>> run_merge(std::uint64_t min_common_sequence) {
+  Task<Result<MergeOutcome>> run_merge(std::uint64_t min_common_sequence) {
+    CO_RETURN_IF_ERROR(co_await wait_for_offered_depths(local_, primary_, dataset_path_));
     CO_ASSIGN_OR_RETURN(common_sequence_, co_await find_common_sequence(local_, primary_, dataset_path_));
     common_sequence_ = std::max(common_sequence_, min_common_sequence);
     CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(local_, dataset_path_));
@@ -36,7 +38,7 @@ class HistoryMerge {
     if (dataset.state() != pb::DATASET_STATE_REMOVED) CO_RETURN_IF_ERROR(co_await merge_directory(dataset_path_));
     CO_RETURN_IF_ERROR(co_await visit_event_pages(&HistoryMerge::merge_events));
     CO_RETURN_IF_ERROR(co_await target_.finish_staging(dataset.state() == pb::DATASET_STATE_ABORTED));
-    co_return common_sequence_;
+    co_return MergeOutcome{common_sequence_, std::move(set_aside_datasets_)};
   }
 
  private:
@@ -194,6 +196,7 @@ class HistoryMerge {
       progress_.set_merged_count(progress_.merged_count() + 1);
       co_return Status{};
     }
+    set_aside_datasets_.emplace(get_entry_dataset(primary_.get_settings(), path));
     pb::ReconciliationNote note;
     note.set_path(entry.path());
     note.set_stored_path(std::move(path));
@@ -212,16 +215,17 @@ class HistoryMerge {
   std::set<std::uint64_t> purged_ids_;
   std::set<std::uint64_t> restored_ids_;  // After the last common event.
   std::set<std::uint64_t> merged_link_ids_;
+  std::set<std::string> set_aside_datasets_;
   Semaphore file_slots_{kMaxConcurrentFileCount};
 };
 
 }  // namespace
 
-Task<Result<std::uint64_t>> merge_history_into_primary(Client& local_client, Client& primary_client,
-                                                       std::string dataset_path, std::uint64_t min_common_sequence,
-                                                       pb::ReconcileDataset::Response& progress) {
+Task<Result<MergeOutcome>> merge_history_into_primary(Client& local_client, Client& primary_client,
+                                                      std::string dataset_path,
+                                                      pb::ReconcileDataset::Response& progress) {
   HistoryMerge merge(local_client, primary_client, std::move(dataset_path), true, progress);
-  co_return co_await merge.run_merge(min_common_sequence);
+  co_return co_await merge.run_merge(0);
 }
 
 Task<Status> return_fenced_dataset(Client& local_client, Client& peer_client, std::string dataset_path,
@@ -231,11 +235,11 @@ Task<Status> return_fenced_dataset(Client& local_client, Client& peer_client, st
   // The peer has deleted the files that it had acknowledged, and has no events left to compare.
   const bool has_trimmed_common_events = peer.trimmed_sequence() >= local.remote_safe_sequence();
   HistoryMerge merge(local_client, peer_client, dataset_path, false, progress);
-  CO_ASSIGN_OR_RETURN(const std::uint64_t common_sequence,
+  CO_ASSIGN_OR_RETURN(const MergeOutcome outcome,
                       co_await merge.run_merge(has_trimmed_common_events ? local.remote_safe_sequence() : 0));
   pb::Mutation::MarkHistory mark;
   mark.set_discarded_digest(local.last_digest());
-  mark.set_reusable_sequence(common_sequence);
+  mark.set_reusable_sequence(outcome.common_sequence);
   co_return co_await mark_history(local_client, std::move(dataset_path), std::move(mark));
 }
 

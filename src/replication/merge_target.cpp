@@ -10,7 +10,6 @@
 namespace paldera {
 namespace {
 
-constexpr std::string_view kSetAsideRoot = "/reconciled";
 constexpr std::uint64_t kComparisonBlockBytes = 4 * kMiB;
 
 bool is_name_conflict(ErrorCode code) {

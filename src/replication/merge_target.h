@@ -9,6 +9,8 @@
 
 namespace paldera {
 
+inline constexpr std::string_view kSetAsideRoot = "/reconciled";
+
 // Writes the entries of one merged dataset to the primary site. It replaces nothing, and a repetition writes nothing
 // twice. The primary's users can replace a staged entry, so a path in a staging dataset counts as taken.
 class MergeTarget {

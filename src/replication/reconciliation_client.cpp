@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/path.h"
 #include "replication/dataset_positions.h"
+#include "replication/merge_target.h"
 #include "topology/datasets.h"
 
 namespace paldera {
@@ -20,6 +22,22 @@ Task<Result<std::set<std::string>>> list_diverged_datasets(Client& client) {
     if (dataset.is_diverged()) paths.insert(dataset.path());
     co_return Status{};
   }));
+  co_return paths;
+}
+
+Task<Result<std::vector<std::string>>> plan_reconciliation(Client& client, std::string path) {
+  CO_ASSIGN_OR_RETURN(const auto diverged_paths, co_await list_diverged_datasets(client));
+  // A dataset replicates only after its ancestors.
+  const auto is_related = [](std::string_view left, std::string_view right) {
+    return is_path_within(left, right) || is_path_within(right, left);
+  };
+  std::vector<std::string> paths;
+  for (const std::string& diverged_path : diverged_paths) {
+    if (is_related(diverged_path, kSetAsideRoot)) paths.push_back(diverged_path);
+  }
+  for (const std::string& diverged_path : diverged_paths) {
+    if (!is_related(diverged_path, kSetAsideRoot) && is_related(diverged_path, path)) paths.push_back(diverged_path);
+  }
   co_return paths;
 }
 

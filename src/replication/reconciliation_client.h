@@ -3,6 +3,7 @@
 #include <functional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "client/client.h"
 #include "proto/replication.pb.h"
@@ -12,6 +13,10 @@ namespace paldera {
 
 // Sorted, so a dataset follows its ancestors.
 Task<Result<std::set<std::string>>> list_diverged_datasets(Client& client);
+
+// The diverged datasets at, below and above `path`, in the order of their reconciliation. Those that hold entries that
+// were set aside come first, because the others add to them.
+Task<Result<std::vector<std::string>>> plan_reconciliation(Client& client, std::string path);
 
 // At the replica. Returns when the dataset replicates again.
 Task<Result<pb::ReconcileDataset::Response>> run_reconciliation(

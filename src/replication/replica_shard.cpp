@@ -3,6 +3,8 @@
 #include "replication/dataset_positions.h"
 #include "replication/handover_check.h"
 #include "replication/history_merge.h"
+#include "replication/replacement_fetch.h"
+#include "topology/datasets.h"
 
 namespace paldera {
 namespace {
@@ -30,15 +32,22 @@ Task<Error> ReplicaShard::run_replication() {
   co_return co_await comparer_.run_requested_comparisons();
 }
 
-// This site discards its history only after the primary has saved everything of it.
+// This site discards its history only after the primary has saved everything of it, and, in format 4, after it has
+// replicated that again.
 Task<Status> ReplicaShard::reconcile_dataset(std::string dataset_path, pb::ReconcileDataset::Response& progress) {
   Client& local_client = resources_.local_client;
   CO_ASSIGN_OR_RETURN(const pb::Dataset local, co_await read_dataset(local_client, dataset_path));
   if (!local.is_diverged()) co_return Status{};
-  CO_ASSIGN_OR_RETURN(
-      const std::uint64_t common_sequence,
-      co_await merge_history_into_primary(local_client, resources_.peer_client, dataset_path, 0, progress));
-  CO_RETURN_IF_ERROR(co_await comparer_.discard_local_history(local, common_sequence));
+  CO_ASSIGN_OR_RETURN(const MergeOutcome merge, co_await merge_history_into_primary(
+                                                    local_client, resources_.peer_client, dataset_path, progress));
+  std::optional<std::uint64_t> replacement_sequence;
+  // With another depth, the primary's events apply here only after all of the beamline's histories are discarded.
+  const bool has_primary_depth = get_dataset_depth(local_client.get_settings(), dataset_path) ==
+                                 get_dataset_depth(resources_.peer_client.get_settings(), dataset_path);
+  if (resources_.view.get_format_version() >= 4 && has_primary_depth) {
+    CO_ASSIGN_OR_RETURN(replacement_sequence, co_await fetch_replacement(resources_, local, merge));
+  }
+  CO_RETURN_IF_ERROR(co_await comparer_.discard_local_history(local, merge.common_sequence, replacement_sequence));
   resources_.link_shares.record_success(local.path());
   co_return Status{};
 }

@@ -8,12 +8,14 @@
 #include "replication/peer_restore.h"
 #include "replication/site_loss.h"
 #include "rpc/audited_method.h"
+#include "topology/map_entries.h"
 
 namespace paldera {
 namespace {
 
 constexpr Duration kConnectRetryDelay = 500ms;
 constexpr Duration kFirstContactTimeout = 5s;
+constexpr Duration kPrimaryStartTimeout = 30s;
 constexpr Duration kMismatchLogInterval = 10min;
 constexpr Duration kRestoreInterval = 10s;
 
@@ -34,6 +36,10 @@ ReplicationService::ReplicationService(Dependencies dependencies, ShardRouter& r
   register_copy_check_method(dependencies.runtime.clock, dependencies.view, dependencies.rpc_server, clients_);
   register_shard_methods();
   metadata_service.set_read_gate(std::bind_front(&ReplicationService::wait_for_first_comparison, this));
+  metadata_service.set_miss_gate(std::bind_front(&ReplicationService::check_primary_comparison, this));
+  metadata_service.set_comparison_observer([this](ShardId shard_id) {
+    if (is_primary_site(dependencies_.view.get_map().role())) compared_shards_.add_shard(shard_id);
+  });
   metadata_service.set_read_observer(std::bind_front(&LinkShares::record_read, &link_shares_));
   metadata_service.get_shard_host().add_leader_task([this](const std::shared_ptr<ShardLeader>& leader) {
     return run_in_role(dependencies_.view, pb::SITE_ROLE_REPLICA,
@@ -93,6 +99,16 @@ Task<Status> ReplicationService::wait_for_first_comparison(ShardId shard_id, Dea
     }
   }
   co_return read_statuses_.at(shard_id);
+}
+
+Task<Status> ReplicationService::check_primary_comparison(ShardId shard_id, Deadline /*deadline*/) {
+  if (compared_shards_.has_shard(shard_id)) co_return Status{};
+  // Clients repeat the lookup while the replica site may still be connecting.
+  const bool is_starting = dependencies_.runtime.clock.get_time() < start_time_ + kPrimaryStartTimeout;
+  co_return make_error(is_starting ? ErrorCode::kUnavailable : ErrorCode::kPrimaryUnreachable,
+                       "the name is not at this site, but may be at site {}, which has not compared shard {} since all "
+                       "servers of this site were restarted",
+                       dependencies_.view.get_map().peer().site_name(), shard_id);
 }
 
 void ReplicationService::set_read_status(ShardId shard_id, Status status) {

@@ -46,6 +46,8 @@ class ReplicationService {
   // primary's or has found the primary unreachable. In that case it refuses them unless the shard is in
   // compared_shards_.
   Task<Status> wait_for_first_comparison(ShardId shard_id, Deadline deadline);
+  // A primary that may have been rolled back calls no name absent until the replica has compared the shard.
+  Task<Status> check_primary_comparison(ShardId shard_id, Deadline deadline);
   void set_read_status(ShardId shard_id, Status status);
   // For a shard whose comparison has failed or cannot start.
   void update_read_status(ShardId shard_id);
@@ -68,6 +70,7 @@ class ReplicationService {
   ComparedShards compared_shards_;
   std::map<ShardId, Status> read_statuses_;  // What users' reads get. They wait for a shard that has none.
   Condition read_status_changed_;
+  TimePoint start_time_ = dependencies_.runtime.clock.get_time();
   TimePoint next_mismatch_log_time_{};
   TaskGroup tasks_;
 };

@@ -45,6 +45,18 @@ struct FeedOptions {
   pb::EventIdentity expected_event;
 };
 
+// "SEQUENCE-TIME", or only the sequence number.
+Result<pb::EventIdentity> parse_event_id(std::string_view text) {
+  const std::size_t separator = text.find('-');
+  const std::optional<std::uint64_t> sequence = http::parse_unsigned(text.substr(0, separator));
+  const std::optional<std::uint64_t> time_unix_ns =
+      separator == std::string_view::npos ? 0 : http::parse_unsigned(text.substr(separator + 1));
+  if (!sequence || *sequence + 1 == 0 || !time_unix_ns) {
+    return Error{ErrorCode::kInvalidArgument, "Last-Event-ID is not a sequence number or the id of an event"};
+  }
+  return make_event_identity(*sequence, static_cast<std::int64_t>(*time_unix_ns));
+}
+
 Result<FeedOptions> parse_feed_options(const Call& call) {
   FeedOptions options{.is_newest_only = call.get_parameters().has_field("newest")};
   ASSIGN_OR_RETURN(options.from_sequence, call.parse_number("from", 1));
@@ -52,10 +64,9 @@ Result<FeedOptions> parse_feed_options(const Call& call) {
   ASSIGN_OR_RETURN(options.expected_event, parse_expected_event(call));
   if (options.file_interval == 0) return Error{ErrorCode::kInvalidArgument, "every must be at least 1"};
   if (const std::optional<std::string_view> text = call.get_fields().find_value("last-event-id")) {
-    const std::optional<std::uint64_t> sequence = http::parse_unsigned(*text);
-    if (!sequence || *sequence + 1 == 0)
-      return Error{ErrorCode::kInvalidArgument, "Last-Event-ID is not a sequence number"};
-    options.from_sequence = *sequence + 1;
+    ASSIGN_OR_RETURN(const pb::EventIdentity last_event, parse_event_id(*text));
+    options.from_sequence = last_event.sequence() + 1;
+    if (last_event.time_unix_ns() != 0) options.expected_event = last_event;
   }
   options.from_sequence = std::max<std::uint64_t>(options.from_sequence, 1);
   return options;

@@ -91,7 +91,11 @@ std::string format_event_message(const pb::Event& event, std::string_view datase
   // Every gateway formats every event that it serves, so this path builds no JSON tree.
   std::string text;
   const auto output = std::back_inserter(text);
-  fmt::format_to(output, "id: {0}\nevent: {1}\ndata: {{\"sequence\":{0},\"type\":\"{1}\"", event.sequence(), type_name);
+  fmt::format_to(output, "id: {}", event.sequence());
+  // A trimmed event has another time at each site.
+  if (event.type() != pb::EVENT_TYPE_TRIMMED && event.time_unix_ns() > 0)
+    fmt::format_to(output, "-{}", event.time_unix_ns());
+  fmt::format_to(output, "\nevent: {1}\ndata: {{\"sequence\":{0},\"type\":\"{1}\"", event.sequence(), type_name);
   append_name(text, "path",
               event.path().empty() && event.type() != pb::EVENT_TYPE_RENAME ? dataset_path : event.path());
   // A rename out of the key's grants.

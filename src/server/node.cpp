@@ -1,6 +1,7 @@
 #include "server/node.h"
 
 #include "hardware/hardware_service.h"
+#include "manager/depth_adoption.h"
 #include "manager/manager_service.h"
 #include "manager/map_configuration.h"
 #include "repair/repair_service.h"
@@ -9,6 +10,8 @@
 
 namespace paldera {
 namespace {
+
+constexpr int kDepthCheckFactor = 6;  // In failure timeouts.
 
 RpcLimits make_rpc_limits(RpcLimits limits, const ClusterView& view) {
   limits.requires_channel_binding = [&view] { return view.get_format_version() >= 3; };
@@ -93,6 +96,8 @@ class NodeImpl final : public Node {
   }
   Task<Status> reconfigure_node(NodeOptions options) override {
     CO_RETURN_IF_ERROR(check_fixed_settings(view_.get_map(), options.configured_map.settings()));
+    const Deadline deadline = get_runtime().clock.get_deadline(kDepthCheckFactor * view_.get_failure_timeout());
+    CO_RETURN_IF_ERROR(co_await check_new_depths(view_, *router_, options.configured_map.settings(), deadline));
     CO_RETURN_IF_ERROR(co_await chunk_store_->reconfigure_devices(std::move(options.chunk_store)));
     manager_service_->update_configured_map(std::move(options.configured_map));
     co_return Status{};

@@ -46,7 +46,11 @@ def test_live_cursor_resumes_at_the_other_site(gateway):
     ]
     assert events[0].checksum == gateway.cluster.run_json_command("stat", events[0].path)["checksum"]
     body = north.send_request("GET", dataset + "?paldera-feed", headers={"last-event-id": "5"}).body
-    assert b"id: 5\n" not in body and b"id: 6\n" in body and body.endswith(b'data: {"state":"finished"}\n\n')
+    assert b"id: 5-" not in body and b"id: 6-" in body and body.endswith(b'data: {"state":"finished"}\n\n')
+    last_id = f"5-{events[1].time_unix_ns}"
+    assert b"id: 6-" in north.send_request("GET", dataset + "?paldera-feed", headers={"last-event-id": last_id}).body
+    # The id of another history's event.
+    assert north.send_request("GET", dataset + "?paldera-feed", headers={"last-event-id": "5-1"}).status == 409
 
 
 def test_modes_and_abort(gateway):

@@ -14,7 +14,7 @@ from two_site_scenarios import (
     try_command,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 BEAMLINE_TABLE = '\n[[beamlines]]\nname = "tomo"\ndataset_depth = 4\n'
 PATH = "/tomo/p1/sample/scan/frame"
@@ -26,7 +26,6 @@ def add_beamline(cluster, site):
     return try_command(cluster, "admin", "reload", site=site)
 
 
-@known_issue
 def test_depth_added_during_wan_cut_blocks_rejoin():
     with open_cluster() as (cluster, _):
         cluster.put_bytes("/b/p/d/f", b"other beamline")

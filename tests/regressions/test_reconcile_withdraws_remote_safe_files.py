@@ -13,13 +13,12 @@ from two_site_scenarios import (
     try_command,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/mx/p1/scan"
 FILE_NAMES = [f"{index:0200}" for index in range(2000)]
 
 
-@intermittent_known_issue
 def test_reconcile_withdraws_remote_safe_files():
     with open_cluster("--wan-rate", "200kB/s") as (cluster, scratch_directory):
         write_files(scratch_directory / "tree", dict.fromkeys(FILE_NAMES, b""))

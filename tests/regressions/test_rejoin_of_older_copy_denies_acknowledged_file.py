@@ -4,31 +4,36 @@ With --control the primary returns with its current directories.
 """
 
 from two_site_scenarios import (
+    find_contact_serial,
     format_result,
     open_cluster,
     restart_lost_primary,
     snapshot_site,
     try_command,
+    wait_for_contact,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 FILE_PATH = "/mx/p1/scan/second"
 
 
-@known_issue
 def test_rejoin_of_older_copy_denies_acknowledged_file():
     with open_cluster() as (cluster, scratch_directory):
         cluster.put_bytes("/mx/p1/scan/first", b"first")
         wait_until_remote_safe(cluster)
+        wait_for_contact(cluster)
         roll_back_primary = snapshot_site(cluster, "primary", scratch_directory / "snapshot")
+        logs = "".join(log.read_text(errors="replace") for log in (scratch_directory / "snapshot").rglob("server.log"))
+        wait_for_contact(cluster, find_contact_serial(logs) + 1)
         cluster.cut_wan()
         cluster.put_bytes(FILE_PATH, b"second")
         cluster.run_command("admin", "declare-primary-lost", "--yes", site="north")
         if not IS_CONTROL:
             roll_back_primary()
         restart_lost_primary(cluster)
-        cluster.run_command("admin", "rejoin", "--yes")
+        rejoin = try_command(cluster, "admin", "rejoin", "--yes")
+        assert rejoin.returncode == 0 or b"older copy" in rejoin.stderr, format_result(rejoin)
         read = try_command(cluster, "get", FILE_PATH, "-", site="north")
         require_promise(
             read.stdout == b"second" or read.returncode == 4, "the file, or exit status 4", format_result(read)

@@ -52,6 +52,7 @@ def test_rolled_back_primary_changes_depth_at_north():
         print("get at the primary:", format_result(primary_read))
         print(lose_primary(cluster))
         reads = [try_command(cluster, "get", path, "-", site="north") for path in PATHS]
+        require_promise(primary_read.stdout == b"frame", "the primary has North's files", format_result(primary_read))
         require_promise(
             all(read.stdout == b"frame" for read in reads),
             "the promoted site returns every remote-safe file",

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import tempfile
@@ -10,7 +11,7 @@ import time
 from pathlib import Path
 
 from cell_damage import overwrite_stored_bytes
-from local_cluster import copy_sparse, kill_servers, open_new_cluster
+from local_cluster import copy_sparse, kill_servers, open_new_cluster, wait_until
 
 SMALL_SITES = ("--servers", 6, "--code", "2+3", "--disks-per-server", 1, "--shards", 2)
 CODE_4_3_SITES = ("--servers", 8, "--code", "4+3", "--disks-per-server", 1, "--shards", 2)
@@ -49,6 +50,20 @@ def wait_until_remote_safe(cluster, site="primary", path="/", timeout_s=60):
 
 def wait_for_role(cluster, site, role):
     cluster.wait_for_status(lambda status: status["role"] == role, f"site {site} has role={role}", site, timeout_s=60)
+
+
+def find_contact_serial(logs):
+    """Return the highest contact_serial in the text of server logs, or 0."""
+    return max(map(int, re.findall(r"contact_serial=(\d+)", logs)), default=0)
+
+
+def wait_for_contact(cluster, min_serial=1):
+    """Wait until both sites have recorded a contact with at least `min_serial`."""
+    servers = cluster.get_servers("north")
+    wait_until(
+        lambda: find_contact_serial("".join(server.read_log() for server in servers)) >= min_serial,
+        f"North has contact_serial={min_serial}",
+    )
 
 
 def lose_primary(cluster, old_site="primary", new_site="north"):

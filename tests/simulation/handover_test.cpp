@@ -184,6 +184,17 @@ TEST_F(HandoverTest, SwitchDoesNotStopWritesWhileTheReplicaIsUnreachable) {
   EXPECT_TRUE(is_ok(put_text(*primary_, "/b/p/d/file")));
 }
 
+class FullLinkHandoverTest : public ReplicationFixture {
+ protected:
+  FullLinkHandoverTest() : ReplicationFixture({.wan_bytes_per_second = 1'000'000}) {}
+};
+
+TEST_F(FullLinkHandoverTest, SwitchStartsWhileABacklogFillsTheLinks) {
+  for (int index = 0; index < 60; ++index) put_file(fmt::format("/b/p/d{}/f{}", index % 4, index), 1'000'000);
+  world_.run_for(5s);
+  EXPECT_TRUE(is_ok(run_task(primary_->call_site<pb::StartHandover>({}))));
+}
+
 TEST_F(HandoverTest, SwitchThatIsCutOffAfterItsCommitEndsWithoutTheOperator) {
   put_file("/b/p/d/first", 1000);
   const auto is_committed = [&site = cluster_.get_primary()] {
@@ -357,6 +368,8 @@ TEST_F(HandoverTest, RejoinKeepsTheUnreplicatedFileOfADatasetWhoseHistoryNorthHa
   roll_back_primary();
   put_file("/b/p/d/late", 1000);
   promote_site(*north_);
+  // An older copy rejoins only after that.
+  for (const char* path : {"/", "/b", "/b/p"}) ASSERT_TRUE(is_ok(run_task(north_->finish_dataset(path, false))));
 
   rejoin_primary();
   expect_files_at_both_sites({"/b/p/d/late"});

@@ -105,6 +105,47 @@ TEST_F(RejoinTest, FileThatNorthAcknowledgedAndLostReturnsAfterNorthRemovedItsDa
   EXPECT_TRUE(has_error(run_task(north_->look_up_entry("/b/p/d/deleted")), ErrorCode::kNotFound));
 }
 
+TEST_F(RejoinTest, OlderCopyReturnsItsFilesButRejoinsOnlyAfterTheInterruptedDatasetsAreFinished) {
+  put_file("/b/p/d/common", 1000);
+  wait_until_remote_safe("/");
+  world_.run_for(10s);
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  world_.run_for(30s);
+  cluster_.set_wan_cut(true);
+  put_file("/b/p/d/lost", 1000);
+  promote_north();
+  roll_back_primary();
+  put_file("/b/p/d/returned", 1000);
+
+  const Status refusal = rejoin_primary();
+  ASSERT_TRUE(has_error(refusal, ErrorCode::kConflict));
+  EXPECT_THAT(refusal.get_error().message, testing::HasSubstr("older copy"));
+  EXPECT_TRUE(is_ok(check_file(*north_, "/b/p/d/returned")));
+  EXPECT_TRUE(has_error(check_file(*north_, "/b/p/d/lost"), ErrorCode::kPrimaryUnreachable));
+  for (const char* path : {"/", "/b", "/b/p", "/b/p/d"})
+    ASSERT_TRUE(is_ok(run_task(north_->finish_dataset(path, false))));
+  EXPECT_TRUE(is_ok(rejoin_primary()));
+}
+
+TEST_F(RejoinTest, FileThatIsRecordedAsLostIsCopiedAgain) {
+  put_file("/b/p/d/common", 1000);
+  pb::Mutation record;
+  record.set_dataset_path("/b/p/d");
+  record.mutable_record_lost_file()->set_file_id(put_file("/b/p/d/lost", 1000).sequence());
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(record))));
+  promote_north();
+  cluster_.set_wan_cut(false);
+  world_.run_for(20s);
+  ASSERT_NE(require_value(run_task(HandoverClient(*primary_, true).advance_handover())), "");
+  const auto server_client = connect_as_server(cluster_.get_primary());
+  EXPECT_THAT(require_value(run_task(list_reusable_files(*server_client, "/b/p/d", 1, 10))), testing::ElementsAre(1));
+  ASSERT_TRUE(is_ok(rejoin_primary()));
+  world_.run_for(10s);
+  EXPECT_TRUE(is_ok(check_file(*primary_, "/b/p/d/lost")));
+}
+
 TEST_F(RejoinTest, SiteWithANewReplicaRefusesARejoin) {
   cluster_.set_wan_cut(true);
   promote_north();
@@ -140,10 +181,17 @@ TEST_F(RejoinTest, SiteThatIsPromotedDuringItsCatchUpReplicatesAnotherHistoryLat
   ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/b/p/d", true))));
   cluster_.set_wan_cut(false);
   world_.run_for(20s);
-  // The first step merges the dataset, and the second commits the rejoin.
+  // The first step merges the dataset, and the second commits the rejoin. The WAN fails at the commit.
   HandoverClient handover(*primary_, true);
-  for (int step = 0; step < 2; ++step) ASSERT_NE(require_value(run_task(handover.advance_handover())), "");
+  ASSERT_NE(require_value(run_task(handover.advance_handover())), "");
+  TaskGroup commit;
+  commit.spawn_task([&]() -> Task<void> { (void)co_await handover.advance_handover(); });
+  const ClusterView& view = cluster_.get_primary().get_server(0).get_node()->get_view();
+  for (const Deadline deadline = get_deadline(); view.get_map().role() != pb::SITE_ROLE_REPLICA; world_.run_for(1ms)) {
+    ASSERT_LT(world_.get_clock().get_time(), deadline);
+  }
   cluster_.set_wan_cut(true);
+  run_task(commit.join_tasks());
   ASSERT_EQ(require_value(run_task(read_dataset(*connect_as_server(cluster_.get_primary()), "/b/p/d"))).last_sequence(),
             0);
   ASSERT_TRUE(is_ok(run_task(primary_->call_site<pb::DeclarePrimaryLost>({}))));

@@ -122,6 +122,76 @@ TEST_F(RollbackTest, ReconciliationKeepsRenamedAndDeletedFilesLinksAndFilesOfAFi
   EXPECT_TRUE(is_ok(run_task(north_->look_up_entry("/b/p/d/empty"))));
 }
 
+// North has kOwnPaths, and kConflictingPath with other bytes than the primary. Its reconciliation has started.
+class RunningReconciliationTest : public RollbackTest {
+ protected:
+  static constexpr const char* kOwnPaths[] = {"/b/p/d/small", "/b/p/d/large", "/b/p/d/later", "/b/p/d/x/later"};
+  static constexpr const char* kConflictingPath = "/b/p/d/conflict";
+
+  void SetUp() override {
+    put_file(kOwnPaths[0], 1000);
+    put_file(kOwnPaths[1], 10'000'000);
+    wait_until_remote_safe("/");
+    const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+    put_file(kOwnPaths[2], 1'000'000);
+    put_file(kOwnPaths[3], 1000);
+    store_text(kConflictingPath, "north");
+    wait_until_remote_safe("/");
+    cluster_.set_wan_cut(true);
+    roll_back_primary();
+    store_text(kConflictingPath, "other");
+    cluster_.set_wan_cut(false);
+    wait_for_diverged_datasets({"/b/p/d"});
+    pb::ReconcileDataset::Request request;
+    request.set_shard_id(to_integer(get_dataset_shard(north_->get_settings(), "/b/p/d")));
+    request.set_dataset_path("/b/p/d");
+    ASSERT_TRUE(is_ok(run_task(north_->get_router().call_leader<pb::ReconcileDataset>(request, get_deadline()))));
+  }
+
+  pb::Dataset read_north_dataset() { return require_value(run_task(read_dataset(*server_client_, "/b/p/d"))); }
+
+  void expect_north_files(Client& client) {
+    for (const char* path : kOwnPaths) ASSERT_TRUE(is_ok(check_file(client, path))) << path;
+    if (require_value(read_text(client, kConflictingPath)) == "north") return;
+    ASSERT_EQ(require_value(read_text(client, std::string("/reconciled") + kConflictingPath)), "north");
+  }
+
+  std::unique_ptr<Client> server_client_ = connect_as_server(cluster_.get_north());
+};
+
+TEST_F(RunningReconciliationTest, NorthHasEveryFileWhenItsHistoryIsReplaced) {
+  for (const Deadline deadline = get_deadline(); read_north_dataset().is_diverged(); world_.run_for(5ms)) {
+    ASSERT_LT(world_.get_clock().get_time(), deadline);
+  }
+  cluster_.set_wan_cut(true);
+  ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::DeclarePrimaryLost>({}))));
+  world_.run_for(3min);  // The discarded history is released.
+  expect_north_files(*north_);
+}
+
+TEST_F(RunningReconciliationTest, PromotionDuringTheFetchKeepsTheDivergedHistory) {
+  for (const Deadline deadline = get_deadline(); read_north_dataset().replacement_sequence() < 2; world_.run_for(5ms)) {
+    ASSERT_LT(world_.get_clock().get_time(), deadline);
+  }
+  cluster_.set_wan_cut(true);
+  ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::DeclarePrimaryLost>({}))));
+  world_.run_for(5s);
+  ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/b/p/d", true))));
+  EXPECT_EQ(read_north_dataset().replacement_sequence(), 0);
+  world_.run_for(3min);  // The replacement is released.
+  expect_north_files(*north_);
+}
+
+TEST_F(RunningReconciliationTest, ReconciliationIsRepeatedAfterARestartOfNorth) {
+  for (const Deadline deadline = get_deadline(); read_north_dataset().replacement_sequence() < 2; world_.run_for(5ms)) {
+    ASSERT_LT(world_.get_clock().get_time(), deadline);
+  }
+  restart_site(cluster_.get_north(), pb::SITE_ROLE_REPLICA, false);
+  reconcile_and_replicate();
+  world_.run_for(3min);
+  expect_north_files(*north_);
+}
+
 TEST_F(RollbackTest, PrimaryThatIsRolledForwardAgainNeedsNoReconciliation) {
   store_text("/b/p/d/1", "1");
   const auto roll_back_primary = take_snapshot(cluster_.get_primary());

@@ -4,6 +4,7 @@
 #include "client/dataset_copy.h"
 #include "client/deleted_files.h"
 #include "replication/handover_client.h"
+#include "replication/site_identity.h"
 #include "rpc/conversions.h"
 #include "simulation/replication_fixture.h"
 
@@ -154,6 +155,77 @@ TEST_F(SiteHistoryTest, RolledBackNorthRefusesReadsUntilItReachesThePrimary) {
   cluster_.set_wan_cut(false);
   world_.run_for(40s);
   EXPECT_TRUE(is_ok(check_file(*north_, "/b/p/d/f")));
+}
+
+TEST_F(SiteHistoryTest, RolledBackPrimaryCallsNoNameAbsentUntilNorthHasComparedIt) {
+  put_bytes("/b/p/d/a", "common");
+  world_.run_for(10s);
+  const std::function<void()> roll_back_primary = take_snapshot(cluster_.get_primary());
+  for (const char* path : {"/b/p/d/b", "/b/p/new/b"}) put_bytes(path, "later");
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  roll_back_primary();
+  for (const char* path : {"/b/p/d/b", "/b/p/new/b", "/b/q"}) {
+    EXPECT_TRUE(has_error(run_task(primary_->look_up_entry(path)), ErrorCode::kPrimaryUnreachable)) << path;
+    EXPECT_TRUE(has_error(check_file(*primary_, path), ErrorCode::kPrimaryUnreachable)) << path;
+  }
+  // Ingest continues, also for a writer that looks the name up first.
+  EXPECT_FALSE(require_value(run_task(primary_->look_up_name("/b/p/other/f"))).entry);
+  put_file("/b/p/other/f", 10);
+  EXPECT_TRUE(is_ok(check_file(*primary_, "/b/p/other/f")));
+  cluster_.set_wan_cut(false);
+  world_.run_for(40s);
+  EXPECT_TRUE(has_error(run_task(primary_->look_up_entry("/b/p/d/b")), ErrorCode::kPrimaryUnreachable));
+  EXPECT_TRUE(has_error(run_task(primary_->look_up_entry("/b/q")), ErrorCode::kNotFound));
+}
+
+TEST_F(SiteHistoryTest, PrimaryCallsNamesAbsentThroughARollingRestartDuringACut) {
+  put_file("/b/p/d/f", 10);
+  world_.run_for(10s);
+  SimulatedSite& primary = cluster_.get_primary();
+  restart_site(primary, pb::SITE_ROLE_PRIMARY, false);
+  world_.run_for(30s);
+  cluster_.set_wan_cut(true);
+  for (std::size_t index = 0; index < primary.get_server_count(); ++index) {
+    primary.get_server(index).kill_process();
+    world_.run_for(1s);
+    primary.get_server(index).start_process();
+    ASSERT_TRUE(cluster_.wait_until_ready(primary));
+  }
+  EXPECT_TRUE(has_error(run_task(primary_->look_up_entry("/b/p/d/absent")), ErrorCode::kNotFound));
+}
+
+TEST_F(SiteHistoryTest, ReplacedNorthOfTheSameNameAcknowledgesNothing) {
+  world_.run_for(10s);
+  pb::Mutation mutation;
+  mutation.set_dataset_path("/b/p/d");
+  identify_site(*connect_as_server(cluster_.get_north()), *mutation.mutable_acknowledge_events());
+  restart_site(cluster_.get_north(), pb::SITE_ROLE_REPLICA, true);
+  put_file("/b/p/d/first", 10);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  put_file("/b/p/d/second", 10);
+  const pb::Dataset dataset = require_value(run_task(read_dataset(*primary_, "/b/p/d")));
+  mutation.mutable_acknowledge_events()->set_sequence(dataset.last_sequence());
+  mutation.mutable_acknowledge_events()->set_digest(dataset.last_digest());
+  EXPECT_FALSE(run_task(connect_as_server(cluster_.get_primary())->apply_mutation(mutation)).is_ok());
+  EXPECT_FALSE(require_value(run_task(primary_->look_up_entry("/b/p/d/second"))).is_remote_safe());
+}
+
+TEST_F(SiteHistoryTest, SiteThatIsPromotedJustAfterItsRejoinServesNoEarlierBytesOfAReusedName) {
+  put_bytes("/b/p/d/f", "old");
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  promote_north();
+  const auto server_client = connect_as_server(cluster_.get_north());
+  ASSERT_TRUE(is_ok(run_task(server_client->delete_file("/b/p/d/f"))));
+  put_file("/b/p/d/f", 1000, server_client.get());
+  rejoin_primary();
+  cluster_.set_wan_cut(true);
+  ASSERT_TRUE(is_ok(run_task(primary_->call_site<pb::DeclarePrimaryLost>({}))));
+  world_.run_for(5s);
+  const Status status = check_file(*primary_, "/b/p/d/f");
+  EXPECT_TRUE(status.is_ok() || status.has_error(ErrorCode::kPrimaryUnreachable));
 }
 
 TEST_F(SiteHistoryTest, NorthKeepsServingThroughARollingRestartDuringACut) {

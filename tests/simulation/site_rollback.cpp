@@ -40,7 +40,7 @@ std::function<void()> snapshot_site(SimulatedWorld& world, SimulatedSite& site) 
 }
 
 Task<Status> reconcile_site(Client& north_client) {
-  CO_ASSIGN_OR_RETURN(const auto paths, co_await list_diverged_datasets(north_client));
+  CO_ASSIGN_OR_RETURN(const auto paths, co_await plan_reconciliation(north_client, "/"));
   for (const std::string& path : paths)
     CO_RETURN_IF_ERROR(co_await run_reconciliation(north_client, path, [](const auto&) {}));
   co_return Status{};

@@ -124,6 +124,9 @@ Task<Status> DatasetLifecycle::complete_removal(ShardSession& session, std::stri
 
 Task<Status> DatasetLifecycle::wait_for_dependencies(ShardSession& session, std::string dataset_path,
                                                      const pb::Event& event, Deadline deadline) {
+  if (event.parent_sequence() == 0 && event.child_sequence() == 0) co_return Status{};
+  // A replacement has no readers, and the other dataset may be waiting for its own reconciliation.
+  if (const auto record = session.read_dataset(dataset_path); record && record->has_replacement()) co_return Status{};
   // A trimmed event binds no name, and the parent may have to pass an earlier removal, which waits for it.
   if (event.parent_sequence() != 0 && event.type() != pb::EVENT_TYPE_TRIMMED) {
     CO_RETURN_IF_ERROR(co_await wait_for_sequence(session, std::string(get_parent_path(dataset_path)),

@@ -41,12 +41,12 @@ Status check_fenced_site_read(const ShardSession& session, const Principal& prin
 // An error that replaces the `outcome` of a user's read.
 Status check_history_marks(const ShardSession& session, const ReadTarget& target, const Status& outcome);
 
-// Returns a handler that applies `gate`, which must outlive it, and check_history_marks() to the reads of `handler`.
+// Returns a handler that applies the gates, which must outlive it, and check_history_marks() to the reads of `handler`.
 template <typename Method, typename Handler>
-auto add_history_checks(const ReadGate& gate, Handler handler) {
+auto add_history_checks(const ReadGate& gate, const ReadGate& miss_gate, Handler handler) {
   using Response = Result<typename Method::Response>;
-  return [&gate, handler](ShardSession& session, const CallContext& call,
-                          typename Method::Request request) -> Task<Response> {
+  return [&gate, &miss_gate, handler](ShardSession& session, const CallContext& call,
+                                      typename Method::Request request) -> Task<Response> {
     if (call.principal->is_server()) co_return co_await handler(session, call, std::move(request));
     if (gate && session.get_role() == pb::SITE_ROLE_REPLICA) {
       CO_RETURN_IF_ERROR(co_await gate(session.get_shard_id(), call.deadline));
@@ -54,11 +54,18 @@ auto add_history_checks(const ReadGate& gate, Handler handler) {
     const ReadTarget target = get_read_target(request);
     bool expects_primary = false;
     if constexpr (requires { request.expects_primary(); }) expects_primary = request.expects_primary();
+    bool requires_final_miss = false;
+    if constexpr (std::is_same_v<Method, pb::LookUp>) {
+      requires_final_miss = request.requires_final_miss() || request.includes_layout();
+    }
     Response response = co_await handler(session, call, std::move(request));
     CO_RETURN_IF_ERROR(check_client_supports_target(session, call, target, to_status(response)));
     bool is_miss = response.has_error(ErrorCode::kNotFound) || response.has_error(ErrorCode::kNotDirectory);
     if constexpr (std::is_same_v<Method, pb::LookUp>) is_miss |= response.is_ok() && response->has_creation_status();
     if (is_miss) CO_RETURN_IF_ERROR(check_miss_is_final(session, target, expects_primary));
+    if (is_miss && requires_final_miss && miss_gate && is_primary_site(session.get_role())) {
+      CO_RETURN_IF_ERROR(co_await miss_gate(session.get_shard_id(), call.deadline));
+    }
     if constexpr (std::is_same_v<Method, pb::LookUp>) {
       // The datasets below a directory may be unaffected.
       if (response.is_ok() && response->entry().type() == pb::ENTRY_TYPE_DIRECTORY) co_return response;

@@ -40,11 +40,19 @@ Status check_expected_event(const ShardSession& session, const pb::DatasetRecord
   return make_replaced_history_error(request.dataset_path());
 }
 
-Status check_peer_name(const ShardSession& session, std::string_view site_name) {
+Status check_peer_name(const ShardSession& session, std::string_view site_name, std::uint64_t instance_id) {
   const std::string& peer_name = session.get_view().get_map().peer().site_name();
-  if (site_name.empty() || site_name == peer_name) return {};
-  return make_error(ErrorCode::kPermissionDenied, "site {} has the peer '{}' in its configuration, not site {}",
-                    session.get_settings().site_name(), peer_name, site_name);
+  if (!site_name.empty() && site_name != peer_name) {
+    return make_error(ErrorCode::kPermissionDenied, "site {} has the peer '{}' in its configuration, not site {}",
+                      session.get_settings().site_name(), peer_name, site_name);
+  }
+  const std::uint64_t peer_instance_id = session.get_view().get_map().role_state().peer_instance_id();
+  if (instance_id == 0 || peer_instance_id == 0 || instance_id == peer_instance_id) return {};
+  // It is transient for a new site, until the manager has reached that.
+  return make_error(
+      ErrorCode::kUnavailable,
+      "the site {} that last answered at the peer addresses of site {} has instance_id={:016x}, not {:016x}", peer_name,
+      session.get_settings().site_name(), peer_instance_id, instance_id);
 }
 
 std::optional<std::uint64_t> read_draft_change_count(const ShardSession& session, std::uint64_t draft_id) {
@@ -76,9 +84,10 @@ Status check_mutation_identities(const ShardSession& session, const pb::Mutation
       return check_file_identity(session, mutation.dataset_path(), mutation.record_md5().file_id(),
                                  mutation.record_md5().creation_unix_ns());
     case pb::Mutation::kAcknowledgeEvents:
-      return check_peer_name(session, mutation.acknowledge_events().site_name());
+      return check_peer_name(session, mutation.acknowledge_events().site_name(),
+                             mutation.acknowledge_events().instance_id());
     case pb::Mutation::kMarkHistory:
-      return check_peer_name(session, mutation.mark_history().site_name());
+      return check_peer_name(session, mutation.mark_history().site_name(), mutation.mark_history().instance_id());
     default:
       return {};
   }

@@ -12,7 +12,7 @@ std::int64_t read_event_time(const KeyValueReader& state, const pb::DatasetRecor
 Status check_expected_event(const ShardSession& session, const pb::DatasetRecord& record,
                             const pb::ReadEvents::Request& request);
 // See ListDatasets.Request.site_name.
-Status check_peer_name(const ShardSession& session, std::string_view site_name);
+Status check_peer_name(const ShardSession& session, std::string_view site_name, std::uint64_t instance_id);
 // Checks the creation_unix_ns or site_name of `mutation`, if it has one.
 Status check_mutation_identities(const ShardSession& session, const pb::Mutation& mutation);
 

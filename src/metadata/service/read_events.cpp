@@ -45,6 +45,7 @@ pb::Dataset describe_dataset(const ShardSession& session, const pb::DatasetRecor
   dataset.clear_recent_directory_unix_ns();
   dataset.clear_end_clock_ns();
   if (!serves_staged_entries(record, role)) dataset.clear_staging();
+  dataset.set_replacement_sequence(record.replacement().dataset().last_sequence());
   dataset.set_is_sealed(is_dataset_sealed(record));
   dataset.set_open_file_count(record.acknowledged_draft_count());
   dataset.set_acknowledged_sequence(dataset.remote_safe_sequence());
@@ -290,7 +291,7 @@ Task<Result<pb::ReadEvents::Response>> serve_read_events(ShardSession& session, 
 
 Task<Result<pb::ListDatasets::Response>> serve_list_datasets(ShardSession& session, const CallContext& call,
                                                              pb::ListDatasets::Request request) {
-  CO_RETURN_IF_ERROR(check_peer_name(session, request.site_name()));
+  CO_RETURN_IF_ERROR(check_peer_name(session, request.site_name(), request.instance_id()));
   if (request.min_map_version() != 0)
     CO_RETURN_IF_ERROR(co_await commit_site_role(session, request.min_map_version(), call.deadline));
   std::set<std::string_view> ignored_paths;
@@ -305,7 +306,7 @@ Task<Result<pb::ListDatasets::Response>> serve_list_datasets(ShardSession& sessi
     }
   }
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
-  CO_RETURN_IF_ERROR(check_peer_name(session, request.site_name()));
+  CO_RETURN_IF_ERROR(check_peer_name(session, request.site_name(), request.instance_id()));
   co_return read_dataset_page(session, request, ignored_paths);
 }
 

@@ -4,15 +4,27 @@
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
 #include "metadata/state/staged_writer.h"
+#include "topology/datasets.h"
 
 namespace paldera::metadata {
 namespace {
+
+// A relocation of the retired file has erased the references of the extents that it shared with the current one.
+void restore_current_references(ShardUpdate& update, const pb::EventRecord& retired) {
+  const std::uint64_t file_id = retired.event().sequence();
+  const pb::DatasetRecord* record =
+      update.find_dataset(get_entry_dataset(update.get_settings(), retired.event().path()));
+  const auto current =
+      record == nullptr ? std::nullopt : DatasetReader(update.get_store(), *record).read_event(file_id);
+  if (current) restore_shared_references(update, current->inode().content(), file_id);
+}
 
 // Only a replica that was behind the trimmed event has inodes left.
 void release_inode(ShardUpdate& update, std::uint64_t dataset_id, const pb::EventRecord& creation) {
   const std::uint64_t file_id = creation.event().sequence();
   release_file_content(update, creation.inode().content(), file_id);
   if (update.get_format_version() >= 2) restore_shared_references(update, creation.inode().content(), file_id);
+  if (update.get_format_version() >= 4 && creation.inode().has_content()) restore_current_references(update, creation);
   if (creation.inode().has_deletion()) {
     update.erase_key(make_retention_key(dataset_id, file_id, creation.inode().deletion()));
   }

@@ -247,6 +247,14 @@ void attach_file_content(ShardUpdate& update, const pb::FileContent& content, st
   }
 }
 
+void share_extent_lists(ShardUpdate& update, const pb::FileContent& content, std::uint64_t file_id) {
+  for (const pb::FileContent::Part& part : content.parts()) {
+    pb::FileReference owners = read_list_owners(update.get_store(), part.list_id());
+    owners.add_shared_file_ids(file_id);
+    store_list_owners(update, part.list_id(), owners);
+  }
+}
+
 void release_inline_extents(ShardUpdate& update, const pb::FileContent& content, std::uint64_t file_id) {
   for (const pb::Extent& extent : content.inline_extents()) remove_reference(update, 0, file_id, extent);
 }
@@ -269,9 +277,14 @@ void release_file_content(ShardUpdate& update, const pb::FileContent& content, s
   release_inline_extents(update, content, file_id);
   for (const pb::FileContent::Part& part : content.parts()) {
     pb::FileReference owners = read_list_owners(update.get_store(), part.list_id());
+    auto& shared_ids = *owners.mutable_shared_file_ids();
     auto& linked_ids = *owners.mutable_linked_file_ids();
-    linked_ids.erase(std::remove(linked_ids.begin(), linked_ids.end(), file_id), linked_ids.end());
-    if (owners.file_id() == file_id) owners.clear_file_id();
+    if (const auto shared = std::ranges::find(shared_ids, file_id); shared != shared_ids.end()) {
+      shared_ids.erase(shared);
+    } else {
+      linked_ids.erase(std::remove(linked_ids.begin(), linked_ids.end(), file_id), linked_ids.end());
+      if (owners.file_id() == file_id) owners.clear_file_id();
+    }
     store_list_owners(update, part.list_id(), owners);
   }
 }

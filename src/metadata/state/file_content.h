@@ -61,6 +61,8 @@ void collect_extent_list(ShardUpdate& update, std::string_view key);
 
 // Enters the file into the indexes of its segments.
 void attach_file_content(ShardUpdate& update, const pb::FileContent& content, std::uint64_t file_id);
+// Lets the file `file_id` of another history attach and release `content` independently.
+void share_extent_lists(ShardUpdate& update, const pb::FileContent& content, std::uint64_t file_id);
 // Releases the references of an attached content.
 void release_file_content(ShardUpdate& update, const pb::FileContent& content, std::uint64_t file_id);
 // The key of an inline extent's reference has no dataset id, so a file of a discarded history can share it with the

@@ -3,6 +3,7 @@
 #include "metadata/state/dataset_trimming.h"
 #include "metadata/state/drafts.h"
 #include "metadata/state/file_content.h"
+#include "metadata/state/history_replacement.h"
 #include "metadata/state/removed_directories.h"
 #include "metadata/state/reusable_files.h"
 #include "metadata/state/staging_lifecycle.h"
@@ -73,8 +74,6 @@ Status publish_file(const MutationContext& context, DatasetWriter& writer, const
   if (request.reuses_content()) {
     ASSIGN_OR_RETURN(const pb::DatasetRecord* const record, context.find_dataset());
     ASSIGN_OR_RETURN(content, take_reusable_content(context.get_update(), *record, event));
-    // Creating the entry adds the references again.
-    release_inline_extents(context.get_update(), *content, event.sequence());
   } else if (!request.extents().empty()) {
     ASSIGN_OR_RETURN(content, take_extents(context, request));
   } else if (const std::vector<std::uint64_t> draft_ids = list_draft_ids(request); !draft_ids.empty()) {
@@ -171,6 +170,28 @@ pb::DatasetRecord make_empty_dataset(ShardUpdate& update, std::string_view path)
   return record;
 }
 
+// The history that follows `record`, and reuses the files of its events up to `reusable_sequence`.
+pb::DatasetRecord make_next_history(ShardUpdate& update, const pb::DatasetRecord& record,
+                                    std::uint64_t reusable_sequence) {
+  pb::DatasetRecord empty = make_empty_dataset(update, record.dataset().path());
+  empty.set_published_bytes(record.published_bytes());  // The shard's sum of them never falls.
+  empty.mutable_dataset()->set_reusable_sequence(reusable_sequence);
+  return empty;
+}
+
+Status commit_replacement(ShardUpdate& update, pb::DatasetRecord& record, std::uint64_t min_sequence) {
+  if (!record.has_replacement() || record.replacement().dataset().last_sequence() < min_sequence) {
+    return make_error(ErrorCode::kConflict, "dataset '{}' has no replacement with event {}", record.dataset().path(),
+                      min_sequence);
+  }
+  retire_reusable_files(update, record);
+  end_staging(update, record);
+  update.put_marker(make_key(Table::kRetiredDataset, record.dataset_id()));
+  record = pb::DatasetRecord(record.replacement());
+  record.mutable_dataset()->clear_reusable_sequence();
+  return {};
+}
+
 // The keys and extents of the old dataset id are released in steps, as after a trim.
 Status discard_history(ShardUpdate& update, pb::DatasetRecord& record, const pb::Mutation::MarkHistory& request) {
   const pb::Dataset& dataset = record.dataset();
@@ -181,13 +202,20 @@ Status discard_history(ShardUpdate& update, pb::DatasetRecord& record, const pb:
     return make_error(ErrorCode::kConflict, "dataset '{}' is not a replica's diverged history with digest {:016x}",
                       dataset.path(), request.discarded_digest());
   }
+  const bool supports_replacement = update.get_format_version() >= 4 && update.get_role() == pb::SITE_ROLE_REPLICA;
+  if (supports_replacement && request.has_replacement_sequence()) {
+    return commit_replacement(update, record, request.replacement_sequence());
+  }
+  retire_replacement(update, record);
+  if (supports_replacement && request.starts_replacement()) {
+    *record.mutable_replacement() = make_next_history(update, record, request.reusable_sequence());
+    return {};
+  }
   if (dataset.last_sequence() == 0 && record.reusable_dataset_id() != 0) return {};  // A repetition.
   retire_reusable_files(update, record);
   end_staging(update, record);
-  pb::DatasetRecord empty = make_empty_dataset(update, dataset.path());
-  empty.set_published_bytes(record.published_bytes());  // The shard's sum of them never falls.
+  pb::DatasetRecord empty = make_next_history(update, record, request.reusable_sequence());
   empty.set_reusable_dataset_id(record.dataset_id());
-  empty.mutable_dataset()->set_reusable_sequence(request.reusable_sequence());
   if (request.reusable_sequence() == 0) retire_reusable_files(update, empty);
   record = std::move(empty);
   return {};
@@ -198,20 +226,25 @@ Status discard_history(ShardUpdate& update, pb::DatasetRecord& record, const pb:
 Status apply_replicated_event(const MutationContext& context, const pb::ApplyEvent& request) {
   ShardUpdate& update = context.get_update();
   const pb::Event& event = request.event();
-  pb::DatasetRecord* const stored = update.find_dataset(context.get_dataset_path());
+  pb::DatasetRecord* const stored = get_replicated_history(update.find_dataset(context.get_dataset_path()));
   // Changed as a copy, so that a failed event neither creates nor reopens the dataset. A plain file does neither.
   std::optional<pb::DatasetRecord> copy;
   if (stored == nullptr || !stored->dataset().is_replicated_from_peer() || event.parent_sequence() != 0 ||
       event.type() != pb::EVENT_TYPE_FILE) {
     copy = stored != nullptr ? *stored : update.make_dataset(context.get_dataset_path());
   }
+  const auto store_copy = [&] {
+    if (copy && stored != nullptr) *stored = *std::move(copy);
+    if (copy && stored == nullptr) update.put_dataset(*std::move(copy));
+  };
   pb::DatasetRecord& record = copy ? *copy : *stored;
   pb::Dataset& dataset = *record.mutable_dataset();
   if (event.sequence() <= dataset.last_sequence()) return check_published_event(context, record, request);
   if (event.type() == pb::EVENT_TYPE_TRIMMED) {
     dataset.set_is_replicated_from_peer(true);
     retire_reusable_files(update, record);
-    replace_history(update, update.put_dataset(std::move(record)), event);
+    replace_history(update, record, event);
+    store_copy();
     return {};
   }
   if (event.sequence() != dataset.last_sequence() + 1) {
@@ -234,7 +267,7 @@ Status apply_replicated_event(const MutationContext& context, const pb::ApplyEve
       discarded && discarded->event().digest() != event.digest()) {
     retire_reusable_files(update, record);
   }
-  if (copy) update.put_dataset(std::move(record));
+  store_copy();
   return {};
 }
 
@@ -274,6 +307,7 @@ Status mark_history(const MutationContext& context, const pb::Mutation::MarkHist
     RETURN_IF_ERROR(discard_history(update, *record, request));
   }
   if (record == nullptr) record = &update.put_dataset(make_empty_dataset(update, context.get_dataset_path()));
+  if (!request.is_diverged()) retire_replacement(update, *record);
   record->mutable_dataset()->set_is_diverged(request.is_diverged());
   record->mutable_dataset()->set_catch_up_sequence(request.catch_up_sequence());
   if (!request.is_diverged() || !is_primary_site(update.get_role())) return {};

@@ -1,11 +1,20 @@
 #include "metadata/state/reusable_files.h"
 
+#include "metadata/state/file_content.h"
+
 namespace paldera::metadata {
+
+std::uint64_t get_reusable_dataset_id(const pb::DatasetRecord& record) {
+  return record.has_replacement() ? record.dataset_id() : record.reusable_dataset_id();
+}
 
 std::optional<pb::EventRecord> find_reusable_file(const KeyValueReader& store, const pb::DatasetRecord& record,
                                                   std::uint64_t sequence) {
-  if (sequence > record.dataset().reusable_sequence()) return std::nullopt;
-  auto creation = read_record<pb::EventRecord>(store, make_key(Table::kEvent, record.reusable_dataset_id(), sequence));
+  if (sequence > (record.has_replacement() ? record.replacement() : record).dataset().reusable_sequence()) {
+    return std::nullopt;
+  }
+  auto creation =
+      read_record<pb::EventRecord>(store, make_key(Table::kEvent, get_reusable_dataset_id(record), sequence));
   return creation && creation->inode().has_content() ? creation : std::nullopt;
 }
 
@@ -16,6 +25,12 @@ Result<pb::FileContent> take_reusable_content(ShardUpdate& update, const pb::Dat
     return make_error(ErrorCode::kConflict, "the discarded history of dataset '{}' has no content for event {}",
                       record.dataset().path(), event.sequence());
   }
+  if (record.has_replacement()) {
+    share_extent_lists(update, creation->inode().content(), event.sequence());
+    return creation->inode().content();
+  }
+  // Creating the entry adds the references again.
+  release_inline_extents(update, creation->inode().content(), event.sequence());
   pb::FileContent content = creation->inode().content();
   creation->mutable_inode()->clear_content();
   update.put_record(make_key(Table::kEvent, record.reusable_dataset_id(), event.sequence()), *creation);

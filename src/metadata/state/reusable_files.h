@@ -6,10 +6,13 @@
 // had stay in the discarded history until then, and each passes its content to the file that is published in its place.
 namespace paldera::metadata {
 
+// Of the history whose files are reused: the discarded one, or the one that is being replaced.
+std::uint64_t get_reusable_dataset_id(const pb::DatasetRecord& record);
 // The discarded event `sequence`, if it has content that can be reused.
 std::optional<pb::EventRecord> find_reusable_file(const KeyValueReader& store, const pb::DatasetRecord& record,
                                                   std::uint64_t sequence);
-// Removes the content of the discarded event that equals `event`, and keeps the references to its extents.
+// Returns the content of the discarded event that equals `event`, for a file that the same command creates. A history
+// that is being replaced keeps the content too.
 Result<pb::FileContent> take_reusable_content(ShardUpdate& update, const pb::DatasetRecord& record,
                                               const pb::Event& event);
 // Releases what remains of the discarded history, if there is one.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/state/dataset_origin.h"
+#include "metadata/state/history_replacement.h"
 #include "metadata/state/limits.h"
 #include "topology/datasets.h"
 
@@ -93,7 +94,9 @@ Record* ShardUpdate::load_record(std::map<std::string, CachedRecord<Record>>& ca
 
 pb::DatasetRecord* ShardUpdate::find_dataset(std::string_view path) {
   pb::DatasetRecord* record = load_record(datasets_, make_key(Table::kDataset, path));
-  if (record != nullptr) apply_dataset_origin(get_dataset_origin(), *record);
+  if (record == nullptr) return nullptr;
+  apply_dataset_origin(get_dataset_origin(), *record);
+  if (get_role() != pb::SITE_ROLE_REPLICA) retire_replacement(*this, *record);
   return record;
 }
 

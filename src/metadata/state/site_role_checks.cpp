@@ -59,8 +59,9 @@ Status check_site_role(const MutationContext& context, const Mutation& mutation)
   const pb::SiteRole role = update.get_role();
   const pb::DatasetRecord* dataset = update.find_dataset(mutation.dataset_path());
   // Servers write to reconcile the dataset, and to create the datasets below it.
-  const bool is_refused = !context.get_operation().is_server() || mutation.has_apply_event() ||
-                          mutation.acknowledge_events().sequence() != 0;
+  const bool extends_history = mutation.has_apply_event() && (dataset == nullptr || !dataset->has_replacement());
+  const bool is_refused =
+      !context.get_operation().is_server() || extends_history || mutation.acknowledge_events().sequence() != 0;
   if (is_diverged(role, dataset) && is_refused && !mutation.has_discard_draft()) {
     return make_diverged_dataset_error(ErrorCode::kReadOnlySite, mutation.dataset_path());
   }

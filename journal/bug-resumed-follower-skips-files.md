@@ -1,0 +1,15 @@
+# A resumed follower skipped files after a rejoin
+
+**Found by** an independent test of the clients, by a model that wrote none of them (`--resume`), and by a review (`Last-Event-ID`, `--from`).
+
+**Symptom.** A rejoin, a reconciliation or a rollback renumbers a dataset's events. `follow PROPOSAL --resume LOG`, or an `EventSource` that reconnected, then continued after its last number, omitted the files that now had lower ones, and reported no error.
+
+**Cause.** Both kept only the sequence number.
+
+**Fix.** `--resume` loads the event's time from the log too. A feed's event id is `SEQUENCE-TIME`. Both fail if the history has another event there.
+
+**Cost.** A program that parses the `id` field as a number must use `sequence` in the data. A gateway of an earlier version refuses the new ids with 400.
+
+**What cannot be fixed.** `follow --from N`, `from=N` and a bare `Last-Event-ID` carry only a number. A caller that saw the events before N in the replaced history sends the same request as one that saw them in the current one, and a site that was rolled back has no record that there was another.
+
+**Tests.** `tests/regressions/test_follow_resume_skips_files_after_rejoin.py`, and the ids in `tests/interop/test_s3_feed.py`. `test_follow_from_skips_files_of_replaced_history.py` shows what remains, and is expected to fail.
