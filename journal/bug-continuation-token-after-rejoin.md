@@ -2,7 +2,7 @@
 
 **Found by:** a review of the fix for [event identities](../docs/replication.md#a-site-that-was-rolled-back), by a model.
 
-**Symptom:** a listing whose next page was requested after a rejoin showed the dataset at the same sequence number of the other history. It could end without the files of its first page's state, with status 200.
+**Symptom:** a listing whose next page was requested after a rejoin or a rollback showed the dataset at the same sequence number of the other history. It could end without the files of its first page's state, with status 200.
 
 **Cause:** the token held only sequence numbers.
 

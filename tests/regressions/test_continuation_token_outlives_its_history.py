@@ -1,10 +1,10 @@
-"""A listing that is continued after `admin rejoin` shows the state of another history, and ends without its files.
+"""A listing that is continued after a rollback of the site shows files of the other history.
 
-With --control the listing starts after the rejoin.
+With --control the site is not rolled back.
 """
 
 from s3_scenarios import create_s3_client, get_http_status
-from two_site_scenarios import open_cluster, wait_for_role, wait_until_remote_safe
+from two_site_scenarios import open_cluster, snapshot_site
 from verdict import IS_CONTROL, require_promise
 
 DATASET = "/mx1/p1/scan"
@@ -12,30 +12,20 @@ LISTING = {"Bucket": "mx1", "Prefix": "p1/scan/"}
 
 
 def test_continuation_token_outlives_its_history():
-    with open_cluster() as (cluster, _):
+    with open_cluster("--sites=1") as (cluster, scratch_directory):
         cluster.put_bytes(f"{DATASET}/a", b"a")
-        wait_until_remote_safe(cluster)
-        cluster.cut_wan()
-        for name in "bcd":
+        roll_back_site = snapshot_site(cluster, "primary", scratch_directory / "snapshot")
+        for name in "bc":
             cluster.put_bytes(f"{DATASET}/{name}", name.encode())
         client = create_s3_client(cluster)
-        first_page = client.list_objects_v2(**LISTING, MaxKeys=1)
-        cluster.run_command("admin", "declare-primary-lost", "--yes", site="north")
-        # These events get the sequence numbers that the lost primary gave to the three closes.
-        for _ in range(2):
-            cluster.run_command("rm", f"{DATASET}/a", site="north", expected_status=None)
-            cluster.run_command("restore", f"{DATASET}/a", site="north", expected_status=None)
-        cluster.heal_wan()
-        wait_for_role(cluster, "primary", "fenced")
-        cluster.run_command("admin", "rejoin", "--yes", "--timeout", 120)
-        wait_until_remote_safe(cluster, "north")
-        if IS_CONTROL:
-            first_page = client.list_objects_v2(**LISTING, MaxKeys=1)
-        continuation = LISTING | {"ContinuationToken": first_page["NextContinuationToken"]}
+        token = client.list_objects_v2(**LISTING, MaxKeys=2)["NextContinuationToken"]
+        if not IS_CONTROL:
+            roll_back_site()
+        for name in "xy":
+            cluster.put_bytes(f"{DATASET}/{name}", name.encode())
+        continuation = LISTING | {"ContinuationToken": token}
         status = get_http_status(client.list_objects_v2, **continuation)
         keys = [item["Key"] for item in client.list_objects_v2(**continuation)["Contents"]] if status == 200 else None
         require_promise(
-            status == 400 or keys == [f"p1/scan/{name}" for name in "bcd"],
-            "status 400, or the other three keys",
-            f"status={status}, keys={keys}",
+            status == 400 or keys == ["p1/scan/c"], "status 400, or the key p1/scan/c", f"status={status}, keys={keys}"
         )
