@@ -26,11 +26,11 @@ ClientThread::ClientThread() {
 }
 
 ClientThread::~ClientThread() {
-  run_task([this]() -> Task<bool> {
+  static_cast<void>(run_task([this]() -> Task<Status> {
     if (client_) co_await client_->release_segments();
     client_.reset();
-    co_return true;
-  });
+    co_return Status{};
+  }));
   thread_.reset();
   // The first call only marks the slabs that have been used.
   for (int count = 0; count < 2; ++count) find_buffer_pool()->release_idle_slabs();

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/semaphore.h"
+#include "capi/process_hooks.h"
 #include "client/client.h"
 #include "io/loop_thread.h"
 
@@ -29,7 +30,7 @@ class ClientThread {
     thread_->get_loop().post_function(std::move(function));
   }
 
-  // Calls `function` on the client's thread, and returns the result of its task, which must not be void.
+  // Calls `function` on the client's thread, and returns the Status or Result of its task.
   template <typename Function, typename T = CallResult<Function>>
   T run_task(Function function) {
     std::promise<T> promise;
@@ -41,16 +42,17 @@ class ClientThread {
         output.set_value(std::move(value));
       }(function, std::move(owned)));
     });
-    return result.get();
+    return wait_for_result(result);
   }
 
   // For an object that belongs to the client's thread.
   template <typename T>
   void destroy_object(std::unique_ptr<T> object) {
-    run_task([&]() -> Task<bool> {
+    const Status status = run_task([&]() -> Task<Status> {
       object.reset();
-      co_return true;
+      co_return Status{};
     });
+    if (!status.is_ok()) static_cast<void>(object.release());  // Its thread has stopped.
   }
 
  private:

@@ -42,7 +42,7 @@ thread_local std::string last_error_message;
 // Runs `operation` unless one of `required_arguments` is null.
 template <typename Operation>
 paldera_status run_operation(std::initializer_list<const void*> required_arguments, Operation operation) noexcept {
-  const Status status = is_process_exiting() ? Error{ErrorCode::kUnavailable, "the process is exiting"}
+  const Status status = is_process_exiting() ? make_exiting_error()
                         : std::ranges::count(required_arguments, nullptr) > 0
                             ? Error{ErrorCode::kInvalidArgument, "a required argument is NULL"}
                             : operation();
@@ -109,7 +109,7 @@ struct paldera_writer : Handle<WriteQueue> {
     for (; !writes.empty() && status.is_ok(); writes.pop_front()) {
       const bool is_full = queued_bytes > kMaxQueuedBytes || writes.size() > kMaxQueuedWriteCount;
       if (!is_full && writes.front().result.wait_for(0s) != std::future_status::ready) break;
-      status = writes.front().result.get();
+      status = wait_for_result(writes.front().result);
       queued_bytes -= writes.front().size;
     }
     if (!status.is_ok()) writes.clear();

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/buffer_pool.h"
+#include "capi/client_thread.h"
 #include "io/io_loops.h"
 #include "io/monotonic_time.h"
 
@@ -22,13 +23,14 @@ constexpr Duration kPauseTimeout = 2s;
 // Holds the loops of clients between two tasks, where they own no lock of OpenSSL, the logger or an allocator.
 class ThreadPause : public std::enable_shared_from_this<ThreadPause> {
  public:
-  void pause_clients(const std::vector<std::weak_ptr<ClientThread>>& threads) {
+  // Returns whether all loops have paused.
+  bool pause_clients(const std::vector<std::weak_ptr<ClientThread>>& threads) {
     for (const std::weak_ptr<ClientThread>& weak_thread : threads) {
       if (std::shared_ptr<ClientThread> thread = weak_thread.lock()) threads_.push_back(std::move(thread));
     }
     for (const std::shared_ptr<ClientThread>& thread : threads_) pause_loop(thread->get_loop());
     std::unique_lock lock(mutex_);
-    changed_.wait_for(lock, kPauseTimeout, [&] { return running_count_ == 0; });
+    return changed_.wait_for(lock, kPauseTimeout, [&] { return running_count_ == 0; });
   }
 
   std::size_t get_client_count() const { return threads_.size(); }
@@ -75,12 +77,15 @@ struct ProcessState {
   std::unique_lock<std::mutex> pool_lock;
   std::atomic<std::size_t> thread_count = 0;  // Includes those that are being destroyed.
   std::atomic<bool> is_exiting = false;
+  std::atomic<bool> has_stopped = false;
 };
 
 // The library is compiled without static destructors.
 ProcessState state;
 
-void pause_all_clients() { state.pauses.emplace_back(std::make_shared<ThreadPause>())->pause_clients(state.threads); }
+bool pause_all_clients() {
+  return state.pauses.emplace_back(std::make_shared<ThreadPause>())->pause_clients(state.threads);
+}
 
 void prepare_fork() {
   state.mutex.lock();
@@ -107,13 +112,14 @@ void reset_child() {
 void stop_clients() {
   const std::lock_guard lock(state.mutex);
   state.is_exiting = true;
-  pause_all_clients();
+  const bool has_paused = pause_all_clients();
   state.threads.clear();
   // A client that another thread is destroying cannot be paused, and soon ends.
   const Deadline deadline = get_monotonic_time() + kPauseTimeout;
   while (state.thread_count > state.pauses.back()->get_client_count() && get_monotonic_time() < deadline) {
     std::this_thread::sleep_for(1ms);
   }
+  state.has_stopped = has_paused && state.thread_count == state.pauses.back()->get_client_count();
 }
 
 // Exit handlers run in reverse order: first those that the host registers after it has loaded the library, which may
@@ -128,7 +134,7 @@ void stop_clients() {
 
 Result<std::shared_ptr<ClientThread>> start_client_thread() {
   const std::lock_guard lock(state.mutex);
-  if (state.is_exiting) return Error{ErrorCode::kUnavailable, "the process is exiting"};
+  if (state.is_exiting) return make_exiting_error();
   std::shared_ptr<ClientThread> thread;
   try {
     thread.reset(new ClientThread, [](const ClientThread* ended) {
@@ -145,5 +151,7 @@ Result<std::shared_ptr<ClientThread>> start_client_thread() {
 }
 
 bool is_process_exiting() { return state.is_exiting; }
+
+bool have_client_threads_stopped() { return state.has_stopped; }
 
 }  // namespace paldera

@@ -188,7 +188,8 @@ Task<Status> DatasetMirror::fetch_renamed_entries(pb::Event rename) {
   CO_ASSIGN_OR_RETURN(const std::optional<std::string> new_path, find_local_path(rename.path()));
   // The shard clears the digest for a key that reads only a part of the dataset. It may have seen only a part of a
   // directory, which has no size.
-  if (old_path && new_path && (rename.digest() != 0 || rename.size() != 0)) co_return Status{};
+  if (old_path && new_path && (rename.digest() != 0 || rename.size() != 0 || rename.is_old_path_readable()))
+    co_return Status{};
   std::deque<Promise<Status>> outcomes;
   const auto fetch_entry = [&](pb::Entry entry) -> Task<Status> {
     for (; !outcomes.empty() && outcomes.front().is_set(); outcomes.pop_front()) {
@@ -198,7 +199,7 @@ Task<Status> DatasetMirror::fetch_renamed_entries(pb::Event rename) {
   };
   while (true) {
     const Status status = co_await visit_renamed_entries(session_.get_reader(), rename, fetch_entry);
-    // The site keeps no snapshot from before a removal of the dataset, which has deleted these entries.
+    if (status.has_error(ErrorCode::kExpired)) session_.report_status(status);
     if (status.is_ok() || status.has_error(ErrorCode::kExpired) || status.has_error(ErrorCode::kNotFound)) break;
     if (!is_transient(status.get_error().code)) co_return status;
     co_await session_.get_clock().sleep_for(kRetryDelay);

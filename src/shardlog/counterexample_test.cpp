@@ -49,6 +49,7 @@ void write_to_deposed_leader(SiteFixture& site) {
 
 template <bool kRollsBack>
 void restart_the_only_fenced_chunk(SiteFixture& site) {
+  site.drops_seals = true;
   site.start_site();
   const SimulatedMedium::Contents unfenced_contents = site.get_flash(2).contents;
   const auto leader = depose_paused_leader(site);
@@ -96,6 +97,7 @@ void deliver_append_during_takeover(SiteFixture& site) {
 }
 
 void take_over_with_outdated_record(SiteFixture& site) {
+  site.drops_seals = true;
   site.start_site();
   commit_command(site);
   site.crash_server(2);

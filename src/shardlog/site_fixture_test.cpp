@@ -35,10 +35,38 @@ std::map<std::string, std::string> read_state(const KeyValueReader& store, Shard
 
 }  // namespace
 
+// Registers the methods of a chunk store. While `drops_seals` is set, requests that seal a log chunk are lost.
+class SealFilter final : public RpcServer {
+ public:
+  SealFilter(RpcServer& server, const bool& drops_seals) : server_(server), drops_seals_(drops_seals) {}
+
+  Status start_listener(const std::string& address, const TlsMaterial& tls, BytePacer* user_pacer) override {
+    return server_.start_listener(address, tls, user_pacer);
+  }
+  void stop_serving() override { server_.stop_serving(); }
+  std::map<std::string, std::uint64_t> get_call_counts() const override { return server_.get_call_counts(); }
+
+  void register_serialized(MethodId method_id, std::string name, Access access, SerializedHandler handler) override {
+    if (method_id == get_method_id<pb::FenceChunk>()) {
+      handler = [&drops_seals = drops_seals_, handler](CallContext& call, Buffer bytes) -> Task<Result<std::string>> {
+        CO_ASSIGN_OR_RETURN(const auto request, parse_message<pb::FenceChunk::Request>(bytes));
+        if (drops_seals && request.seals()) co_return Error{ErrorCode::kUnavailable, "the seal was dropped"};
+        co_return co_await handler(call, std::move(bytes));
+      };
+    }
+    server_.register_serialized(method_id, std::move(name), access, std::move(handler));
+  }
+
+ private:
+  RpcServer& server_;
+  const bool& drops_seals_;
+};
+
 struct SiteFixture::Server {
   ~Server() { fixture.get_rpc_server().stop_serving(); }
 
   ServerFixture fixture;
+  std::optional<SealFilter> seal_filter;
   std::unique_ptr<ChunkStore> chunk_store;
   std::unique_ptr<ShardHost> host;
   bool runs_replicas = false;
@@ -93,9 +121,10 @@ void SiteFixture::start_server(int server, bool starts_replicas) {
     servers_[server].reset(new Server{{world, etcd, map_, ServerId(server)}});
     Server& created = *servers_[server];
     ServerFixture& fixture = created.fixture;
+    created.seal_filter.emplace(fixture.get_rpc_server(), drops_seals);
     created.chunk_store = require_value(world.run_task(
         ChunkStore::open(fixture.get_runtime(), fixture.get_server_id(), fixture.get_view(), fixture.get_key_ring(),
-                         fixture.get_rpc_server(), get_host(server).get_devices(), {.flash_paths = {"flash"}})));
+                         *created.seal_filter, get_host(server).get_devices(), {.flash_paths = {"flash"}})));
     created.host = ShardHost::create({fixture.get_runtime(), fixture.get_server_id(), fixture.get_view(),
                                       fixture.get_rpc_server(), fixture.get_rpc_client(), fixture.get_coordinator()},
                                      *created.chunk_store, get_host(server).get_store(), *this);

@@ -76,6 +76,8 @@ class SiteFixture final : private StateMachine {
   const SiteOptions options;
   SimulatedWorld world;
   SimulatedEtcd etcd;
+  // A leader does not wait for its seals, so the protocol must also be safe without them.
+  bool drops_seals = false;
   // Calls of FindShardLeaders by the router.
   std::uint64_t leader_query_count = 0;
 

@@ -63,6 +63,7 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::get_fault_kinds() {
       {"make_sector_unwritable", 2, true, &FaultInjector::make_sector_unwritable},
       {"roll_back_log", 8, true, &FaultInjector::roll_back_log},
       {"replace_device", 5, true, &FaultInjector::replace_device},
+      {"attach_foreign_device", 2, true, &FaultInjector::attach_foreign_device},
       {"detach_device", 3, true, &FaultInjector::detach_device},
       {"roll_back_device", 6, true, &FaultInjector::roll_back_device},
       {"flip_bits", 4, true, &FaultInjector::flip_bits},

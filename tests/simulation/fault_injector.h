@@ -74,6 +74,7 @@ class FaultInjector {
   Task<void> break_redundant_sector(Target target);
   Task<void> break_written_sectors(Target target);
   Task<void> make_sector_unwritable(Target target);
+  Task<void> attach_foreign_device(Target target);
   Task<void> fill_file_system(Target target);
 
   // In shard_faults.cpp.

@@ -1,4 +1,5 @@
-// The faults of FaultInjector that affect single sectors, or the file system under the devices.
+// The faults of FaultInjector that affect single sectors, the identity of a device, or the file system under the
+// devices.
 #include "chunkstore/device_format.h"
 #include "simulation/fault_injector.h"
 
@@ -83,6 +84,23 @@ Task<void> FaultInjector::make_sector_unwritable(Target target) {
   co_await wait_for_fault_end();
   co_await wait_for_fault_end();
   devices.create_medium(path, devices.get_medium(path).size_bytes);
+}
+
+// The server starts with a copy of a device of the other site's server of its id, or else of another server. An
+// operator then replaces the device.
+Task<void> FaultInjector::attach_foreign_device(Target target) {
+  const auto& sites = cluster_.get_sites();
+  SimulatedSite& other_site = *(sites.front().get() == &target.site ? sites.back() : sites.front());
+  SimulatedServer& owner =
+      &other_site != &target.site
+          ? other_site.get_server(target.server.get_id())
+          : other_site.get_server(to_integer(target.server.get_id()) % other_site.get_server_count());
+  SimulatedDevices& devices = target.server.get_host().get_devices();
+  const std::string& path = choose_device_path(target.server);
+  co_await stop_and_restart(
+      target, [&] { devices.get_medium(path).contents = owner.get_host().get_devices().get_medium(path).contents; });
+  co_await wait_for_fault_end();
+  co_await stop_and_restart(target, [&] { devices.create_medium(path, devices.get_medium(path).size_bytes); });
 }
 
 Task<void> FaultInjector::fill_file_system(Target target) {

@@ -39,7 +39,8 @@ struct MapTransaction final : ShardTransaction {
 
 class StateMachineTest : public testing::Test {
  protected:
-  StateMachineTest() {
+  explicit StateMachineTest(std::uint32_t format_version = kProgramFormatVersion) {
+    command_header_.set_format_version(format_version);
     pb::Operation operation;
     operation.mutable_create_dataset()->set_path(std::string(kDatasetPath));
     operation.mutable_create_dataset()->set_parent_sequence(1);
@@ -56,7 +57,6 @@ class StateMachineTest : public testing::Test {
     // Ends the loops of a test whose operations make no progress.
     CHECK(++operation_count_ < 1'000'000);
     pb::MetadataCommand command = command_header_;
-    command.set_format_version(kProgramFormatVersion);
     *command.add_operations() = operation;
     store_.write_count = 0;
     return parse_record<pb::CommandOutcome>(machine_.apply_command(ShardId{0}, command.SerializeAsString(), store_))

@@ -144,7 +144,13 @@ TEST_F(StateMachineTest, ExtentIsRelocatedOnlyToAnEqualRowAndOnlyOnce) {
   EXPECT_EQ(read_summary().dead_bytes(), 900U);
 }
 
-TEST_F(StateMachineTest, RowWithAWrongParityChecksumIsRelocatedAtFormat3) {
+class Format2StateMachineTest : public StateMachineTest {
+ protected:
+  Format2StateMachineTest() : StateMachineTest(2) {}
+};
+
+// The commands of format 2 must replay with the outcome that they had.
+TEST_F(Format2StateMachineTest, RowWithAWrongParityChecksumIsRelocatedFromFormat3On) {
   pb::Extent stored_row = make_row(0, 0);
   stored_row.set_cell_checksums(3, 1);
   ASSERT_TRUE(is_ok(apply_mutation(make_close(kFilePath, 300, 7, {stored_row}))));
@@ -154,6 +160,9 @@ TEST_F(StateMachineTest, RowWithAWrongParityChecksumIsRelocatedAtFormat3) {
   source.set_file_id(1);
   source.set_end_offset(300);
   source.set_segment_id(segment_id_);
+  ASSERT_TRUE(is_ok(write_draft(300, {make_row(0, 300)})));
+  EXPECT_TRUE(has_error(apply_mutation(relocation), ErrorCode::kConflict));
+  command_header_.set_format_version(3);
   pb::Extent other_row = make_row(0, 100);
   other_row.set_cell_checksums(2, 1);
   ASSERT_TRUE(is_ok(write_draft(300, {other_row})));

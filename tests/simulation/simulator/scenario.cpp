@@ -6,7 +6,9 @@
 #include "proto/replication.pb.h"
 #include "simulation/fault_injector.h"
 #include "simulation/rack_faults.h"
+#include "simulation/simulator/late_request_workload.h"
 #include "simulation/simulator/name_workload.h"
+#include "simulation/simulator/new_beamline_workload.h"
 #include "simulation/simulator/operator_workload.h"
 #include "simulation/simulator/quarantine_audit.h"
 #include "simulation/simulator/reader_workload.h"
@@ -133,6 +135,13 @@ class Scenario {
         }
       }
     }
+    if (seed_ % 5 == 1) {
+      SimulatedHost& host = world_.get_host("gateway");
+      ClientOptions options = cluster_.get_primary().make_client_options();
+      options.operation_timeout = kOperationTimeout;
+      gateway_ = *world_.run_task(Client::connect(host.get_runtime(), options));
+      late_requests_.emplace(world_.get_network(), *clients_.front(), *gateway_, host.get_name(), model_, seed_);
+    }
     if (seed_ % 2 == 0) return;
     staging_.emplace(*clients_[0], *clients_[1], options_.has_north ? clients_.back().get() : nullptr, model_, seed_);
     world_.run_task(staging_->create_files());
@@ -184,6 +193,9 @@ class Scenario {
     NameWorkload names(*clients_.front(), *clients_.back(), model_, seed_);
     if (options_.has_north) workloads.spawn_task(run_workload(names, 20ms, faults));
     if (staging_) spawn_staging_tasks(workloads, faults);
+    if (late_requests_) workloads.spawn_task(run_workload(*late_requests_, 200ms, faults));
+    NewBeamlineWorkload beamlines(cluster_, *clients_.front(), model_, seed_);
+    if (seed_ % 5 == 2) workloads.spawn_task(beamlines.run_operation());
     // Every third seed also has an operator at each site, who uses the connection of its last client.
     std::deque<OperatorWorkload> operators;
     TaskGroup operations;
@@ -290,6 +302,8 @@ class Scenario {
   std::deque<WriterWorkload> writers_;
   std::deque<ReaderWorkload> readers_;
   std::optional<StagingWorkload> staging_;  // In seeds with an odd number.
+  std::unique_ptr<Client> gateway_;
+  std::optional<LateRequestWorkload> late_requests_;
   TaskGroup followers_;
 };
 

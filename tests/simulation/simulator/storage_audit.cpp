@@ -3,6 +3,7 @@
 #include <set>
 
 #include "proto/relocation.pb.h"
+#include "shardlog/store_layout.h"
 #include "simulation/rack_faults.h"
 
 namespace paldera {
@@ -81,6 +82,22 @@ Status audit_racks(SimulatedSite& site, const pb::Segment& segment) {
   return check_rack_limit(site, server_ids, site.get_configured_map().settings().parity_chunk_count() - 2);
 }
 
+// The digest covers every key of a replica's state.
+Status audit_replicas(SimulatedSite& site, ShardId shard_id) {
+  std::optional<pb::ReplicaPosition> first;
+  for (const pb::ShardLogRecord record = site.get_shard_record(shard_id); const auto server_id : record.replica_ids()) {
+    ASSIGN_OR_RETURN(
+        const pb::ReplicaPosition position,
+        shardlog::load_stored_position(site.get_server(ServerId{server_id}).get_host().get_store(), shard_id));
+    if (!first) first = position;
+    if (position.applied_position() != first->applied_position()) continue;
+    if (position.digest().SerializeAsString() == first->digest().SerializeAsString()) continue;
+    return make_error(ErrorCode::kInternal, "the replicas of shard {} differ at position {}", shard_id,
+                      position.applied_position());
+  }
+  return {};
+}
+
 Task<Status> audit_servers(Runtime runtime, SimulatedSite& site) {
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<Client> client,
                       co_await Client::connect(runtime, site.make_client_options(kServerAccessKey)));
@@ -124,6 +141,9 @@ Status audit_storage(SimulatedCluster& cluster, SimulatedSite& site) {
     return make_error(ErrorCode::kInternal, "the status is {}", summary.ShortDebugString());
   }
   RETURN_IF_ERROR(check_shards_are_spread(site));
+  for (std::uint32_t shard_id = 0; shard_id < status.shards_total(); ++shard_id) {
+    RETURN_IF_ERROR(audit_replicas(site, ShardId{shard_id}));
+  }
   SimulatedWorld& world = cluster.get_world();
   return world.run_task(audit_servers(world.get_host("operator").get_runtime(), site));
 }
