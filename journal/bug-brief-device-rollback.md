@@ -1,11 +1,19 @@
-# A device that is rolled back by a moment counts as protection
+# A device that was rolled back by a moment counted as protection
 
 **Found by:** a review of the code and the journal, by a model.
 
-**Symptom:** a flash device returns to its contents from just before a close. `stat` reports the full margin for the file, although one of its cells is gone. Reads return the right bytes. A read, the drain or scrub finds the cell later.
+**Symptom:** a flash device returned to its contents from just before a close. `stat` reported the full margin for the file, although one of its cells was gone. Reads returned the right bytes. A read, the drain or scrub found the cell later.
 
-**Cause:** a server detects a rollback by rereading one recently written block at each health check. A rollback escapes that if it spares the previous check's block and another write precedes the next check. By the code, repair also does not compare rows that were committed after it began with their recorded checksums; no test shows that.
+**Cause:** each health check reread only the newest written block and that of the previous check. A rollback escaped if it spared the second, and another write preceded the next check.
 
-**Not fixed.** A periodic check always leaves an interval. Left to try: reread every range that was written since the last check, which doubles the flash traffic; and load a segment's extents again before a repair commits. Neither was built.
+**Fix:** a server remembers the first 32 bytes of every write, and the next check, within about 2 s, reads each of those blocks back. The newest one is also read at later checks, because a rollback that undoes any checked write undoes that one too. The device is then attached again and reconciled.
 
-**Tests:** `tests/regressions/test_briefly_rolled_back_device_counts_as_protection.py`, expected to fail.
+An earlier pass left this open with the argument that any periodic check leaves an interval, and that closing it doubles the flash traffic. One block for each write suffices, because a rollback undoes whole writes.
+
+The first version failed a device with one slow unreadable sector: while the check waited for it, no other transfer completed, so the read timed out. An existing unit test showed that. The check now reads the first block once a second while it waits.
+
+**Cost:** one read of 4 KiB for each write, eight at a time. On a disk that is one more seek for each write. It was not measured.
+
+**Not covered:** a write that begins with 32 zero bytes is not compared; the journal's writes that follow it are. By the code, a repair also does not compare rows that were committed after it began with their recorded checksums. Their sources still pass the devices' checksums, and readers verify each cell. No test shows an effect.
+
+**Tests:** `tests/regressions/test_briefly_rolled_back_device_counts_as_protection.py`, `DeviceSetTest.DetectsRollbackOfOneAppendBetweenOtherWrites`.

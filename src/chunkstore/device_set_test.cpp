@@ -180,6 +180,20 @@ TEST_F(DeviceSetTest, DetectsRollbackOfOneAppendAndAttachesOldContents) {
   EXPECT_EQ(fence_chunk(chunk_id, DeviceId{device_id}).state(), pb::FenceChunk::Response::STATE_RESTARTED);
 }
 
+TEST_F(DeviceSetTest, DetectsRollbackOfOneAppendBetweenOtherWrites) {
+  start_with_chunk();
+  const ChunkId other_id = make_data_chunk_id(77);
+  ASSERT_TRUE(is_ok(write_chunk(other_id, bytes)));
+  world.run_for(5s);
+  const SimulatedMedium::Contents old_contents = devices.get_medium("flash0").contents;
+  ASSERT_TRUE(is_ok(append_bytes(chunk_id, bytes.size(), "x")));
+  devices.get_medium("flash0").contents = old_contents;
+  ASSERT_TRUE(is_ok(append_bytes(other_id, bytes.size(), "y")));
+  ASSERT_TRUE(wait_until_flash_failed(true));
+  ASSERT_TRUE(wait_until_flash_failed(false));
+  EXPECT_EQ(store->find_chunk(chunk_id)->length, bytes.size());
+}
+
 TEST_F(DeviceSetTest, ReturningDeviceRestoresChunksWithoutAppends) {
   start_with_chunk();
   devices.get_medium("flash0").is_dead = true;

@@ -6,8 +6,10 @@
 namespace paldera {
 namespace {
 
-// Fewer differing bytes in a block are corruption of that block, which checksums handle.
+// Fewer differing bytes in a block's prefix are corruption of that block, which checksums handle.
 constexpr int kMinRollbackByteCount = 4;
+constexpr std::size_t kMaxConcurrentCheckCount = 8;
+constexpr Duration kProbeInterval = 1s;
 constexpr std::uint64_t kFullSampleCount = 2;
 constexpr std::uint64_t kSingleReadTimeoutFactor = 12;
 // A busy device is slow after this many consecutive slow transfers that span this many times the slow latency.
@@ -56,11 +58,11 @@ Task<Status> MonitoredDevice::inspect_blocks(std::uint64_t offset, std::size_t s
 Task<Status> MonitoredDevice::write_blocks(std::uint64_t offset, BufferList buffers) {
   const std::uint64_t size = get_total_size(buffers);
   forget_written_blocks(offset, size);
-  Buffer first_block = buffers.front().get_slice(0, kBlockSize);
+  const BlockPrefix prefix = get_block_prefix(buffers.front());
   const Status status = co_await run_operation<void>([&] { return device_->write_blocks(offset, std::move(buffers)); },
                                                      OperationKind::kWrite);
   if (!status.is_ok()) co_return co_await handle_write_error(status.get_error(), {offset, size});
-  remember_written_block({offset, std::move(first_block)});
+  remember_written_block(offset, prefix);
   co_return Status{};
 }
 
@@ -71,16 +73,16 @@ Task<Result<BlockSource>> MonitoredDevice::open_blocks(std::uint64_t offset, std
 Task<Status> MonitoredDevice::write_generated_blocks(std::uint64_t offset, std::size_t max_size,
                                                      BlockGenerator generate_blocks) {
   forget_written_blocks(offset, max_size);
-  const auto first_block = std::make_shared<Buffer>();
-  BlockGenerator observer = [first_block, owned = std::move(generate_blocks)] {
+  const auto prefix = std::make_shared<std::optional<BlockPrefix>>();
+  BlockGenerator observer = [prefix, owned = std::move(generate_blocks)] {
     Buffer blocks = owned();
-    if (first_block->empty() && !blocks.empty()) *first_block = Buffer::copy_from(blocks.get_slice(0, kBlockSize));
+    if (!*prefix && !blocks.empty()) *prefix = get_block_prefix(blocks);
     return blocks;
   };
   const Status status = co_await run_operation<void>(
       [&] { return device_->write_generated_blocks(offset, max_size, std::move(observer)); }, OperationKind::kWrite);
   if (!status.is_ok()) co_return co_await handle_write_error(status.get_error(), {offset, max_size});
-  if (!first_block->empty()) remember_written_block({offset, *first_block});
+  if (*prefix) remember_written_block(offset, **prefix);
   co_return Status{};
 }
 
@@ -119,43 +121,66 @@ Task<Status> MonitoredDevice::check_presence() {
 
 Task<Status> MonitoredDevice::check_medium() {
   CO_RETURN_IF_ERROR(co_await check_presence());
-  CO_RETURN_IF_ERROR(fail_on_error(co_await verify_checked_block()));
-  if (newest_block_.bytes.empty() || newest_block_.bytes.data() == checked_block_.bytes.data()) co_return Status{};
-  // The copy releases the large buffer that the block may be a slice of.
-  newest_block_.bytes = Buffer::copy_from(newest_block_.bytes);
-  checked_block_ = newest_block_;
-  co_return fail_on_error(co_await verify_checked_block());
+  std::vector<std::uint64_t> offsets;
+  std::uint64_t newest_serial = 0;
+  for (const auto& [offset, block] : written_blocks_) {
+    offsets.push_back(offset);
+    newest_serial = std::max(newest_serial, block.serial);
+  }
+  std::size_t next_index = 0;
+  TaskGroup readers;
+  for (std::size_t count = 0; count < std::min(offsets.size(), kMaxConcurrentCheckCount); ++count) {
+    readers.spawn_task([&]() -> Task<void> {
+      while (next_index < offsets.size() && status_.is_ok()) co_await verify_written_block(offsets[next_index++]);
+    });
+  }
+  // See sample_latency(): without other transfers, a read that waits for one bad sector would fail the device.
+  TaskGroup prober;
+  prober.spawn_task([this]() -> Task<void> {
+    while (true) {
+      co_await clock_.sleep_for(kProbeInterval);
+      std::ignore = co_await read_blocks(0, kBlockSize);
+    }
+  });
+  co_await readers.join_tasks();
+  // A later rollback that undoes any of these writes also undoes the newest.
+  std::erase_if(written_blocks_, [&](const auto& entry) { return entry.second.serial < newest_serial; });
+  co_return status_;
 }
 
-Task<Status> MonitoredDevice::verify_checked_block() {
-  const WrittenBlock expected = checked_block_;
-  if (expected.bytes.empty()) co_return Status{};
-  const Result<Buffer> block = co_await read_blocks(expected.offset, kBlockSize);
+Task<void> MonitoredDevice::verify_written_block(std::uint64_t offset) {
+  const std::uint64_t max_serial = last_write_serial_;
+  if (!written_blocks_.contains(offset)) co_return;
+  const Result<Buffer> block = co_await read_blocks(offset, kBlockSize);
+  const auto expected = written_blocks_.find(offset);
+  const bool was_rewritten = expected == written_blocks_.end() || expected->second.serial > max_serial;
+  if (was_rewritten) co_return;
   if (!block.is_ok()) {
     // An unreadable sector is no sign of a rollback. Scrub finds it if it holds data.
-    forget_written_blocks(expected.offset, kBlockSize);
-    co_return status_;
+    written_blocks_.erase(expected);
+    co_return;
   }
-  const Buffer& actual = *block;
-  const bool was_rewritten = checked_block_.bytes.data() != expected.bytes.data();
-  if (was_rewritten || actual.as_string_view() == expected.bytes.as_string_view()) co_return Status{};
-  if (std::inner_product(actual.data(), actual.data() + kBlockSize, expected.bytes.data(), 0, std::plus{},
-                         std::not_equal_to{}) < kMinRollbackByteCount) {
-    co_return Status{};
+  const BlockPrefix actual = get_block_prefix(*block);
+  if (std::inner_product(actual.begin(), actual.end(), expected->second.prefix.begin(), 0, std::plus{},
+                         std::not_equal_to{}) >= kMinRollbackByteCount) {
+    mark_failed(
+        make_error(ErrorCode::kIoError, "the block written at offset={} was overwritten or rolled back", offset));
   }
-  co_return make_error(ErrorCode::kIoError, "the block written at offset={} was overwritten or rolled back",
-                       expected.offset);
 }
 
-void MonitoredDevice::remember_written_block(WrittenBlock block) {
-  newest_block_ = std::move(block);
-  if (checked_block_.bytes.empty()) checked_block_ = newest_block_;
+MonitoredDevice::BlockPrefix MonitoredDevice::get_block_prefix(const Buffer& blocks) {
+  BlockPrefix prefix{};
+  std::copy_n(blocks.data(), prefix.size(), prefix.begin());
+  return prefix;
+}
+
+// Zeros would not tell a written block from one that was never written.
+void MonitoredDevice::remember_written_block(std::uint64_t offset, const BlockPrefix& prefix) {
+  if (prefix != BlockPrefix{}) written_blocks_[offset] = {++last_write_serial_, prefix};
 }
 
 void MonitoredDevice::forget_written_blocks(std::uint64_t offset, std::uint64_t size) {
-  for (WrittenBlock* block : {&newest_block_, &checked_block_}) {
-    if (block->offset >= offset && block->offset < offset + size) *block = {};
-  }
+  written_blocks_.erase(written_blocks_.lower_bound(offset), written_blocks_.lower_bound(offset + size));
 }
 
 Status MonitoredDevice::fail_on_error(Status status) {

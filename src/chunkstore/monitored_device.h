@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <boost/intrusive/list.hpp>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -29,7 +31,8 @@ class MonitoredDevice final : public Device {
   // As of the last check_presence(). Also true for two samples after a write that returned kFull.
   bool is_backing_full() const override { return is_backing_full_ || sample_index_ < full_end_sample_index_; }
   bool is_block_device() const override { return is_block_device_; }
-  // Also fails if recently written blocks no longer hold their bytes, which detects a rollback.
+  // Also detects a rollback: it reads back the first block of every write since the previous call, and of the newest
+  // one before it.
   Task<Status> check_medium() override;
   // The part of check_medium() that reads no block.
   Task<Status> check_presence();
@@ -58,9 +61,11 @@ class MonitoredDevice final : public Device {
     Condition finished;
     TaskGroup group;
   };
+  // As long as the header of a frame, which begins with a checksum.
+  using BlockPrefix = std::array<unsigned char, 32>;
   struct WrittenBlock {
-    std::uint64_t offset = 0;
-    Buffer bytes;  // Empty: no block.
+    std::uint64_t serial = 0;  // In the order of completion.
+    BlockPrefix prefix{};
   };
 
   // `start_function` returns the Task<Result<T>> of the underlying device.
@@ -70,9 +75,10 @@ class MonitoredDevice final : public Device {
   Task<Status> handle_write_error(Error error, DeviceRange range);
   void record_transfer(TimePoint start_time);
   bool has_timed_out(std::uint64_t timeout_sample_count) const;
-  void remember_written_block(WrittenBlock block);
+  static BlockPrefix get_block_prefix(const Buffer& blocks);
+  void remember_written_block(std::uint64_t offset, const BlockPrefix& prefix);
   void forget_written_blocks(std::uint64_t offset, std::uint64_t size);
-  Task<Status> verify_checked_block();
+  Task<void> verify_written_block(std::uint64_t offset);
 
   Clock& clock_;
   std::unique_ptr<Device> device_;
@@ -85,8 +91,8 @@ class MonitoredDevice final : public Device {
   std::optional<DeviceRange> failed_write_;
   boost::intrusive::list<Operation, boost::intrusive::constant_time_size<false>> operations_;  // Oldest first.
 
-  WrittenBlock newest_block_;
-  WrittenBlock checked_block_;  // The newest block at the previous check.
+  std::map<std::uint64_t, WrittenBlock> written_blocks_;  // By offset.
+  std::uint64_t last_write_serial_ = 0;
 
   std::uint64_t sample_index_ = 0;
   std::optional<Duration> min_latency_;  // Of reads and writes since the previous sample.

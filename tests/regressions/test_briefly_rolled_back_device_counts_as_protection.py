@@ -1,6 +1,6 @@
 """A flash device returns to its contents from just before a close. The file keeps its full margin without that cell.
 
-The server notices the rollback only if its periodic check precedes the next write. With --control the device is not
+Other writes follow the rollback before the next check of the device. With --control the device is not
 rolled back.
 """
 
@@ -9,7 +9,7 @@ import time
 
 from core_scenarios import open_cluster
 from local_cluster import copy_sparse, pause_servers
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 # A stripe has a chunk on every server, and the drain, which would read the cell, takes minutes.
 SITE = ("--sites", 1, "--servers", 7, "--code", "4+3", "--shards", 1, "--flash-size", "32MiB", "--drain-rate", "10kB/s")
@@ -37,7 +37,6 @@ def write_with_rollback(cluster, server):
     write_other_files(cluster, "after")
 
 
-@intermittent_known_issue
 def test_briefly_rolled_back_device_counts_as_protection():
     with open_cluster(*SITE) as cluster:
         (shard,) = cluster.run_json_lines_command("admin", "shards")
