@@ -8,6 +8,6 @@ Found by an independent test of the servers' guards, by a model that wrote none 
 
 **Cost.** While the log cannot be trimmed, only an admin key deletes beyond that point.
 
-**Remaining.** A site whose flash is already full of logs does not recover by itself, because a takeover needs free flash.
+**Recovery.** At first, a site whose flash was already full of logs stayed down: a takeover needs free flash, and only a leader that had completed one trimmed the log. A takeover that finds flash full now trims what m+1 replicas have flushed, and tries again. One open log segment that fills the flash of all servers cannot be trimmed; that site needs another flash device.
 
-**Tests.** `tests/regressions/test_failed_deletions_fill_flash_with_shard_log.py`.
+**Tests.** `tests/regressions/test_failed_deletions_fill_flash_with_shard_log.py`, `ShardHostTest.TakeoverTrimsALogThatFillsTheFlash`.

@@ -50,7 +50,14 @@ void LeaderRole::end_role(Error cause) {
 
 Task<void> LeaderRole::run_role() {
   Status takeover = co_await complete_takeover();
-  if (!takeover.is_ok() && has_abandoned_copy_) {
+  bool has_trimmed_log = false;
+  if (takeover.has_error(ErrorCode::kFull)) {
+    // The log itself may fill the flash. The replicas report their flushed positions within a tick.
+    co_await host_.clock.sleep_for(host_.peers.get_tick_interval());
+    const int segment_count = count_trimmable_segments(true);
+    if (segment_count > 0) has_trimmed_log = (co_await trim_log(segment_count)).is_ok();
+  }
+  if (!takeover.is_ok() && (has_abandoned_copy_ || has_trimmed_log)) {
     takeover = co_await raise_own_epoch();
     if (takeover.is_ok()) takeover = co_await complete_takeover();
   }
@@ -250,26 +257,34 @@ bool LeaderRole::is_chunk_lost(const pb::LogChunk& chunk) const {
              kChunkRepairGrace * host_.get_failure_timeout();
 }
 
-// Trims the log and changes the replica set, or else repairs one closed log segment.
-Task<Status> LeaderRole::maintain_record() {
-  const LogPosition trimmable_position = planner_.get_trimmable_position(record_, is_log_large());
+int LeaderRole::count_trimmable_segments(bool is_log_large) const {
+  const LogPosition trimmable_position = planner_.get_trimmable_position(record_, is_log_large);
   int trimmed_count = 0;
   while (trimmed_count + 1 < record_.chain_size() &&
          record_.chain(trimmed_count + 1).begin_position() <= trimmable_position) {
     ++trimmed_count;
   }
+  return trimmed_count;
+}
+
+Task<Status> LeaderRole::trim_log(int segment_count) {
+  pb::ShardLogRecord record = record_;
+  record.mutable_chain()->DeleteSubrange(0, segment_count);
+  return update_record(std::move(record));
+}
+
+// Trims the log and changes the replica set, or else repairs one closed log segment.
+Task<Status> LeaderRole::maintain_record() {
+  const int trimmed_count = count_trimmable_segments(is_log_large());
   const std::vector<ServerId> replicas = planner_.plan_replicas(record_, is_log_large());
   const bool changes_replicas = replicas != get_replicas(record_);
   if (trimmed_count > 0 || changes_replicas) {
-    pb::ShardLogRecord record = record_;
-    if (changes_replicas) {
-      record.clear_replica_ids();
-      for (const ServerId server_id : replicas) record.add_replica_ids(to_integer(server_id));
-      log_info("shard {} has its replicas on servers {}", state_.get_shard_id(), fmt::join(record.replica_ids(), ", "));
-    } else {
-      record.mutable_chain()->DeleteSubrange(0, trimmed_count);
-    }
     maintenance_trigger_.request_work();
+    if (!changes_replicas) co_return co_await trim_log(trimmed_count);
+    pb::ShardLogRecord record = record_;
+    record.clear_replica_ids();
+    for (const ServerId server_id : replicas) record.add_replica_ids(to_integer(server_id));
+    log_info("shard {} has its replicas on servers {}", state_.get_shard_id(), fmt::join(record.replica_ids(), ", "));
     co_return co_await update_record(std::move(record));
   }
   for (int index = 0; index + 1 < record_.chain_size() && host_.clock.get_time() >= next_repair_time_; ++index) {

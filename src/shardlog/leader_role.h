@@ -50,6 +50,8 @@ class LeaderRole {
   std::uint64_t get_closed_flash_bytes() const;
   bool is_log_large() const;
   bool is_chunk_lost(const pb::LogChunk& chunk) const;
+  int count_trimmable_segments(bool is_log_large) const;
+  Task<Status> trim_log(int segment_count);
   Task<Status> maintain_record();
   Task<Result<LogChunks>> copy_closed_segment(int segment_index);
   Task<Status> repair_closed_segment(int segment_index);

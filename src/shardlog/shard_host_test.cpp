@@ -208,6 +208,29 @@ TEST(ShardHostTest, ReplacesLeaderOrFollowerWhoseFlushHangs) {
   }
 }
 
+TEST(ShardHostTest, TakeoverTrimsALogThatFillsTheFlash) {
+  SiteFixture site({.server_count = 4, .flash_bytes = 8 * kMiB});
+  site.start_site();
+  const auto set_flushes_blocked = [&](bool is_blocked) {
+    for (int server = 1; server <= 4; ++server) site.get_host(server).get_store().set_flush_blocked(is_blocked);
+  };
+  const auto leader = require_value(site.find_leader(1));
+  set_flushes_blocked(true);
+  // A stalled flush would soon end the leadership, so the commands overlap.
+  TaskGroup clients;
+  for (int index = 0; index < 8; ++index) {
+    clients.spawn_task([&]() -> Task<void> {
+      while ((co_await site.submit_command(leader, 10s, CommandPriority::kMaintenance)).is_ok()) {
+      }
+    });
+  }
+  ASSERT_TRUE(site.world.run_until([&] { return clients.get_task_count() == 0; }, 10min));
+  ASSERT_GT(site.get_record().chain_size(), 2);
+  set_flushes_blocked(false);
+  EXPECT_TRUE(is_ok(site.world.run_task(site.submit_command(0, 60s))));
+  EXPECT_EQ(site.verify_site(), "");
+}
+
 TEST(ShardHostTest, ReplacesReplicaBeforeTheLogThrottlesIngest) {
   SiteFixture site({.flash_bytes = 8 * kMiB});
   site.start_site();
