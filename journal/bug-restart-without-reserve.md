@@ -1,11 +1,18 @@
-# A site that restarts with full state directories and no reserve serves no reads
+# A site that restarted with full state directories and no reserve served no reads
 
 **Found by:** a review of the code and the journal, by a model.
 
-**Symptom:** all state directories are full, another program has also taken the space of their `reserve` files, and the servers restart. Reads can then fail until space is freed. By the code, the same holds for a [full file system under the flash devices](full-file-system.md) whose ballast is gone; no test shows that.
+**Symptom:** all state directories were full, another program had also taken the space of their `reserve` files, and the servers restarted. Reads then failed until space was freed.
 
-**Cause:** a read needs a shard leader, and a takeover [writes to RocksDB and etcd](full-state-directory.md).
+**Cause:** a read needs a shard leader. RocksDB writes a manifest when it opens, and a takeover [grows etcd's database](full-state-directory.md).
 
-**Not fixed.** Any reserve that is released can be taken by another writer of that file system. Left to try: serve reads without a takeover, from a store that is opened read-only. Without etcd such a server cannot prove that it is current. It was not built.
+**Fix:**
 
-**Tests:** `tests/regressions/test_restart_without_reserve_stops_reads.py`, expected to fail.
+- A store that cannot be opened for lack of space is opened read-only, and keeps its changes in memory. That loses nothing, because it has no write-ahead log anyway, and the shard log is trimmed only after a flush. It is opened again for writing when there is space.
+- etcd preallocates 61 MiB for its next write-ahead log. While the directory has no space, the server frees the last quarter of that file, 1 MiB at a time.
+
+The first attempt had only the read-only store. The test then passed in one of two runs: etcd exited when its database had to grow. An earlier pass had considered serving reads without a takeover, which cannot prove that the store is current.
+
+**Not covered:** a program that keeps taking all freed space still stops etcd. The read-only store fails as before once its changes reach half of `metadata_memory`, or if a replica must be erased. By the code, a [full file system under the flash devices](full-file-system.md) whose ballast is gone also prevents a takeover; no test shows that.
+
+**Tests:** `tests/regressions/test_restart_without_reserve_stops_reads.py`.

@@ -22,6 +22,7 @@
 #include "base/semaphore.h"
 #include "io/key_value_overlay.h"
 #include "io/rocksdb_space.h"
+#include "io/unwritten_changes.h"
 
 namespace paldera {
 namespace {
@@ -319,7 +320,7 @@ rocksdb::Options make_options(std::uint64_t memory_bytes) {
 // The inode and change time of a file that RocksDB never touches while it is open. chown(2) changes the
 // time too, which costs a reopening of the store.
 std::optional<std::pair<ino_t, std::int64_t>> get_directory_identity(const std::filesystem::path& directory) {
-  struct stat file_status{};
+  struct stat file_status {};
   if (stat((directory / "IDENTITY").c_str(), &file_status) != 0) return std::nullopt;
   return std::pair(file_status.st_ino, file_status.st_ctim.tv_sec * 1'000'000'000 + file_status.st_ctim.tv_nsec);
 }
@@ -353,6 +354,15 @@ class RocksDbStore final : public KeyValueStore {
     const Status permission = check_directory_ ? check_directory_(directory_) : Status{};
     rocksdb::Status outcome = permission.is_ok() ? rocksdb::DB::Open(options_, directory_, &handle)
                                                  : rocksdb::Status::InvalidArgument(permission.get_error().message);
+    unwritten_changes_.reset();
+    // Opening for writing creates a manifest. Without space for it, the shards can still serve from memory.
+    may_open_read_only_ |= outcome.ok();
+    if (outcome.IsNoSpace() && may_open_read_only_ &&
+        rocksdb::DB::OpenForReadOnly(options_, directory_, &handle).ok()) {
+      log_warning("the metadata store {} keeps its changes in memory until there is space", directory_.string());
+      unwritten_changes_.emplace();
+      outcome = rocksdb::Status::OK();
+    }
     database_ = std::make_shared<Database>();
     database_->handle.reset(handle);
     database_->may_have_range_tombstones = handle != nullptr && may_tables_have_range_tombstones(*handle);
@@ -378,6 +388,11 @@ class RocksDbStore final : public KeyValueStore {
     auto& pending_writes = database_->pending_writes;
     if (pending_writes.size() == kMaxPendingWriteCount) database_->complete_oldest_write();
     if (!database_->is_usable()) return;
+    if (unwritten_changes_) {
+      unwritten_changes_->add_changes(std::move(changes));
+      if (unwritten_changes_->get_size_bytes() > memory_bytes_ / 2) fail_read_only_store("has too many changes");
+      return;
+    }
     const bool is_immediate = changes.size() < kMinBackgroundKeyCount && pending_writes.empty();
     pending_writes.push_back(std::make_shared<PendingWrite>(*database_->handle, std::move(changes)));
     if (is_immediate) return database_->complete_writes();
@@ -385,6 +400,7 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   void erase_range(std::string_view begin, std::string_view end) override {
+    if (unwritten_changes_) return fail_read_only_store("cannot erase a range");
     database_->complete_writes();
     rocksdb::WriteBatch batch;
     database_->record_status(batch.DeleteRange(begin, end));
@@ -397,6 +413,10 @@ class RocksDbStore final : public KeyValueStore {
     database_->complete_writes();
     if (!database_->is_usable()) co_return get_status();
     CO_RETURN_IF_ERROR(check_flush_space(*database_->handle, directory_));
+    if (unwritten_changes_) {
+      fail_read_only_store("has space again");
+      co_return get_status();
+    }
     const std::shared_ptr<Database> database = database_;
     const std::uint64_t erased_range_count = database->erased_range_count;
     const rocksdb::Status outcome = co_await loop_.run_blocking([database] {
@@ -419,7 +439,8 @@ class RocksDbStore final : public KeyValueStore {
 
   std::unique_ptr<KeyValueReader> create_snapshot() override {
     database_->complete_writes();
-    return std::make_unique<Snapshot>(database_);
+    std::unique_ptr<KeyValueReader> snapshot = std::make_unique<Snapshot>(database_);
+    return unwritten_changes_ ? unwritten_changes_->create_snapshot(std::move(snapshot)) : std::move(snapshot);
   }
   Status get_status() const override { return database_->status; }
 
@@ -498,9 +519,18 @@ class RocksDbStore final : public KeyValueStore {
   template <typename Read>
   std::invoke_result_t<Read, const KeyValueReader&> read_with_pending_writes(const KeyValueReader& base,
                                                                              std::size_t index, Read read) const {
+    if (unwritten_changes_ && database_->is_usable()) {
+      return read(KeyValueOverlay(base, unwritten_changes_->get_changes()));
+    }
     if (index == database_->pending_writes.size() || !database_->is_usable()) return read(base);
     return read_with_pending_writes(KeyValueOverlay(base, database_->pending_writes[index]->get_changes()), index + 1,
                                     read);
+  }
+
+  // recover_store() then opens the store again, without the unwritten changes and only for writing.
+  void fail_read_only_store(const char* cause) {
+    may_open_read_only_ = false;
+    database_->record_status(rocksdb::Status::Aborted("the read-only store " + directory_.string(), cause));
   }
 
   std::filesystem::path get_next_set_aside_directory() const {
@@ -513,6 +543,8 @@ class RocksDbStore final : public KeyValueStore {
   std::uint64_t memory_bytes_;
   rocksdb::Options options_;
   std::shared_ptr<Database> database_;
+  std::optional<UnwrittenChanges> unwritten_changes_;  // Set while `database_` is open only for reading.
+  bool may_open_read_only_ = true;
   std::vector<std::shared_ptr<ReadOnlyStore>> set_aside_stores_;
   Semaphore directory_lock_{1};  // A store that is damaged during an erasure is set aside after it.
   std::uint64_t scrubbed_file_number_ = 0;

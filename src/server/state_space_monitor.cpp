@@ -33,10 +33,26 @@ Status probe_writes(const std::filesystem::path& state_directory) {
   return make_errno_error("write", path);
 }
 
+// etcd preallocates its next write-ahead log as one of these files, and does not need the space for a long time. Its
+// database needs some at every takeover.
+void release_spare_etcd_space(const std::filesystem::path& state_directory) {
+  std::error_code error;
+  if (std::filesystem::space(state_directory, error).available >= kReserveStepBytes / 2 || error) return;
+  for (const char* name : {"0.tmp", "1.tmp"}) {
+    const Result<FileDescriptor> file = open_host_file(state_directory / "etcd/member/wal" / name, O_WRONLY);
+    struct stat attributes {};
+    if (!file.is_ok() || ::fstat(file->get(), &attributes) != 0) continue;
+    // etcd may begin to use the file at any time, from its start.
+    const off_t offset = attributes.st_blocks * S_BLKSIZE - static_cast<off_t>(kReserveStepBytes);
+    if (offset <= attributes.st_size / 4 * 3) continue;
+    ::fallocate(file->get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, attributes.st_size - offset);
+  }
+}
+
 }  // namespace
 
 Result<bool> adjust_state_reserve(const std::filesystem::path& state_directory, std::uint64_t metadata_memory_bytes) {
-  struct statvfs file_system{};
+  struct statvfs file_system {};
   if (::statvfs(state_directory.c_str(), &file_system) != 0) return make_errno_error("examine", state_directory);
   const std::uint64_t available_bytes = file_system.f_bavail * file_system.f_frsize;
   // The memtables take up to half of the store's memory, so no flush lacks space above this.
@@ -45,7 +61,7 @@ Result<bool> adjust_state_reserve(const std::filesystem::path& state_directory, 
   const bool is_full = available_bytes < watermark_bytes || !has_inodes;
 
   const std::filesystem::path path = state_directory / "reserve";
-  struct stat attributes{};
+  struct stat attributes {};
   const std::uint64_t reserved_bytes = ::stat(path.c_str(), &attributes) == 0 ? attributes.st_size : 0;
   if (available_bytes < kReserveStepBytes / 2 && reserved_bytes > 0) {
     const auto size = static_cast<off_t>(reserved_bytes - std::min(reserved_bytes, kReserveStepBytes));
@@ -81,8 +97,11 @@ Task<void> monitor_state_space(EventLoop& loop, Node& node, std::filesystem::pat
       report_probe(co_await loop.run_blocking([=] { return probe_writes(state_directory); }));
       probe_time = clock.get_deadline(kWriteProbePeriod * failure_timeout);
     }
-    const Result<bool> is_full =
-        co_await loop.run_blocking([=] { return adjust_state_reserve(state_directory, metadata_memory_bytes); });
+    const Result<bool> is_full = co_await loop.run_blocking([=] {
+      Result<bool> outcome = adjust_state_reserve(state_directory, metadata_memory_bytes);
+      if (outcome.is_ok() && *outcome) release_spare_etcd_space(state_directory);
+      return outcome;
+    });
     watchdog.cancel_tasks();
     if (!is_full.is_ok()) {
       log_debug("{}", is_full.get_error().message);  // The probe reports an unusable directory.
