@@ -31,12 +31,26 @@ void add_copies(const ClusterView& view, const std::vector<ServerId>& server_ids
                         count_largest_domain(locations, &DomainLocation::rack_index));
 }
 
+bool has_failed_state_directory(const ClusterView& view, ServerId server_id) {
+  const pb::ServerLoad* load = view.find_load(server_id);
+  return load != nullptr && load->is_state_directory_failed();
+}
+
+bool needs_shard_records(const ClusterView& view) {
+  return view.get_domains().has_shared_domains() ||
+         std::ranges::any_of(view.get_map().servers(), [&](const pb::ServerInfo& server) {
+           return has_failed_state_directory(view, ServerId{server.server_id()});
+         });
+}
+
 // Returns true if the shard is crowded.
 bool add_shard(const ClusterView& view, const pb::ShardLogRecord& record, DomainMargins& margins) {
   const FailureDomains& domains = view.get_domains();
   const std::vector<ServerId> replicas = shardlog::get_replicas(record);
-  add_copies(view, replicas, margins);
-  std::vector<ServerId> server_ids;
+  std::vector<ServerId> server_ids = replicas;
+  std::erase_if(server_ids, [&](ServerId server_id) { return has_failed_state_directory(view, server_id); });
+  add_copies(view, server_ids, margins);
+  server_ids.clear();
   for (const pb::LogSegment& segment : record.chain()) {
     server_ids.clear();
     for (const pb::LogChunk& chunk : segment.chunks()) server_ids.push_back(ServerId{chunk.server_id()});
@@ -57,9 +71,10 @@ Task<void> DomainMonitor::run_as_manager(Clock& clock, ClusterView& view, SiteIn
 
 Task<void> DomainMonitor::poll_etcd() {
   while (true) {
-    while (!view_.get_domains().has_shared_domains()) {
+    while (!needs_shard_records(view_)) {
       shard_records_.reset();
-      co_await view_.get_map_change_condition().wait();
+      co_await clock_.wait_for_notification(view_.get_map_change_condition(),
+                                            clock_.get_deadline(kPollPeriod * view_.get_failure_timeout()));
     }
     const Deadline deadline = clock_.get_deadline(kPollPeriod * view_.get_failure_timeout());
     // After a failure the last answers stand.
@@ -93,7 +108,7 @@ void DomainMonitor::fill_status(pb::SiteStatus& status) const {
   result.clear_disks_after_rack_loss();
   margins.lower_margins(parity_count, domains.get_chunk_limits().preferred_per_host,
                         domains.get_max_rack_chunk_count());
-  bool is_known = status.repair().unexamined_shard_count() == 0 && (shard_records_ || !domains.has_shared_domains());
+  bool is_known = status.repair().unexamined_shard_count() == 0 && (shard_records_ || !needs_shard_records(view_));
   for (const auto& [shard_id, summary] : manager_.get_shard_summaries()) {
     const pb::CrowdingSummary& crowding = summary.crowding();
     is_known &= crowding.domain_digest() == domains.get_digest();

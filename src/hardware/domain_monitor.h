@@ -26,7 +26,7 @@ class DomainMonitor {
   ClusterView& view_;
   SiteInspector& inspector_;
   ActiveManager& manager_;
-  // Read only at a site with shared domains.
+  // Read only at a site with shared domains or a failed state directory.
   std::optional<std::vector<pb::ShardLogRecord>> shard_records_;
   std::vector<pb::ListEtcdMembers::Member> etcd_members_;
 };

@@ -86,6 +86,11 @@ Task<Result<pb::ServerAssignments>> SiteInspector::collect_assignments(ServerId 
   pb::ServerAssignments assignments;
   assignments.set_is_manager(facts.status.manager_name() == server->name());
   assignments.set_open_chunk_count(server->load().open_chunk_count());
+  // Only a running server can release its quarantined chunks, so those of a dead one must not prevent its removal.
+  if (server->state() != pb::SERVER_STATE_DOWN) {
+    assignments.set_quarantined_chunk_count(server->load().quarantined_chunk_count());
+  }
+  assignments.set_is_reconciling(server->state() == pb::SERVER_STATE_RECONCILING);
   for (const pb::ListEtcdMembers::Member& member : facts.etcd_members) {
     if (ServerId{member.server_id()} != server_id) continue;
     assignments.set_is_etcd_member(true);

@@ -4,6 +4,8 @@ import shutil
 import subprocess
 
 from fault_helpers import assert_files_intact, list_devices, store_files, wait_until_protected
+from hardware_helpers import assert_refused
+from local_cluster import wait_until
 
 CHUNKS_PER_SEGMENT = 5
 
@@ -68,6 +70,13 @@ def test_chunks_survive_a_rollback_of_all_metadata(create_cluster, tmp_path):
     wait_for_quarantine(len(chunks))
     assert cluster.get_status()["quarantined_bytes"] == sum(chunk["size_bytes"] for chunk in chunks)
     assert b"quarantined" in cluster.run_command("status").stdout
+
+    # The server's disks may hold the only copy of such a chunk.
+    name = chunks[0]["server"]
+    cluster.run_command("admin", "server", "evacuate", name)
+    wait_until(lambda: not cluster.run_json_command("admin", "server", "show", name)["has_chunks"], "its chunks moved")
+    assert_refused(cluster, "server", "remove", name, cause="quarantined chunks")
     assert cluster.run_json_command("admin", "quarantine", "release", "--yes")["released_count"] == len(chunks)
     wait_for_quarantine(0)
+    cluster.run_command("admin", "server", "evacuate", name, "--wait", "--timeout", 100)
     assert_files_intact(cluster, old_files)
