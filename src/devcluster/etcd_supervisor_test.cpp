@@ -99,11 +99,47 @@ TEST(EtcdSupervisor, MembersWhosePeerAddressChangesRejoin) {
   for (const std::size_t index : {0, 1}) {
     EtcdSite::MemberIds before = site.wait_for_full_membership();
     site.crash_host(index);
-    servers[index].etcd_peer_address = servers[5 + index].s3_address;
+    servers[index].etcd_peer_address = servers[4 + index].s3_address;
     site.start_host(index);
     site.wait_for_full_membership([&](EtcdSite::MemberIds& ids) { return ids[index] != before[index]; });
   }
   EXPECT_EQ(site.read_value("key"), "value");
+}
+
+TEST(EtcdSupervisor, ServerWithOtherClientAddressesFindsTheQuorum) {
+  EtcdSite site;
+  site.crash_host(kEtcdMemberCount);
+  SiteConfig config = site.get_config();
+  for (ServerConfig& server : config.servers) server.etcd_client_address = server.s3_address;
+  EtcdHost host(site.get_loop(), config, config.servers[kEtcdMemberCount]);
+  const Deadline deadline = site.get_clock().get_deadline(60s);
+  EXPECT_TRUE(is_ok(site.get_loop().run_task(host.coordinator.compare_and_swap("key", 0, "value", deadline))));
+}
+
+TEST(EtcdSupervisor, DefragmentsAndDisarmsTheSpaceAlarm) {
+  EtcdSite site;
+  const auto call_member = [&](const std::string& target, const nlohmann::json& request) {
+    const std::string& address = site.get_config().servers[0].etcd_client_address;
+    return require_value(
+        site.get_loop().run_task(site.get_client().call_member(address, target, request, site.get_deadline())));
+  };
+  const auto get_size_bytes = [&] {
+    return get_json_integer(call_member("/v3/maintenance/status", nlohmann::json::object()), "dbSize");
+  };
+  const nlohmann::json write{{"key", "a2V5"}, {"value", std::string(256 * kKiB, 'A')}};
+  while (get_size_bytes() < std::int64_t{4 * kMiB}) call_member("/v3/kv/put", write);
+  call_member("/v3/maintenance/alarm", {{"action", "ACTIVATE"}, {"memberID", "1"}, {"alarm", "NOSPACE"}});
+
+  const Deadline deadline = site.get_clock().get_deadline(60s);
+  while (call_member("/v3/maintenance/alarm", nlohmann::json::object()).contains("alarms")) {
+    ASSERT_LT(site.get_clock().get_time(), deadline);
+    site.run_for(100ms);
+  }
+  site.write_value("other", "value");
+  const auto is_defragmented = [&](std::size_t index) {
+    return fs::file_size(site.get_state_directory(index) / "etcd/member/snap/db") < 2 * kMiB;
+  };
+  EXPECT_TRUE(std::ranges::any_of(std::array<std::size_t, kEtcdMemberCount>{0, 1, 2, 3, 4}, is_defragmented));
 }
 
 }  // namespace

@@ -3,8 +3,14 @@
 #include "proto/admin.pb.h"
 #include "security/key_ring.h"
 #include "server/etcd_policy.h"
+#include "topology/etcd_member_count.h"
 
 namespace paldera {
+namespace {
+
+constexpr Duration kFurtherVoterTimeout = 15s;
+
+}  // namespace
 
 SiteReadinessProbe::SiteReadinessProbe(Runtime runtime, const SiteConfig& site, const std::string& cluster_secret)
     : runtime_(runtime),
@@ -33,6 +39,11 @@ Task<Status> SiteReadinessProbe::check_servers_and_etcd() {
   }
   const std::size_t member_count = get_etcd_member_count(site_.settings.parity_chunk_count(), site_.servers.size());
   if (voter_count >= member_count) co_return Status{};
+  // A further member may never join: its server may run an earlier program, or have no usable state directory.
+  if (voter_count >= get_min_etcd_member_count(site_.settings.parity_chunk_count())) {
+    if (!voter_deadline_) voter_deadline_ = runtime_.clock.get_deadline(kFurtherVoterTimeout);
+    if (runtime_.clock.get_time() >= *voter_deadline_) co_return Status{};
+  }
   co_return make_error(ErrorCode::kUnavailable, "{} of {} etcd members are healthy voters", voter_count, member_count);
 }
 

@@ -13,7 +13,8 @@ class SiteReadinessProbe {
   SiteReadinessProbe(Runtime runtime, const SiteConfig& site, const std::string& cluster_secret);
 
   // Succeeds if every server replies, etcd has all of its voters, and the manager reports every server up and every
-  // shard available. Otherwise the error names what is missing. Failed devices do not matter.
+  // shard available. Otherwise the error names what is missing. Failed devices do not matter, nor, after a timeout,
+  // the voters beyond 2m-1.
   Task<Status> check_readiness();
 
  private:
@@ -23,6 +24,7 @@ class SiteReadinessProbe {
   Runtime runtime_;
   const SiteConfig& site_;
   std::unique_ptr<RpcClient> rpc_client_;
+  std::optional<Deadline> voter_deadline_;  // Set once 2m-1 voters have been healthy.
 };
 
 }  // namespace paldera

@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "io/coordinator.h"
+#include "topology/etcd_member_count.h"
 #include "topology/failure_domains.h"
 #include "topology/map_entries.h"
 
@@ -170,7 +171,9 @@ Status check_maintenance(const pb::ClusterMap& map, const SiteFacts& facts, cons
 
 Status check_server_evacuation(const pb::ClusterMap& map, const SiteFacts& facts, const pb::ServerInfo& server) {
   RETURN_IF_ERROR(check_remaining_chunk_slots(map, server));
-  RETURN_IF_ERROR(check_remaining_servers(map, server, facts.etcd_members.size(), "etcd"));
+  const std::size_t member_count =
+      std::min(facts.etcd_members.size(), get_min_etcd_member_count(map.settings().parity_chunk_count()));
+  RETURN_IF_ERROR(check_remaining_servers(map, server, member_count, "etcd"));
   pb::ClusterMap changed_map = map;
   get_mutable_entry(changed_map, server).set_mode(pb::SERVER_MODE_EVACUATING);
   return check_remaining_space(changed_map, facts.status);
@@ -203,6 +206,8 @@ std::string describe_active_roles(const pb::ServerAssignments& assignments) {
 
 std::string describe_assignments(const pb::ServerAssignments& assignments) {
   return join_counts({{assignments.segment_count(), "at least {} chunks"},
+                      {assignments.quarantined_chunk_count(), "{} quarantined chunks (see `paldera admin quarantine`)"},
+                      {assignments.is_reconciling(), "chunks that it has not reconciled"},
                       {assignments.replica_count(), "{} shard replicas"},
                       {assignments.log_chunk_count(), "{} log chunks"},
                       {assignments.is_manager(), "the manager"},

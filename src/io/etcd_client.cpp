@@ -59,6 +59,10 @@ Result<std::unique_ptr<EtcdClient>> EtcdClient::create(EventLoop& loop, EtcdClie
   return std::unique_ptr<EtcdClient>(new EtcdClient(loop.get_runtime(), std::move(options), std::move(pool)));
 }
 
+void EtcdClient::add_address(const std::string& address) {
+  if (!contains_address(options_.addresses, address)) options_.addresses.insert(options_.addresses.begin(), address);
+}
+
 void EtcdClient::set_member_addresses(std::vector<std::string> addresses) {
   // Spreads the clients, which all start at the first address.
   if (member_addresses_.empty() && !addresses.empty()) {

@@ -57,9 +57,12 @@ class EtcdClient {
 
   // From now on, a reply of another etcd cluster is kUnavailable. 0: any cluster.
   void set_cluster_id(std::uint64_t cluster_id) { cluster_id_ = cluster_id; }
+  std::uint64_t get_cluster_id() const { return cluster_id_; }
   bool has_single_voter() const {
     return (member_addresses_.empty() ? options_.addresses : member_addresses_).size() == 1;
   }
+  // Adds `address` to those that a search tries, unless it is one of them.
+  void add_address(const std::string& address);
   // The addresses of the voting members. They are tried before all others.
   void set_member_addresses(std::vector<std::string> addresses);
 

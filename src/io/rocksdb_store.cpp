@@ -320,7 +320,7 @@ rocksdb::Options make_options(std::uint64_t memory_bytes) {
 // The inode and change time of a file that RocksDB never touches while it is open. chown(2) changes the
 // time too, which costs a reopening of the store.
 std::optional<std::pair<ino_t, std::int64_t>> get_directory_identity(const std::filesystem::path& directory) {
-  struct stat file_status {};
+  struct stat file_status{};
   if (stat((directory / "IDENTITY").c_str(), &file_status) != 0) return std::nullopt;
   return std::pair(file_status.st_ino, file_status.st_ctim.tv_sec * 1'000'000'000 + file_status.st_ctim.tv_nsec);
 }

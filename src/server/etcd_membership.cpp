@@ -143,6 +143,12 @@ Task<Result<json>> EtcdMembership::change_membership(std::string address, std::s
                              get_call_deadline());
 }
 
+Task<Status> EtcdMembership::remove_member(std::string source_address, std::string member_id) {
+  json request{{"ID", std::move(member_id)}};
+  CO_RETURN_IF_ERROR(co_await change_membership(std::move(source_address), "remove", std::move(request)));
+  co_return co_await write_lock(server_.name);
+}
+
 // The directory is erased only after its member has been removed, so a crash at any step leaves every voter with its
 // log, and the remaining voters able to make a cold start.
 Task<Status> EtcdMembership::join_as_new_member(EtcdMember& member, EtcdMemberList list,
@@ -151,9 +157,7 @@ Task<Status> EtcdMembership::join_as_new_member(EtcdMember& member, EtcdMemberLi
   CO_RETURN_IF_ERROR(co_await member.check_state_directory_is_writable());
   for (const EtcdMemberRecord& record : list.members) {
     if (record.get_server_id() != server_.id && !record.is_learner && record.member_id != replaced_member_id) continue;
-    json request{{"ID", record.member_id}};
-    CO_RETURN_IF_ERROR(co_await change_membership(list.source_address, "remove", std::move(request)));
-    CO_RETURN_IF_ERROR(co_await write_lock(server_.name));
+    CO_RETURN_IF_ERROR(co_await remove_member(list.source_address, record.member_id));
   }
   CO_RETURN_IF_ERROR(co_await member.erase_directory());
   json request{{"peerURLs", json::array({get_etcd_url(server_.etcd_peer_address)})}, {"isLearner", true}};

@@ -58,6 +58,8 @@ class EtcdMembership {
   // Requires the lock. Removes this server's old member, any abandoned learner and `replaced_member_id`; erases the
   // directory; then starts `member` as a learner and promotes it.
   Task<Status> join_as_new_member(EtcdMember& member, EtcdMemberList list, std::string replaced_member_id);
+  // Requires the lock.
+  Task<Status> remove_member(std::string source_address, std::string member_id);
 
  private:
   Task<Status> write_lock(std::string holder);

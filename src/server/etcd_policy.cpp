@@ -3,11 +3,28 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "topology/etcd_member_count.h"
 
 namespace paldera {
 
 std::size_t get_etcd_member_count(std::uint32_t parity_chunk_count, std::size_t server_count) {
-  return std::min<std::size_t>(2 * parity_chunk_count - 1, server_count);
+  constexpr std::size_t kThreeFailureMemberCount = 7;
+  if (parity_chunk_count == 3 && server_count >= kThreeFailureMemberCount) return kThreeFailureMemberCount;
+  return std::min(get_min_etcd_member_count(parity_chunk_count), server_count);
+}
+
+std::optional<ServerId> find_surplus_etcd_voter(const ClusterView& view, const std::vector<ServerId>& voters) {
+  const auto is_evacuating = [&](ServerId server_id) { return view.is_server_evacuating(server_id); };
+  const bool has_replacement = std::ranges::any_of(view.get_map().servers(), [&](const pb::ServerInfo& server) {
+    const ServerId server_id{server.server_id()};
+    return !is_evacuating(server_id) && std::ranges::count(voters, server_id) == 0;
+  });
+  const auto voter = std::ranges::find_if(voters, is_evacuating);
+  if (voter == voters.end() || has_replacement ||
+      voters.size() <= get_min_etcd_member_count(view.get_settings().parity_chunk_count())) {
+    return std::nullopt;
+  }
+  return *voter;
 }
 
 std::vector<ServerId> choose_initial_etcd_members(const pb::ClusterMap& configured_map, std::size_t member_count) {

@@ -16,8 +16,12 @@ namespace paldera {
 // The states of the servers that replied to GetEtcdHostState, the calling server included.
 using EtcdHostStates = std::map<ServerId, pb::EtcdHostState>;
 
-// 2m-1, or every server if there are fewer.
+// 2m-1, or every server if there are fewer. At m = 3 it is 7 if there are enough servers, because promise 1 allows
+// three failures.
 std::size_t get_etcd_member_count(std::uint32_t parity_chunk_count, std::size_t server_count);
+
+// A voter whose server is being evacuated, if no server can replace it and at least 2m-1 voters would remain.
+std::optional<ServerId> find_surplus_etcd_voter(const ClusterView& view, const std::vector<ServerId>& voters);
 
 // The first servers of the configuration that are spread over its hosts and racks, in the order of their ids.
 std::vector<ServerId> choose_initial_etcd_members(const pb::ClusterMap& configured_map, std::size_t member_count);

@@ -29,7 +29,9 @@ const std::vector kThreeServers{ServerId{1}, ServerId{2}, ServerId{3}};
 
 TEST(EtcdPolicy, MemberCountFollowsParityAndServerCount) {
   EXPECT_EQ(get_etcd_member_count(4, 40), 7);
-  EXPECT_EQ(get_etcd_member_count(3, 40), 5);
+  EXPECT_EQ(get_etcd_member_count(3, 40), 7);
+  EXPECT_EQ(get_etcd_member_count(3, 7), 7);
+  EXPECT_EQ(get_etcd_member_count(3, 6), 5);
   EXPECT_EQ(get_etcd_member_count(4, 5), 5);
 }
 

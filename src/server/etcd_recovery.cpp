@@ -201,8 +201,12 @@ Task<Status> EtcdRecovery::collect_site_evidence(SiteEvidence& evidence, Duratio
   Status status;
   for (int index = 0; const auto& response : co_await wait_for_all(std::move(calls))) {
     const pb::ServerInfo& server = servers[index++];
-    if (response.is_ok()) {
+    if (response.is_ok() && !components_.supervisor.is_foreign_host(response->evidence().state())) {
       evidence[ServerId{server.server_id()}] = response->evidence();
+    } else if (response.is_ok()) {
+      status = make_error(ErrorCode::kConflict,
+                          "{} has the volumes of another installation of the site, with site_id={:016x}", server.name(),
+                          response->evidence().state().site_id());
     } else if (status.is_ok()) {
       status = make_error(ErrorCode::kConflict,
                           "every server must run, if necessary with blank devices, but {} does not answer: {}",

@@ -27,14 +27,18 @@ EtcdSupervisor::EtcdSupervisor(Clock& clock, ClusterView& view, RpcServer& rpc_s
       rpc_server_(rpc_server),
       rpc_client_(rpc_client),
       clock_(clock),
+      client_(client),
       member_(member),
       site_(site),
       server_(server),
       membership_(clock_, client, coordinator, site, server),
       failure_timeout_(site.settings.failure_timeout_ns()),
-      member_count_(get_etcd_member_count(site.settings.parity_chunk_count(), site.servers.size())),
-      initial_members_(choose_initial_etcd_members(make_configured_map(site, ""), member_count_)),
-      no_quorum_since_(clock_.get_time()) {
+      initial_members_(
+          choose_initial_etcd_members(make_configured_map(site, ""),
+                                      get_etcd_member_count(site.settings.parity_chunk_count(), site.servers.size()))),
+      no_quorum_since_(clock_.get_time()),
+      space_reclaimer_(clock_, client, server.etcd_client_address, kMembershipPollPeriod * failure_timeout_,
+                       [this] { return is_healthy_voter_; }) {
   rpc_server_.register_method<pb::GetEtcdHostState>(
       Access::kServer,
       [this](CallContext&, pb::GetEtcdHostState::Request) -> Task<Result<pb::GetEtcdHostState::Response>> {
@@ -57,11 +61,24 @@ EtcdSupervisor::EtcdSupervisor(Clock& clock, ClusterView& view, RpcServer& rpc_s
   tasks_.spawn_task(run_supervision());
 }
 
+std::size_t EtcdSupervisor::get_member_count() const {
+  return get_etcd_member_count(site_.settings.parity_chunk_count(), view_.get_map().servers_size());
+}
+
 pb::EtcdHostState EtcdSupervisor::get_host_state() {
   pb::EtcdHostState state = member_.get_state();
   state.set_is_healthy_voter(is_healthy_voter_ && state.is_running());
   state.set_is_stale(quorum_check_ != nullptr && quorum_check_->is_stale());
+  state.set_site_id(client_.get_cluster_id());
+  for (const EtcdMemberRecord& record : last_list_.members) {
+    if (record.server && !record.is_learner) state.add_voter_client_addresses(record.server->etcd_client_address);
+  }
   return state;
+}
+
+bool EtcdSupervisor::is_foreign_host(const pb::EtcdHostState& state) const {
+  const std::uint64_t site_id = client_.get_cluster_id() != 0 ? client_.get_cluster_id() : last_list_.cluster_id;
+  return site_id != 0 && state.site_id() != 0 && state.site_id() != site_id;
 }
 
 bool EtcdSupervisor::has_lost_quorum() const {
@@ -72,7 +89,7 @@ bool EtcdSupervisor::has_lost_quorum() const {
 void EtcdSupervisor::report_outlier(const std::string& address) {
   for (const EtcdMemberRecord& record : last_list_.members) {
     if (!record.server || record.server->etcd_client_address != address) continue;
-    if (outlier_reports_.get_task_count() >= member_count_) return;
+    if (outlier_reports_.get_task_count() >= get_member_count()) return;
     pb::ReportEtcdOutlier::Request request;
     request.set_member_id(record.member_id);
     outlier_reports_.spawn_task([this, request, server_id = record.get_server_id()]() -> Task<void> {
@@ -128,8 +145,17 @@ Task<void> EtcdSupervisor::run_supervision() {
       co_await wait_for_next_step(co_await supervise_with_quorum(*std::move(list)));
     } else {
       report_missing_quorum(status.get_error().message);
+      if (!list.is_ok() && has_lost_quorum()) co_await learn_voter_addresses();
       co_await clock_.sleep_for(failure_timeout_ / 10);
     }
+  }
+}
+
+// The members listen at the client addresses of the configuration with which they started, which may be an earlier one.
+Task<void> EtcdSupervisor::learn_voter_addresses() {
+  const EtcdHostStates host_states = co_await collect_host_states(initial_members_, failure_timeout_);
+  for (const auto& [server_id, state] : host_states) {
+    for (const std::string& address : state.voter_client_addresses()) client_.add_address(address);
   }
 }
 
@@ -193,7 +219,7 @@ Task<Status> EtcdSupervisor::start_without_quorum(EtcdHostStates host_states) {
     co_return co_await member_.bootstrap_cluster(std::move(members), *token);
   }
   if (quorum_check_ != nullptr && !quorum_check_->prepare_cold_start(host_states)) co_return Status{};
-  const ColdStartVerdict verdict = assess_cold_start(host_states, member_count_);
+  const ColdStartVerdict verdict = assess_cold_start(host_states, get_member_count());
   const Duration waited = clock_.get_time() - *no_quorum_since_;
   if (verdict == ColdStartVerdict::kPossible && waited < kQuorumWait * failure_timeout_) co_return Status{};
   if (verdict == ColdStartVerdict::kNoQuorum &&
@@ -231,6 +257,10 @@ Task<Duration> EtcdSupervisor::supervise_with_quorum(EtcdMemberList list) {
         status = co_await hand_over_leadership(list);
         if (!status.is_ok()) log_warning("cannot transfer the etcd leadership: {}", status.get_error().message);
         co_return 2 * failure_timeout_;
+      }
+      if (find_surplus_etcd_voter(view_, list.list_voters())) {
+        status = co_await remove_surplus_voter();
+        if (!status.is_ok()) log_info("cannot remove the evacuated etcd member: {}", status.get_error().message);
       }
       co_await watch_healthy_member();
       co_return 0s;
@@ -296,14 +326,11 @@ Task<Status> EtcdSupervisor::rejoin_under_lock(std::string replaced_member_id) {
     return record.get_server_id() == server_.id || record.member_id == replaced_member_id;
   });
   const bool does_voter_leave = leaving != list.members.end() && !leaving->is_learner;
-  if (leaving == list.members.end() && voters.size() >= member_count_) co_return Status{};
+  if (leaving == list.members.end() && voters.size() >= get_member_count()) co_return Status{};
 
   // The quorum that was just seen proves nothing if the leaving member may have been part of it.
   if (does_voter_leave && (leaving->get_server_id() != server_.id || member_.is_running())) {
-    const EtcdHostStates host_states = co_await collect_host_states(voters);
-    if (!has_quorum_without(host_states, voters, leaving->get_server_id())) {
-      co_return Error{ErrorCode::kUnavailable, "the other members would have no quorum"};
-    }
+    CO_RETURN_IF_ERROR(co_await check_quorum_without(voters, leaving->get_server_id()));
   }
   if (member_.is_running()) {
     co_await member_.stop_process();
@@ -314,6 +341,28 @@ Task<Status> EtcdSupervisor::rejoin_under_lock(std::string replaced_member_id) {
   unhealthy_since_.reset();
   log_info("joined etcd as a new member in {:.2f} s", to_seconds(clock_.get_time() - start_time));
   co_return Status{};
+}
+
+Task<Status> EtcdSupervisor::remove_surplus_voter() {
+  CO_RETURN_IF_ERROR(co_await membership_.acquire_lock());
+  const Status status = co_await remove_surplus_voter_under_lock();
+  co_await membership_.release_lock();
+  co_return status;
+}
+
+Task<Status> EtcdSupervisor::remove_surplus_voter_under_lock() {
+  CO_ASSIGN_OR_RETURN(const EtcdMemberList list, co_await membership_.fetch_members());
+  const std::vector<ServerId> voters = list.list_voters();
+  const std::optional<ServerId> leaving_id = find_surplus_etcd_voter(view_, voters);
+  if (!leaving_id) co_return Status{};
+  CO_RETURN_IF_ERROR(co_await check_quorum_without(voters, *leaving_id));
+  co_return co_await membership_.remove_member(server_.etcd_client_address, list.find_member(*leaving_id)->member_id);
+}
+
+Task<Status> EtcdSupervisor::check_quorum_without(std::vector<ServerId> voters, ServerId leaving_id) {
+  const EtcdHostStates host_states = co_await collect_host_states(voters);
+  if (has_quorum_without(host_states, voters, leaving_id)) co_return Status{};
+  co_return Error{ErrorCode::kUnavailable, "the other members would have no quorum"};
 }
 
 // The first candidates act after increasing delays, so that one which cannot run etcd does not block the others.
@@ -328,7 +377,7 @@ Task<std::optional<std::string>> EtcdSupervisor::find_member_to_replace(const Et
   };
 
   const std::vector<ServerId> voters = list.list_voters();
-  if (voters.size() < member_count_ && measure_downtime("") >= rank * site_.etcd_replacement_delay) co_return "";
+  if (voters.size() < get_member_count() && measure_downtime("") >= rank * site_.etcd_replacement_delay) co_return "";
   const EtcdHostStates host_states = co_await collect_host_states(voters);
   std::optional<std::string> replaced_member_id;
   for (const EtcdMemberRecord& record : list.members) {
@@ -341,7 +390,7 @@ Task<std::optional<std::string>> EtcdSupervisor::find_member_to_replace(const Et
     if (measure_downtime(record.member_id) >= delay) replaced_member_id = record.member_id;
   }
   const auto is_healthy = [](const auto& entry) { return entry.second.is_healthy_voter(); };
-  if (!down_since_.empty() || std::cmp_less(std::ranges::count_if(host_states, is_healthy), member_count_)) {
+  if (!down_since_.empty() || std::cmp_less(std::ranges::count_if(host_states, is_healthy), get_member_count())) {
     co_return replaced_member_id;
   }
   replaced_member_id = co_await find_crowded_member(list);
@@ -368,7 +417,7 @@ std::size_t EtcdSupervisor::get_candidate_rank(const EtcdMemberList& list) const
   std::vector<ServerId> member_ids;
   for (const EtcdMemberRecord& record : list.members) member_ids.push_back(record.get_server_id());
   const std::vector<ServerId> candidates =
-      rank_etcd_candidates(view_, membership_.list_server_ids(), member_ids, member_count_, server_.id);
+      rank_etcd_candidates(view_, membership_.list_server_ids(), member_ids, get_member_count(), server_.id);
   return std::ranges::find(candidates, server_.id) - candidates.begin();
 }
 
@@ -381,7 +430,7 @@ Task<EtcdHostStates> EtcdSupervisor::collect_host_states(std::vector<ServerId> s
     if (server_id == server_.id || server_id == ServerId{0}) continue;
     calls.spawn_task([&, server_id]() -> Task<void> {
       const auto reply = co_await rpc_client_.call_method<pb::GetEtcdHostState>(server_id, {}, deadline);
-      if (reply.is_ok()) host_states[server_id] = reply->state();
+      if (reply.is_ok() && !is_foreign_host(reply->state())) host_states[server_id] = reply->state();
     });
   }
   co_await calls.join_tasks();

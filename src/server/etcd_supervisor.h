@@ -10,6 +10,7 @@
 #include "rpc/rpc_server.h"
 #include "server/etcd_membership.h"
 #include "server/etcd_policy.h"
+#include "server/etcd_space_reclaimer.h"
 #include "topology/cluster_view.h"
 
 namespace paldera {
@@ -44,11 +45,14 @@ class EtcdSupervisor {
   // Asks the server whose member has the client address `address` to replace that member.
   void report_outlier(const std::string& address);
   std::vector<ServerId> list_server_ids() const { return membership_.list_server_ids(); }
-  std::size_t get_member_count() const { return member_count_; }
+  std::size_t get_member_count() const;
   pb::EtcdHostState get_host_state();
   // True if there has been no usable quorum for longer than an election takes.
   bool has_lost_quorum() const;
-  // Includes this server. The default `timeout` is two failure timeouts.
+  bool has_space_alarm() const { return space_reclaimer_.has_alarm(); }
+  // True for a server of another installation of the site, whose revisions and directory mean nothing here.
+  bool is_foreign_host(const pb::EtcdHostState& state) const;
+  // Includes this server, and no foreign host. The default `timeout` is two failure timeouts.
   Task<EtcdHostStates> collect_host_states(std::vector<ServerId> server_ids, std::optional<Duration> timeout = {});
   // In between, the caller may stop, start and replace the member.
   void suspend_supervision() { tasks_.cancel_tasks(); }
@@ -60,6 +64,7 @@ class EtcdSupervisor {
   // Bootstraps or cold-starts the member if `host_states` permit it.
   Task<Status> start_without_quorum(EtcdHostStates host_states);
   Task<void> wait_for_bootstrap_delay();
+  Task<void> learn_voter_addresses();
   // Returns the delay before the next step.
   Task<Duration> supervise_with_quorum(EtcdMemberList list);
   Task<void> watch_healthy_member();
@@ -75,6 +80,9 @@ class EtcdSupervisor {
   Task<bool> must_rejoin(const EtcdMemberRecord& own_record);
   Task<Status> rejoin_cluster(std::string replaced_member_id);
   Task<Status> rejoin_under_lock(std::string replaced_member_id);
+  Task<Status> remove_surplus_voter();
+  Task<Status> remove_surplus_voter_under_lock();
+  Task<Status> check_quorum_without(std::vector<ServerId> voters, ServerId leaving_id);
   // Returns the id of the member that this server should replace now, or an empty id to fill a vacancy.
   Task<std::optional<std::string>> find_member_to_replace(const EtcdMemberList& list);
   Task<std::optional<std::string>> find_crowded_member(const EtcdMemberList& list);
@@ -84,12 +92,12 @@ class EtcdSupervisor {
   RpcServer& rpc_server_;
   RpcClient& rpc_client_;
   Clock& clock_;
+  EtcdClient& client_;
   EtcdMember& member_;
   const SiteConfig& site_;
   const ServerConfig& server_;
   EtcdMembership membership_;
   Duration failure_timeout_;
-  std::size_t member_count_;
   std::vector<ServerId> initial_members_;
   EtcdQuorumCheck* quorum_check_ = nullptr;
   EtcdMemberList last_list_;
@@ -100,6 +108,7 @@ class EtcdSupervisor {
   TimePoint next_warning_time_;
   // Since when each member has been down, by member id. The empty id stands for a vacancy.
   std::map<std::string, TimePoint> down_since_;
+  EtcdSpaceReclaimer space_reclaimer_;
   TaskGroup outlier_reports_;
   TaskGroup tasks_;
 };

@@ -40,7 +40,7 @@ void release_spare_etcd_space(const std::filesystem::path& state_directory) {
   if (std::filesystem::space(state_directory, error).available >= kReserveStepBytes / 2 || error) return;
   for (const char* name : {"0.tmp", "1.tmp"}) {
     const Result<FileDescriptor> file = open_host_file(state_directory / "etcd/member/wal" / name, O_WRONLY);
-    struct stat attributes {};
+    struct stat attributes{};
     if (!file.is_ok() || ::fstat(file->get(), &attributes) != 0) continue;
     // etcd may begin to use the file at any time, from its start.
     const off_t offset = attributes.st_blocks * S_BLKSIZE - static_cast<off_t>(kReserveStepBytes);
@@ -52,7 +52,7 @@ void release_spare_etcd_space(const std::filesystem::path& state_directory) {
 }  // namespace
 
 Result<bool> adjust_state_reserve(const std::filesystem::path& state_directory, std::uint64_t metadata_memory_bytes) {
-  struct statvfs file_system {};
+  struct statvfs file_system{};
   if (::statvfs(state_directory.c_str(), &file_system) != 0) return make_errno_error("examine", state_directory);
   const std::uint64_t available_bytes = file_system.f_bavail * file_system.f_frsize;
   // The memtables take up to half of the store's memory, so no flush lacks space above this.
@@ -61,7 +61,7 @@ Result<bool> adjust_state_reserve(const std::filesystem::path& state_directory, 
   const bool is_full = available_bytes < watermark_bytes || !has_inodes;
 
   const std::filesystem::path path = state_directory / "reserve";
-  struct stat attributes {};
+  struct stat attributes{};
   const std::uint64_t reserved_bytes = ::stat(path.c_str(), &attributes) == 0 ? attributes.st_size : 0;
   if (available_bytes < kReserveStepBytes / 2 && reserved_bytes > 0) {
     const auto size = static_cast<off_t>(reserved_bytes - std::min(reserved_bytes, kReserveStepBytes));

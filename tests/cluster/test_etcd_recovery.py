@@ -49,9 +49,9 @@ def test_the_site_recovers_from_a_surviving_member(create_cluster, loses_power):
     assert_refused(cluster, "recover-etcd", "--yes", cause="has a quorum")
 
     servers = cluster.get_servers()
-    stopped_servers = servers if loses_power else servers[:3]
+    stopped_servers = servers if loses_power else servers[:4]
     kill_servers(stopped_servers)
-    for server in servers[:3]:
+    for server in servers[:4]:
         erase_state_directory(server)
     for device in servers[0].devices:
         empty_device(device)
@@ -61,7 +61,7 @@ def test_the_site_recovers_from_a_surviving_member(create_cluster, loses_power):
     assert result.returncode == 0, result.stderr
 
     cluster.start_cluster()
-    assert len(cluster.run_json_lines_command("admin", "etcd-members")) == 5
+    assert len(cluster.run_json_lines_command("admin", "etcd-members")) == 7
     files |= store_files(cluster, "after")
     wait_until_protected(cluster)
     assert_files_intact(cluster, files)

@@ -90,6 +90,15 @@ def test_a_device_with_other_data_is_not_added(create_cluster):
     assert_refused(cluster, "maintenance", "start", server.name, cause="only 5 servers would remain")
 
 
+def test_an_etcd_member_that_no_server_can_replace_is_evacuated(create_cluster):
+    cluster = create_cluster(*ONE_SITE, "--servers", 7)
+    names = [server.name for server in cluster.get_servers()]
+    assert list_etcd_hosts(cluster) == set(names)
+    cluster.run_command("admin", "server", "evacuate", names[0], "--wait", "--timeout", 100)
+    cluster.run_command("admin", "server", "remove", names[0])
+    assert list_etcd_hosts(cluster) == set(names[1:])
+
+
 def test_a_server_with_an_etcd_member_is_replaced_while_north_replicates(create_cluster):
     cluster = create_cluster(*SITE, "--servers", 6)
     files = put_datasets(cluster, 12)
@@ -108,7 +117,8 @@ def test_a_server_with_an_etcd_member_is_replaced_while_north_replicates(create_
         wait_until(lambda: get_server_status(cluster, new_server.name)["led_shard_count"] > 0, "the new server leads")
     status = cluster.get_status()
     assert (status["servers_up"], status["servers_total"]) == (6, 6)
-    assert len(list_etcd_hosts(cluster) - {old_server.name}) == 5
+    # The site had seven servers for a while, and may have begun to add members.
+    assert old_server.name not in list_etcd_hosts(cluster) and len(list_etcd_hosts(cluster)) in (5, 6)
     assert cluster.list_repair_starts() == []
     cluster.run_command("wait", "/", "--remote-safe", "--timeout", 120)
     assert_files_intact(cluster, files)

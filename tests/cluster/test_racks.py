@@ -61,14 +61,14 @@ def test_rack_and_two_disks_lose_nothing_and_fail_no_write(create_cluster):
 
 
 def test_existing_site_is_spread_when_racks_are_set(create_cluster):
-    cluster = create_cluster(*SITE_OPTIONS, "--servers", 10)
+    cluster = create_cluster(*SITE_OPTIONS, "--servers", 14)
     files = store_files(cluster, "frame", file_count=6)
     racks = {server.name: index // 2 for index, server in enumerate(cluster.get_servers())}
     assert count_most_in_one_rack(racks, list_etcd_voters(cluster)) == 2
     assert cluster.get_status()["domains"]["disks_after_rack_loss"] is None
 
     configure_groups(cluster, "rack", 2)
-    wait_until(lambda: len({racks[name] for name in list_etcd_voters(cluster)}) == 5, "each rack has an etcd voter")
+    wait_until(lambda: len({racks[name] for name in list_etcd_voters(cluster)}) == 7, "each rack has an etcd voter")
     cluster.wait_for_status(is_spread, "the site is spread")
     for path in files:
         assert count_most_in_one_rack(racks, [chunk["server"] for chunk in list_chunks(cluster, path)]) == 1

@@ -1,6 +1,6 @@
 """`status`, the metrics and `fsck` say ok, and "survives any host and 2 disks", while etcd has lost its quorum.
 
-The etcd directories of 3 of the 5 members are destroyed, as in docs/runbooks.md, "Lost etcd quorum".
+The etcd directories of 4 of the 7 members are destroyed, as in docs/runbooks.md, "Lost etcd quorum".
 The script then crashes one server to show what the site survives. With --control etcd is left alone.
 """
 
@@ -23,7 +23,7 @@ def test_status_is_ok_without_etcd_quorum():
     with open_cluster(*SMALL_SITE, "--sites", 1) as cluster:
         for index in range(16):
             cluster.put_bytes(f"/mx/p/d{index}/f", os.urandom(10_000))
-        names = [member["server"] for member in cluster.run_json_lines_command("admin", "etcd-members")][:3]
+        names = [member["server"] for member in cluster.run_json_lines_command("admin", "etcd-members")][:4]
         if not IS_CONTROL:
             etcd_pids = [pid for name in names for pid in local_cluster.list_child_pids(read_server_pid(cluster, name))]
             for pid in etcd_pids:

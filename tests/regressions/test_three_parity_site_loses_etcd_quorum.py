@@ -1,6 +1,6 @@
 """At m = 3, two failed state directories and one server crash stop the shards.
 
-docs/sizing.md promises promise 1 "at m = 3" with k+3 hosts, but such a site has 2m-1 = 5 etcd members, which survive
+docs/sizing.md promises promise 1 "at m = 3" with k+3 hosts, which needs seven etcd members: 2m-1 = 5 survive
 two failures and not three. Two state directories are ext4 loop mounts that start to return EIO, which needs root.
 The crashed server stays down. With --control only one state directory fails.
 """
@@ -12,10 +12,9 @@ import time
 from core_scenarios import fail_file_system, get_cluster_options, open_cluster, open_state_file_system
 from local_cluster import kill_servers
 from site_checks import count_outcomes, set_operation_timeout, wait_until_protected
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 
-@known_issue
 def test_three_parity_site_loses_etcd_quorum():
     with open_cluster(*get_cluster_options(), "--shards", 1) as cluster, contextlib.ExitStack() as mounts:
         set_operation_timeout(cluster, "5s")

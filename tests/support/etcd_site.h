@@ -9,7 +9,7 @@
 
 namespace paldera {
 
-inline constexpr std::size_t kEtcdMemberCount = 5;  // For the code 3+3, on 7 servers.
+inline constexpr std::size_t kEtcdMemberCount = 5;  // For the code 3+3, on 6 servers.
 
 inline EtcdClientOptions make_etcd_client_options(const SiteConfig& site, Duration suspicion_delay) {
   EtcdClientOptions options{.tls = require_value(load_site_secrets(site.security)).cluster_tls,
@@ -47,7 +47,7 @@ struct EtcdHost {
   EtcdSupervisor supervisor;
 };
 
-// Seven servers with real etcd processes, in a temporary cluster directory.
+// Six servers with real etcd processes, in a temporary cluster directory.
 class EtcdSite {
  public:
   explicit EtcdSite(Duration replacement_delay = 1h) {
@@ -67,6 +67,7 @@ class EtcdSite {
   Deadline get_deadline() { return get_clock().get_deadline(kRealTimeTestTimeout); }
   const SiteConfig& get_config() const { return site_; }
   SiteConfig& get_mutable_config() { return site_; }
+  EtcdClient& get_client() { return *client_; }
   Coordinator& get_coordinator() { return *coordinator_; }
   EtcdMember& get_member(std::size_t index) { return *hosts_[index]->member; }
   std::filesystem::path get_state_directory(std::size_t index) const { return site_.servers[index].state_directory; }
@@ -128,7 +129,7 @@ class EtcdSite {
 
   TemporaryDirectory directory_;
   ClusterLayout layout_ =
-      require_value(plan_cluster_layout({.site_count = 1, .server_count = 7, .erasure_code = "3+3"}));
+      require_value(plan_cluster_layout({.site_count = 1, .server_count = 6, .erasure_code = "3+3"}));
   SiteConfig site_;
   std::unique_ptr<EventLoop> loop_ = EventLoop::create();
   std::unique_ptr<EtcdClient> client_;
