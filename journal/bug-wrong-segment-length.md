@@ -8,6 +8,12 @@ Found by an independent test of the servers' guards, by a model that wrote none 
 
 **Cost.** A segment with abandoned rows does not pass to the next writer.
 
-**Remaining.** A client that commits an extent which it never appended has the same effect, because damaged chunks do not drain. `test_invented_extent_keeps_segment_on_flash.py` shows it as an expected failure. A fix has to drain and evict damaged copies with their mark, and was not attempted.
+**The same through invented extents.** A client that committed an extent which it had never appended had the same effect, and so had one that committed wrong cell checksums and reported the cells: every chunk of the segment counted as damaged, and damaged chunks did not drain.
 
-**Tests.** `tests/regressions/test_wrong_segment_length_fills_flash_for_all_beamlines.py`.
+A sealed, damaged flash copy now drains with its bytes and its damage flag, and is then deleted from flash. If the chunk already has a damaged disk copy, the new one takes each slice from whichever copy has it. The old disk copy is deleted before the flash copy, because recovery cannot rank two damaged copies. The server reports the new tier of a damaged chunk, which it did not before.
+
+Asking the chunk servers for their lengths before each commit was rejected: it adds a round trip to every close, and does not cover wrong checksums.
+
+A copy with a range that is unreadable in both tiers stays on flash until it is repaired or deleted, and is tried again only after a restart. Only a device fault causes that. The other files of a segment with an invented extent stay readable, and the segment still counts as beyond repair; a segment holds the rows of one key.
+
+**Tests.** `test_wrong_segment_length_fills_flash_for_all_beamlines.py` and `test_invented_extent_keeps_segment_on_flash.py` in `tests/regressions`; the last two tests of `src/chunkstore/drainer_test.cpp`.

@@ -54,8 +54,10 @@ const CopyPointer& Chunk::get_primary_copy() const {
 }
 
 bool Chunk::needs_drain() const {
-  return !is_log_segment(description.chunk_id.segment_id) && is_intact(flash_copy) && is_sealed(flash_copy) &&
-         !is_intact(disk_copy);
+  if (is_log_segment(description.chunk_id.segment_id) || !is_sealed(flash_copy) || is_intact(disk_copy)) return false;
+  if (is_intact(flash_copy)) return true;
+  // A segment beyond repair would otherwise stay on flash, and a writer can cause that with rows that it invents.
+  return !has_unreadable_range && (!disk_copy || disk_copy->get_metadata().length <= flash_copy->get_metadata().length);
 }
 
 Chunk* ChunkTable::find_chunk(ChunkId chunk_id) {
@@ -87,6 +89,17 @@ void ChunkTable::add_copy(const CopyPointer& copy) {
   }
   refresh_chunk(chunk);
   delete_copy(worse_copy);
+}
+
+void ChunkTable::replace_disk_copy(Chunk& chunk, CopyPointer copy) {
+  delete_copy(chunk.disk_copy);
+  chunk.disk_copy = std::move(copy);
+  refresh_chunk(chunk);
+}
+
+void ChunkTable::delete_flash_copy(Chunk& chunk) {
+  delete_copy(chunk.flash_copy);
+  refresh_chunk(chunk);
 }
 
 Task<void> ChunkTable::add_copies(const std::vector<CopyPointer>& copies) {
@@ -166,7 +179,7 @@ void ChunkTable::add_contribution(Chunk& chunk) {
     ++contribution.open_volume->get_usage().open_chunk_count;
     if (!is_log_segment(chunk_id.segment_id)) ++open_count_;
   }
-  if (is_log_segment(chunk_id.segment_id) || !is_intact(chunk.flash_copy)) return;
+  if (is_log_segment(chunk_id.segment_id) || !(is_intact(chunk.flash_copy) || chunk.needs_drain())) return;
   if (is_sealed(chunk.flash_copy) && chunk.queue_serial == 0) chunk.queue_serial = next_queue_serial_++;
   if (is_intact(chunk.disk_copy)) {
     contribution.cache_volume = &chunk.flash_copy->get_volume();

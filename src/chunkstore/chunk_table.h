@@ -32,6 +32,7 @@ struct Chunk {
   bool is_continuous = false;  // Held without interruption since it was created.
   bool is_repair = false;
   bool is_draining = false;
+  bool has_unreadable_range = false;  // The drain of its damaged flash copy has failed, and is not repeated.
   std::uint32_t margin = 0;
   // How far the peer site has read. Unset if it will not read this chunk, or if that is unknown after a restart.
   std::optional<std::uint64_t> replicated_length;
@@ -50,6 +51,9 @@ class ChunkTable {
   // Adds a copy that was recovered or drained. Of two copies on one tier, the worse is deleted.
   void add_copy(const CopyPointer& copy);
   Task<void> add_copies(const std::vector<CopyPointer>& copies);
+  // For the drain of a damaged chunk, whose copies add_copy() cannot rank.
+  void replace_disk_copy(Chunk& chunk, CopyPointer copy);
+  void delete_flash_copy(Chunk& chunk);
   // Removes the copies of a failed volume.
   Task<void> detach_volume(const Volume& volume);
   // The caller commits the volumes.

@@ -109,24 +109,46 @@ Task<Status> Drainer::copy_data(std::shared_ptr<FlashCopy> origin, DiskCopy& des
   co_return co_await destination.finish_copy(length, kDrainPriority);
 }
 
+// After a restart either of two damaged disk copies may be kept, so the flash copy outlasts the older one.
+Task<Status> Drainer::replace_damaged_copies(Chunk& chunk, CopyPointer copy) {
+  const ChunkId chunk_id = chunk.description.chunk_id;
+  const CopyPointer flash_copy = chunk.flash_copy;
+  const CopyPointer old_copy = chunk.disk_copy;
+  table_.replace_disk_copy(chunk, copy);
+  if (old_copy) CO_RETURN_IF_ERROR(co_await old_copy->get_volume().commit_writes());
+  Chunk* const current = table_.find_chunk(chunk_id);
+  if (current != nullptr && current->flash_copy == flash_copy && current->disk_copy == copy) {
+    table_.delete_flash_copy(*current);
+  }
+  co_return Status{};
+}
+
 Task<Status> Drainer::drain_chunk(ChunkId chunk_id, VolumePointer disk) {
   Chunk* chunk = table_.find_chunk(chunk_id);
   if (chunk == nullptr || !chunk->needs_drain()) co_return Status{};
   const std::uint64_t length = chunk->flash_copy->get_metadata().length;
   const auto copy = std::make_shared<DiskCopy>(disk, CopyMetadata{chunk_id, runtime_.random.generate_uint64()});
   CO_RETURN_IF_ERROR(copy->allocate_length(length));
-  CO_RETURN_IF_ERROR(co_await copy_data(std::static_pointer_cast<FlashCopy>(chunk->flash_copy), *copy, length));
+  const CopyPointer origin = chunk->flash_copy;
+  const bool is_damaged = origin->get_metadata().is_damaged;
+  const Status copy_status = co_await copy_data(std::static_pointer_cast<FlashCopy>(origin), *copy, length);
+  chunk = table_.find_chunk(chunk_id);
+  if (chunk != nullptr && is_damaged && !copy_status.is_ok()) chunk->has_unreadable_range = true;
+  CO_RETURN_IF_ERROR(copy_status);
 
   // The data is durable before the journal refers to it, and the journal before the flash copy can be evicted.
-  chunk = table_.find_chunk(chunk_id);
   if (chunk == nullptr || !chunk->is_draining || disk->is_evacuating()) co_return Status{};
   copy->mark_sealed(length);
+  if (is_damaged) copy->mark_damaged();
   disk->register_copy(copy->get_metadata());
   chunk->uncommitted_copy = copy;
   const Status status = co_await disk->commit_writes();
   chunk = table_.find_chunk(chunk_id);
   const bool is_current = chunk != nullptr && chunk->uncommitted_copy == copy;
   if (is_current) chunk->uncommitted_copy.reset();
+  if (status.is_ok() && is_current && is_damaged && chunk->flash_copy == origin && chunk->needs_drain()) {
+    co_return co_await replace_damaged_copies(*chunk, copy);
+  }
   if (status.is_ok() && is_current && chunk->description.length == length) {
     table_.add_copy(copy);
   } else {

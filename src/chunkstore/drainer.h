@@ -26,6 +26,7 @@ class Drainer {
   Task<void> yield_to_requests();
   Task<Status> copy_slice(FlashCopy& origin, DiskCopy& destination, std::uint64_t offset, std::uint64_t size);
   Task<Status> copy_data(std::shared_ptr<FlashCopy> origin, DiskCopy& destination, std::uint64_t length);
+  Task<Status> replace_damaged_copies(Chunk& chunk, CopyPointer copy);
   Task<Status> drain_chunk(ChunkId chunk_id, VolumePointer disk);
   bool start_drain();
   Task<void> run_dispatcher();

@@ -202,5 +202,33 @@ TEST_F(DrainTest, DoesNotDrainDamagedBytes) {
   EXPECT_EQ(store->get_load().capacity_used_bytes(), 0);
 }
 
+TEST_F(DrainTest, ChunkShorterThanItsSealedLengthLeavesFlashWithItsBytesAndDamageFlag) {
+  set_devices(1, 8 * kMiB, 1, 32 * kMiB);
+  ASSERT_TRUE(is_ok(start_server()));
+  const std::uint64_t initial_flash_bytes = store->get_load().flash_used_bytes();
+  ASSERT_TRUE(is_ok(create_chunk(chunk_id)));
+  ASSERT_TRUE(is_ok(append_bytes(chunk_id, 0, bytes)));
+  ASSERT_TRUE(has_error(seal_chunk(chunk_id, bytes.size() + 1), ErrorCode::kDataLoss));
+  world.run_for(5s);
+  EXPECT_EQ(store->get_load().flash_used_bytes(), initial_flash_bytes);
+  stop_server();
+  ASSERT_TRUE(is_ok(start_server()));
+  EXPECT_TRUE(store->find_chunk(chunk_id)->is_damaged);
+  EXPECT_EQ(store->find_chunk(chunk_id)->tier, pb::TIER_CAPACITY);
+  EXPECT_TRUE(is_ok(read_bytes(chunk_id, 0, bytes.size())));
+}
+
+TEST_F(DrainTest, CachedCopyOfAChunkThatIsMarkedDamagedLeavesFlashWithTheBytesOfBothCopies) {
+  start_with_drained_chunk();
+  const std::uint64_t initial_flash_bytes = store->get_load().flash_used_bytes();
+  damage_copy("disk0", 400'000);
+  ASSERT_TRUE(is_ok(world.run_task(store->mark_chunk_damaged(chunk_id))));
+  world.run_for(5s);
+  EXPECT_EQ(store->get_load().flash_used_bytes(), initial_flash_bytes);
+  EXPECT_TRUE(store->find_chunk(chunk_id)->is_damaged);
+  EXPECT_TRUE(is_ok(read_bytes(chunk_id, 0, bytes.size())));
+  EXPECT_EQ(last_read_tier, pb::TIER_CAPACITY);
+}
+
 }  // namespace
 }  // namespace paldera

@@ -17,7 +17,8 @@ ChunkVerdict compare_unusable_chunk(const ChunkObservation& observation, const p
   const pb::Segment& segment = *observation.segment;
   pb::ReportChunks::Report report = make_report(observation, location);
   if (segment.length() > 0) {
-    if (location.is_damaged()) return {};
+    const bool has_drained = report.tier() == pb::TIER_CAPACITY && location.tier() == pb::TIER_FLASH;
+    if (location.is_damaged() && !has_drained) return {};
     report.set_is_damaged(true);
     return {ChunkAction::kNone, report};
   }

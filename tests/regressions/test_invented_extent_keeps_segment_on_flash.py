@@ -8,14 +8,13 @@ import time
 
 from guard_scenarios import create_key, open_cluster
 from native_client import NativeClient
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/bl/p1/scan1"
 ROW_BYTES = 4000
 DRAIN_TIMEOUT_S = 30
 
 
-@known_issue
 def test_invented_extent_keeps_segment_on_flash():
     with open_cluster("--sites=1", "--flash-size=32MiB") as cluster:
         cluster.run_command("mkdir", "-p", DATASET)
