@@ -2,10 +2,12 @@
 
 **Found by:** a review of the code and the journal, by a model.
 
-**Symptom:** a site with a certificate serves the status page without TLS, also off loopback. Whoever can read that traffic gets the names of beamlines and datasets, and the token, which is valid for the status listener until it expires.
+**Symptom:** a site with a certificate served the status page without TLS, also off loopback. Whoever could read that traffic got the names of beamlines and datasets, and the token.
 
-**Cause:** the status listener [has no TLS](status-page-access.md).
+**Cause:** the status listener [had no TLS](status-page-access.md).
 
-**Not fixed.** Left to try: serve it with the gateway's certificate, and accept a token without TLS only on loopback. Every scraper that sends a token would need new settings. It was not built. A TLS proxy on each host, with `status_address` on loopback, avoids the bug.
+**Fix:** off loopback the listener uses the gateway's certificate. Without a certificate it serves only what needs no token, and answers a token or a request for the token form with 403. On loopback it stays plain HTTP, for a local proxy. Refusing such a configuration, as for `s3_address`, was rejected because an upgraded server would not start.
 
-**Tests:** `tests/regressions/test_status_token_is_accepted_without_tls.py`, expected to fail.
+**Cost:** scrapers and bookmarks of a site with a certificate need `https`. A scraper that still sends its token over plain HTTP exposes it, although the request fails.
+
+**Tests:** `tests/regressions/test_status_token_is_accepted_without_tls.py`.

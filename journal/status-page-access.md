@@ -1,6 +1,6 @@
 # Access to the status page
 
-The page must show each dataset's lag, but only to someone who may know the dataset's name. The status listener is plain HTTP, so that Prometheus and a wall display need no certificate. The options were compared on paper.
+The page must show each dataset's lag, but only to someone who may know the dataset's name. The status listener was first plain HTTP ([it now has TLS off loopback](bug-status-page-without-tls.md)), so that Prometheus and a wall display need no certificate. The options were compared on paper.
 
 | Option | Verdict |
 |---|---|

@@ -70,10 +70,11 @@ Result<std::unique_ptr<s3::Gateway>> start_gateway(EventLoop& loop, Node& node, 
 }
 
 // Null if the server has no status_address.
-Result<std::unique_ptr<StatusServer>> start_status_server(EventLoop& loop, Node& node, const ServerConfig& server) {
-  if (server.status_address.empty()) return nullptr;
+Result<std::unique_ptr<StatusServer>> start_status_server(EventLoop& loop, Node& node, const ServerSetup& setup) {
+  if (setup.server.status_address.empty()) return nullptr;
   return StatusServer::start(loop, node.get_server_id(), node.get_view(), node.get_key_ring(), node.get_rpc_server(),
-                             node.get_rpc_client(), node.get_chunk_store(), server.status_address);
+                             node.get_rpc_client(), node.get_chunk_store(), setup.server.status_address,
+                             setup.secrets.s3_tls);
 }
 
 Task<Result<std::unique_ptr<Node>>> start_node(NodeEnvironment environment, NodeOptions options) {
@@ -150,7 +151,7 @@ Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
     coordinator.get_agreement().set_outlier_handler({});
   });
   CO_ASSIGN_OR_RETURN(const auto gateway, start_gateway(loop, *node, setup));
-  CO_ASSIGN_OR_RETURN(const auto status_server, start_status_server(loop, *node, setup.server));
+  CO_ASSIGN_OR_RETURN(const auto status_server, start_status_server(loop, *node, setup));
 
   log_info("server {} of site {} listens on {}", setup.server.name, setup.site.settings.site_name(),
            setup.server.address);

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/trim.hpp>
 
 #include "http/server.h"
+#include "io/host_and_port.h"
 #include "replication/site_clients.h"
 #include "status/metrics.h"
 #include "status/page_script.h"
@@ -84,10 +85,14 @@ class StatusServerImpl final : public StatusServer {
         chunk_store_(chunk_store),
         clients_(runtime, server_id, view, key_ring) {}
 
-  Status start_listener(EventLoop& loop, const std::string& address) {
+  Status start_listener(EventLoop& loop, const std::string& address, const TlsMaterial& tls) {
+    ASSIGN_OR_RETURN(const HostAndPort endpoint, parse_host_and_port(address));
+    const bool is_loopback = is_loopback_host(endpoint.host);
+    accepts_tokens_ = is_loopback || !tls.certificate.empty();
     ASSIGN_OR_RETURN(
         http_server_,
         http::Server::start(loop, {.address = address,
+                                   .tls = is_loopback ? TlsMaterial{} : tls,
                                    .max_connection_count = kMaxConnectionCount,
                                    .handle_request = std::bind_front(&StatusServerImpl::send_document, this)}));
     return {};
@@ -112,6 +117,10 @@ class StatusServerImpl final : public StatusServer {
     if (request.method != "GET" && request.method != "HEAD") co_return Document{405, kTextType, "use GET or HEAD\n"};
     const Result<http::Target> target = http::parse_target(request.target);
     if (!target.is_ok()) co_return Document{400, kTextType, target.get_error().message + "\n"};
+    const std::string token = get_token(request, *target);
+    if (!accepts_tokens_ && (!token.empty() || target->path == "/token")) {
+      co_return Document{403, kTextType, "a token needs TLS: set s3_certificate_file, or a loopback status_address\n"};
+    }
     if (target->path == "/token") co_return Document{200, kHtmlType, format_token_page()};
     if (target->path == "/status.js") co_return Document{200, kScriptType, std::string(kPageScript)};
     if (target->path == "/metrics/process") {
@@ -122,7 +131,7 @@ class StatusServerImpl final : public StatusServer {
       co_return Document{404, kTextType, "the paths are /, /metrics and /metrics/process\n"};
 
     auto viewer = std::make_shared<const Principal>();
-    if (const std::string token = get_token(request, *target); !token.empty()) {
+    if (!token.empty()) {
       const auto principal = co_await verify_status_token(key_ring_, token, clock_.get_wall_time());
       if (!principal.is_ok()) {
         const Error& error = principal.get_error();
@@ -187,6 +196,7 @@ class StatusServerImpl final : public StatusServer {
   Clock& clock_;
   const ChunkStore& chunk_store_;
   SiteClients clients_;
+  bool accepts_tokens_ = false;
   StatusCache page_cache_{.is_for_page = true};
   StatusCache metrics_cache_;
   std::unique_ptr<http::Server> http_server_;
@@ -197,10 +207,10 @@ class StatusServerImpl final : public StatusServer {
 Result<std::unique_ptr<StatusServer>> StatusServer::start(EventLoop& loop, ServerId server_id, ClusterView& view,
                                                           KeyRing& key_ring, RpcServer& rpc_server,
                                                           RpcClient& rpc_client, const ChunkStore& chunk_store,
-                                                          const std::string& address) {
+                                                          const std::string& address, const TlsMaterial& tls) {
   auto server = std::make_unique<StatusServerImpl>(loop.get_runtime(), server_id, view, key_ring, rpc_server,
                                                    rpc_client, chunk_store);
-  RETURN_IF_ERROR(server->start_listener(loop, address));
+  RETURN_IF_ERROR(server->start_listener(loop, address, tls));
   return server;
 }
 
