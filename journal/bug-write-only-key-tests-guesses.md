@@ -8,6 +8,17 @@ Known from reading the code, and confirmed by an independent test by a model tha
 
 **Cost.** Another key without a read grant cannot repeat an upload, nor can the same key after an older file has been compacted or restored.
 
-**Remaining.** A write grant on a staged file still shows its checksum, which a writer needs to change it. A close over a lost or just deleted file can still tell whether the checksums are equal.
+**The other ways.** [An audit of all request fields](request-audit.md), by a model, found these, which are closed too:
 
-**Tests.** `tests/regressions/test_write_only_key_tests_guesses_of_file.py`; `src/metadata/service/client_claims_test.cpp`.
+| Way | Now |
+|---|---|
+| The checksum of a staged file, in lookups and results | Concealed for every key without a read grant |
+| Opening a staged file, then reading the checksum of the next version or of a refused close; relocating it | Needs a read grant, unless the open truncates. The client library already needed one |
+| A close with a guessed checksum over a lost or just-deleted file | Only for the key that stored that file |
+| A second mutation with the request id of an earlier one got the stored, unconcealed outcome | The state machine conceals it before it is stored |
+| The list of deleted files, for a delete grant; North's answer for a name that it lacks | Concealed |
+| The digests that an S3 uploader sent, which are extended attributes | Attributes with the prefix `user.s3.` are concealed with the checksum |
+
+The rules in the state machine need format 4. A file's size stays visible to any grant. While the truncation of a staged file of more than 256 rows is between two steps, its writer could still commit a version with some of the old rows and learn their checksum; this was read, not run.
+
+**Tests.** `tests/regressions/test_write_only_key_tests_guesses_of_file.py`; `src/metadata/service/client_claims_test.cpp`. North's answer and the relocation have no test.

@@ -133,6 +133,11 @@ Task<Status> Compactor::compact_segment(pb::ListSparseSegments::Item candidate) 
     if (is_beyond_repair(page->segment(), view_.get_settings())) break;
     std::vector<const pb::ListSegmentExtents::Item*> items(page->extents().pointer_begin(),
                                                            page->extents().pointer_end());
+    // Earlier versions accepted oversized cells. A copy of such a row has other checksums, and would be refused.
+    std::erase_if(items, [&](const auto* item) {
+      return item->extent().cell_size() >
+             divide_rounding_up(item->extent().length(), view_.get_settings().data_chunk_count());
+    });
     std::ranges::sort(items, {}, [](const auto* item) { return item->extent().chunk_offset(); });
     for (ExtentItems remaining_items(items); !remaining_items.empty();) {
       if (!may_compact(shard_id)) co_return Status{};

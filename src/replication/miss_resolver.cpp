@@ -5,6 +5,7 @@
 #include "client/remote_safety.h"
 #include "metadata/service/authorization.h"
 #include "metadata/service/pending_events.h"
+#include "metadata/state/digest_concealment.h"
 #include "proto/replication.pb.h"
 #include "replication/dataset_positions.h"
 #include "topology/datasets.h"
@@ -51,6 +52,8 @@ MissResolver::MissResolver(Clock& clock, ClusterView& view, RpcServer& rpc_serve
             !metadata::has_any_permission(*call.principal, path)) {
           CO_RETURN_IF_ERROR(call.principal->check_permission(pb::PERMISSION_READ, path));
         }
+        if (!call.principal->has_permission(pb::PERMISSION_READ, path))
+          metadata::clear_digests(*response.mutable_entry());
         co_return response;
       });
   rpc_server.register_method<pb::GetPendingEventsAtPrimary>(Access::kAnyKey,

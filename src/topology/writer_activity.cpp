@@ -11,6 +11,7 @@ namespace {
 constexpr double kFirstBucketSeconds = 250e-6;
 constexpr double kBucketsPerDoubling = 4;
 constexpr int kBucketCount = 80;
+constexpr double kMaxStallSeconds = 365 * 86400;  // Any key reports stalls, and they are converted to durations.
 
 void add_to_bucket(pb::WriterActivity& activity, int index, std::uint32_t count) {
   if (activity.close_counts_size() <= index) activity.mutable_close_counts()->Resize(index + 1, 0);
@@ -18,7 +19,8 @@ void add_to_bucket(pb::WriterActivity& activity, int index, std::uint32_t count)
 }
 
 double choose_longer_stall(double known_seconds, double reported_seconds) {
-  return std::isfinite(reported_seconds) ? std::max(known_seconds, reported_seconds) : known_seconds;
+  return std::isfinite(reported_seconds) ? std::max(known_seconds, std::min(reported_seconds, kMaxStallSeconds))
+                                         : known_seconds;
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 import os
 import random
 
+import pytest
+
 from guard_scenarios import create_key, open_cluster, run_with_key
 from native_client import DRAFT_KIND_STAGED, NativeClient, RpcError
 from verdict import IS_CONTROL, require_promise
@@ -20,7 +22,12 @@ def test_staged_draft_reads_file_outside_grant():
         assert run_with_key(cluster, key, "get", f"{DATASET}/private/result", "-").returncode != 0
         client = NativeClient(cluster, key)
         draft_id = random.getrandbits(63) + 1
-        client.apply_mutation(DATASET, open_staged_file={"path": f"{DATASET}/private/result", "draft_id": draft_id})
+        with pytest.raises(RpcError, match="needs a read grant"):
+            client.apply_mutation(DATASET, open_staged_file={"path": f"{DATASET}/private/result", "draft_id": draft_id})
+        # The key gets the lease while the file lies inside its grant.
+        cluster.run_command("mv", f"{DATASET}/private", f"{DATASET}/public")
+        client.apply_mutation(DATASET, open_staged_file={"path": f"{DATASET}/public/result", "draft_id": draft_id})
+        cluster.run_command("mv", f"{DATASET}/public", f"{DATASET}/private")
         draft_path = f"{DATASET}/private/result" if IS_CONTROL else f"{DATASET}/public/x"
         expected = "no byte of private/result, for which the key has no read grant"
         try:

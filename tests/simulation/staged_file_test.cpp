@@ -305,7 +305,12 @@ TEST_F(StagedFile, KeyWithoutTheReadGrantCannotReadThroughAnIdALinkOrALease) {
   lease.set_dataset_path("/b/p/d");
   lease.mutable_open_staged_file()->set_path(path);
   lease.mutable_open_staged_file()->set_draft_id(7);
+  EXPECT_TRUE(has_error(run_task(client->apply_mutation(lease)), ErrorCode::kPermissionDenied));
+  // The key gets the lease while the file lies inside its grant.
+  ASSERT_TRUE(is_ok(run_task(primary_->rename_entry(path, "/b/p/d/own"))));
+  lease.mutable_open_staged_file()->set_path("/b/p/d/own");
   ASSERT_TRUE(is_ok(run_task(client->apply_mutation(lease))));
+  ASSERT_TRUE(is_ok(run_task(primary_->rename_entry("/b/p/d/own", path))));
   EXPECT_FALSE(run_task(client->open_draft(path, 7)->read_range(0, 100)).is_ok());
 }
 

@@ -54,6 +54,10 @@ Status authorize_mutation(const Principal& principal, const pb::Mutation& mutati
   const bool is_beamline = get_path_depth(path) == 1;
   switch (mutation.operation_case()) {
     case pb::Mutation::kWriteFile:
+      // A relocation succeeds only with the file's checksum.
+      if (mutation.write_file().relocated_staged_id() != 0) {
+        RETURN_IF_ERROR(principal.check_permission(pb::PERMISSION_READ, path));
+      }
       if (mutation.write_file().relocated_file_id() == 0) return principal.check_permission(pb::PERMISSION_WRITE, path);
       return principal.check_permission(pb::PERMISSION_ADMIN, mutation.dataset_path());
     case pb::Mutation::kDiscardDraft:  // Affects only the key's own drafts.

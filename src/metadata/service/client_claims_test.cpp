@@ -1,3 +1,4 @@
+#include "proto/site_loss.pb.h"
 #include "support/metadata_harness.h"
 
 namespace paldera::metadata {
@@ -35,6 +36,98 @@ TEST_F(ClientClaimsTest, GrantOnAnAbsentDatasetGivesNoRightToAFileInItsParent) {
   MetadataCaller writer(site_, "writer", {{pb::PERMISSION_WRITE, "/b/p"}});
   EXPECT_TRUE(has_error(writer.apply_mutation(make_close("/b/p")), ErrorCode::kPermissionDenied));
   EXPECT_TRUE(is_ok(writer.apply_mutation(make_close("/b/p/f"))));
+}
+
+TEST_F(ClientClaimsTest, RepeatedRequestIdReturnsNoChecksumOfAnotherKeysFile) {
+  admin_.require_mutations({make_close("/b/p/d/other", 1, 5)});
+  MetadataCaller writer(site_, "writer", {{pb::PERMISSION_WRITE, "/b/p"}});
+  const pb::Mutation change = writer.complete_mutation(make_chmod("/b/p/d/other", 0600));
+  writer.require_mutations({change});
+  pb::Mutation repetition = change;
+  *repetition.mutable_write_file() = make_close("/b/p/d/own").write_file();
+  EXPECT_EQ(require_value(writer.apply_mutation(repetition)).entry().checksum(), 0U);
+}
+
+TEST_F(ClientClaimsTest, KeyWithoutAReadGrantGetsNoDigestOfADeletedFileOrFromAnAttribute) {
+  pb::Mutation close = make_close("/b/p/d/f", 1, 5);
+  pb::ExtendedAttribute& attribute = *close.mutable_write_file()->mutable_attributes()->add_extended();
+  attribute.set_name("user.s3.x-amz-checksum-sha256");
+  attribute.set_value("digest");
+  admin_.require_mutations({close});
+  MetadataCaller deleter(site_, "deleter", {{pb::PERMISSION_DELETE, "/b/p"}});
+  EXPECT_EQ(require_value(deleter.look_up_entry("/b/p/d/f")).entry().attributes().extended_size(), 0);
+  deleter.require_mutations({make_delete("/b/p/d/f")});
+  pb::ListDeletedFiles::Request request;
+  request.set_path(kDataset);
+  EXPECT_EQ(require_value(deleter.call_method<pb::ListDeletedFiles>(kDataset, request)).files(0).entry().checksum(),
+            0U);
+}
+
+TEST_F(ClientClaimsTest, CloseWithoutAReadGrantConfirmsNoGuessOfALostOrDeletedFile) {
+  site_.set_role(pb::SITE_ROLE_PRIMARY);
+  MetadataCaller writer(site_, "writer", {{pb::PERMISSION_WRITE, "/b/p"}});
+  const auto guess_checksum = [&](const pb::Entry& entry, std::uint64_t checksum) {
+    pb::Mutation guess = make_close(entry.path(), 1, checksum);
+    guess.mutable_write_file()->set_identical_file_id(entry.sequence());
+    return describe_outcome(writer.apply_mutation(guess));
+  };
+  const pb::Entry deleted = require_value(admin_.apply_mutation(make_close("/b/p/d/deleted", 1, 5))).entry();
+  const pb::Entry lost = require_value(admin_.apply_mutation(make_close("/b/p/d/lost", 1, 5))).entry();
+  pb::Mutation record;
+  record.set_dataset_path(kDataset);
+  record.mutable_record_lost_file()->set_file_id(lost.sequence());
+  admin_.require_mutations({make_delete(deleted.path()), record});
+  for (const pb::Entry& entry : {deleted, lost}) {
+    const std::string wrong_guess_outcome = guess_checksum(entry, 4);
+    EXPECT_EQ(guess_checksum(entry, 5), wrong_guess_outcome);
+  }
+}
+
+TEST_F(ClientClaimsTest, KeyWithoutAReadGrantGetsNoChecksumOfAStagedFileAndCanOnlyReplaceIt) {
+  pb::Mutation mutation;
+  mutation.set_dataset_path(kDataset);
+  mutation.mutable_stage_dataset();
+  admin_.require_mutations({make_mkdir(kDataset), mutation, make_close("/b/p/d/f", 1, 5)});
+  MetadataCaller writer(site_, "writer", {{pb::PERMISSION_WRITE, "/b/p"}});
+  EXPECT_EQ(require_value(writer.look_up_entry("/b/p/d/f")).entry().checksum(), 0U);
+  EXPECT_EQ(require_value(writer.apply_mutation(make_chmod("/b/p/d/f", 0600))).entry().checksum(), 0U);
+  mutation.mutable_open_staged_file()->set_path("/b/p/d/f");
+  mutation.mutable_open_staged_file()->set_draft_id(7);
+  EXPECT_TRUE(has_error(writer.apply_mutation(mutation), ErrorCode::kPermissionDenied));
+  mutation.mutable_open_staged_file()->set_truncates(true);
+  EXPECT_TRUE(is_ok(writer.apply_mutation(mutation)));
+}
+
+TEST_F(ClientClaimsTest, ExtentHasNeitherAVersionNorOversizedCellsNorTheRowOfAnotherExtent) {
+  admin_.require_mutations({make_mkdir("/b")});
+  MetadataCaller writer(site_, "writer", {{pb::PERMISSION_WRITE, "/b/p"}});
+  pb::Extent extent = make_extent(0, writer.open_segment_id(kDataset), 0);
+  extent.set_length(297);
+  EXPECT_TRUE(has_error(writer.apply_mutation(make_close("/b/p/d/f", 300, 1, {extent})), ErrorCode::kInvalidArgument));
+  extent.set_length(298);
+  extent.set_version(9);
+  const pb::Mutation draft_write = make_draft_write("/b/p/d/f", 7, pb::DRAFT_KIND_UPLOAD, 300, {extent});
+  writer.require_mutations({draft_write, draft_write, make_draft_close("/b/p/d/f", 7, 300)});
+  EXPECT_EQ(require_value(admin_.look_up_entry("/b/p/d/f", true)).layout().extents(0).version(), 0U);
+  EXPECT_TRUE(has_error(writer.apply_mutation(make_close("/b/p/d/g", 300, 1, {extent})), ErrorCode::kInvalidArgument));
+}
+
+TEST_F(ClientClaimsTest, OutcomesThatExceedAFrameAreReturnedToRepetitions) {
+  pb::Mutation close = make_close("/b/p/d/f");
+  pb::ExtendedAttribute& attribute = *close.mutable_write_file()->mutable_attributes()->add_extended();
+  attribute.set_name("user.large");
+  attribute.set_value(std::string(32'740, 'v'));
+  admin_.require_mutations({close});
+  pb::Mutate::Request request;
+  while (request.mutations_size() < 512)
+    *request.add_mutations() = admin_.complete_mutation(make_chmod("/b/p/d/f", 0600));
+  const Result<pb::Mutate::Response> response = admin_.call_method<pb::Mutate>(kDataset, request);
+  ASSERT_TRUE(is_ok(response));
+  EXPECT_TRUE(is_ok(from_proto(response->results(0).status())));
+  EXPECT_TRUE(has_error(from_proto(response->results(511).status()), ErrorCode::kUnavailable));
+  const std::uint64_t last_sequence = admin_.get_dataset(kDataset).last_sequence();
+  EXPECT_TRUE(is_ok(admin_.apply_mutation(request.mutations(511))));
+  EXPECT_EQ(admin_.get_dataset(kDataset).last_sequence(), last_sequence);
 }
 
 }  // namespace

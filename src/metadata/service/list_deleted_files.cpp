@@ -1,6 +1,7 @@
 #include "metadata/service/list_deleted_files.h"
 
 #include "base/path.h"
+#include "metadata/service/file_writers.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/state/dataset_reader.h"
 #include "topology/datasets.h"
@@ -92,7 +93,11 @@ Task<Result<pb::ListDeletedFiles::Response>> serve_list_deleted_files(ShardSessi
     CO_RETURN_IF_ERROR(call.principal->check_permission(pb::PERMISSION_READ, request.path()));
   }
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
-  co_return DeletedFileScan(session, request).read_page();
+  pb::ListDeletedFiles::Response response = DeletedFileScan(session, request).read_page();
+  for (pb::DeletedFile& file : *response.mutable_files()) {
+    conceal_digests(session, *call.principal, file.entry().path(), *file.mutable_entry());
+  }
+  co_return response;
 }
 
 }  // namespace paldera::metadata

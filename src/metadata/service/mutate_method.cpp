@@ -62,6 +62,17 @@ std::string_view get_audit_action(const pb::Mutation& mutation) {
   return mutation.has_record_lost_file() ? "RecordLostFile" : "";
 }
 
+// Entries with large attributes would exceed a frame. The caller repeats the mutations, and gets their outcomes (I9).
+void limit_response_size(pb::Mutate::Response& response) {
+  constexpr std::size_t kMaxResponseBytes = 8 * kMiB;
+  for (std::size_t size_bytes = 0; pb::MutationResult & result : *response.mutable_results()) {
+    if ((size_bytes += result.ByteSizeLong()) <= kMaxResponseBytes) continue;
+    result.Clear();
+    *result.mutable_status() =
+        to_proto(Status(Error{ErrorCode::kUnavailable, "the outcome did not fit into the response"}));
+  }
+}
+
 class MutateCall {
  public:
   MutateCall(ShardSession& session, DatasetLifecycle& lifecycle, const CallContext& call, pb::Mutate::Request& request,
@@ -112,6 +123,7 @@ class MutateCall {
       }
       pending_indexes = std::move(blocked_indexes);
     }
+    limit_response_size(response_);
     co_return response_.SerializeAsString();
   }
 
@@ -191,6 +203,8 @@ class MutateCall {
       operation.unsafe_arena_set_allocated_mutation(&mutation);  // Shared with the request, on the same arena.
       operation.set_is_admin(principal_.has_permission(pb::PERMISSION_ADMIN, mutation.dataset_path()));
       operation.set_is_server(principal_.is_server());
+      operation.set_lacks_read_grant(session_.get_format_version() >= 4 &&
+                                     !principal_.has_permission(pb::PERMISSION_READ, get_target_path(mutation)));
       operation.set_waits_for_name(waits_for_name);
       if (!refusals_.empty() && starts_file(mutation)) {
         *operation.mutable_refusal() = to_proto(

@@ -33,6 +33,9 @@ Status normalize_attributes(pb::Attributes& attributes) {
     return make_invalid_error("mode={:o} has more than permission bits", attributes.mode());
   for (const pb::ExtendedAttribute& attribute : attributes.extended()) {
     if (attribute.name().empty()) return make_invalid_error("an extended attribute has an empty name");
+    if (attribute.has_value() && attribute.name().find('\0') != std::string::npos) {
+      return make_invalid_error("the name of an extended attribute contains a NUL byte");
+    }
     RETURN_IF_ERROR(check_limit("the length of an extended attribute's name", attribute.name().size(), kMaxNameBytes));
   }
   return check_limit("the size of the attributes", attributes.ByteSizeLong(), kMaxAttributeBytes);
@@ -49,6 +52,9 @@ Status check_extent(const pb::SiteSettings& settings, ShardId shard_id, const pb
   const std::uint64_t chunk_count = settings.data_chunk_count() + settings.parity_chunk_count();
   std::string_view problem;
   if (get_extent_end(extent) > size) problem = "crosses the file size";
+  // Compaction encodes a row again, and must get the same cells.
+  if (extent.cell_size() > divide_rounding_up(extent.length(), settings.data_chunk_count()))
+    problem = "has oversized cells";
   if (extent.length() > std::uint64_t{extent.cell_size()} * settings.data_chunk_count()) problem = "exceeds its cells";
   if (extent.cell_size() > kMaxCellBytes || extent.chunk_offset() > kMaxFileBytes) problem = "exceeds a chunk";
   if (static_cast<std::uint64_t>(extent.cell_checksums_size()) != chunk_count) problem = "needs k+m cell checksums";
@@ -60,6 +66,7 @@ Status check_extent(const pb::SiteSettings& settings, ShardId shard_id, const pb
 
 Status normalize_extents(const pb::SiteSettings& settings, ShardId shard_id, pb::WriteFile& write) {
   if (write.extents_size() == 1 && write.extents(0).file_offset() < write.size()) {
+    write.mutable_extents(0)->clear_version();
     return check_extent(settings, shard_id, write.extents(0), write.size());
   }
   std::map<std::uint64_t, pb::Extent> extents;

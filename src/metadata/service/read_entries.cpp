@@ -6,6 +6,7 @@
 #include "metadata/service/proposal_checks.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/service/staged_reads.h"
+#include "metadata/state/digest_concealment.h"
 #include "metadata/state/drafts.h"
 #include "metadata/state/expected_entries.h"
 #include "metadata/state/file_content.h"
@@ -280,7 +281,7 @@ Task<Result<pb::GetLayout::Response>> serve_get_layout(ShardSession& session, co
   }
   *response.mutable_entry() = reader.make_entry(file.record, file.path, session.get_role());
   if (file.creation.inode().has_deletion()) response.mutable_entry()->clear_is_remote_safe();
-  if (principal.is_server()) response.set_writer_key_id(find_writer_key_id(session, file.creation.inode()));
+  if (principal.is_server()) response.set_writer_key_id(find_writer_key_id(session.get_state(), file.creation.inode()));
   co_return response;
 }
 

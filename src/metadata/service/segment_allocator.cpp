@@ -27,6 +27,7 @@ constexpr Duration kMaxPartialRowAge = 30s;
 constexpr Duration kMaxAdmissionWait = 2s;
 constexpr Duration kInitialRetryDelay = 5ms;
 constexpr std::size_t kMaxOpenSegmentsPerShard = 16384;
+constexpr int kMaxExcludedServerCount = 4096;
 
 Duration get_idle_timeout(const ShardSession& session) {
   return std::max(kMinIdleTimeout, 3 * session.get_failure_timeout());
@@ -247,6 +248,10 @@ Task<Result<pb::OpenSegment::Response>> SegmentAllocator::open_segment(ShardSess
     co_return make_error(ErrorCode::kInvalidArgument, "client_id is 0 or minimum_length={} exceeds the chunk size {}",
                          request.minimum_length(), chunk_size);
   }
+  if (request.excluded_server_ids_size() > kMaxExcludedServerCount) {
+    co_return make_error(ErrorCode::kLimitExceeded, "the request has {} excluded_server_ids; the limit is {}",
+                         request.excluded_server_ids_size(), kMaxExcludedServerCount);
+  }
   CO_RETURN_IF_ERROR(co_await check_write_access(session, call, request.dataset_path()));
   request.set_is_relocation(request.is_relocation() && call.principal->is_server());
   const std::string charged_path = get_charged_path(call, request.is_relocation(), request.dataset_path());
@@ -353,8 +358,11 @@ Task<Result<pb::ReleaseSegment::Response>> SegmentAllocator::release_segment(Sha
   request.DiscardUnknownFields();
   pb::Operation operation;
   *operation.mutable_release_segment() = std::move(request);
-  CO_RETURN_IF_ERROR(co_await session.submit_operation(std::move(operation), CommandPriority::kMaintenance,
-                                                       call.deadline, get_key_id(*call.principal)));
+  // Any key can repeat this request, so it must not use the log space that is reserved for the site's own commands.
+  const CommandPriority priority =
+      call.principal->is_server() ? CommandPriority::kMaintenance : CommandPriority::kUserMaintenance;
+  CO_RETURN_IF_ERROR(
+      co_await session.submit_operation(std::move(operation), priority, call.deadline, get_key_id(*call.principal)));
   co_return pb::ReleaseSegment::Response{};
 }
 

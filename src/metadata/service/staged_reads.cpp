@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "metadata/service/file_writers.h"
 #include "metadata/service/layout_builder.h"
 
 namespace paldera::metadata {
@@ -52,6 +53,7 @@ Result<pb::LookUp::Response> look_up_staged_entry(const ShardSession& session, c
   if (!entry) return make_error(ErrorCode::kConflict, "'{}' is open for writing and has never been closed", path);
   pb::LookUp::Response response;
   *response.mutable_entry() = *std::move(entry);
+  conceal_digests(session, principal, path, *response.mutable_entry());
   if (!includes_layout) return response;
   const pb::StagedNode node = read_staged_node(session.get_state(), name.entry().sequence());
   ASSIGN_OR_RETURN(const StagedSnapshot snapshot,

@@ -183,7 +183,7 @@ TEST_F(StateMachineTest, KeyCountStaysFlatWhileDatasetsAreFilledAndRemoved) {
   std::set<std::size_t> key_counts;
   for (std::uint64_t round = 1; round <= 3; ++round) {
     for (std::uint64_t index = 0; index < 50 * round; ++index) {
-      ASSERT_TRUE(is_ok(apply_mutation(make_close(kFilePath, 300, 1, {make_row(0, 0)}))));
+      ASSERT_TRUE(is_ok(apply_mutation(make_close(kFilePath, 300, 1, {make_row(0, 100 * index)}))));
       ASSERT_TRUE(is_ok(apply_mutation(make_delete(kFilePath))));
     }
     ASSERT_TRUE(is_ok(apply_mutation(make_rmdir(std::string(kDatasetPath)))));

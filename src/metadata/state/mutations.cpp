@@ -1,6 +1,7 @@
 #include "metadata/state/mutations.h"
 
 #include "metadata/state/dataset_completeness.h"
+#include "metadata/state/digest_concealment.h"
 #include "metadata/state/drafts.h"
 #include "metadata/state/expected_entries.h"
 #include "metadata/state/extent_relocation.h"
@@ -116,6 +117,9 @@ void apply_mutation(ShardUpdate& update, const pb::Operation::ApplyMutation& ope
     const MutationContext context(update, operation, outcome);
     const Status status = track_completeness(context, mutation, [&] { return dispatch_mutation(context, mutation); });
     if (!status.is_ok()) *result.mutable_status() = to_proto(status);
+    // Before it is stored, because another mutation with the same request id gets it too.
+    if (!mutation.has_write_file() && !may_learn_digests(context, result.entry()))
+      clear_digests(*result.mutable_entry());
     if (!stores_outcome || outcome.blocker() != pb::BLOCKER_NONE) return;
     if (result.entry().path() == path) result.mutable_entry()->clear_path();  // A retry carries the path itself.
     update.store_outcome(mutation, result);

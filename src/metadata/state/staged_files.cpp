@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "metadata/state/dataset_time.h"
+#include "metadata/state/digest_concealment.h"
 #include "metadata/state/drafts.h"
 #include "metadata/state/limits.h"
 #include "metadata/state/namespace_mutations.h"
@@ -223,6 +224,11 @@ Result<pb::StagedNode> take_write_lease(const MutationContext& context, StagedWr
     node = create_open_file(update, writer, request, location);
   } else {
     ASSIGN_OR_RETURN(node, find_unopened_file(writer, request, location));
+    // The checksums of the following versions would describe the present bytes.
+    if (!request.truncates() && !may_learn_digests(context, node.entry())) {
+      return make_error(ErrorCode::kPermissionDenied, "changing '{}' without truncating it needs a read grant",
+                        request.path());
+    }
   }
   node.set_draft_id(request.draft_id());
   node.set_writer_name(request.writer_name());

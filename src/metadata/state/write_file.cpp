@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "metadata/state/digest_concealment.h"
 #include "metadata/state/drafts.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
 #include "metadata/state/name_reservations.h"
+#include "metadata/state/row_claims.h"
 #include "metadata/state/staged_files.h"
 #include "metadata/state/staged_mutations.h"
 #include "topology/datasets.h"
@@ -68,8 +70,10 @@ class FileWrite {
     }
     RETURN_IF_ERROR(check_extent_segments(update_, context_.get_dataset_path(), write_.extents(), context_.get_result(),
                                           client_id));
-    if (!has_stored_draft()) return {};
-    ASSIGN_OR_RETURN(removals_, plan_extent_removals(update_.get_store(), draft_, write_));
+    if (has_stored_draft()) {
+      ASSIGN_OR_RETURN(removals_, plan_extent_removals(update_.get_store(), draft_, write_));
+    }
+    RETURN_IF_ERROR(check_rows_are_distinct(context_, write_, removals_));
     if (removals_.is_complete) return {};
     for (const auto& [offset, extent] : removals_.truncated) remove_list_extent(update_, draft_.list_id(), extent);
     count_holes(draft_.size(), -sum_extent_lengths(removals_.truncated));
@@ -244,7 +248,9 @@ class FileWrite {
     entry.set_checksum(write_.checksum());
     if (write_.identical_file_id() != 0) {
       const std::optional<pb::EntryRecord> deleted = writer.find_vacating_file(write_.path());
-      if (deleted && has_same_checksum(deleted->entry())) entry.set_sequence(write_.identical_file_id());
+      if (deleted && has_same_checksum(deleted->entry()) && may_learn_digests(context_, deleted->entry())) {
+        entry.set_sequence(write_.identical_file_id());
+      }
     }
     RETURN_IF_ERROR(context_.check_binding(writer, write_.path(), location, write_.creates_parents(), &entry));
     RETURN_IF_ERROR(check_extents());
@@ -255,6 +261,7 @@ class FileWrite {
   Status publish_over_entry(DatasetWriter& writer, const pb::Dataset& dataset, const PathLocation& location) {
     const pb::EntryRecord& record = *location.record;
     const pb::Entry& entry = record.entry();
+    if (!may_learn_digests(context_, entry)) return check_free_name(write_.path(), location, false);
     // Equal checksums show neither that the bytes are equal nor that the stored ones are intact, so the writer must
     // continue with ConfirmFileRange. Only the bytes of a file that an operator recorded as lost are replaced here.
     if (!write_.accepts_identical() || !has_same_checksum(entry) || (entry.size() > 0 && !entry.is_lost())) {
