@@ -10,6 +10,8 @@
 
 The first version had pages of 2 MiB, and its test failed on a loaded machine: each page reloads all keys from etcd, so the copy to North exceeded its 10 s. Pages now have 12 MiB.
 
-**Cost.** Every listing and every reload still reads all keys, at both sites every 2 s. With 17 MB of keys that keeps several cores busy, and on an overloaded machine a new key can take over 30 s to reach North. An incremental reload is left to try.
+**The load.** After that fix every listing and every reload still read all keys, at both sites every 2 s. A reload now asks etcd only for the entries that changed after the last one, and a site asks for its peer's keys with a digest of its own, which gets an empty list if they are equal. The digest has no state, so a rollback of either site needs no special case.
 
-**Tests.** `KeyTest.RestartedServerGetsMoreKeysThanOneFrameHolds` and `test_many_keys_stop_key_replication.py`.
+**Cost.** One new key still makes the peer fetch the whole list once, and etcd still reads all entries to filter them.
+
+**Tests.** `KeyTest.RestartedServerGetsMoreKeysThanOneFrameHolds`, `KeyTest.ListIsEmptyForACallerThatHasAllKeysAndRevocations` and `test_many_keys_stop_key_replication.py`.

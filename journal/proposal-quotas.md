@@ -28,7 +28,7 @@ The bucket is written before the map. A command that fails between the two has a
 
 A stored counter for each proposal would add a read and a write to every commit, and would need a migration for the datasets of format 1. Instead, a leader scans the dataset records of a proposal when it gets a quota, and afterwards rereads those that changed when it builds its summary. Staged bytes are already part of a dataset's size.
 
-The manager adds up the summaries and stores the refusals in the map, so they outlast it. It ends one only when every shard has reported, because a new manager would otherwise take missing reports for free space. The price is that a quota is not enforced anew while etcd is down, and that it has no early reports: it overshoots by about a second of writing.
+The manager adds up the summaries and stores the refusals in the map, so they outlast it. It ends one only when every shard has reported, because a new manager would otherwise take missing reports for free space. While etcd is down they [travel in heartbeats](bug-quota-without-etcd.md). The price is that a quota has no early reports: it overshoots by about a second of writing.
 
 ## Open files
 

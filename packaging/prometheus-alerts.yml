@@ -179,6 +179,13 @@ groups:
         annotations:
           summary: "A state directory of {{ $labels.site }} has failed or hangs"
           runbook: docs/integrity.md#failed-state-directories
+      - alert: PalderaClocksDiffer
+        expr: max by (site) (paldera_health_condition{condition="clocks_differ"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clocks of the servers of {{ $labels.site }} differ by 10 minutes or more"
+          runbook: docs/monitoring.md#health
       - alert: PalderaMetadataStoreDamaged
         expr: max by (site) (paldera_health_condition{condition="metadata_store_damaged"}) == 1
         labels: {severity: warning}

@@ -12,7 +12,8 @@ namespace {
 Task<Status> change_proposals(Session& session, const pb::ChangeProposals::Request& request) {
   Client& client = session.get_client();
   CO_RETURN_IF_ERROR(co_await client.call_site<pb::ChangeProposals>(request));
-  co_await session.get_clock().sleep_for(kMapPropagationFactor * client.get_view().get_failure_timeout());
+  const int wait_factor = request.is_closed() ? kOldClientCloseNoticeFactor : kMapPropagationFactor;
+  co_await session.get_clock().sleep_for(wait_factor * client.get_view().get_failure_timeout());
   co_return Status{};
 }
 

@@ -87,6 +87,7 @@ SiteConnection::SiteConnection(Runtime runtime, ClientOptions options, std::uniq
       rpc_client_(std::move(rpc_client)),
       view_(std::move(*site_state.mutable_map())),
       refusals_(site_state.refusals().begin(), site_state.refusals().end()),
+      refusal_digest_(site_state.refusal_digest()),
       router_(ShardRouter::create(runtime, *rpc_client_, view_)),
       code_(get_settings().data_chunk_count(), get_settings().parity_chunk_count()),
       client_id_(runtime.random.generate_uint64() | 1),
@@ -156,6 +157,7 @@ Task<Result<Reply<Buffer>>> SiteConnection::call_any_server(MethodId method_id, 
 Task<void> SiteConnection::refresh_map() {
   pb::GetClusterMap::Request request;
   request.set_known_version(view_.get_map().version());
+  request.set_known_refusal_digest(refusal_digest_);
   const Deadline deadline = get_clock().get_deadline((options_.remote_site ? 20 : 2) * view_.get_failure_timeout());
   auto response = co_await RpcClient::parse_response<pb::GetClusterMap::Response>(
       call_preferred_server(get_method_id<pb::GetClusterMap>(), request.SerializeAsString(), {deadline}));
@@ -164,6 +166,7 @@ Task<void> SiteConnection::refresh_map() {
   if (!response->has_map()) {
     older_map_count_ = 0;
   } else if (validate_map(response->map()).is_ok()) {
+    refusal_digest_ = response->refusal_digest();
     apply_map(std::move(*response->mutable_map()));
   }
   if (!refusals_.empty() || !view_.get_map().proposals().refusals().empty()) refusal_seen_.notify_all();

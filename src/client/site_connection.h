@@ -63,6 +63,7 @@ class SiteConnection {
   std::unique_ptr<RpcClient> rpc_client_;
   ClusterView view_;
   std::vector<pb::WriteRefusal> refusals_;
+  std::uint64_t refusal_digest_;  // The server's, for the last map that it has sent.
   Condition refusal_seen_;
   std::unique_ptr<ShardRouter> router_;
   ErasureCode code_;

@@ -37,6 +37,8 @@ Task<void> check_coordinator_contract(Coordinator& coordinator, Clock& clock) {
   EXPECT_THAT(keys, testing::ElementsAre("a/0", "a/1", "a/\xff"));
   EXPECT_EQ(require_value(co_await coordinator.list_entries("a/\xff", deadline)).size(), 1);
   EXPECT_TRUE(require_value(co_await coordinator.list_entries("b", deadline)).empty());
+  EXPECT_EQ(require_value(co_await coordinator.list_changed_entries("a/", second - 1, deadline)).size(), 3);
+  EXPECT_EQ(require_value(co_await coordinator.list_changed_entries("a/", second, deadline)).size(), 2);
   EXPECT_TRUE(require_value(co_await coordinator.get_entry("a0", deadline)).value == large_value);
 
   std::vector<Task<Result<CoordinatorEntry>>> reads;

@@ -27,6 +27,10 @@ class Coordinator {
   virtual Task<Result<CoordinatorEntry>> get_entry(std::string key, Deadline deadline) = 0;
   // Sorted by key.
   virtual Task<Result<std::vector<CoordinatorEntry>>> list_entries(std::string prefix, Deadline deadline) = 0;
+  // As list_entries(), without the entries whose revision is at most `known_revision`.
+  virtual Task<Result<std::vector<CoordinatorEntry>>> list_changed_entries(std::string prefix,
+                                                                           std::int64_t known_revision,
+                                                                           Deadline deadline);
   // Stores `value` if the key's revision is `expected_revision`, and returns the new revision. kConflict means that
   // this call did not change the key and never will.
   virtual Task<Result<std::int64_t>> compare_and_swap(std::string key, std::int64_t expected_revision,

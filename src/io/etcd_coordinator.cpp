@@ -92,9 +92,16 @@ Task<Result<CoordinatorEntry>> EtcdCoordinator::get_entry(std::string key, Deadl
 }
 
 Task<Result<std::vector<CoordinatorEntry>>> EtcdCoordinator::list_entries(std::string prefix, Deadline deadline) {
+  return list_changed_entries(std::move(prefix), 0, deadline);
+}
+
+Task<Result<std::vector<CoordinatorEntry>>> EtcdCoordinator::list_changed_entries(std::string prefix,
+                                                                                  std::int64_t known_revision,
+                                                                                  Deadline deadline) {
   json ranges;
   ranges[0] = {{"key", encode_base64(prefix.empty() ? std::string{'\0'} : prefix)},
                {"range_end", encode_base64(get_prefix_end(prefix))}};
+  if (known_revision != 0) ranges[0]["min_mod_revision"] = known_revision + 1;
   CO_ASSIGN_OR_RETURN(EtcdAnswer answer, co_await agreement_.read_ranges(std::move(ranges), deadline));
   for (CoordinatorEntry& entry : answer.front()) {
     CO_ASSIGN_OR_RETURN(entry, decode_etcd_value(std::move(entry)));

@@ -63,6 +63,7 @@ Task<Status> HeartbeatSender::send_heartbeat(const HeartbeatSources& sources) {
   const TimePoint start_time = runtime_.clock.get_time();
   const Deadline deadline = start_time + kResponseTimeoutFactor * view_.get_failure_timeout();
   pb::SendHeartbeat::Request request = build_request(sources, load);
+  const std::uint64_t map_version = request.map_version();
   const WriterActivities activities = std::exchange(writer_activities_, {});
   for (const auto& [name, activity] : activities) *request.add_writer_activities() = activity;
   auto reply = co_await components_.election.call_manager<pb::SendHeartbeat>(std::move(request), deadline);
@@ -73,6 +74,8 @@ Task<Status> HeartbeatSender::send_heartbeat(const HeartbeatSources& sources) {
   if (!response.lacks_coordinator()) {
     components_.election.record_manager_response(runtime_.clock.get_time() - start_time);
   }
+  if (response.has_proposals() && view_.get_map().version() == map_version)
+    view_.replace_refusals(response.proposals());
   if (!response.loads().empty()) sources.observe_loads({response.loads().begin(), response.loads().end()});
   apply_response(std::move(response), load);
   co_return Status{};
@@ -93,6 +96,8 @@ pb::SendHeartbeat::Request HeartbeatSender::build_request(const HeartbeatSources
   request.set_serial(++serial_);
   request.set_is_reconciled(sources.is_reconciled());
   request.set_map_version(view_.get_map().version());
+  request.set_refusal_digest(view_.get_refusal_digest());
+  request.set_wall_unix_ns(to_unix_nanoseconds(runtime_.clock.get_wall_time()));
   request.set_history_end_unix_ns(components_.history.get_end_unix_ns());
   request.set_key_revision(components_.key_store.get_revision());
   if (now >= sent_.next_loads_time) {

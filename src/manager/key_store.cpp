@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/log.h"
 #include "base/path.h"
 #include "manager/site_record.h"
@@ -18,7 +19,7 @@ constexpr char kKeyPrefix[] = "site/keys/";
 constexpr std::size_t kMaxKeyRecordBytes = 64 * kKiB;
 // Of the keys in a heartbeat's response, which must also hold the map.
 constexpr std::size_t kMaxKeyBatchBytes = 2 * kMiB;
-// Each page reloads all keys, so it nearly fills a frame.
+// Nearly a frame, because a page to the peer site costs a round trip.
 constexpr std::size_t kMaxKeyPageBytes = 12 * kMiB;
 // Unauthenticated callers can request reloads by naming unknown keys, so their rate is bounded.
 constexpr Duration kMinReloadInterval = 50ms;
@@ -103,7 +104,8 @@ Task<Status> KeyStore::wait_for_reload() {
 }
 
 Task<Status> KeyStore::reload_keys(Deadline deadline) {
-  CO_ASSIGN_OR_RETURN(const auto entries, co_await coordinator_.list_entries(kKeyPrefix, deadline));
+  CO_ASSIGN_OR_RETURN(const auto entries,
+                      co_await coordinator_.list_changed_entries(kKeyPrefix, records_revision_, deadline));
   std::int64_t newest_revision = records_revision_;
   for (const CoordinatorEntry& entry : entries) {
     if (entry.revision <= records_revision_) continue;
@@ -115,6 +117,15 @@ Task<Status> KeyStore::reload_keys(Deadline deadline) {
   records_revision_ = newest_revision;
   revision_ = std::max(revision_, newest_revision);
   co_return Status{};
+}
+
+// A record changes only by its revocation.
+std::uint64_t KeyStore::compute_digest() const {
+  std::uint64_t digest = 0;
+  for (const auto& [access_key, record] : records_) {
+    digest += SeededRandom(compute_checksum(as_byte_span(access_key)) + record.key.is_revoked()).generate_uint64();
+  }
+  return digest;
 }
 
 void KeyStore::export_changes(std::int64_t known_revision, pb::SendHeartbeat::Response& response) const {
@@ -259,6 +270,7 @@ Task<Result<pb::RevokeKey::Response>> KeyStore::revoke_key(pb::RevokeKey::Reques
 Task<Result<pb::ListKeys::Response>> KeyStore::list_keys(pb::ListKeys::Request request, Deadline deadline) {
   CO_RETURN_IF_ERROR(co_await reload_keys(deadline));
   pb::ListKeys::Response response;
+  if (request.has_known_digest() && request.known_digest() == compute_digest()) co_return response;
   std::size_t size_bytes = 0;
   for (auto record = records_.upper_bound(request.start_after()); record != records_.end(); ++record) {
     response.set_has_more(request.is_paged() && size_bytes >= kMaxKeyPageBytes);

@@ -36,6 +36,8 @@ class KeyStore {
   // The KeyRing has every change up to this coordinator revision.
   std::int64_t get_revision() const { return revision_; }
   std::size_t get_key_count() const { return records_.size(); }
+  // Of the records as of the last reload. Sites with equal digests have the same keys and revocations.
+  std::uint64_t compute_digest() const;
   void export_changes(std::int64_t known_revision, pb::SendHeartbeat::Response& response) const;
   void import_changes(const pb::SendHeartbeat::Response& response);
 

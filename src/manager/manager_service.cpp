@@ -126,6 +126,8 @@ class ManagerServiceImpl final : public ManagerService {
 
   std::int64_t get_key_revision() const override { return key_store_.get_revision(); }
 
+  std::uint64_t compute_key_digest() const override { return key_store_.compute_digest(); }
+
   Task<Status> merge_keys(std::vector<pb::AccessKey> keys, Deadline deadline) override {
     return key_store_.merge_keys(std::move(keys), deadline);
   }
@@ -264,7 +266,9 @@ class ManagerServiceImpl final : public ManagerService {
       }
     }
     const pb::ClusterMap& map = dependencies_.view.get_map();
-    if (!request.has_known_version() || request.known_version() != map.version()) {
+    response.set_refusal_digest(dependencies_.view.get_refusal_digest());
+    if (!request.has_known_version() || request.known_version() != map.version() ||
+        (request.has_known_refusal_digest() && request.known_refusal_digest() != response.refusal_digest())) {
       *response.mutable_map() = map;
       remove_hidden_map_entries(*response.mutable_map(), *call.principal);
     }

@@ -97,6 +97,8 @@ class ManagerService {
   virtual void update_configured_map(pb::ClusterMap configured_map) = 0;
   // The coordinator revision of the newest change of an access key that this process has seen.
   virtual std::int64_t get_key_revision() const = 0;
+  // See KeyStore::compute_digest().
+  virtual std::uint64_t compute_key_digest() const = 0;
   // Stores key records of the peer site. A revocation is never undone.
   virtual Task<Status> merge_keys(std::vector<pb::AccessKey> keys, Deadline deadline) = 0;
   // `revoke_at_peer` runs for each revocation that a user requests here, and succeeds once the peer site has it too.

@@ -333,6 +333,20 @@ TEST_F(KeyTest, KeyWorksAtOnceAndRevocationReachesEveryServer) {
   EXPECT_TRUE(require_value(site_.call_server<pb::ListKeys>(3, {})).keys(0).is_revoked());
 }
 
+TEST_F(KeyTest, ListIsEmptyForACallerThatHasAllKeysAndRevocations) {
+  const std::string access_key = require_value(create_key("/a")).key().access_key();
+  const auto count_listed_keys = [&](std::uint64_t known_digest) {
+    pb::ListKeys::Request request;
+    request.set_known_digest(known_digest);
+    return require_value(site_.call_server<pb::ListKeys>(3, request)).keys_size();
+  };
+  EXPECT_EQ(count_listed_keys(0), 1);
+  const std::uint64_t digest = site_.servers[3].service->compute_key_digest();
+  EXPECT_EQ(count_listed_keys(digest), 0);
+  ASSERT_TRUE(is_ok(revoke_key(access_key)));
+  EXPECT_EQ(count_listed_keys(digest), 1);
+}
+
 TEST_F(KeyTest, RevocationNamesServerThatHasNotConfirmed) {
   pb::RevokeKey::Request request;
   request.set_access_key(require_value(create_key("/a")).key().access_key());

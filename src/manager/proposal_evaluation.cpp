@@ -40,14 +40,18 @@ std::optional<pb::ProposalRefusal> decide_quota_refusal(const pb::ProposalStatus
 
 std::vector<pb::ProposalStatus> list_proposal_statuses(const ProposalTable& table, const ShardSummaries& summaries) {
   std::map<std::string_view, std::uint64_t> sizes;
+  std::map<std::string_view, std::uint64_t> draft_sizes;
   for (const auto& [shard_id, summary] : summaries) {
-    for (const pb::ProposalUsage& usage : summary.proposals()) sizes[usage.path()] += usage.size_bytes();
+    for (const pb::ProposalUsage& usage : summary.proposals()) {
+      sizes[usage.path()] += usage.size_bytes();
+      draft_sizes[usage.path()] += usage.draft_bytes();
+    }
   }
   std::vector<pb::ProposalStatus> statuses;
   for (const auto& [path, quota_bytes] : table.get_quotas()) {
     pb::ProposalStatus& status = statuses.emplace_back();
     status.set_path(path);
-    status.set_size_bytes(sizes[path]);
+    status.set_size_bytes(count_quota_bytes(sizes[path], draft_sizes[path], quota_bytes));
     status.set_quota_bytes(quota_bytes);
     status.set_is_over_quota(status.size_bytes() >= quota_bytes);
   }

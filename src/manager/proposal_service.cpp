@@ -201,16 +201,30 @@ Task<void> ProposalService::run_evaluation_loop(ActiveManager& manager) {
                : evaluate_proposals(map, table_, manager.get_shard_summaries(), clock_.get_wall_time());
   };
   const auto update_map = [&](pb::ClusterMap& map) {
+    *map.mutable_proposals()->mutable_refusals() = view_.get_map().proposals().refusals();
     *map.mutable_proposals() = evaluate_map(map);
     return Status{};
   };
+  // While the coordinator does not answer, the refusals reach the servers through their heartbeats.
+  bool has_unstored_refusals = true;
+  const auto publish_refusals = [&] { has_unstored_refusals |= view_.replace_refusals(evaluate_map(view_.get_map())); };
   while (!view_.get_map().has_proposals()) co_await view_.get_map_change_condition().wait();
   while (true) {
     co_await table_.wait_until_loaded();
-    if (evaluate_map(view_.get_map()).SerializeAsString() != view_.get_map().proposals().SerializeAsString()) {
+    if (std::exchange(has_unstored_refusals, false) ||
+        evaluate_map(view_.get_map()).SerializeAsString() != view_.get_map().proposals().SerializeAsString()) {
+      TaskGroup publisher;
+      publisher.spawn_task([&]() -> Task<void> {
+        while (true) {
+          co_await clock_.sleep_for(view_.get_failure_timeout());
+          publish_refusals();
+        }
+      });
       const Deadline deadline = clock_.get_deadline(kMapChangeFactor * view_.get_failure_timeout());
       const Status status = co_await manager_service_.change_map(update_map, deadline);
       if (!status.is_ok()) log_warning("cannot store the refusals of proposals: {}", status.get_error().message);
+      has_unstored_refusals |= !status.is_ok();
+      publish_refusals();
     }
     co_await clock_.sleep_for(view_.get_failure_timeout() / 2);
   }

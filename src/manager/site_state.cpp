@@ -112,6 +112,8 @@ Status SiteState::record_heartbeat(const pb::SendHeartbeat::Request& request, Ti
   report.program_format_version = request.program_format_version();
   report.drained_bytes = request.drained_bytes();
   report.replication_read_bytes = request.replication_read_bytes();
+  report.wall_unix_ns = request.has_wall_unix_ns() ? std::optional(request.wall_unix_ns()) : std::nullopt;
+  report.receive_time = now;
   report.led_shard_count = request.led_shard_ids_size();
   if (request.has_configuration()) report.configuration = request.configuration();
   if (request.has_load()) {
@@ -176,6 +178,10 @@ void SiteState::fill_response(const pb::SendHeartbeat::Request& request, pb::Sen
 void SiteState::add_updates(const pb::SendHeartbeat::Request& request, pb::SendHeartbeat::Response& response,
                             TimePoint now) {
   add_map(request.map_version(), response);
+  if (request.map_version() == view_.get_map().version() && request.has_refusal_digest() &&
+      request.refusal_digest() != view_.get_refusal_digest()) {
+    *response.mutable_proposals()->mutable_refusals() = view_.get_map().proposals().refusals();
+  }
   if (request.has_load_serial() && request.load_serial() < load_serial_) {
     for (const auto& [server_id, report] : reports_) {
       if (report.load_serial > request.load_serial()) *response.add_loads() = report.load;
@@ -269,7 +275,9 @@ SiteUsage SiteState::compute_usage() const {
     if (usage.quota_used_bytes.empty()) continue;
     for (const pb::BeamlineUsage& beamline : summary.beamlines()) {
       const auto found = usage.quota_used_bytes.find(beamline.name());
-      if (found != usage.quota_used_bytes.end()) found->second += beamline.size_bytes();
+      if (found == usage.quota_used_bytes.end()) continue;
+      found->second += beamline.size_bytes();
+      usage.quota_draft_bytes[beamline.name()] += beamline.draft_bytes();
     }
   }
   return usage;

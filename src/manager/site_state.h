@@ -63,6 +63,8 @@ class SiteState {
     std::uint64_t drained_bytes = 0;
     std::uint64_t replication_read_bytes = 0;
     std::uint32_t led_shard_count = 0;
+    std::optional<std::int64_t> wall_unix_ns;  // Of the server, at receive_time.
+    TimePoint receive_time;
   };
 
   // A server's entry in the view's map, and the version of the map in which this manager first saw it.

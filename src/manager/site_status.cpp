@@ -52,6 +52,11 @@ void SiteState::fill_server_status(pb::SiteStatus& status, bool includes_devices
     status.set_servers_up(status.servers_up() + 1);
     if (info.state() == pb::SERVER_STATE_RECONCILING) status.set_servers_reconciling(status.servers_reconciling() + 1);
     *server.mutable_load() = report->load;
+    if (report->wall_unix_ns) {
+      const Duration offset =
+          Duration(*report->wall_unix_ns - status.measured_unix_ns()) + (now - report->receive_time);
+      server.set_clock_offset_seconds(to_seconds(offset));
+    }
     server.set_led_shard_count(report->led_shard_count);
     flash_space.used_bytes += report->load.flash_used_bytes();
     flash_space.total_bytes += report->load.flash_total_bytes();

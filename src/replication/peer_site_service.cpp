@@ -119,7 +119,8 @@ Task<Status> PeerSiteService::revoke_key_at_peer(pb::AccessKey key) {
 
 Task<Status> PeerSiteService::copy_keys_and_proposals() {
   CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
-  CO_ASSIGN_OR_RETURN(std::vector<pb::AccessKey> keys, co_await list_all_keys(*peer_client));
+  CO_ASSIGN_OR_RETURN(std::vector<pb::AccessKey> keys,
+                      co_await list_all_keys(*peer_client, manager_service_.compute_key_digest()));
   CO_RETURN_IF_ERROR(
       co_await manager_service_.merge_keys(std::move(keys), runtime_.clock.get_deadline(kKeyCopyTimeout)));
   // Before format 3 the rules have no times, so only a replica can tell which site has the newer ones.

@@ -25,6 +25,13 @@ Task<Result<std::vector<CoordinatorEntry>>> CoordinatorGate::list_entries(std::s
   co_return co_await coordinator_.list_entries(std::move(prefix), deadline);
 }
 
+Task<Result<std::vector<CoordinatorEntry>>> CoordinatorGate::list_changed_entries(std::string prefix,
+                                                                                  std::int64_t known_revision,
+                                                                                  Deadline deadline) {
+  CO_RETURN_IF_ERROR(co_await wait_until_open(deadline));
+  co_return co_await coordinator_.list_changed_entries(std::move(prefix), known_revision, deadline);
+}
+
 Task<Result<std::int64_t>> CoordinatorGate::compare_and_swap(std::string key, std::int64_t expected_revision,
                                                              std::string value, Deadline deadline) {
   CO_RETURN_IF_ERROR(co_await wait_until_open(deadline));

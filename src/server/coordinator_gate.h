@@ -15,6 +15,8 @@ class CoordinatorGate final : public Coordinator {
 
   Task<Result<CoordinatorEntry>> get_entry(std::string key, Deadline deadline) override;
   Task<Result<std::vector<CoordinatorEntry>>> list_entries(std::string prefix, Deadline deadline) override;
+  Task<Result<std::vector<CoordinatorEntry>>> list_changed_entries(std::string prefix, std::int64_t known_revision,
+                                                                   Deadline deadline) override;
   Task<Result<std::int64_t>> compare_and_swap(std::string key, std::int64_t expected_revision, std::string value,
                                               Deadline deadline) override;
 

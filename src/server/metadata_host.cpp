@@ -72,7 +72,7 @@ MetadataHost::MetadataHost(const Dependencies& dependencies)
       view_(dependencies.view),
       store_(dependencies.environment.store),
       metadata_loop_(dependencies.environment.metadata_loop),
-      published_map_version_(view_.get_map().version()) {
+      published_map_state_(view_.get_map().version(), view_.get_refusal_digest()) {
   if (!metadata_loop_) {
     const MetadataService::Dependencies of_main_loop{dependencies.environment.runtime,
                                                      dependencies.server_id,
@@ -145,11 +145,12 @@ Task<void> MetadataHost::fetch_report() {
 }
 
 void MetadataHost::publish_map() {
-  if (!metadata_loop_ || view_.get_map().version() == published_map_version_) return;
-  published_map_version_ = view_.get_map().version();
-  to_metadata_loop_.post_function([this, map = view_.get_map()]() mutable {
+  const std::pair state(view_.get_map().version(), view_.get_refusal_digest());
+  if (!metadata_loop_ || std::exchange(published_map_state_, state) == state) return;
+  to_metadata_loop_.post_function([this, map = view_.get_map()] {
     set_server_addresses(*loop_context_->rpc_client, map);
-    loop_context_->view.update_map(std::move(map));
+    loop_context_->view.update_map(map);
+    loop_context_->view.replace_refusals(map.proposals());
   });
 }
 

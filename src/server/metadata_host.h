@@ -69,7 +69,7 @@ class MetadataHost {
   std::unique_ptr<LoopContext> loop_context_;
   std::unique_ptr<Services> services_;
 
-  std::uint64_t published_map_version_;
+  std::pair<std::uint64_t, std::uint64_t> published_map_state_;  // The version and the refusal digest.
   Report report_;
   std::optional<TimePoint> report_request_time_;  // Of the request in progress.
   Condition report_arrived_;

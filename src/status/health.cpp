@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/text_format.h"
 #include "client/stall_log.h"
@@ -17,6 +18,7 @@ using Lines = std::vector<std::string>;
 using pb::SiteStatus;
 
 constexpr double kCapacityWarningFraction = 0.8;
+constexpr double kClockOffsetWarningSeconds = 600;  // A capability is valid for an hour.
 constexpr double kThrottlingWarningSeconds = 600;
 constexpr double kStagedAgeWarningSeconds = 24 * 3600;
 constexpr double kBacklogWarningSeconds = 4 * 3600;
@@ -212,6 +214,15 @@ constexpr HealthCondition kConditions[] = {
        return describe_each(status.servers(), [](const pb::ServerStatus& server) {
          const bool is_failed = server.state() != pb::SERVER_STATE_DOWN && server.load().is_state_directory_failed();
          return is_failed ? "the state directory of " + server.name() + " has failed or hangs" : "";
+       });
+     }},
+    {"clocks_differ", Severity::kWarning,
+     [](const SiteStatus& status) {
+       return describe_each(status.servers(), [&](const pb::ServerStatus& server) {
+         const double offset_seconds = std::abs(server.clock_offset_seconds());
+         if (offset_seconds < kClockOffsetWarningSeconds) return std::string();
+         return fmt::format("the clocks of {} and {} differ by {}", server.name(), status.manager_name(),
+                            format_seconds(offset_seconds));
        });
      }},
     {"devices_slow", Severity::kWarning,

@@ -1,10 +1,23 @@
 #include "topology/cluster_view.h"
 
 #include <algorithm>
+#include <utility>
 
+#include "base/checksum.h"
 #include "topology/map_entries.h"
 
 namespace paldera {
+namespace {
+
+std::uint64_t compute_refusal_digest(const pb::ProposalState& state) {
+  Checksum digest = 0;
+  for (const pb::ProposalRefusal& refusal : state.refusals()) {
+    digest = compute_checksum(as_byte_span(refusal.SerializeAsString()), digest);
+  }
+  return digest;
+}
+
+}  // namespace
 
 ClusterView::ClusterView(pb::ClusterMap map) : map_(std::move(map)) { index_servers(); }
 
@@ -54,7 +67,16 @@ void ClusterView::replace_map(pb::ClusterMap map) {
   map_changed_.notify_all();
 }
 
+bool ClusterView::replace_refusals(const pb::ProposalState& state) {
+  const std::uint64_t digest = compute_refusal_digest(state);
+  if (std::exchange(refusal_digest_, digest) == digest) return false;
+  *map_.mutable_proposals()->mutable_refusals() = state.refusals();
+  map_changed_.notify_all();
+  return true;
+}
+
 void ClusterView::index_servers() {
+  refusal_digest_ = compute_refusal_digest(map_.proposals());
   domains_ = FailureDomains(map_);
   server_indexes_.clear();
   format_version_ = get_site_format_version(map_);

@@ -39,10 +39,15 @@ class ClusterView {
   // Null before the first report.
   const pb::ServerLoad* find_load(ServerId server_id) const;
 
+  // Of get_map().proposals().refusals(), which can change without the map's version.
+  std::uint64_t get_refusal_digest() const { return refusal_digest_; }
+
   // Ignores a map that is not newer.
   void update_map(pb::ClusterMap map);
   // Accepts any version. For the clients of a site that was rolled back.
   void replace_map(pb::ClusterMap map);
+  // Takes only the refusals of `state`, which the manager may have been unable to store. Returns whether they differ.
+  bool replace_refusals(const pb::ProposalState& state);
   void update_load(const pb::ServerLoad& load) { loads_[ServerId{load.server_id()}] = load; }
   Condition& get_map_change_condition() { return map_changed_; }
 
@@ -52,6 +57,7 @@ class ClusterView {
   pb::ClusterMap map_;
   std::map<ServerId, int> server_indexes_;
   std::uint32_t format_version_ = 0;
+  std::uint64_t refusal_digest_ = 0;
   FailureDomains domains_;
   std::map<ServerId, pb::ServerLoad> loads_;
   Condition map_changed_;

@@ -10,6 +10,9 @@ namespace paldera {
 // A change of a proposal's rule is in force after this many failure timeouts. A server receives the map within one, and
 // a running client asks for it every two.
 inline constexpr int kMapPropagationFactor = 3;
+// In failure timeouts from a closing. A client of format 1 or 2 does not say when it opened a file, and has only this
+// long to create the file's draft. The command that closes a proposal waits as long.
+inline constexpr int kOldClientCloseNoticeFactor = 5;
 
 inline constexpr std::size_t kProposalDepth = 2;
 

@@ -13,6 +13,8 @@ inline constexpr int kRefusalNoticeFactor = 20;
 
 // Files in progress may overshoot the backlog limit or a quota until this holds.
 bool exceeds_hard_limit(std::uint64_t size_bytes, std::uint64_t limit_bytes);
+// The usage that is compared with a quota. The `draft_bytes` of open files count only if they pass its hard limit.
+std::uint64_t count_quota_bytes(std::uint64_t size_bytes, std::uint64_t draft_bytes, std::uint64_t quota_bytes);
 
 // kFull if one of `refusals` covers a new file at `path`.
 Status check_refusals(std::span<const pb::WriteRefusal> refusals, std::string_view path, bool is_staged);

@@ -9,7 +9,7 @@ import time
 from core_scenarios import get_cluster_options, open_cluster
 from server_faults import apply_filter_rules
 from two_site_scenarios import format_result, try_command
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 ENFORCEMENT_DELAY_S = 8
 
@@ -20,7 +20,6 @@ def drop_packets_to_etcd(cluster):
     apply_filter_rules(f"table inet paldera {{\n{chain}\n}}\n")
 
 
-@intermittent_known_issue
 def test_quota_is_not_enforced_without_etcd():
     with open_cluster(*get_cluster_options()) as cluster:
         cluster.put_bytes("/mx/p1/scan/first", b"first")

@@ -153,8 +153,11 @@ double AdmissionController::add_quota_refusals(const SiteUsage& usage, const pb:
   double headroom_bytes = kUnlimitedRate;
   for (const pb::BeamlineSettings& beamline : settings.beamlines()) {
     if (beamline.quota_bytes() == 0) continue;
-    const auto found = usage.quota_used_bytes.find(beamline.name());
-    const std::uint64_t used_bytes = found == usage.quota_used_bytes.end() ? 0 : found->second;
+    const auto get_bytes = [&](const std::map<std::string, std::uint64_t>& sizes) {
+      return sizes.contains(beamline.name()) ? sizes.at(beamline.name()) : 0;
+    };
+    const std::uint64_t used_bytes = count_quota_bytes(get_bytes(usage.quota_used_bytes),
+                                                       get_bytes(usage.quota_draft_bytes), beamline.quota_bytes());
     if (used_bytes < beamline.quota_bytes()) {
       headroom_bytes = std::min(headroom_bytes, static_cast<double>(beamline.quota_bytes() - used_bytes));
       continue;

@@ -17,7 +17,8 @@ struct SiteUsage {
   TierUsage flash;
   TierUsage capacity;
   std::uint64_t backlog_bytes = 0;
-  std::map<std::string, std::uint64_t> quota_used_bytes;  // Of the beamlines that have a quota.
+  std::map<std::string, std::uint64_t> quota_used_bytes;   // Of the beamlines that have a quota.
+  std::map<std::string, std::uint64_t> quota_draft_bytes;  // Their open files, which count only at the hard limit.
   bool has_too_many_full_state_directories = false;
   std::optional<std::size_t> writable_server_count;  // Those that are up and have working flash.
 };

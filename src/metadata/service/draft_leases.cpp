@@ -69,7 +69,9 @@ Task<void> DraftLeases::start_stored_leases() {
     session_.get_state().scan_range(
         get_slice_start(slice), get_slice_start(slice + 1), [&](std::string_view key, std::string_view) {
           key.remove_prefix(1);
-          session_.draft_renewal_times.try_emplace(take_key_integer(key), session_.get_clock().get_time());
+          const std::uint64_t draft_id = take_key_integer(key);
+          session_.draft_renewal_times.try_emplace(draft_id, session_.get_clock().get_time());
+          session_.draft_usage.record_draft_change(draft_id);
           return true;
         });
     co_await yield_execution();
@@ -108,17 +110,17 @@ Task<Status> DraftLeases::expire_drafts(Deadline deadline) {
   for (const auto& [draft_id, renewal_time] : session_.draft_renewal_times) {
     if (now - renewal_time >= kDraftLease) due_ids.push_back(draft_id);
   }
-  co_return co_await expire_due_drafts(std::move(due_ids), deadline);
+  co_return co_await expire_due_drafts(std::move(due_ids), CommandPriority::kMaintenance, deadline);
 }
 
-Task<Status> DraftLeases::expire_due_drafts(std::vector<std::uint64_t> due_ids, Deadline deadline) {
+Task<Status> DraftLeases::expire_due_drafts(std::vector<std::uint64_t> due_ids, CommandPriority priority,
+                                            Deadline deadline) {
   std::vector<pb::Operation> operations;
   for (std::size_t index = 0; index < due_ids.size(); ++index) {
     if (auto operation = co_await prepare_expiry(due_ids[index])) operations.push_back(std::move(*operation));
     if ((index + 1) % kMaxStepItemCount != 0 && index + 1 < due_ids.size()) continue;
     CO_RETURN_IF_ERROR(session_.check_active());
-    CO_RETURN_IF_ERROR(
-        co_await session_.submit_operations(std::exchange(operations, {}), CommandPriority::kMaintenance, deadline));
+    CO_RETURN_IF_ERROR(co_await session_.submit_operations(std::exchange(operations, {}), priority, deadline));
     co_await yield_execution();
   }
   co_return Status{};
@@ -166,7 +168,7 @@ Task<Result<pb::RenewDrafts::Response>> serve_renew_drafts(ShardSession& session
   // A renewal at a deposed leader would let the lease run out at its successor.
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
   for (const pb::StagedVersion& version : request.read_versions()) renew_read_lease(session, *call.principal, version);
-  std::vector<std::uint64_t> ended_ids;
+  std::set<std::uint64_t> ended_ids;
   std::set<std::string> ended_datasets;
   for (const std::uint64_t draft_id : request.draft_ids()) {
     const auto draft = read_record<pb::DraftRecord>(session.get_state(), make_key(Table::kDraft, draft_id));
@@ -174,11 +176,12 @@ Task<Result<pb::RenewDrafts::Response>> serve_renew_drafts(ShardSession& session
     session.draft_renewal_times[draft_id] =
         session.get_clock().get_time() - (request.ends_leases() ? kDraftLease : Duration{});
     if (!request.ends_leases()) continue;
-    ended_ids.push_back(draft_id);
+    ended_ids.insert(draft_id);
     ended_datasets.insert(draft->dataset_path());
   }
   // Before the response, so that a wait for the replica site that follows a failed close covers the recovered file.
-  CO_RETURN_IF_ERROR(co_await DraftLeases(session).expire_due_drafts(std::move(ended_ids), call.deadline));
+  CO_RETURN_IF_ERROR(co_await DraftLeases(session).expire_due_drafts({ended_ids.begin(), ended_ids.end()},
+                                                                     CommandPriority::kUserMaintenance, call.deadline));
   const TimePoint now = session.get_clock().get_time();
   const Deadline recovery_deadline = now + std::min(session.get_failure_timeout(), (call.deadline - now) / 2);
   for (const std::string& path : ended_datasets) {

@@ -13,7 +13,7 @@ class DraftLeases {
   // Call it every few seconds.
   Task<Status> expire_drafts(Deadline deadline);
   // Expires those of the drafts whose leases have ended.
-  Task<Status> expire_due_drafts(std::vector<std::uint64_t> due_ids, Deadline deadline);
+  Task<Status> expire_due_drafts(std::vector<std::uint64_t> due_ids, CommandPriority priority, Deadline deadline);
 
  private:
   Task<void> start_stored_leases();

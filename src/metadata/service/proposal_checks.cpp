@@ -32,8 +32,9 @@ bool has_notice_ended(const ShardSession& session, const pb::ProposalRefusal& re
 // A client that was paused or cut off opens files with an outdated map. The notice is only for those opened earlier.
 bool was_opened_after_closing(const ShardSession& session, const pb::ProposalRefusal& refusal,
                               const pb::WriteFile& write) {
-  if (refusal.quota_bytes() != 0 || !write.has_open_duration_ns()) return false;
+  if (refusal.quota_bytes() != 0) return false;
   const Duration age(to_unix_nanoseconds(session.get_clock().get_wall_time()) - refusal.start_unix_ns());
+  if (!write.has_open_duration_ns()) return age >= kOldClientCloseNoticeFactor * session.get_failure_timeout();
   const Duration time_in_force = age - kMapPropagationFactor * session.get_failure_timeout();
   return std::cmp_less_equal(write.open_duration_ns(), time_in_force.count());
 }

@@ -79,6 +79,8 @@ pb::ShardSummary read_shard_summary(ShardSession& session) {
     return true;
   });
   session.proposal_usage.fill_summary(session.get_state(), session.get_proposal_table(), summary);
+  session.draft_usage.add_to_summary(session.get_state(), session.get_settings(), session.get_proposal_table(),
+                                     summary);
   return summary;
 }
 

@@ -190,6 +190,7 @@ void ShardSession::notify_dataset_waiters(std::string_view dataset_path) {
 
 void ShardSession::record_effects(const CommandEffects& effects) {
   for (const auto& [draft_id, exists] : effects.changed_drafts) {
+    draft_usage.record_draft_change(draft_id);
     if (exists) {
       draft_renewal_times[draft_id] = get_clock().get_time();
     } else {

@@ -11,6 +11,7 @@
 
 #include "io/clock.h"
 #include "io/runtime.h"
+#include "metadata/service/draft_usage.h"
 #include "metadata/service/follower_pacer.h"
 #include "metadata/service/proposal_usage.h"
 #include "metadata/state/shard_update.h"
@@ -102,6 +103,7 @@ class ShardSession {
   std::map<std::pair<std::uint64_t, std::uint64_t>, TimePoint> read_renewal_times;
   FollowerPacer follower_pacer;
   ProposalUsageCache proposal_usage;
+  DraftUsageCache draft_usage;
   pb::CrowdingSummary crowding;
   std::uint64_t crowded_placement_count = 0;  // Of new segments and moved chunks, in this leadership.
 
