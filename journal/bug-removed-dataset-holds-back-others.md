@@ -1,15 +1,17 @@
-# An unreadable file of a removed dataset holds back its whole proposal (open)
+# An unreadable file holds back its whole proposal
 
 Found by three independent tests, by models that wrote none of the code.
 
-**Cause.** The parent's removal event waits for the dataset's last event, which follows the unreadable file, and every new dataset waits for the parent.
+**Symptom.** A file became unreadable before it had replicated. If it lay directly in a proposal, or its dataset was removed, no later dataset of the proposal replicated until `admin record-lost`.
 
-**A fix that was undone.** North asked the primary to waive the copy of an unreadable deleted file of a removed dataset, and published its event without bytes; a later restore made it a new file. Both tests passed. An independent test then showed that the waiver was no event: after a rollback of the primary to a copy from after the removal, the histories agreed, the waiver was gone, and a restore made the file remote-safe without bytes at North. A false remote-safe is worse than a reported delay, so the waiver was removed.
+**Cause.** Every new dataset waits for its parent's history. That history contains the file, or a removal that waits for the last event of the removed dataset.
 
-**Fix left to try.** Make the waiver an event, so that a rollback past it is detected. Or record at the deletion that the file was unacknowledged, and restore such a file of a removed dataset as a new one. Skipping the file without either lets a restore make it remote-safe without bytes, and recording it as lost automatically destroys a file whose servers may return.
+**A fix that was undone.** North asked the primary to waive the copy of an unreadable deleted file of a removed dataset, and published its event without bytes; a later restore made it a new file. An independent test then showed that the waiver was no event: after a rollback of the primary to a copy from after the removal, the histories agreed, the waiver was gone, and a restore made the file remote-safe without bytes at North. Making the waiver an event would not have been enough, because North acknowledges the file before it reaches that later event.
 
-**What holds today.** The status names the dataset that is held back, and `admin record-lost` or `admin purge` releases it.
+**Fix.** North, which knows what it lacks, publishes such a file without bytes and lists it in its dataset's record. Every acknowledgement carries the list, and the primary stores both in one command, so no copy of the primary has the one without the other. A listed file is not remote-safe. Its dataset stays in the backlog, keeps its alert and blocks a role switch. North keeps trying to read the file, stores it under the same id when that works, and then acknowledges the shorter list. `record-lost` and a purge also take it off the list. After a rollback of North, the comparison of the histories sends the list again. A replicator that finds an event already published without bytes starts again, because it would not list the file. Both sites need format 4.
 
-**Remaining.** An unreadable file that lies directly in a proposal or beamline directory still holds back the datasets made there after it, because North publishes only prefixes of a history. Its alert now says so, and `test_unreadable_file_in_proposal_holds_back_new_datasets.py` shows it as an expected failure.
+**Rejected.** Publishing a child dataset before its parent's entry breaks I13, and a promoted site would have datasets that no listing shows. Recording the file as lost destroys one whose devices may return.
 
-**Tests.** `test_unreadable_file_holds_back_other_datasets.py` and `test_removed_dataset_holds_back_new_datasets.py`, both expected to fail.
+**Cost and limits.** Reading the file at North is an error instead of a redirect until North has copied it, and `wait --remote-safe` for it or an ancestor fails instead of waiting. A dataset lists at most 4,096 files; further ones hold it back as before. So does a file that is unreadable only because more than m servers are down.
+
+**Tests.** `test_unreadable_file_in_proposal_holds_back_new_datasets.py`, `test_unreadable_file_holds_back_other_datasets.py`, `test_removed_dataset_holds_back_new_datasets.py`, `test_rollback_forgets_waived_copy.py` and `tests/simulation/missing_file_test.cpp`.

@@ -26,7 +26,7 @@ A segment that is a fraction d dead costs (1 - d) / d rewritten bytes for each f
 
 ## Retention
 
-Retention compared the deletion's wall time with the leader's. One server whose clock was a week ahead would have purged every restorable file of its shards, at both sites. It now uses the shard clock, which an idle leader commits every one to two minutes while something waits for it. Trimming still uses wall time: an early trim removes only the events of files that are already purged.
+Retention compared the deletion's wall time with the leader's. One server whose clock was a week ahead would have purged every restorable file of its shards, at both sites. It now uses the shard clock, which an idle leader commits every one to two minutes while something waits for it. Trimming [followed later](bug-clock-skew-and-dataset-root-time.md).
 
 ## Events
 

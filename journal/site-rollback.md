@@ -51,4 +51,4 @@ Restoring a damaged file from the other site trusted the file id, size and check
 
 ## An open fault that the tests met
 
-A client's first redirect can fail with exit status 4 while a backlog fills a slow link. Replication keeps 12 MiB queued, which is 3 s at 4 MB/s, and a client that has had no reply yet takes a link for cut after a ping of 2 s. `RedirectTest` failed this way for 1 of 60 seeds, and so did a redirect in the first version of the test of a rolled-back North, at 1 MB/s. That test now accepts the new bytes or the refusal. At the campus's rate the queue is under a millisecond.
+A client's first redirect can fail with exit status 4 while a backlog fills a slow link. Replication keeps 12 MiB queued, which is 3 s at 4 MB/s, and a client that has had no reply yet takes a link for cut after a ping of 2 s. `RedirectTest` failed this way for 1 of 60 seeds, and so did a redirect in the first version of the test of a rolled-back North, at 1 MB/s. It was [fixed later](bug-first-redirect-over-full-wan.md). At the campus's rate the queue is under a millisecond.

@@ -4,6 +4,7 @@
 #include "cli/quarantine_commands.h"
 #include "cli/session.h"
 #include "client/deleted_files.h"
+#include "metadata/service/move_targets.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/service/unreplicated_copies.h"
 #include "proto/repair.pb.h"
@@ -39,11 +40,12 @@ Task<Status> purge_in_dataset(Client& client, std::string dataset_path, std::str
   co_return Status{};
 }
 
-// Fails if a deleted file at or below `path` is the source of a move whose target the replica site lacks. Returns
-// nothing at a site that has no such files.
+// Fails if a deleted file at or below `path` is the source of a move whose target the replica site lacks, or this
+// site has lost with its primary. Returns nothing at a site that has no such files.
 Task<Result<std::optional<DeletionSequences>>> check_moved_files(Client& client, std::string path) {
   const ClusterView& view = client.get_view();
-  if (view.get_map().role() != pb::SITE_ROLE_PRIMARY || view.get_format_version() < 2) co_return std::nullopt;
+  const bool may_have_moves = view.get_map().role() == pb::SITE_ROLE_PRIMARY || view.get_map().has_lost_primary();
+  if (!may_have_moves || view.get_format_version() < 2) co_return std::nullopt;
   // They are read first, because the listing may pass a path before it is deleted.
   DeletionSequences sequences;
   const std::string_view entry_dataset = get_entry_dataset(view.get_settings(), path);
@@ -70,6 +72,17 @@ Task<Result<std::optional<DeletionSequences>>> check_moved_files(Client& client,
                            "{} may have been moved to {}, which is not remote-safe, so a purge would remove the only "
                            "copy at the replica site (--force accepts that); nothing was purged",
                            files[index].entry().path(), copy_path);
+    }
+    std::map<std::size_t, std::string> target_paths;
+    if (view.get_map().has_lost_primary()) {
+      CO_ASSIGN_OR_RETURN(target_paths,
+                          co_await metadata::find_missing_move_targets(view, client.get_router(), files, deadline));
+    }
+    if (!target_paths.empty()) {
+      co_return make_error(ErrorCode::kConflict,
+                           "{} may have been moved to a path that was lost with the primary site, so a purge would "
+                           "remove its only copy (--force accepts that); nothing was purged",
+                           files[target_paths.begin()->first].entry().path());
     }
     files.clear();
     co_return Status{};

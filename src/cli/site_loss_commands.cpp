@@ -2,6 +2,7 @@
 #include "cli/commands.h"
 #include "cli/descriptions.h"
 #include "cli/exit_status.h"
+#include "cli/moved_files.h"
 #include "cli/session.h"
 #include "client/deleted_files.h"
 #include "proto/replication.pb.h"
@@ -73,7 +74,8 @@ Task<Status> declare_primary_lost(Session& session, const SiteLossOptions& optio
         "purges are suspended until 'admin resume-purges'. A deleted file may be the source of a move whose target "
         "was lost; 'restore [-r] PATH' brings it back");
   }
-  co_return co_await print_loss_report(session, response.map_version());
+  CO_RETURN_IF_ERROR(co_await print_loss_report(session, response.map_version()));
+  co_return co_await restore_move_sources(session);
 }
 
 Task<Status> resume_purges(Session& session, const SiteLossOptions& options) {
@@ -90,7 +92,9 @@ void add_site_loss_commands(Command admin) {
 
   Command declare = admin.add_command("declare-primary-lost", "At the replica: fence the primary and accept writes");
   declare.add_flag("-y,--yes", "Do not ask for confirmation", options.is_confirmed);
-  declare.set_footer("Prints every replicated dataset and every deleted file. Repeat it to print them again.");
+  declare.set_footer(
+      "Prints every replicated dataset and every deleted file, and restores the sources of moves whose targets "
+      "were lost. Repeat it to print them again.");
   declare.set_client_action([&options](Session& session) { return declare_primary_lost(session, options); });
 
   Command resume = admin.add_command("resume-purges", "At a promoted site: let deleted files be purged again");

@@ -31,6 +31,7 @@ struct ClientOptions {
   pb::IoClass io_class = pb::IO_CLASS_CLIENT;
   // If set, the client follows the changes of remote_site that this function returns.
   std::function<const pb::PeerSite&()> get_current_remote_site;
+  std::function<Duration()> get_round_trip_time;  // As in RpcClientOptions.
   // Servers only: the rows replace stored ones, so they are not subject to admission control.
   bool is_relocation = false;
   // If set, it applies besides memory_budget_bytes, and must outlive the client.

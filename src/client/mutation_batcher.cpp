@@ -5,6 +5,7 @@
 #include "client/stall_log.h"
 #include "rpc/conversions.h"
 #include "shardlog/command_limits.h"
+#include "topology/name_deadline.h"
 
 namespace paldera {
 namespace {
@@ -15,6 +16,7 @@ constexpr std::size_t kMaxBatchBytes = kMaxCommandBytes * 3 / 4;
 constexpr std::size_t kMaxBatchCount = 512;
 // Half the time for which a shard remembers the outcome of a request id (I9).
 constexpr Duration kMaxRetryDuration = 5min;
+constexpr Duration kMaxNamePollInterval = 250ms;
 
 }  // namespace
 
@@ -36,8 +38,15 @@ Task<Result<pb::MutationResult>> MutationBatcher::send_with_retries(pb::Mutation
   // Concatenated messages parse as their merge, so a batch is the concatenation of requests with one mutation each.
   pb::Mutate::Request request;
   const bool is_event = mutation.has_apply_event();
+  const std::uint64_t request_serial = mutation.request_serial();
   *request.add_mutations() = std::move(mutation);
+  // A mutation that waited at the leader would hold its whole batch, and one of the shard's requests.
+  request.add_polling_request_serials(request_serial);
+  const Deadline name_deadline = get_name_deadline(clock.get_time(), deadline, site_.get_view().get_failure_timeout());
   for (std::uint32_t failure_count = 1;; ++failure_count) {
+    if (clock.get_time() >= name_deadline && request.expired_request_serials().empty()) {
+      request.mutable_expired_request_serials()->Swap(request.mutable_polling_request_serials());
+    }
     const Promise<Result<pb::MutationResult>> promise;
     std::string serialized = request.SerializeAsString();
     if (serialized.size() > kMaxBatchBytes) {
@@ -47,6 +56,11 @@ Task<Result<pb::MutationResult>> MutationBatcher::send_with_retries(pb::Mutation
     queues_[shard_id].mutations.push_back({std::move(serialized), deadline, promise});
     start_sender(shard_id);
     Result<pb::MutationResult> result = co_await promise.take_value();
+    if (result.is_ok() && result->is_waiting_for_name()) {
+      co_await clock.sleep_until(std::min(
+          name_deadline, clock.get_deadline(std::min(get_retry_delay(failure_count + 1), kMaxNamePollInterval))));
+      continue;
+    }
     // An event that must wait for its parent dataset is the replicator's to schedule.
     const Status status = !result.is_ok() || is_event ? to_status(result) : from_proto(result->status());
     if (status.is_ok() || !is_transient(status.get_error().code)) co_return result;

@@ -167,6 +167,12 @@ Task<Result<pb::PendingEvents>> RemoteSafety::fetch_path_state(std::string path,
   std::vector<std::string> paths{path};
   CO_ASSIGN_OR_RETURN(auto results,
                       co_await run_query(fetch_pending_events(client_, std::move(paths)), path, deadline));
+  if (const std::string& unreadable_path = results.front().unreadable_path();
+      !unreadable_path.empty() && unreadable_path == results.front().lost_path()) {
+    co_return make_error(ErrorCode::kDataLoss,
+                         "{} cannot become remote-safe until it is readable at the primary site again",
+                         unreadable_path);
+  }
   if (!results.front().lost_path().empty()) co_return make_missing_copy_error(results.front().lost_path());
   if (!results.front().staging_path().empty()) co_return make_staging_error(results.front().staging_path());
   co_return std::move(results.front());

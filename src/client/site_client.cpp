@@ -242,6 +242,7 @@ Task<Result<std::unique_ptr<StoredFileReader>>> SiteClient::open_at_primary(std:
     ClientOptions options = site_->get_options();
     options.remote_site = get_view().get_map().peer();
     options.get_current_remote_site = [this]() -> const pb::PeerSite& { return get_view().get_map().peer(); };
+    options.get_round_trip_time = [this] { return primary_round_trip_time_; };
     CO_ASSIGN_OR_RETURN(auto primary, co_await SiteConnection::connect(get_runtime(), std::move(options)));
     primary_client_ = std::make_unique<SiteClient>(std::move(primary));
   }
@@ -253,12 +254,19 @@ Task<Result<std::unique_ptr<StoredFileReader>>> SiteClient::open_at_primary(std:
 Task<Result<std::unique_ptr<FileReader>>> SiteClient::open_file(std::string path, RedirectPolicy policy) {
   auto reader = co_await open_local_file(path);
   if (reader.is_ok()) co_return *std::move(reader);
-  Error error = co_await resolve_miss(path, reader.get_error());
-  if (error.code != ErrorCode::kNotReplicated || policy == RedirectPolicy::kRefuse) co_return error;
-  reader = co_await open_at_primary(path);
-  if (reader.is_ok()) co_return *std::move(reader);
-  error.message += "; opening it there failed: " + reader.get_error().message;
-  co_return error;
+  const Error local_error = reader.get_error();
+  Clock& clock = site_->get_clock();
+  // The WAN can fill between the primary's answer and the connection, so a second attempt measures it again.
+  for (bool is_last_attempt = false;; is_last_attempt = true) {
+    const TimePoint start_time = clock.get_time();
+    Error error = co_await resolve_miss(path, local_error);
+    if (error.code != ErrorCode::kNotReplicated || policy == RedirectPolicy::kRefuse) co_return error;
+    primary_round_trip_time_ = clock.get_time() - start_time;
+    reader = co_await open_at_primary(path);
+    if (reader.is_ok()) co_return *std::move(reader);
+    error.message += "; opening it there failed: " + reader.get_error().message;
+    if (is_last_attempt || primary_client_ || !is_transient(reader.get_error().code)) co_return error;
+  }
 }
 
 // The id may come from the primary's feed, so a site knows only about the ids that it has reached (I14). Servers get

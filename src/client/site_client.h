@@ -71,6 +71,8 @@ class SiteClient final : public Client {
   ReadContext read_context_;
   WriteContext write_context_;
   RemoteSafety remote_safety_{*this};
+  // The duration of the last answer of the primary about a missing name. A full WAN queues it for seconds.
+  Duration primary_round_trip_time_{};
   Semaphore primary_client_mutex_{1};
   std::unique_ptr<SiteClient> primary_client_;  // Connected by the first redirect.
 };

@@ -69,12 +69,15 @@ Duration get_retry_delay(std::uint32_t failure_count) {
 }
 
 Task<Result<std::unique_ptr<SiteConnection>>> SiteConnection::connect(Runtime runtime, ClientOptions options) {
-  std::unique_ptr<RpcClient> rpc_client = RpcClient::create(
-      runtime, {options.credentials, options.remote_site ? options.remote_site->ca_certificate() : ""});
+  std::unique_ptr<RpcClient> rpc_client =
+      RpcClient::create(runtime, {options.credentials, options.remote_site ? options.remote_site->ca_certificate() : "",
+                                  options.get_round_trip_time});
   std::vector<ServerId> seeds = register_seeds(*rpc_client, options);
   if (seeds.empty()) co_return Error{ErrorCode::kInvalidArgument, "no server addresses are configured"};
   runtime.random.shuffle_elements(seeds);
-  const Deadline deadline = runtime.clock.get_deadline(std::min(options.operation_timeout, kConnectTimeout));
+  const Duration round_trip_time = options.get_round_trip_time ? options.get_round_trip_time() : Duration::zero();
+  const Duration connect_timeout = kConnectTimeout + kFirstCallRoundTripCount * round_trip_time;
+  const Deadline deadline = runtime.clock.get_deadline(std::min(options.operation_timeout, connect_timeout));
   CO_ASSIGN_OR_RETURN(auto response, co_await fetch_first_map(runtime.clock, *rpc_client, seeds, deadline));
   CO_RETURN_IF_ERROR(validate_map(response.map()));
   co_return std::make_unique<SiteConnection>(runtime, std::move(options), std::move(rpc_client), std::move(response));

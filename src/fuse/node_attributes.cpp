@@ -68,7 +68,8 @@ NodeAttributes make_node_attributes(const pb::Entry& entry, std::string_view dat
       .access_unix_ns = entry.creation_unix_ns(),
       .modification_unix_ns = entry.creation_unix_ns(),
       .change_unix_ns = std::max(entry.creation_unix_ns(), entry.change_unix_ns()),
-      .modification_set_unix_ns = std::max(entry.creation_unix_ns(), entry.modification_set_unix_ns()),
+      .modification_set_unix_ns =
+          entry.modification_set_unix_ns() != 0 ? entry.modification_set_unix_ns() : entry.creation_unix_ns(),
       .content_change_unix_ns = entry.content_change_unix_ns(),
       .link_count = entry.has_staged() ? entry.staged().link_count() : 1,
       .is_live = entry.staged().is_open(),

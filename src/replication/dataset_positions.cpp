@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "metadata/state/missing_files.h"
 #include "replication/site_identity.h"
 #include "topology/datasets.h"
 #include "topology/event_identity.h"
@@ -12,6 +13,16 @@ namespace {
 
 constexpr Duration kRequestTimeout = 30s;
 constexpr std::uint32_t kDatasetsPerPage = 1000;
+
+pb::Mutation make_acknowledgement(const Client& local_client, std::string dataset_path, std::uint64_t sequence,
+                                  Checksum digest) {
+  pb::Mutation mutation;
+  mutation.set_dataset_path(std::move(dataset_path));
+  mutation.mutable_acknowledge_events()->set_sequence(sequence);
+  mutation.mutable_acknowledge_events()->set_digest(digest);
+  identify_site(local_client, *mutation.mutable_acknowledge_events());
+  return mutation;
+}
 
 }  // namespace
 
@@ -84,13 +95,25 @@ Task<Result<pb::Dataset>> read_dataset(Client& client, std::string dataset_path)
 
 Task<Status> acknowledge_position(const Client& local_client, Client& primary_client, std::string dataset_path,
                                   std::uint64_t sequence, Checksum digest, bool allows_rewind, bool is_sealed) {
-  pb::Mutation mutation;
-  mutation.set_dataset_path(std::move(dataset_path));
-  mutation.mutable_acknowledge_events()->set_sequence(sequence);
-  mutation.mutable_acknowledge_events()->set_digest(digest);
+  pb::Mutation mutation = make_acknowledgement(local_client, std::move(dataset_path), sequence, digest);
   mutation.mutable_acknowledge_events()->set_is_sealed(is_sealed);
-  identify_site(local_client, *mutation.mutable_acknowledge_events());
   mutation.mutable_acknowledge_events()->set_allows_rewind(allows_rewind);
+  co_return to_status(co_await primary_client.apply_mutation(std::move(mutation)));
+}
+
+Task<Status> acknowledge_with_missing_files(const Client& local_client, Client& primary_client,
+                                            std::string dataset_path, std::uint64_t sequence, Checksum digest,
+                                            std::vector<std::uint64_t> missing_file_ids) {
+  // The primary may have been rolled back to a format that ignores the list.
+  if (!missing_file_ids.empty() &&
+      primary_client.get_view().get_format_version() < metadata::kMissingFileFormatVersion) {
+    co_return make_error(ErrorCode::kUnavailable, "the missing files of dataset {} need format {} at the primary site",
+                         dataset_path, metadata::kMissingFileFormatVersion);
+  }
+  pb::Mutation mutation = make_acknowledgement(local_client, std::move(dataset_path), sequence, digest);
+  mutation.mutable_acknowledge_events()->set_lists_missing_files(true);
+  mutation.mutable_acknowledge_events()->mutable_missing_file_ids()->Assign(missing_file_ids.begin(),
+                                                                            missing_file_ids.end());
   co_return to_status(co_await primary_client.apply_mutation(std::move(mutation)));
 }
 

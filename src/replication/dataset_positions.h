@@ -30,6 +30,10 @@ Task<Result<pb::Dataset>> read_dataset(Client& client, std::string dataset_path)
 
 Task<Status> acknowledge_position(const Client& local_client, Client& primary_client, std::string dataset_path,
                                   std::uint64_t sequence, Checksum digest, bool allows_rewind, bool is_sealed = false);
+// Also replaces the primary's list of the files up to `sequence` whose bytes this site lacks.
+Task<Status> acknowledge_with_missing_files(const Client& local_client, Client& primary_client,
+                                            std::string dataset_path, std::uint64_t sequence, Checksum digest,
+                                            std::vector<std::uint64_t> missing_file_ids);
 
 Task<Result<pb::ListDatasets::Response>> list_dataset_page(Client& client, pb::ListDatasets::Request request);
 // Visits the datasets that `request` selects in its shard, page by page.

@@ -1,6 +1,8 @@
 #include "replication/dataset_replicator.h"
 
+#include "base/path.h"
 #include "base/scope_exit.h"
+#include "metadata/state/missing_files.h"
 #include "metadata/state/site_role_checks.h"
 #include "replication/dataset_positions.h"
 #include "rpc/conversions.h"
@@ -27,9 +29,10 @@ bool has_content(const pb::Event& event) {
 
 }  // namespace
 
-DatasetReplicator::DatasetReplicator(ReplicationResources resources, std::string dataset_path,
-                                     std::optional<ErrorCode> last_failure, Target target)
+DatasetReplicator::DatasetReplicator(ReplicationResources resources, MoveTargetFinder& move_target_finder,
+                                     std::string dataset_path, std::optional<ErrorCode> last_failure, Target target)
     : resources_(resources),
+      move_target_finder_(move_target_finder),
       last_failure_(last_failure),
       target_(target),
       clock_(resources.local_client.get_runtime().clock),
@@ -71,6 +74,7 @@ Task<Status> DatasetReplicator::load_published_position() {
   if (dataset.is_diverged()) co_return metadata::make_diverged_dataset_error(ErrorCode::kReadOnlySite, dataset_path_);
   published_sequence_ = dataset.last_sequence();
   published_digest_ = dataset.last_digest();
+  missing_file_ids_.assign(dataset.missing_file_ids().begin(), dataset.missing_file_ids().end());
   // After a promotion, the peer's events may differ from the discarded ones. The first copied file ends their reuse.
   reusable_sequence_ = last_failure_ == ErrorCode::kConflict ? 0 : dataset.reusable_sequence();
   co_return Status{};
@@ -117,6 +121,7 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
       CO_ASSIGN_OR_RETURN(reusable_sequences, co_await list_reusable_files(resources_.local_client, dataset_path_,
                                                                            request.from_sequence(), request.limit()));
     }
+    CO_ASSIGN_OR_RETURN(const auto move_targets, co_await move_target_finder_.find_move_targets(response));
     const auto segments = std::make_shared<SegmentLocations>();
     take_segment_locations(*response.mutable_segments(), *segments);
     for (int index = 0; index < response.events_size(); ++index) {
@@ -132,6 +137,9 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
         }
       }
       PendingEvent& pending = pending_events_.emplace_back(PendingEvent{std::move(*response.mutable_events(index))});
+      if (const auto target = move_targets.find(pending.event.sequence()); target != move_targets.end()) {
+        *pending.copy.publication.mutable_move_target() = target->second;
+      }
       const bool skips_content = last_failure_ == ErrorCode::kFull && response.layouts(index).is_purged();
       const bool reuses_content = reusable_sequences.contains(pending.event.sequence());
       pending.copy.publication.set_reuses_content(reuses_content);
@@ -170,7 +178,20 @@ Task<Result<bool>> DatasetReplicator::may_skip_content(const pb::Event& event, E
   co_return response.layouts(0).is_purged();
 }
 
-// An event is published without bytes only if the primary has none, or has purged the file. Any
+// New datasets wait for the events of their parent, and the parent for those of a removed dataset.
+Task<Result<bool>> DatasetReplicator::may_defer_content(const pb::Event& event, ErrorCode code) {
+  if (code != ErrorCode::kDataLoss && code != ErrorCode::kChecksumMismatch) co_return false;
+  for (Client* const client : {&resources_.local_client, &resources_.peer_client}) {
+    if (client->get_view().get_format_version() < metadata::kMissingFileFormatVersion) co_return false;
+  }
+  CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(resources_.peer_client, dataset_path_));
+  const bool has_child_datasets =
+      get_path_depth(dataset_path_) < get_dataset_depth(resources_.local_client.get_settings(), dataset_path_);
+  const bool awaits_all_events = has_child_datasets || dataset.state() == pb::DATASET_STATE_REMOVED;
+  co_return event.sequence() < (awaits_all_events ? dataset.last_sequence() : dataset.removal_sequence());
+}
+
+// An event is published without bytes only if the primary has none, has purged the file, or may supply them later. Any
 // other failure ends this attempt, after the events that precede the file have been published and acknowledged.
 Task<Status> DatasetReplicator::handle_failed_copy(PendingEvent& pending, Error error) {
   const auto current = co_await resources_.peer_client.open_file_by_id(dataset_path_, pending.event.sequence());
@@ -179,6 +200,10 @@ Task<Status> DatasetReplicator::handle_failed_copy(PendingEvent& pending, Error 
   Result<bool> skips_content = current.has_error(ErrorCode::kNotFound) || current.has_error(ErrorCode::kDataLoss) ||
                                (current.is_ok() && (*current)->get_entry().is_lost());
   if (!*skips_content && current.is_ok()) skips_content = co_await may_skip_content(pending.event, error.code);
+  if (skips_content.is_ok() && !*skips_content && current.is_ok()) {
+    skips_content = co_await may_defer_content(pending.event, error.code);
+    pending.copy.publication.set_defers_content(skips_content.is_ok() && *skips_content);
+  }
   if (skips_content.is_ok() && *skips_content) {
     pending.is_ready = true;
     co_return Status{};
@@ -202,6 +227,7 @@ Task<Status> DatasetReplicator::publish_events() {
       mutation.set_client_id(client_id);
       mutation.set_request_serial(++request_serial);
       mutation.set_dataset_path(dataset_path_);
+      if (pending.copy.publication.defers_content()) missing_file_ids_.push_back(pending.event.sequence());
       *mutation.mutable_apply_event() = std::move(pending.copy.publication);
       *mutation.mutable_apply_event()->mutable_event() = pending.event;
       size_bytes += mutation.ByteSizeLong();
@@ -225,8 +251,9 @@ Task<Status> DatasetReplicator::acknowledge_events() {
     while (acknowledged_sequence_ == published_sequence_) co_await changed_.wait();
     const std::uint64_t sequence = published_sequence_;
     if (target_ == Target::kHistory) {
-      CO_RETURN_IF_ERROR(co_await acknowledge_position(resources_.local_client, resources_.peer_client, dataset_path_,
-                                                       sequence, published_digest_, false));
+      CO_RETURN_IF_ERROR(co_await acknowledge_with_missing_files(resources_.local_client, resources_.peer_client,
+                                                                 dataset_path_, sequence, published_digest_,
+                                                                 missing_file_ids_));
     }
     acknowledged_sequence_ = sequence;
     changed_.notify_all();

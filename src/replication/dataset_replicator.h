@@ -7,6 +7,7 @@
 
 #include "replication/dependency.h"
 #include "replication/file_copier.h"
+#include "replication/move_target_finder.h"
 
 namespace paldera {
 
@@ -25,14 +26,15 @@ class DatasetReplicator {
 
   // A retry after `last_failure` copies only the next file. If this site was full, it publishes purged files without
   // their bytes: otherwise it could never reach the purge events that follow them and free its space.
-  DatasetReplicator(ReplicationResources resources, std::string dataset_path, std::optional<ErrorCode> last_failure,
-                    Target target = Target::kHistory);
+  DatasetReplicator(ReplicationResources resources, MoveTargetFinder& move_target_finder, std::string dataset_path,
+                    std::optional<ErrorCode> last_failure, Target target = Target::kHistory);
 
   // Returns when the dataset has caught up and stayed idle. If it should yield, or its next event depends on one of
   // another dataset that is not published, returns after the events in progress.
   Task<Status> replicate_dataset(SlotPolicy policy);
   const std::optional<Dependency>& get_dependency() const { return dependency_; }
   bool has_unacknowledged_events() const { return acknowledged_sequence_ < published_sequence_; }
+  const std::vector<std::uint64_t>& get_missing_file_ids() const { return missing_file_ids_; }
   std::uint64_t get_next_sequence() const { return published_sequence_ + 1; }
 
  private:
@@ -50,11 +52,14 @@ class DatasetReplicator {
   Task<Status> handle_failed_copy(PendingEvent& pending, Error error);
   // For a file that the peer still has, and whose copy has failed with `code`.
   Task<Result<bool>> may_skip_content(const pb::Event& event, ErrorCode code);
+  // Whether to publish a file that the peer cannot read without its bytes for now, because other datasets wait for it.
+  Task<Result<bool>> may_defer_content(const pb::Event& event, ErrorCode code);
   Task<Status> publish_events();
   Task<Status> acknowledge_events();
   void spawn_stage(Task<Status> stage);
 
   ReplicationResources resources_;
+  MoveTargetFinder& move_target_finder_;
   std::optional<ErrorCode> last_failure_;
   Target target_;
   Clock& clock_;
@@ -64,7 +69,8 @@ class DatasetReplicator {
   std::uint64_t published_sequence_ = 0;
   Checksum published_digest_ = 0;
   std::uint64_t acknowledged_sequence_ = 0;
-  std::deque<PendingEvent> pending_events_;  // In sequence. Only a trimmed event follows a gap.
+  std::vector<std::uint64_t> missing_file_ids_;  // Up to published_sequence_, a superset of the dataset's.
+  std::deque<PendingEvent> pending_events_;      // In sequence. Only a trimmed event follows a gap.
   std::optional<Dependency> dependency_;
   bool has_fetched_all_ = false;
   Status failure_;

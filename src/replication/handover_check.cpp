@@ -39,7 +39,7 @@ std::optional<Blocker::Cause> find_listed_cause(const DatasetPair& pair, bool is
   if (local.has_staging()) return Blocker::CAUSE_OTHER_HISTORY;
   if (!is_rejoin) {
     if (local.is_diverged() || peer.is_diverged()) return Blocker::CAUSE_OTHER_HISTORY;
-    if (peer.last_sequence() < local.last_sequence()) return Blocker::CAUSE_BACKLOG;
+    if (peer.last_sequence() < local.last_sequence() || !peer.missing_file_ids().empty()) return Blocker::CAUSE_BACKLOG;
     return std::nullopt;
   }
   // This site was rolled back, or the peer has trimmed the history as a promoted site of format 1.

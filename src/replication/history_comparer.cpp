@@ -20,6 +20,7 @@ bool has_outdated_mark(const pb::Dataset& local, const pb::Dataset& primary) {
 bool is_in_agreement(const DatasetPair& pair) {
   const auto& [local, primary] = pair;
   if (local.is_diverged() || primary.is_diverged() || has_outdated_mark(local, primary)) return false;
+  if (!local.missing_file_ids().empty()) return false;
   if (local.last_sequence() == 0) return primary.remote_safe_sequence() == 0 && primary.released_name_sequence() == 0;
   return local.last_sequence() == primary.last_sequence() && local.last_digest() == primary.last_digest();
 }
@@ -131,6 +132,12 @@ Task<Status> HistoryComparer::compare_dataset(std::string dataset_path) {
   }
   if (primary.is_diverged() == is_prefix) {
     CO_RETURN_IF_ERROR(co_await update_mark(primary_client_, dataset_path, make_mark(!is_prefix)));
+  }
+  // A rollback of this site may have undone the copy of a file that was published without bytes.
+  if (is_prefix && !local.missing_file_ids().empty()) {
+    std::vector<std::uint64_t> file_ids(local.missing_file_ids().begin(), local.missing_file_ids().end());
+    CO_RETURN_IF_ERROR(co_await acknowledge_with_missing_files(
+        local_client_, primary_client_, dataset_path, local.last_sequence(), local.last_digest(), std::move(file_ids)));
   }
   if (primary.remote_safe_sequence() <= (is_prefix ? local.last_sequence() : 0)) co_return Status{};
   const pb::Dataset& held = is_prefix ? local : pb::Dataset::default_instance();

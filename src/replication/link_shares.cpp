@@ -60,9 +60,16 @@ bool LinkShares::record_failure(const std::string& dataset_path, std::uint64_t n
   return is_new;
 }
 
+void LinkShares::record_missing_file(const std::string& dataset_path, std::uint64_t file_id, const Error& error) {
+  record_failure(dataset_path, file_id, error);
+  Failure& failure = failures_.at(dataset_path);
+  failure.code.reset();
+  failure.dataset.set_cause(error.message + "; the later events replicate without this file");
+}
+
 std::optional<ErrorCode> LinkShares::find_failure_code(const std::string& dataset_path) const {
   const auto found = failures_.find(dataset_path);
-  return found == failures_.end() ? std::nullopt : std::optional(found->second.code);
+  return found == failures_.end() ? std::nullopt : found->second.code;
 }
 
 double LinkShares::get_weight(const std::string& dataset_path) const {

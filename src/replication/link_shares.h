@@ -29,6 +29,8 @@ class LinkShares {
   void record_read(std::string_view dataset_path);
   // Returns true if the dataset was not already held back at this sequence number.
   bool record_failure(const std::string& dataset_path, std::uint64_t next_sequence, const Error& error);
+  // The dataset replicates, except for the bytes of `file_id`. It is reported like one that is held back.
+  void record_missing_file(const std::string& dataset_path, std::uint64_t file_id, const Error& error);
   // Unset unless the dataset is held back.
   std::optional<ErrorCode> find_failure_code(const std::string& dataset_path) const;
   void record_success(const std::string& dataset_path) { failures_.erase(dataset_path); }
@@ -36,7 +38,7 @@ class LinkShares {
  private:
   struct Failure {
     pb::HeldBackDataset dataset;
-    ErrorCode code{};
+    std::optional<ErrorCode> code;  // Unset for a missing file.
     TimePoint first_time;
     TimePoint last_time;
   };

@@ -12,23 +12,10 @@ namespace {
 constexpr Duration kRequestTimeout = 30s;
 constexpr std::uint32_t kSegmentsPerPage = 1000;
 
-// The shard accepts the new extents only if their size and checksum are those of its own record.
 Task<Status> restore_file(Client& local_client, Client& peer_client, std::string dataset_path,
                           pb::ListSegmentFiles::File file) {
   if (file.file_id() == 0) co_return make_error(ErrorCode::kDataLoss, "{} is staged and has no copy", file.path());
-  CO_ASSIGN_OR_RETURN(const auto reader, co_await peer_client.open_file_by_id(dataset_path, file.file_id()));
-  CO_ASSIGN_OR_RETURN(const bool is_same_file,
-                      co_await is_common_event(local_client, peer_client, dataset_path, file.file_id()));
-  if (!is_same_file) {
-    co_return make_error(ErrorCode::kConflict, "file {} of dataset {} is another file at the peer site", file.file_id(),
-                         dataset_path);
-  }
-  CO_ASSIGN_OR_RETURN(const auto writer,
-                      co_await local_client.create_file(file.path(), {.relocated_file_id = file.file_id()}));
-  CO_RETURN_IF_ERROR(co_await copy_file_content(*reader, *writer));
-  CO_RETURN_IF_ERROR(co_await writer->close_file());
-  log_warning("restored {} from the peer site", file.path());
-  co_return Status{};
+  co_return co_await restore_file_from_peer(local_client, peer_client, std::move(dataset_path), file.file_id());
 }
 
 Task<Status> restore_segment(Client& local_client, SiteClients& clients, SegmentId segment_id) {
@@ -101,6 +88,24 @@ Task<Result<bool>> is_segment_still_lost(Client& client, SegmentId segment_id) {
 }
 
 }  // namespace
+
+// The shard accepts the new extents only if their size and checksum are those of its own record.
+Task<Status> restore_file_from_peer(Client& local_client, Client& peer_client, std::string dataset_path,
+                                    std::uint64_t file_id) {
+  CO_ASSIGN_OR_RETURN(const auto reader, co_await peer_client.open_file_by_id(dataset_path, file_id));
+  CO_ASSIGN_OR_RETURN(const bool is_same_file,
+                      co_await is_common_event(local_client, peer_client, dataset_path, file_id));
+  if (!is_same_file) {
+    co_return make_error(ErrorCode::kConflict, "file {} of dataset {} is another file at the peer site", file_id,
+                         dataset_path);
+  }
+  const std::string path = reader->get_entry().path();
+  CO_ASSIGN_OR_RETURN(const auto writer, co_await local_client.create_file(path, {.relocated_file_id = file_id}));
+  CO_RETURN_IF_ERROR(co_await copy_file_content(*reader, *writer));
+  CO_RETURN_IF_ERROR(co_await writer->close_file());
+  log_warning("restored {} from the peer site", path);
+  co_return Status{};
+}
 
 bool is_beyond_repair(const pb::Segment& segment, const pb::SiteSettings& settings) {
   return std::count_if(segment.chunks().begin(), segment.chunks().end(), std::mem_fn(&pb::ChunkLocation::is_damaged)) >

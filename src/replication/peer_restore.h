@@ -12,6 +12,10 @@ bool is_beyond_repair(const pb::Segment& segment, const pb::SiteSettings& settin
 
 bool may_have_lost_segments(const pb::ShardSummary& summary, const ClusterView& view);
 
+// Replaces the bytes of a file with those of the same file at the peer site, by relocation.
+Task<Status> restore_file_from_peer(Client& local_client, Client& peer_client, std::string dataset_path,
+                                    std::uint64_t file_id);
+
 // Rewrites the files of segments that lack more than m chunks with the peer site's bytes, by relocation. A segment is
 // removed once no file refers to it.
 class PeerRestorer {

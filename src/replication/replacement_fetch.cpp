@@ -44,10 +44,12 @@ Task<Result<bool>> wait_for_acknowledgement(const ReplicationResources& resource
 Task<Status> fill_replacement(ReplicationResources resources, std::string dataset_path, std::uint64_t last_sequence,
                               std::uint64_t& published_sequence) {
   std::optional<ErrorCode> last_failure;
+  MoveTargetFinder move_target_finder(resources.local_client, resources.peer_client);
   for (int failure_count = 0; published_sequence < last_sequence;) {
     const Promise<Status> depth_status;
     depth_status.set_value({});
-    DatasetReplicator replicator(resources, dataset_path, last_failure, DatasetReplicator::Target::kReplacement);
+    DatasetReplicator replicator(resources, move_target_finder, dataset_path, last_failure,
+                                 DatasetReplicator::Target::kReplacement);
     Status status = co_await replicator.replicate_dataset(
         {.should_yield = [last_sequence](std::uint64_t sequence) { return sequence >= last_sequence; },
          .may_idle = [] { return false; },

@@ -1,7 +1,10 @@
 #include "replication/shard_replicator.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "replication/depth_replication.h"
+#include "replication/peer_restore.h"
 #include "topology/datasets.h"
 
 namespace paldera {
@@ -130,12 +133,15 @@ Task<Result<std::optional<Dependency>>> ShardReplicator::attempt_replication(std
                                                            resources_.peer_client, dataset_path));
   });
   LinkShares& shares = resources_.link_shares;
-  DatasetReplicator replicator(resources_, dataset_path, shares.find_failure_code(dataset_path));
+  DatasetReplicator replicator(resources_, move_target_finder_, dataset_path, shares.find_failure_code(dataset_path));
   const std::uint64_t& awaited_sequence = awaited_sequences_.at(dataset_path);
   const Status status = co_await replicator.replicate_dataset(
       {.should_yield = [&](std::uint64_t sequence) { return !queued_paths_.empty() && sequence >= awaited_sequence; },
        .may_idle = [this] { return active_count_ <= kMaxActiveDatasets / 2; },
        .depth_status = depth_status});
+  if (status.is_ok() && !replicator.get_dependency() && !replicator.get_missing_file_ids().empty()) {
+    CO_RETURN_IF_ERROR(co_await copy_missing_files(dataset_path, replicator.get_missing_file_ids()));
+  }
   if (status.is_ok()) {
     shares.record_success(dataset_path);
     co_return replicator.get_dependency();
@@ -147,6 +153,22 @@ Task<Result<std::optional<Dependency>>> ShardReplicator::attempt_replication(std
               status.get_error().message);
   }
   co_return status.get_error();
+}
+
+// The primary keeps the dataset in its backlog until the next attempt has acknowledged the shorter list.
+Task<Status> ShardReplicator::copy_missing_files(std::string dataset_path, std::vector<std::uint64_t> file_ids) {
+  const std::uint64_t first_file_id = file_ids.front();
+  // A file that stays unreadable must not keep the others from being tried.
+  const std::uint64_t start_index = resources_.local_client.get_runtime().random.generate_below(file_ids.size());
+  std::ranges::rotate(file_ids, file_ids.begin() + static_cast<std::ptrdiff_t>(start_index));
+  for (const std::uint64_t file_id : file_ids) {
+    const Status status =
+        co_await restore_file_from_peer(resources_.local_client, resources_.peer_client, dataset_path, file_id);
+    if (status.is_ok()) continue;
+    resources_.link_shares.record_missing_file(dataset_path, first_file_id, status.get_error());
+    co_return status;
+  }
+  co_return Status{};
 }
 
 Task<bool> ShardReplicator::wait_for_dependency(Dependency dependency) {

@@ -26,6 +26,8 @@ class ShardReplicator {
   Task<void> run_dataset(std::string dataset_path);
   // Returns the dependency, if any, at which the attempt ended.
   Task<Result<std::optional<Dependency>>> attempt_replication(std::string dataset_path);
+  // Ends at the first file that the primary still cannot read.
+  Task<Status> copy_missing_files(std::string dataset_path, std::vector<std::uint64_t> file_ids);
   // Returns whether the dependency was satisfied within a timeout.
   Task<bool> wait_for_dependency(Dependency dependency);
   void release_slot();
@@ -43,6 +45,7 @@ class ShardReplicator {
   std::string cursor_;
   std::uint64_t leadership_id_ = 0;
   DependencyWatcher watcher_;
+  MoveTargetFinder move_target_finder_{resources_.local_client, resources_.peer_client};
   Condition queue_emptied_;
   Condition poll_ended_;
   TaskGroup dataset_tasks_;

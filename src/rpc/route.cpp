@@ -17,6 +17,7 @@ constexpr int kMaxPingsOnBusyLink = 8;
 Route::Route(Runtime runtime, const RpcClientOptions& options, ServerId server_id, const std::string& address,
              LinkState* link)
     : clock_(runtime.clock),
+      options_(options),
       address_(address),
       link_(link),
       channels_{Channel(runtime, options, server_id, address, Lane::kControl),
@@ -54,7 +55,9 @@ Task<void> Route::run_probe() {
 
 // Fails only if the address is silent. A refused or broken connection fails its calls by itself.
 Task<Status> Route::check_address() {
-  const Duration timeout = link_ != nullptr ? kPingTimeoutWithAlternative : kPingTimeoutWithoutAlternative;
+  Duration timeout = link_ != nullptr ? kPingTimeoutWithAlternative : kPingTimeoutWithoutAlternative;
+  if (options_.get_round_trip_time)
+    timeout = std::max(timeout, kFirstCallRoundTripCount * options_.get_round_trip_time());
   Channel& channel = channels_.at(to_integer(Lane::kControl));
   for (int ping_count = 1;; ++ping_count) {
     const TimePoint send_time = clock_.get_time();

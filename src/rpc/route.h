@@ -37,6 +37,7 @@ class Route {
   bool has_calls() const { return get_call_count(Lane::kControl) + get_call_count(Lane::kBulk) > 0; }
 
   Clock& clock_;
+  const RpcClientOptions& options_;
   std::string address_;
   LinkState* link_;
   TimePoint failure_time_{};

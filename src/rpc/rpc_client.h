@@ -24,10 +24,15 @@ struct Reply {
   Buffer payload;
 };
 
+// TCP, TLS and the authentication precede the first call of a connection.
+inline constexpr int kFirstCallRoundTripCount = 6;
+
 struct RpcClientOptions {
   Credentials credentials;
   // If not empty: connect with TLS and verify the servers against it.
   std::string ca_certificate;
+  // If set: a recent round-trip time to the servers. An address is silent only after several of them.
+  std::function<Duration()> get_round_trip_time;
 };
 
 // Calls the servers of one site. Connections are opened and mutually authenticated on first use.

@@ -124,9 +124,7 @@ def test_rolled_back_north_serves_no_old_bytes_while_it_catches_up(create_cluste
     roll_back_north()
 
     def is_at_north():
-        # A redirect can time out behind the large file on this slow link.
-        result = cluster.run_command("get", "/b/p/d/f", "-", site="north", expected_status=None)
-        assert (result.returncode, result.stdout) in ((0, b"NEW bytes"), (4, b""))
+        assert cluster.run_command("get", "/b/p/d/f", "-", site="north").stdout == b"NEW bytes"
         is_remote_safe = cluster.run_json_command("stat", "/b/p/d/f")["remote_safe"]
         result = cluster.run_command("get", "--no-redirect", "/b/p/d/f", "-", site="north", expected_status=None)
         assert (result.returncode, result.stdout) == (0, b"NEW bytes") or (

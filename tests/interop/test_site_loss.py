@@ -1,7 +1,6 @@
 """North never passes off a part of a tree as the whole, and reports what a lost primary leaves uncertain."""
 
 import errno
-import json
 import os
 import subprocess
 
@@ -86,6 +85,7 @@ def test_promoted_north_reports_and_restores_the_source_of_a_lost_move(create_cl
         assert [path for path, line in datasets.items() if line["finished"]] == []
         deleted_paths = {line["path"] for line in report if line["type"] == "deletion"}
         assert deleted_paths == {f"{PROPOSAL}/source/f", f"{PROPOSAL}/whole/d/f"}
+        assert {line["path"] for line in report if line["type"] == "restoration"} == deleted_paths
 
         client = Gateway.create_for_admin(cluster).select_server("north").create_boto3_client()
         client.create_bucket(Bucket="saxs")
@@ -113,7 +113,7 @@ def test_promoted_north_reports_and_restores_the_source_of_a_lost_move(create_cl
 
     assert cluster.get_status("north")["purges_suspended"]
     assert b"resume-purges" in cluster.run_command("admin", "purge", "/", "-y", site="north", expected_status=1).stderr
-    assert json.loads(cluster.run_command("restore", "-r", PROPOSAL, "--json", site="north").stdout)["file_count"] == 2
+    assert cluster.run_json_lines_command("ls", "-r", "--deleted", PROPOSAL, site="north") == []
     assert {path: cluster.get_bytes(path, site="north") for path in files} == files
     cluster.run_command("admin", "resume-purges", "--yes", site="north")
     cluster.wait_for_status(lambda status: not status["purges_suspended"], "purges are resumed", "north")

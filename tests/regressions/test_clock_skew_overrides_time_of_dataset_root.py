@@ -17,7 +17,7 @@ from partition_scenarios import (
     restart_with_clock_offset_files,
     set_clock_offset,
 )
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 MODIFICATION_TIME_S = 1_000_000_000
 SHARD_COUNT = 4
@@ -29,7 +29,6 @@ def list_distinct_leaders(cluster):
     return leaders if len({leader.name for leader in leaders}) > 1 else None
 
 
-@intermittent_known_issue
 def test_clock_skew_overrides_time_of_dataset_root():
     with open_cluster(*get_cluster_options(), "--shards", SHARD_COUNT) as cluster:
         restart_with_clock_offset_files(cluster)

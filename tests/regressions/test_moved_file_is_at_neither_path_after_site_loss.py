@@ -10,7 +10,7 @@ from local_cluster import wait_until
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS
 from two_site_scenarios import list_entries, lose_primary, open_cluster, try_command, wait_until_remote_safe
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 SOURCE_PATH = "/mx/p1/incoming/frame"
 TARGET_PATH = "/mx/p1/sorted/frame"
@@ -18,7 +18,6 @@ TARGET_PATH = "/mx/p1/sorted/frame"
 BACKLOG_BYTES = 30_000_000
 
 
-@known_issue
 def test_moved_file_is_at_neither_path_after_site_loss():
     with open_cluster("--wan-rate", "200kB/s") as (cluster, _):
         cluster.put_bytes(SOURCE_PATH, b"frame")

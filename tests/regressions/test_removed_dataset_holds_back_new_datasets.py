@@ -8,12 +8,11 @@ import os
 
 from cell_damage import overwrite_data_cells
 from guard_scenarios import open_cluster
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 PROPOSAL = "/mx1/p1"
 
 
-@known_issue
 def test_removed_dataset_holds_back_new_datasets():
     with open_cluster() as cluster:
         cluster.run_command("mkdir", "-p", f"{PROPOSAL}/scan1")

@@ -13,13 +13,12 @@ from two_site_scenarios import (
     try_command,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DAMAGED_PATH = "/b/p/scan1/frame" if IS_CONTROL else "/b/p/frame"
 LATER_PATH = "/b/p/scan2/frame"
 
 
-@known_issue
 def test_unreadable_file_in_proposal_holds_back_new_datasets():
     with open_cluster(base_options=CODE_4_3_SITES + SMALL_DEVICES) as (cluster, _):
         cluster.put_bytes("/b/p/scan0/frame", b"first")

@@ -8,13 +8,12 @@ import time
 
 from client_scenarios import LibraryClient
 from two_site_scenarios import open_cluster
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 FAILURE_TIMEOUT_S = 3
 VACATED_PATHS = [f"/mx/p1/scan/frame{index}" for index in range(6)]
 
 
-@intermittent_known_issue
 def test_waits_for_vacated_names_delay_other_closes():
     with open_cluster("--failure-timeout", f"{FAILURE_TIMEOUT_S}s") as (cluster, _):
         client = LibraryClient(cluster.get_client_config())

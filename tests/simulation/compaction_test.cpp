@@ -8,6 +8,8 @@ namespace {
 
 class CompactionTest : public ReplicationFixture {
  protected:
+  explicit CompactionTest(SimulatedClusterOptions options = {}) : ReplicationFixture(std::move(options)) {}
+
   static constexpr std::uint64_t kFileBytes = 30'000;
 
   static std::string get_path(int index) { return fmt::format("/a/p/d/{}", index); }
@@ -131,6 +133,15 @@ TEST_F(CompactionTest, PowerLossDuringCompactionLeaksAndLosesNothing) {
 
 class TrimmingTest : public CompactionTest {
  protected:
+  static constexpr Duration kHistoryRetention = 100s;
+
+  TrimmingTest()
+      : CompactionTest({.adjust_settings = [](pb::SiteSettings& settings) {
+          settings.set_history_retention_ns(kHistoryRetention.count());
+        }}) {}
+
+  void wait_for_history_retention() { world_.run_for(kHistoryRetention + 70s); }
+
   void remove_dataset(int file_count) {
     for (int index = 0; index < file_count; ++index) purge_file(get_path(index));
     ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/a/p/d"))));
@@ -138,7 +149,7 @@ class TrimmingTest : public CompactionTest {
     world_.run_for(5s);
   }
 
-  void advance_wall_clocks(Duration offset = 25h) {
+  void advance_wall_clocks(Duration offset) {
     world_.get_host("client").get_clock().set_wall_clock_offset(offset);
     for (const auto& site : cluster_.get_sites()) {
       for (std::size_t index = 0; index < site->get_server_count(); ++index) {
@@ -164,7 +175,7 @@ TEST_F(TrimmingTest, RemovedDatasetKeepsOneEventAndItsSequenceNumbers) {
   remove_dataset(3);
   world_.run_for(70s);
   EXPECT_EQ(list_event_types(*primary_).size(), 10);
-  advance_wall_clocks();
+  wait_for_history_retention();
   EXPECT_EQ(put_file(get_path(0), kFileBytes).sequence(), 11);
   wait_until_remote_safe("/");
   for (Client* client : {primary_.get(), north_.get()}) {
@@ -185,11 +196,18 @@ TEST_F(TrimmingTest, WallClockThatJumpsAheadEndsNoRetention) {
   EXPECT_THAT(list_event_types(*primary_), testing::ElementsAre(pb::EVENT_TYPE_FILE, pb::EVENT_TYPE_DELETE));
 }
 
+TEST_F(TrimmingTest, WallClockThatJumpsAheadTrimsNoHistory) {
+  put_small_files(3);
+  remove_dataset(3);
+  advance_wall_clocks(std::chrono::days(400));
+  for (Client* client : {primary_.get(), north_.get()}) EXPECT_EQ(list_event_types(*client).size(), 10);
+}
+
 TEST_F(TrimmingTest, NorthThatIsRolledBackIntoATrimmedHistoryDropsItsFiles) {
   put_small_files(3);
   const std::function<void()> roll_back_north = take_snapshot(cluster_.get_north());
   remove_dataset(3);
-  advance_wall_clocks();
+  wait_for_history_retention();
   put_file("/a/p/d/new", kFileBytes);
   wait_until_remote_safe("/");
   roll_back_north();

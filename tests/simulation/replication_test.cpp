@@ -222,6 +222,24 @@ TEST_F(RedirectTest, RedirectedReadsGetTheirShareAndReplicationTheRest) {
   EXPECT_EQ(require_value(cluster_.get_status(cluster_.get_primary())).backlog_bytes(), 0);
 }
 
+// The backlog keeps the links' queues at several seconds, which is longer than the default timeout of a ping.
+TEST_F(RedirectTest, FirstRedirectOfAClientSucceedsOverFullLinks) {
+  put_file("/a/p/d/first", 1000);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  for (int index = 0; index < 16; ++index) put_file(fmt::format("/a/p/d/blocking{}", index), 16 * kMiB);
+  put_file("/a/p/d/redirected", 1000);
+  cluster_.set_wan_cut(false);
+  world_.run_for(15s);
+  for (int index = 0; index < 2; ++index) {
+    const std::unique_ptr<Client> client = cluster_.connect_client(cluster_.get_north());
+    const auto reader = run_task(client->open_file("/a/p/d/redirected", RedirectPolicy::kFollow));
+    ASSERT_TRUE(is_ok(reader));
+    EXPECT_TRUE((*reader)->is_redirected());
+    EXPECT_TRUE(is_ok(run_task((*reader)->read_range(0, 1000))));
+  }
+}
+
 class ReplicationTest : public ReplicationFixture {
  protected:
   std::vector<std::string> list_held_back_paths(SimulatedSite& site) {

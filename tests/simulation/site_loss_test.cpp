@@ -244,6 +244,37 @@ TEST_F(SiteLossTest, SourceOfAMoveIsPurgedOnlyWhenNorthHasItsTarget) {
   EXPECT_THAT(list_deleted_paths_at_north(), testing::IsEmpty());
 }
 
+TEST_F(SiteLossTest, OnlyTheSourceOfAMoveWhoseTargetWasLostOutlastsTheResumptionOfPurges) {
+  const auto put_bytes = [&](const std::string& path, std::string_view bytes) {
+    ASSERT_TRUE(is_ok(run_task(primary_->put_file(path, Buffer::copy_from(bytes)))));
+  };
+  const std::array<std::string, 4> names{"arrived", "lost", "staged", "deleted"};
+  for (const std::string& name : names) put_bytes("/a/p/source/" + name, name);
+  pb::Mutation staging;
+  staging.set_dataset_path("/a/p/staging");
+  staging.mutable_stage_dataset();
+  ASSERT_TRUE(is_ok(run_task(primary_->make_directory("/a/p/staging", true))));
+  ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(staging))));
+  wait_until_remote_safe("/a/p/source");
+  cluster_.set_wan_cut(true);
+  put_file("/a/p/lost/unreadable", 1000);
+  destroy_stored_data(cluster_.get_primary());
+  put_file("/a/p/arrived/backlog", 20'000'000);
+  put_bytes("/a/p/arrived/f", "arrived");
+  ASSERT_TRUE(is_ok(run_task(primary_->rename_entry("/a/p/arrived/f", "/a/p/arrived/renamed"))));
+  put_bytes("/a/p/lost/f", "lost");
+  put_bytes("/a/p/staging/f", "staged");
+  for (const std::string& name : names) ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/a/p/source/" + name))));
+  cluster_.set_wan_cut(false);
+  wait_until_remote_safe("/a/p/source");
+  wait_until_remote_safe("/a/p/arrived");
+  cluster_.set_wan_cut(true);
+  promote_north();
+  ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::ResumePurges>({}))));
+  world_.run_for(3 * kRetention);
+  EXPECT_THAT(list_deleted_paths_at_north(), testing::ElementsAre("/a/p/source/lost", "/a/p/source/staged"));
+}
+
 class SiteLossDuringMovesTest : public SiteLossTest, public testing::WithParamInterface<std::uint64_t> {
  protected:
   SiteLossDuringMovesTest() : SiteLossTest(GetParam()) {}

@@ -10,6 +10,8 @@
 namespace paldera::metadata {
 namespace {
 
+constexpr std::uint64_t kMaxParentCallCount = 32;
+
 std::uint32_t get_shard_number(const ShardSession& session, std::string_view dataset_path) {
   return to_integer(get_dataset_shard(session.get_settings(), dataset_path));
 }
@@ -99,6 +101,9 @@ Task<Result<pb::MutationResult>> DatasetLifecycle::mutate_parent(ShardSession& s
   pb::Mutate::Request request;
   request.set_shard_id(get_shard_number(session, mutation.dataset_path()));
   *request.add_mutations() = std::move(mutation);
+  Semaphore& limit =
+      parent_call_limits_.try_emplace({request.shard_id(), get_path_depth(path)}, kMaxParentCallCount).first->second;
+  const Semaphore::Permit permit = co_await limit.acquire_permit();
   CO_ASSIGN_OR_RETURN(const auto response, co_await router_.call_leader<pb::Mutate>(request, deadline));
   if (response.results_size() != 1) co_return Error{ErrorCode::kInternal, "a Mutate response has no result"};
   CO_RETURN_IF_ERROR(from_proto(response.results(0).status()));
@@ -120,6 +125,17 @@ Task<Status> DatasetLifecycle::complete_removal(ShardSession& session, std::stri
   operation.mutable_confirm_dataset_removal()->set_path(path);
   operation.mutable_confirm_dataset_removal()->set_removal_sequence(record->pending_removal_sequence());
   co_return to_status(co_await session.submit_operation(std::move(operation), CommandPriority::kMaintenance, deadline));
+}
+
+Task<Result<std::int64_t>> DatasetLifecycle::read_child_time(ShardSession& session, std::string path,
+                                                             Deadline deadline) {
+  pb::ReadEvents::Request request;
+  request.set_shard_id(get_shard_number(session, path));
+  request.set_dataset_path(std::move(path));
+  const auto response = co_await router_.call_leader<pb::ReadEvents>(request, deadline);
+  if (response.has_error(ErrorCode::kNotFound)) co_return 0;
+  CO_RETURN_IF_ERROR(response);
+  co_return response->time_unix_ns();
 }
 
 Task<Status> DatasetLifecycle::wait_for_dependencies(ShardSession& session, std::string dataset_path,

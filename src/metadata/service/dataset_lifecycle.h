@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+
+#include "base/semaphore.h"
 #include "metadata/service/shard_session.h"
 #include "shardlog/shard_router.h"
 
@@ -22,6 +25,8 @@ class DatasetLifecycle {
   // within a failure timeout.
   Task<Status> wait_for_dependencies(ShardSession& session, std::string dataset_path, const pb::Event& event,
                                      Deadline deadline);
+  // The time of the leader of the child dataset `path`; 0 if that has no record.
+  Task<Result<std::int64_t>> read_child_time(ShardSession& session, std::string path, Deadline deadline);
 
  private:
   Task<Status> create_dataset(ShardSession& session, const Principal& principal, std::string path, bool creates_entry,
@@ -35,6 +40,9 @@ class DatasetLifecycle {
                                  Deadline deadline);
 
   ShardRouter& router_;
+  // By the parent's shard and depth. A call to a parent can wait for one to the next ancestor, and all of them share
+  // the memory for Mutate at the receiving server, which the first calls must therefore not fill.
+  std::map<std::pair<std::uint32_t, std::size_t>, Semaphore> parent_call_limits_;
 };
 
 }  // namespace paldera::metadata

@@ -27,6 +27,15 @@ Status check_client_supports_dataset(const ShardSession& session, const CallCont
                     dataset_path, call.client_format_version);
 }
 
+Status check_client_supports_purge(const ShardSession& session, const CallContext& call) {
+  const bool may_have_moves = has_replica_site(session.get_role()) || session.get_view().get_map().has_lost_primary();
+  if (call.client_format_version >= 2 || session.get_format_version() < 2 || !may_have_moves) return {};
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "a client of format {} cannot check whether a purge removes the only copy of a moved file; upgrade "
+                    "the client",
+                    call.client_format_version);
+}
+
 Status check_client_supports_target(const ShardSession& session, const CallContext& call, const ReadTarget& target,
                                     const Status& outcome) {
   if (!is_answer_about_dataset(outcome)) return {};

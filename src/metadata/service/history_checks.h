@@ -34,6 +34,8 @@ Status check_miss_is_final(const ShardSession& session, const ReadTarget& target
 // A program of format 1 takes every entry for an immutable file, so it must not use a staging dataset.
 Status check_client_supports_dataset(const ShardSession& session, const CallContext& call,
                                      std::string_view dataset_path);
+// The client checks a purge for the sources of moves, and for a suspension, which one of format 1 does not know.
+Status check_client_supports_purge(const ShardSession& session, const CallContext& call);
 Status check_client_supports_target(const ShardSession& session, const CallContext& call, const ReadTarget& target,
                                     const Status& outcome);
 // A fenced site has names that the promoted site may have bound to other bytes. An admin reads them to save its files.

@@ -83,6 +83,9 @@ pb::DeletedFile describe_deleted_file(const pb::Dataset& dataset, const LocatedF
   deleted_file.mutable_entry()->set_path(file.path);
   deleted_file.set_deletion_sequence(file.creation.inode().deletion().sequence());
   deleted_file.set_deletion_unix_ns(file.creation.inode().deletion().time_unix_ns());
+  if (const pb::Inode::Deletion& deletion = file.creation.inode().deletion(); deletion.has_move_target()) {
+    *deleted_file.mutable_move_target() = deletion.move_target();
+  }
   return deleted_file;
 }
 
@@ -96,6 +99,10 @@ Task<Result<pb::ListDeletedFiles::Response>> serve_list_deleted_files(ShardSessi
   pb::ListDeletedFiles::Response response = DeletedFileScan(session, request).read_page();
   for (pb::DeletedFile& file : *response.mutable_files()) {
     conceal_digests(session, *call.principal, file.entry().path(), *file.mutable_entry());
+    // A target lies in another dataset, which the key may not see.
+    if (file.has_move_target() && !call.principal->has_permission(pb::PERMISSION_READ, "/")) {
+      file.mutable_move_target()->Clear();
+    }
   }
   co_return response;
 }

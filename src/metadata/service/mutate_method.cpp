@@ -11,16 +11,16 @@
 #include "metadata/service/mutation_validation.h"
 #include "metadata/service/proposal_checks.h"
 #include "metadata/service/staging_maintenance.h"
+#include "metadata/state/missing_files.h"
 #include "metadata/state/mutations.h"
 #include "rpc/conversions.h"
 #include "security/audit_log.h"
+#include "topology/name_deadline.h"
 
 namespace paldera::metadata {
 namespace {
 
 constexpr int kMaxMutationsPerRequest = 4096;
-// How long a create waits for the acknowledgement that releases its name, in failure timeouts.
-constexpr int kNameWaitFactor = 3;
 
 bool starts_file(const pb::Mutation& mutation) {
   const pb::WriteFile& write = mutation.write_file();
@@ -85,8 +85,7 @@ class MutateCall {
         deadline_(call.deadline),
         request_(request),
         refusals_(std::move(refusals)) {
-    const TimePoint now = session.get_clock().get_time();
-    name_deadline_ = now + std::min(kNameWaitFactor * session.get_failure_timeout(), (deadline_ - now) / 2);
+    name_deadline_ = get_name_deadline(session.get_clock().get_time(), deadline_, session.get_failure_timeout());
   }
 
   Task<Result<std::string>> run_call() {
@@ -130,7 +129,7 @@ class MutateCall {
   void audit_mutation(int index) {
     const pb::Mutation& mutation = request_.mutations(index);
     const std::string_view action = get_audit_action(mutation);
-    if (action.empty()) return;
+    if (action.empty() || response_.results(index).is_waiting_for_name()) return;
     std::string subject = get_target_path(mutation);
     if (mutation.has_record_lost_file()) subject += fmt::format(" file_id={}", mutation.record_lost_file().file_id());
     audit_records_ += format_audit_record(principal_, action, subject, from_proto(response_.results(index).status()));
@@ -151,6 +150,11 @@ class MutateCall {
     if (needs_staging(mutation) && session_.get_format_version() < 2) {
       return Error{ErrorCode::kUnsupportedVersion, "a staging dataset needs format 2 on every server of the site"};
     }
+    if (!mutation.acknowledge_events().missing_file_ids().empty() &&
+        session_.get_format_version() < kMissingFileFormatVersion) {
+      return Error{ErrorCode::kUnsupportedVersion, "missing_file_ids needs format 4 on every server of the site"};
+    }
+    if (mutation.has_purge_files()) RETURN_IF_ERROR(check_client_supports_purge(session_, call_));
     if (!principal_.is_server() && mutation.make_directory().restores_access()) {
       return Error{ErrorCode::kPermissionDenied, "only servers may set restores_access"};
     }
@@ -159,6 +163,20 @@ class MutateCall {
       RETURN_IF_ERROR(authorize_file_write(principal_, session_.get_settings(), mutation.dataset_path()));
     }
     return check_client_supports_dataset(session_, call_, mutation.dataset_path());
+  }
+
+  // The modification time of a dataset's root is compared with the times of that dataset's changes.
+  Task<Status> add_child_time(pb::Mutation& mutation) {
+    pb::Mutation::SetAttributes& change = *mutation.mutable_set_attributes();
+    change.clear_child_time_unix_ns();
+    if (session_.get_format_version() < 4 || !change.attributes().has_modification_unix_ns() ||
+        !is_shallow_dataset(session_.get_settings(), mutation.dataset_path())) {
+      co_return Status{};
+    }
+    CO_ASSIGN_OR_RETURN(const std::int64_t time_unix_ns,
+                        co_await lifecycle_.read_child_time(session_, change.path(), deadline_));
+    change.set_child_time_unix_ns(time_unix_ns);
+    co_return Status{};
   }
 
   // Returns the indexes of the mutations to submit, and stores the errors of the others.
@@ -175,6 +193,7 @@ class MutateCall {
           principal_.has_permission(pb::PERMISSION_ADMIN, mutation.dataset_path())) {
         status = co_await force_finish(session_, mutation.dataset_path(), get_target_path(mutation), deadline_);
       }
+      if (status.is_ok() && mutation.has_set_attributes()) status = co_await add_child_time(mutation);
       if (status.is_ok() && mutation.has_apply_event() && session_.get_role() == pb::SITE_ROLE_REPLICA) {
         Status& dataset_status = event_errors[mutation.dataset_path()];
         if (dataset_status.is_ok()) {
@@ -189,6 +208,8 @@ class MutateCall {
     }
     co_return indexes;
   }
+
+  bool is_polling(const pb::Mutation& mutation) const { return polling_serials_.contains(mutation.request_serial()); }
 
   Task<Status> submit_mutations(const std::vector<int>& indexes, pb::CommandOutcome& outcomes) {
     std::vector<pb::Operation*> operations;
@@ -205,7 +226,8 @@ class MutateCall {
       operation.set_is_server(principal_.is_server());
       operation.set_lacks_read_grant(session_.get_format_version() >= 4 &&
                                      !principal_.has_permission(pb::PERMISSION_READ, get_target_path(mutation)));
-      operation.set_waits_for_name(waits_for_name);
+      operation.set_waits_for_name(is_polling(mutation) ||
+                                   (waits_for_name && !expired_serials_.contains(mutation.request_serial())));
       if (!refusals_.empty() && starts_file(mutation)) {
         *operation.mutable_refusal() = to_proto(
             check_refusals(refusals_, get_target_path(mutation), session_.is_staging_dataset(mutation.dataset_path())));
@@ -268,6 +290,8 @@ class MutateCall {
         }
       }
     } else if (outcome.blocker() == pb::BLOCKER_NAME) {
+      result.set_is_waiting_for_name(is_polling(mutation));
+      if (result.is_waiting_for_name()) co_return true;
       co_await wait_for_acknowledgement(dataset_path, outcome.awaited_sequence());
     } else if (outcome.blocker() == pb::BLOCKER_STEP_LIMIT) {
       started_indexes_.insert(index);
@@ -304,6 +328,10 @@ class MutateCall {
   pb::Mutate::Request& request_;
   std::vector<pb::WriteRefusal> refusals_;
   pb::Mutate::Response& response_ = create_message<pb::Mutate::Response>();
+  const std::set<std::uint64_t> polling_serials_{request_.polling_request_serials().begin(),
+                                                 request_.polling_request_serials().end()};
+  const std::set<std::uint64_t> expired_serials_{request_.expired_request_serials().begin(),
+                                                 request_.expired_request_serials().end()};
   std::string audit_records_;
   std::optional<std::string> checked_dataset_path_;
   std::map<int, pb::Operation::ApplyMutation> retries_;  // What a mutation's next attempt carries, by its index.

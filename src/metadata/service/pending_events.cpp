@@ -1,6 +1,7 @@
 #include "metadata/service/pending_events.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/path.h"
 #include "metadata/service/authorization.h"
@@ -8,6 +9,7 @@
 #include "metadata/service/read_methods.h"
 #include "metadata/service/sliced_scanner.h"
 #include "metadata/service/unreplicated_copies.h"
+#include "metadata/state/missing_files.h"
 #include "metadata/state/staged_reader.h"
 #include "topology/datasets.h"
 
@@ -41,13 +43,24 @@ void add_target(const KeyValueReader& state, const pb::DatasetRecord& record, st
   target.set_has_rewritten_file(record.last_rewrite_sequence() > acknowledged_sequence);
 }
 
+void report_lost_file(const pb::DatasetRecord& record, const pb::EntryRecord& file, const std::string& path,
+                      pb::PendingEvents& pending) {
+  pending.set_lost_path(path);
+  if (!file.entry().is_lost() && is_file_missing_at_peer(record.dataset(), file.entry().sequence()))
+    pending.set_unreadable_path(path);
+}
+
 }  // namespace
 
 // The work of one request.
 class PendingEventFinder::Search {
  public:
-  Search(ShardSession& session, Deadline deadline, std::shared_ptr<DirectoryIndex>& cached_index)
-      : session_(session), scanner_(session, deadline), cached_index_(cached_index) {}
+  Search(ShardSession& session, const pb::GetPendingEvents::Request& request, Deadline deadline,
+         std::shared_ptr<DirectoryIndex>& cached_index)
+      : session_(session),
+        scanner_(session, deadline),
+        cached_index_(cached_index),
+        requested_paths_(request.paths().begin(), request.paths().end()) {}
 
   Task<Status> search_path(std::string path, pb::PendingEvents& pending) {
     const pb::SiteSettings& settings = session_.get_settings();
@@ -99,7 +112,7 @@ class PendingEventFinder::Search {
       co_return Status{};
     }
     std::uint64_t sequence = reader.find_pending_sequence(*location->record, path);
-    if (may_lack_remote_copy(*location->record)) pending.set_lost_path(path);
+    if (may_lack_remote_copy(*location->record)) report_lost_file(record, *location->record, path, pending);
     if (location->record->entry().type() == pb::ENTRY_TYPE_DIRECTORY && !is_dataset) {
       CO_ASSIGN_OR_RETURN(const std::uint64_t last_change, co_await find_last_change(record, path));
       sequence = std::max(sequence, last_change);
@@ -113,19 +126,25 @@ class PendingEventFinder::Search {
 
   Task<Status> search_lost_files(const pb::DatasetRecord& record, std::string directory, pb::PendingEvents& pending) {
     const auto [position, is_new] = lost_paths_.try_emplace(record.dataset_id());
-    std::vector<std::string>& lost_paths = position->second;
+    std::map<std::string_view, std::string>& lost_paths = position->second;
     if (is_new) {
       const std::string prefix = make_key(Table::kEntry, record.dataset_id());
       CO_RETURN_IF_ERROR(co_await scan_values(prefix, get_prefix_end(prefix), [&](std::string_view value) {
         const auto entry = parse_record<pb::EntryRecord>(value);
         if (!may_lack_remote_copy(entry)) return;
         const auto file = DatasetReader(session_.get_state(), record).find_file(entry.entry().sequence());
-        if (file.is_ok()) lost_paths.push_back(file->path);
+        if (!file.is_ok()) return;
+        for (std::string_view ancestor = file->path; ancestor != "/";) {
+          ancestor = get_parent_path(ancestor);
+          const auto requested = requested_paths_.find(ancestor);
+          if (requested != requested_paths_.end()) lost_paths.try_emplace(*requested, file->path);
+        }
       }));
     }
-    const auto found =
-        std::ranges::find_if(lost_paths, [&](const auto& path) { return is_path_within(path, directory); });
-    if (found != lost_paths.end()) pending.set_lost_path(*found);
+    const auto found = lost_paths.find(directory);
+    if (found == lost_paths.end()) co_return Status{};
+    const Result<PathLocation> location = DatasetReader(session_.get_state(), record).find_entry(found->second);
+    report_lost_file(record, location.is_ok() ? *location->record : pb::EntryRecord{}, found->second, pending);
     co_return Status{};
   }
 
@@ -186,7 +205,9 @@ class PendingEventFinder::Search {
   std::shared_ptr<DirectoryIndex>& cached_index_;
   pb::DatasetRecord
       entry_dataset_;  // Of the last entry. The datasets of a listing share it, and have no ancestors in it.
-  std::map<std::uint64_t, std::vector<std::string>> lost_paths_;  // By dataset id.
+  std::set<std::string_view> requested_paths_;
+  // One lost file below each of requested_paths_, by dataset id.
+  std::map<std::uint64_t, std::map<std::string_view, std::string>> lost_paths_;
 };
 
 Status check_pending_event_paths(const Principal& principal,
@@ -209,6 +230,8 @@ void redact_pending_events(const Principal& principal, const std::string& path, 
                      [&](const auto& target) { return !is_directory_visible(principal, target.dataset_path()); }),
       targets.end());
   if (!pending.lost_path().empty() && !has_any_permission(principal, pending.lost_path())) pending.set_lost_path(path);
+  if (!pending.unreadable_path().empty() && !has_any_permission(principal, pending.unreadable_path()))
+    pending.set_unreadable_path(path);
   if (!pending.staging_path().empty() && !is_directory_visible(principal, pending.staging_path())) {
     pending.set_staging_path(path);
   }
@@ -220,7 +243,7 @@ Task<Result<pb::GetPendingEvents::Response>> PendingEventFinder::serve_request(S
   CO_RETURN_IF_ERROR(check_pending_event_paths(*call.principal, request.paths()));
   if (!has_replica_site(session.get_role())) co_return Error{ErrorCode::kInvalidArgument, "this site has no replica"};
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
-  Search search(session, call.deadline, index_);
+  Search search(session, request, call.deadline, index_);
   pb::GetPendingEvents::Response response;
   for (const std::string& path : request.paths()) {
     pb::PendingEvents& pending = *response.add_results();

@@ -44,6 +44,7 @@ pb::Dataset describe_dataset(const ShardSession& session, const pb::DatasetRecor
   dataset.clear_recent_directory_ids();
   dataset.clear_recent_directory_unix_ns();
   dataset.clear_end_clock_ns();
+  dataset.set_removal_sequence(record.removal_sequence());
   if (!serves_staged_entries(record, role)) dataset.clear_staging();
   dataset.set_replacement_sequence(record.replacement().dataset().last_sequence());
   dataset.set_is_sealed(is_dataset_sealed(record));
@@ -267,6 +268,8 @@ Task<Result<pb::ReadEvents::Response>> serve_read_events(ShardSession& session, 
     previous.set_time_unix_ns(read_event_time(session.get_state(), *record, previous.sequence()));
   }
 
+  response.set_time_unix_ns(std::max({to_unix_nanoseconds(session.get_clock().get_wall_time()),
+                                      record->last_change_unix_ns(), record->dataset().content_change_unix_ns()}));
   pb::Dataset& dataset = *response.mutable_dataset();
   dataset = describe_dataset(session, *record);
   if (request.includes_remote_safety()) {

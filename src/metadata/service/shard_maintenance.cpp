@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "metadata/service/draft_leases.h"
 #include "metadata/service/list_deleted_files.h"
+#include "metadata/service/move_targets.h"
 #include "metadata/service/open_segment_pressure.h"
 #include "metadata/service/removable_segments.h"
 #include "metadata/service/removal_backfill.h"
@@ -144,6 +145,7 @@ class ShardMaintenance {
     const KeyValueReader& state = session_.get_state();
     if (session_.get_shard_clock_ns() < session_.read_shard().clock_ns() + kClockPeriod.count() ||
         !(has_key_with_prefix(state, make_key(Table::kRetention)) ||
+          has_key_with_prefix(state, make_key(Table::kRemovedDataset)) ||
           has_key_with_prefix(state, make_key(Table::kExpiry)))) {
       co_return Status{};
     }
@@ -185,9 +187,13 @@ class ShardMaintenance {
       keys.push_back(key);
       files.push_back(describe_deleted_file(record.dataset(), *file));
     }
-    CO_ASSIGN_OR_RETURN(
-        const auto copy_paths,
-        co_await find_unreplicated_copies(session_.get_view(), lifecycle_.get_router(), files, "", get_deadline()));
+    CO_ASSIGN_OR_RETURN(auto copy_paths, co_await find_unreplicated_copies(session_.get_view(), lifecycle_.get_router(),
+                                                                           files, "", get_deadline()));
+    if (session_.get_view().get_map().has_lost_primary()) {
+      CO_ASSIGN_OR_RETURN(auto target_paths, co_await find_missing_move_targets(
+                                                 session_.get_view(), lifecycle_.get_router(), files, get_deadline()));
+      copy_paths.merge(target_paths);
+    }
     // The search reads the whole backlog, and gets at most half of the time.
     co_await clock.sleep_for(clock.get_time() - start_time);
     std::vector<pb::Operation> operations;
@@ -264,13 +270,13 @@ class ShardMaintenance {
   }
 
   Task<Status> trim_datasets(const KeyValues& items) {
-    const std::int64_t now_ns = to_unix_nanoseconds(session_.get_clock().get_wall_time());
+    const TrimTime now{session_.get_format_version(), to_unix_nanoseconds(session_.get_clock().get_wall_time()),
+                       session_.get_shard_clock_ns()};
     const Duration history_retention = decode_history_retention(session_.get_settings().history_retention_ns());
     std::vector<pb::Operation> operations;
     for (const auto& [key, value] : items) {
       const std::optional<pb::DatasetRecord> record = session_.read_dataset(key.substr(1));
-      if (record &&
-          is_dataset_trimmable(session_.get_state(), *record, session_.get_role(), now_ns, history_retention)) {
+      if (record && is_dataset_trimmable(session_.get_state(), *record, session_.get_role(), now, history_retention)) {
         operations.emplace_back().set_trim_dataset_path(key.substr(1));
       }
     }

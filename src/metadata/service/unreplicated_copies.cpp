@@ -1,6 +1,7 @@
 #include "metadata/service/unreplicated_copies.h"
 
 #include <algorithm>
+#include <span>
 
 #include "base/first_error.h"
 #include "base/path.h"
@@ -39,8 +40,11 @@ class CopySearch {
           const auto node = parse_record<pb::StagedNode>(value);
           const bool has_source = source_indexes_.contains({node.entry().size(), node.entry().checksum()});
           if (has_source && !node.links().empty() && session_.is_staging_dataset(node.dataset_path())) {
+            const pb::DatasetRecord record = session_.read_dataset(node.dataset_path()).value_or(pb::DatasetRecord{});
+            // A finish in progress may have given the file its event already.
+            const std::uint64_t min_sequence = node.has_event() ? 1 : record.dataset().last_sequence() + 1;
             add_copies(node.entry().size(), node.entry().checksum(),
-                       list_staged_paths(session_.get_state(), node).front(),
+                       list_staged_paths(session_.get_state(), node).front(), min_sequence,
                        [](const pb::MoveSource&) { return true; });
           }
           return true;
@@ -107,14 +111,15 @@ class CopySearch {
     const pb::Event& event = creation.event();
     if (!source_indexes_.contains({event.size(), event.checksum()})) return;
     const Result<LocatedFile> file = DatasetReader(session_.get_state(), record).locate_file(creation);
-    add_copies(event.size(), event.checksum(), file.is_ok() ? file->path : "/", [&](const pb::MoveSource& source) {
-      return source.dataset_path() != record.dataset().path() &&
-             !(creation.inode().has_deletion() && source.is_unreplicated() &&
-               event.time_unix_ns() <= source.creation_unix_ns());
-    });
+    add_copies(event.size(), event.checksum(), file.is_ok() ? file->path : "/", event.sequence(),
+               [&](const pb::MoveSource& source) {
+                 return source.dataset_path() != record.dataset().path() &&
+                        !(creation.inode().has_deletion() && source.is_unreplicated() &&
+                          event.time_unix_ns() <= source.creation_unix_ns());
+               });
   }
 
-  void add_copies(std::uint64_t size, Checksum checksum, const std::string& path,
+  void add_copies(std::uint64_t size, Checksum checksum, const std::string& path, std::uint64_t min_sequence,
                   const std::function<bool(const pb::MoveSource&)>& is_source) {
     for (auto [position, end] = source_indexes_.equal_range({size, checksum}); position != end;) {
       if (!is_source(request_.move_sources(position->second))) {
@@ -124,6 +129,7 @@ class CopySearch {
       pb::UnreplicatedCopy& copy = *response_.add_copies();
       copy.set_source_index(position->second);
       copy.set_path(has_any_permission(principal_, path) ? path : "/");
+      copy.set_min_sequence(min_sequence);
       position = source_indexes_.erase(position);
     }
   }
@@ -135,6 +141,17 @@ class CopySearch {
   SlicedScanner scanner_;
   std::multimap<std::pair<std::uint64_t, Checksum>, int> source_indexes_;  // By size and checksum.
 };
+
+pb::MoveSource make_move_source(const pb::SiteSettings& settings, const pb::DeletedFile& file) {
+  pb::MoveSource source;
+  source.set_dataset_path(std::string(get_entry_dataset(settings, file.entry().path())));
+  source.set_size(file.entry().size());
+  source.set_checksum(file.entry().checksum());
+  source.set_creation_unix_ns(file.entry().creation_unix_ns());
+  source.set_deletion_unix_ns(file.deletion_unix_ns());
+  source.set_is_unreplicated(file.is_unreplicated());
+  return source;
+}
 
 }  // namespace
 
@@ -157,39 +174,46 @@ Task<Status> search_shard_for_copies(const ShardSession& session, const CallCont
   co_return co_await search.search_lost_files();
 }
 
+Task<Result<std::map<std::size_t, pb::MoveTarget>>> search_site_for_copies(const ClusterView& view, ShardRouter& router,
+                                                                           const std::vector<pb::DeletedFile>& files,
+                                                                           std::string purged_path, Deadline deadline) {
+  std::map<std::size_t, pb::MoveTarget> targets;
+  for (std::size_t first_index = 0; first_index < files.size(); first_index += kMaxPageItemCount) {
+    const auto page =
+        std::span(files).subspan(first_index, std::min<std::size_t>(files.size() - first_index, kMaxPageItemCount));
+    Request request;
+    request.set_purged_path(purged_path);
+    for (const pb::DeletedFile& file : page) *request.add_move_sources() = make_move_source(view.get_settings(), file);
+    const auto ask_shard = [&](Request shard_request) -> Task<Status> {
+      CO_ASSIGN_OR_RETURN(const Response response,
+                          co_await router.call_leader<pb::GetPendingEvents>(shard_request, deadline));
+      for (const pb::UnreplicatedCopy& copy : response.copies()) {
+        pb::MoveTarget target;
+        target.set_path(copy.path());
+        target.set_min_sequence(copy.min_sequence());
+        if (copy.source_index() < page.size()) targets.emplace(first_index + copy.source_index(), std::move(target));
+      }
+      co_return Status{};
+    };
+    std::vector<Task<Status>> calls;
+    for (std::uint32_t shard_id = 0; shard_id < view.get_settings().shard_count(); ++shard_id) {
+      request.set_shard_id(shard_id);
+      calls.push_back(ask_shard(request));
+    }
+    CO_RETURN_IF_ERROR(co_await collect_first_error(std::move(calls)));
+  }
+  co_return targets;
+}
+
 Task<Result<std::map<std::size_t, std::string>>> find_unreplicated_copies(const ClusterView& view, ShardRouter& router,
                                                                           const std::vector<pb::DeletedFile>& files,
                                                                           std::string purged_path, Deadline deadline) {
   std::map<std::size_t, std::string> copy_paths;
   // In format 1 a leader may lack the method.
-  if (files.empty() || view.get_map().role() != pb::SITE_ROLE_PRIMARY || view.get_format_version() < 2) {
-    co_return copy_paths;
-  }
-  Request request;
-  request.set_purged_path(std::move(purged_path));
-  for (const pb::DeletedFile& file : files) {
-    pb::MoveSource& source = *request.add_move_sources();
-    source.set_dataset_path(std::string(get_entry_dataset(view.get_settings(), file.entry().path())));
-    source.set_size(file.entry().size());
-    source.set_checksum(file.entry().checksum());
-    source.set_creation_unix_ns(file.entry().creation_unix_ns());
-    source.set_deletion_unix_ns(file.deletion_unix_ns());
-    source.set_is_unreplicated(file.is_unreplicated());
-  }
-  const auto ask_shard = [&](Request shard_request) -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(const Response response,
-                        co_await router.call_leader<pb::GetPendingEvents>(shard_request, deadline));
-    for (const pb::UnreplicatedCopy& copy : response.copies()) {
-      if (copy.source_index() < files.size()) copy_paths.emplace(copy.source_index(), copy.path());
-    }
-    co_return Status{};
-  };
-  std::vector<Task<Status>> calls;
-  for (std::uint32_t shard_id = 0; shard_id < view.get_settings().shard_count(); ++shard_id) {
-    request.set_shard_id(shard_id);
-    calls.push_back(ask_shard(request));
-  }
-  CO_RETURN_IF_ERROR(co_await collect_first_error(std::move(calls)));
+  if (view.get_map().role() != pb::SITE_ROLE_PRIMARY || view.get_format_version() < 2) co_return copy_paths;
+  CO_ASSIGN_OR_RETURN(const auto targets,
+                      co_await search_site_for_copies(view, router, files, std::move(purged_path), deadline));
+  for (const auto& [index, target] : targets) copy_paths.emplace(index, target.path());
   co_return copy_paths;
 }
 

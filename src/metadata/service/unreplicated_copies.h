@@ -18,8 +18,12 @@ Task<Status> search_shard_for_copies(const ShardSession& session, const CallCont
                                      const pb::GetPendingEvents::Request& request,
                                      pb::GetPendingEvents::Response& response);
 
-// Asks every shard about at most kMaxPageItemCount `files`. Returns the path of an unreplicated copy, by the index of
-// each file that has one. `purged_path` is as in GetPendingEvents.
+// Asks every shard of a primary site about `files`. Returns an unreplicated copy, by the index of each file that has
+// one. `purged_path` is as in GetPendingEvents.
+Task<Result<std::map<std::size_t, pb::MoveTarget>>> search_site_for_copies(const ClusterView& view, ShardRouter& router,
+                                                                           const std::vector<pb::DeletedFile>& files,
+                                                                           std::string purged_path, Deadline deadline);
+// The paths of those copies. There are none at a site with another role.
 Task<Result<std::map<std::size_t, std::string>>> find_unreplicated_copies(const ClusterView& view, ShardRouter& router,
                                                                           const std::vector<pb::DeletedFile>& files,
                                                                           std::string purged_path, Deadline deadline);

@@ -30,23 +30,32 @@ void release_inode(ShardUpdate& update, std::uint64_t dataset_id, const pb::Even
   }
 }
 
+// A step of a leader's wall clock must not end the history early. Before format 3, an event had no shard clock.
+Duration get_idle_duration(const pb::DatasetRecord& record, const pb::Event& last_event, const TrimTime& now) {
+  if (now.format_version < 4 || record.last_change_unix_ns() == 0)
+    return Duration(now.time_unix_ns - last_event.time_unix_ns());
+  return Duration(now.clock_ns - std::min(now.clock_ns, record.last_change_clock_ns()));
+}
+
 }  // namespace
 
 bool is_dataset_trimmable(const KeyValueReader& store, const pb::DatasetRecord& record, pb::SiteRole role,
-                          std::int64_t time_unix_ns, Duration history_retention) {
+                          const TrimTime& now, Duration history_retention) {
   const pb::Dataset& dataset = record.dataset();
   if (is_live_dataset(record) || dataset.trimmed_sequence() == dataset.last_sequence()) return false;
   if (has_replica_site(role) && dataset.remote_safe_sequence() < dataset.last_sequence()) return false;
   const std::optional<pb::EventRecord> last = DatasetReader(store, record).read_event(dataset.last_sequence());
-  return last && time_unix_ns - last->event().time_unix_ns() >= history_retention.count() &&
+  return last && get_idle_duration(record, last->event(), now) >= history_retention &&
          !has_key_with_prefix(store, make_key(Table::kDeletedFile, record.dataset_id())) &&
          !has_key_with_prefix(store, make_key(Table::kDeferredRelease, record.dataset_id()));
 }
 
 void trim_dataset(ShardUpdate& update, std::string_view path) {
   pb::DatasetRecord* record = update.find_dataset(path);
-  if (record == nullptr || !is_dataset_trimmable(update.get_store(), *record, update.get_role(),
-                                                 update.get_time_unix_ns(), update.get_history_retention())) {
+  if (record == nullptr ||
+      !is_dataset_trimmable(update.get_store(), *record, update.get_role(),
+                            {update.get_format_version(), update.get_time_unix_ns(), update.get_clock_ns()},
+                            update.get_history_retention())) {
     return;
   }
   pb::Event event = make_event(pb::EVENT_TYPE_TRIMMED, path);
@@ -74,6 +83,8 @@ void replace_history(ShardUpdate& update, pb::DatasetRecord& record, const pb::E
   dataset.clear_file_count();
   dataset.clear_size_bytes();
   dataset.clear_has_unreplicated_loss();
+  dataset.clear_missing_file_ids();
+  dataset.clear_peer_missing_file_ids();
   pb::EventRecord stored;
   *stored.mutable_event() = event;
   stored.set_published_bytes(record.published_bytes());

@@ -6,10 +6,16 @@
 // erased in steps. Its record stays, because its sequence numbers must continue (I8).
 namespace paldera::metadata {
 
+struct TrimTime {
+  std::uint32_t format_version = 0;
+  std::int64_t time_unix_ns = 0;
+  std::uint64_t clock_ns = 0;  // Of the shard.
+};
+
 // True if the dataset is removed, has no restorable file, has nothing that its replica still needs, and has had no
 // event for `history_retention`.
 bool is_dataset_trimmable(const KeyValueReader& store, const pb::DatasetRecord& record, pb::SiteRole role,
-                          std::int64_t time_unix_ns, Duration history_retention);
+                          const TrimTime& now, Duration history_retention);
 // Has no effect unless the dataset is trimmable.
 void trim_dataset(ShardUpdate& update, std::string_view path);
 // Releases everything that the dataset holds, and makes `event`, of type EVENT_TYPE_TRIMMED, its only event.

@@ -8,6 +8,7 @@
 #include "metadata/state/directory_times.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
+#include "metadata/state/missing_files.h"
 
 namespace paldera::metadata {
 namespace {
@@ -275,6 +276,10 @@ pb::EntryRecord DatasetWriter::set_attributes(pb::Event event, const PathLocatio
   if (update_.get_format_version() >= 2) record.set_binding_sequence(get_binding_sequence(record));
   record.mutable_entry()->clear_is_implicit();
   record_status_change(record, event.attributes().has_modification_unix_ns());
+  // It is compared with the times of the child dataset's changes, which come from another leader's clock.
+  if (event.child_time_unix_ns() != 0 && update_.get_format_version() >= 4) {
+    record.mutable_entry()->set_modification_set_unix_ns(event.child_time_unix_ns());
+  }
   bind_name(location.directory_id, event.path(), record);
   return record;
 }
@@ -304,7 +309,7 @@ void DatasetWriter::update_deletion_indexes(std::uint64_t file_id, const pb::Ino
   }
 }
 
-void DatasetWriter::delete_file(pb::Event event, const PathLocation& location) {
+void DatasetWriter::delete_file(pb::Event event, const PathLocation& location, const pb::MoveTarget* move_target) {
   const pb::Entry& entry = location.record->entry();
   const std::int64_t time_unix_ns = append_entry_event(event, entry);
   unbind_name(location.directory_id, event.path(), *location.record);
@@ -319,6 +324,7 @@ void DatasetWriter::delete_file(pb::Event event, const PathLocation& location) {
   deletion.set_sequence(get_last_sequence());
   deletion.set_time_unix_ns(time_unix_ns);
   deletion.set_clock_ns(update_.get_clock_ns());
+  if (move_target != nullptr && update_.get_format_version() >= 4) *deletion.mutable_move_target() = *move_target;
   store_inode(*creation);
   update_deletion_indexes(entry.sequence(), deletion, true);
 }
@@ -341,6 +347,7 @@ void DatasetWriter::purge_file(pb::Event event, LocatedFile file) {
   const std::uint64_t file_id = file.record.entry().sequence();
   append_entry_event(std::move(event), file.record.entry());
   update_deletion_indexes(file_id, file.creation.inode().deletion(), false);
+  remove_missing_file(*record_.mutable_dataset(), file_id);
   if (!has_replica_site(update_.get_role())) return free_inode(std::move(file.creation));
   file.creation.mutable_inode()->mutable_deletion()->set_is_purged(true);
   store_inode(file.creation);
@@ -371,6 +378,7 @@ void DatasetWriter::record_lost_file(pb::Event event, LocatedFile file) {
   const bool announces_rewrite = event.announces_rewrite() && update_.get_format_version() >= 2;
   append_entry_event(std::move(event), file.record.entry());
   if (update_.get_format_version() >= 2) record_.mutable_dataset()->set_has_unreplicated_loss(true);
+  remove_missing_file(*record_.mutable_dataset(), file.record.entry().sequence());
   if (announces_rewrite) {
     file.record.set_rewrite_announcement_sequence(get_last_sequence());
     store_file_entry(file);
@@ -409,6 +417,7 @@ pb::EntryRecord DatasetWriter::relocate_file(LocatedFile file, pb::FileContent c
   attach_file_content(update_, content, file_id);
   *file.creation.mutable_inode()->mutable_content() = std::move(content);
   file.record.mutable_entry()->set_is_lost(false);
+  remove_missing_file(*record_.mutable_dataset(), file_id);
   store_file_entry(file);
   return std::move(file.record);
 }
@@ -437,6 +446,9 @@ void DatasetWriter::change_state(pb::Event event) {
   append_event(std::move(event));
   if (update_.get_format_version() >= 2 && record_.dataset().state() != state) {
     record_.mutable_dataset()->set_end_clock_ns(update_.get_clock_ns());
+  }
+  if (state == pb::DATASET_STATE_REMOVED && update_.get_format_version() >= 4) {
+    record_.set_was_aborted_at_removal(record_.dataset().state() == pb::DATASET_STATE_ABORTED);
   }
   record_.mutable_dataset()->set_state(state);
   if (state == pb::DATASET_STATE_REMOVED && update_.get_format_version() >= 3)

@@ -29,7 +29,7 @@ class DatasetWriter : public DatasetReader {
   pb::EntryRecord rename_entry(pb::Event event, const PathLocation& source, const PathLocation& destination);
   pb::EntryRecord set_attributes(pb::Event event, const PathLocation& location);
   void remove_directory(pb::Event event, const PathLocation& location);
-  void delete_file(pb::Event event, const PathLocation& location);
+  void delete_file(pb::Event event, const PathLocation& location, const pb::MoveTarget* move_target = nullptr);
   pb::EntryRecord restore_file(pb::Event event, LocatedFile file, const PathLocation& location);
   void purge_file(pb::Event event, LocatedFile file);
   void record_lost_file(pb::Event event, LocatedFile file);
@@ -46,6 +46,11 @@ class DatasetWriter : public DatasetReader {
   // Nor are these two, which change only the fields of an entry that are local to a site.
   void record_md5(LocatedFile file, std::string md5);
   void mark_directory_explicit(std::string_view path, const PathLocation& location);
+  // Stores a change of those fields in `file.record`.
+  void store_file_entry(LocatedFile& file);
+  // Adds the file of the next event to missing_file_ids.
+  void defer_content(std::uint64_t file_id) { record_.mutable_dataset()->add_missing_file_ids(file_id); }
+  const pb::Dataset& get_dataset() const { return record_.dataset(); }
   // Forgets vacated names and frees purged files up to the acknowledged sequence number, one step's worth.
   void release_acknowledged_events();
   // The sequence number that the peer must acknowledge before `path` may be bound to `entry`; 0 if none (I10).
@@ -73,7 +78,6 @@ class DatasetWriter : public DatasetReader {
   void update_name_seal(const pb::Event& event);
   void defer_release(const pb::DeferredRelease& release);
   void store_inode(const pb::EventRecord& creation);
-  void store_file_entry(LocatedFile& file);
   void extend_subtree_bounds(std::uint64_t directory_id, std::string_view child_path, const pb::Inode& child);
   void update_usage(const pb::Entry& entry, std::int64_t sign);
   void update_deletion_indexes(std::uint64_t file_id, const pb::Inode::Deletion& deletion, bool is_restorable);

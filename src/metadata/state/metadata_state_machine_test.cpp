@@ -288,6 +288,22 @@ TEST_F(StateMachineTest, CommandSetsTheHistoryRetention) {
   EXPECT_EQ(read_dataset().dataset().trimmed_sequence(), read_dataset().dataset().last_sequence());
 }
 
+TEST_F(StateMachineTest, RestoreBringsARemovedDatasetBackAsAborted) {
+  command_header_.set_format_version(4);
+  ASSERT_TRUE(is_ok(apply_mutation(make_close(kFilePath))));
+  pb::Mutation abort = make_finish(std::string(kDatasetPath));
+  abort.mutable_finish_dataset()->set_is_aborted(true);
+  ASSERT_TRUE(is_ok(apply_mutation(abort)));
+  ASSERT_TRUE(is_ok(apply_mutation(make_delete(kFilePath))));
+  ASSERT_TRUE(is_ok(apply_mutation(make_rmdir(std::string(kDatasetPath)))));
+  pb::Operation creation;
+  creation.mutable_create_dataset()->set_path(std::string(kDatasetPath));
+  creation.mutable_create_dataset()->set_parent_sequence(2);
+  ASSERT_TRUE(is_ok(get_operation_status(creation)));
+  ASSERT_TRUE(is_ok(apply_mutation(make_restore(kFilePath))));
+  EXPECT_EQ(read_dataset().dataset().state(), pb::DATASET_STATE_ABORTED);
+}
+
 TEST_F(StateMachineTest, OutcomeOutlivesTheOlderOutcomesOfItsGroup) {
   ASSERT_TRUE(is_ok(apply_mutation(make_close(kFilePath))));
   command_header_.set_clock_ns(kRequestIdLifetime.count());

@@ -118,6 +118,9 @@ Status set_attributes(const MutationContext& context, DatasetWriter& writer, con
   RETURN_IF_ERROR(check_attribute_change(location.record->entry(), request.attributes(), request.path()));
   pb::Event event = make_event(pb::EVENT_TYPE_SET_ATTRIBUTES, request.path());
   *event.mutable_attributes() = request.attributes();
+  if (context.get_update().get_format_version() >= 4 && location.record->entry().type() == pb::ENTRY_TYPE_DIRECTORY) {
+    event.set_child_time_unix_ns(request.child_time_unix_ns());
+  }
   context.set_entry(writer, writer.set_attributes(std::move(event), location), request.path());
   return {};
 }
@@ -296,10 +299,13 @@ Status restore_file(const MutationContext& context, const std::string& path) {
   ASSIGN_OR_RETURN(LocatedFile file, writer.find_file(file_ids.front()));
   ASSIGN_OR_RETURN(PathLocation location, writer.resolve_path(path));
   RETURN_IF_ERROR(context.check_binding(writer, path, location, true, &file.record.entry()));
+  // This restore brings a removed dataset back. Its files must not appear to be a whole acquisition.
+  const bool aborts_dataset = dataset->was_aborted_at_removal() && dataset->has_unpublished_parent_sequence();
   if (context.get_update().get_format_version() >= 3)
     restore_missing_directories(context.get_update(), writer, path, location);
   context.set_entry(writer, writer.restore_file(make_event(pb::EVENT_TYPE_RESTORE, path), std::move(file), location),
                     path);
+  if (aborts_dataset) writer.end_dataset(pb::DATASET_STATE_ABORTED);
   return {};
 }
 

@@ -4,6 +4,7 @@
 #include "metadata/state/drafts.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/history_replacement.h"
+#include "metadata/state/missing_files.h"
 #include "metadata/state/removed_directories.h"
 #include "metadata/state/reusable_files.h"
 #include "metadata/state/staging_lifecycle.h"
@@ -71,6 +72,10 @@ Status publish_file(const MutationContext& context, DatasetWriter& writer, const
   const pb::Event& event = request.event();
   ASSIGN_OR_RETURN(const PathLocation location, find_free_name(context, writer, event.path()));
   std::optional<pb::FileContent> content;
+  if (request.defers_content() && context.get_update().get_format_version() >= kMissingFileFormatVersion) {
+    RETURN_IF_ERROR(check_missing_file_limit(writer.get_dataset()));
+    writer.defer_content(event.sequence());
+  }
   if (request.reuses_content()) {
     ASSIGN_OR_RETURN(const pb::DatasetRecord* const record, context.find_dataset());
     ASSIGN_OR_RETURN(content, take_reusable_content(context.get_update(), *record, event));
@@ -85,7 +90,8 @@ Status publish_file(const MutationContext& context, DatasetWriter& writer, const
   return {};
 }
 
-Status publish_entry_change(const MutationContext& context, DatasetWriter& writer, const pb::Event& event) {
+Status publish_entry_change(const MutationContext& context, DatasetWriter& writer, const pb::ApplyEvent& request) {
+  const pb::Event& event = request.event();
   const bool is_rename = event.type() == pb::EVENT_TYPE_RENAME;
   ASSIGN_OR_RETURN(const PathLocation location, writer.find_entry(is_rename ? event.old_path() : event.path()));
   if (is_rename) {
@@ -95,7 +101,7 @@ Status publish_entry_change(const MutationContext& context, DatasetWriter& write
   } else if (event.type() == pb::EVENT_TYPE_SET_ATTRIBUTES) {
     writer.set_attributes(event, location);
   } else if (event.type() == pb::EVENT_TYPE_DELETE) {
-    writer.delete_file(event, location);
+    writer.delete_file(event, location, request.has_move_target() ? &request.move_target() : nullptr);
   } else {
     record_removed_directory(context.get_update(), writer.get_id(), event.path(), location.record->entry());
     writer.remove_directory(event, location);
@@ -131,7 +137,7 @@ Status publish_event(const MutationContext& context, DatasetWriter& writer, cons
       return {};
     }
     case pb::EVENT_TYPE_REMOVE_DIRECTORY:
-      if (event.path() != writer.get_path()) return publish_entry_change(context, writer, event);
+      if (event.path() != writer.get_path()) return publish_entry_change(context, writer, request);
       [[fallthrough]];
     case pb::EVENT_TYPE_FINISHED:
     case pb::EVENT_TYPE_ABORTED:
@@ -140,7 +146,7 @@ Status publish_event(const MutationContext& context, DatasetWriter& writer, cons
     case pb::EVENT_TYPE_RENAME:
     case pb::EVENT_TYPE_SET_ATTRIBUTES:
     case pb::EVENT_TYPE_DELETE:
-      return publish_entry_change(context, writer, event);
+      return publish_entry_change(context, writer, request);
     case pb::EVENT_TYPE_RESTORE:
     case pb::EVENT_TYPE_PURGE:
     case pb::EVENT_TYPE_LOST:
@@ -157,6 +163,11 @@ Status check_published_event(const MutationContext& context, const pb::DatasetRe
   const bool is_trimmed = event.sequence() < record.dataset().trimmed_sequence();
   if (!is_trimmed && (!stored || stored->event().digest() != event.digest())) {
     return make_divergence_error(context.get_dataset_path(), event.sequence());
+  }
+  // The caller would acknowledge the event without listing the file.
+  if (is_file_missing(record.dataset(), event.sequence()) && !request.defers_content()) {
+    return make_error(ErrorCode::kUnavailable, "event {} of dataset '{}' was published without its bytes",
+                      event.sequence(), context.get_dataset_path());
   }
   discard_drafts(context, request);
   return {};
@@ -283,6 +294,7 @@ Status acknowledge_events(const MutationContext& context, const pb::Mutation::Ac
     }
     acknowledged_bytes = stored->published_bytes();
   }
+  record_peer_missing_files(context.get_update(), *record, request);
   // This site may have applied the event that began the seal in format 1, which has none.
   if (request.is_sealed() && request.sequence() == dataset.last_sequence() &&
       context.get_update().get_format_version() >= 3) {

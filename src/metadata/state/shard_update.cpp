@@ -46,6 +46,10 @@ std::string make_sparse_key(const pb::SegmentRecord& record) {
   return make_key(Table::kSparseSegment, 100 - dead_percent, record.segment().segment_id());
 }
 
+bool has_backlog(const pb::Dataset& dataset) {
+  return get_backlog_event_count(dataset) > 0 || !dataset.peer_missing_file_ids().empty();
+}
+
 }  // namespace
 
 ShardUpdate::ShardUpdate(ShardId shard_id, const pb::SiteSettings& settings, const pb::MetadataCommand& command,
@@ -238,8 +242,8 @@ void ShardUpdate::update_indexes(const pb::DatasetRecord& before, const pb::Data
   const pb::Dataset& state = after.dataset();
   const std::string& path = state.path();
   effects_.changed_datasets.push_back(path);
-  effects_.has_new_backlog |= update_marker(make_key(Table::kBacklog, path), get_backlog_event_count(old_state) > 0,
-                                            get_backlog_event_count(state) > 0) > 0;
+  effects_.has_new_backlog |=
+      update_marker(make_key(Table::kBacklog, path), has_backlog(old_state), has_backlog(state)) > 0;
   update_marker(make_key(Table::kPendingRemoval, path), before.pending_removal_sequence() != 0,
                 after.pending_removal_sequence() != 0);
   update_marker(make_key(Table::kRemovedDataset, path), has_removed_history(old_state), has_removed_history(state));

@@ -281,8 +281,14 @@ class FileWrite {
   // A lost file keeps the checksums of its cells, unless this site never had its bytes.
   Status check_lost_file_compared(const DatasetWriter& writer, const pb::Entry& lost) const {
     ASSIGN_OR_RETURN(const LocatedFile file, writer.find_file(lost.sequence()));
-    if (write_.identical_file_id() == lost.sequence() || lost.size() == 0 || !file.creation.inode().has_content())
-      return {};
+    if (lost.size() == 0) return {};
+    if (!file.creation.inode().has_content()) {
+      if (update_.get_format_version() < 4) return {};
+      return make_error(ErrorCode::kConflict,
+                        "'{}' already exists, and this site never had its bytes to compare with; use another name",
+                        write_.path());
+    }
+    if (write_.identical_file_id() == lost.sequence()) return {};
     return make_error(ErrorCode::kAlreadyExists, "'{}' already exists", write_.path());
   }
 

@@ -1,0 +1,68 @@
+#include "metadata/state/missing_files.h"
+
+#include <algorithm>
+#include <set>
+
+#include "metadata/state/dataset_writer.h"
+
+namespace paldera::metadata {
+namespace {
+
+// The list is a part of the dataset's record and of every acknowledgement.
+constexpr int kMaxMissingFileCount = 4096;
+
+// Returns false if the file no longer exists.
+bool update_remote_copy_flag(DatasetWriter& writer, std::uint64_t file_id, bool lacks_remote_copy) {
+  Result<LocatedFile> file = writer.find_file(file_id);
+  if (!file.is_ok()) return false;
+  // The peer drops a file from its list also when it is recorded as lost.
+  if (!lacks_remote_copy && file->record.entry().is_lost()) return true;
+  file->record.set_lacks_remote_copy(lacks_remote_copy);
+  writer.store_file_entry(*file);
+  return true;
+}
+
+}  // namespace
+
+bool is_file_missing(const pb::Dataset& dataset, std::uint64_t file_id) {
+  return std::binary_search(dataset.missing_file_ids().begin(), dataset.missing_file_ids().end(), file_id);
+}
+
+bool is_file_missing_at_peer(const pb::Dataset& dataset, std::uint64_t file_id) {
+  return std::binary_search(dataset.peer_missing_file_ids().begin(), dataset.peer_missing_file_ids().end(), file_id);
+}
+
+Status check_missing_file_limit(const pb::Dataset& dataset) {
+  if (dataset.missing_file_ids_size() < kMaxMissingFileCount) return {};
+  return make_error(ErrorCode::kLimitExceeded, "dataset '{}' has more than {} files that the primary cannot read",
+                    dataset.path(), kMaxMissingFileCount);
+}
+
+void remove_missing_file(pb::Dataset& dataset, std::uint64_t file_id) {
+  auto& file_ids = *dataset.mutable_missing_file_ids();
+  file_ids.erase(std::remove(file_ids.begin(), file_ids.end(), file_id), file_ids.end());
+}
+
+void record_peer_missing_files(ShardUpdate& update, pb::DatasetRecord& record,
+                               const pb::Mutation::AcknowledgeEvents& request) {
+  if (update.get_format_version() < kMissingFileFormatVersion || !request.lists_missing_files()) return;
+  pb::Dataset& dataset = *record.mutable_dataset();
+  DatasetWriter writer(update, record);
+  const std::set<std::uint64_t> listed_ids(request.missing_file_ids().begin(), request.missing_file_ids().end());
+  std::set<std::uint64_t> file_ids;
+  for (const std::uint64_t file_id : dataset.peer_missing_file_ids()) {
+    if (file_id > request.sequence() || listed_ids.contains(file_id)) {
+      file_ids.insert(file_id);
+    } else {
+      update_remote_copy_flag(writer, file_id, false);
+    }
+  }
+  for (const std::uint64_t file_id : listed_ids) {
+    if (file_id > request.sequence() || file_ids.contains(file_id)) continue;
+    if (update_remote_copy_flag(writer, file_id, true)) file_ids.insert(file_id);
+  }
+  dataset.mutable_peer_missing_file_ids()->Assign(file_ids.begin(), file_ids.end());
+  if (!file_ids.empty()) dataset.set_has_unreplicated_loss(true);
+}
+
+}  // namespace paldera::metadata

@@ -1,0 +1,125 @@
+#include <gmock/gmock.h>
+
+#include "simulation/replication_fixture.h"
+#include "support/metadata_mutations.h"
+
+namespace paldera {
+namespace {
+
+// The primary cannot read a file that other datasets wait for.
+class MissingFileTest : public ReplicationFixture {
+ protected:
+  MissingFileTest() {
+    put_file("/b/p/first/f", 1000);
+    wait_until_remote_safe("/");
+    cluster_.set_wan_cut(true);
+  }
+
+  void replicate_later_dataset() {
+    put_file("/b/p/later/f", 1000);
+    cluster_.set_wan_cut(false);
+    wait_until_remote_safe("/b/p/later/f");
+    ASSERT_TRUE(is_ok(check_file(*north_, "/b/p/later/f")));
+  }
+
+  void put_unreadable_file(const std::string& path) {
+    ASSERT_TRUE(is_ok(run_task(primary_->put_file(path, content_))));
+    destroy_stored_data(cluster_.get_primary());
+  }
+
+  bool is_remote_safe(const std::string& path) {
+    return require_value(run_task(primary_->look_up_entry(path))).is_remote_safe();
+  }
+
+  int count_held_back_datasets() {
+    return require_value(cluster_.get_status(cluster_.get_north())).held_back_datasets_size();
+  }
+
+  void expect_replicated_file(const std::string& path) {
+    world_.run_for(30s);
+    EXPECT_TRUE(is_remote_safe(path));
+    const auto reader = require_value(run_task(north_->open_file(path, RedirectPolicy::kRefuse)));
+    const BufferList buffers = require_value(run_task(reader->read_range(0, content_.size())));
+    EXPECT_EQ(compute_checksum(concatenate_buffers(buffers)), compute_checksum(content_));
+  }
+
+  const Buffer content_ = Buffer::copy_from(world_.get_random().generate_bytes(100'000));
+};
+
+TEST_F(MissingFileTest, FileInAProposalHoldsBackNoDatasetAndReplicatesOnceItIsReadable) {
+  put_unreadable_file("/b/p/f");
+  replicate_later_dataset();
+  world_.run_for(30s);
+  EXPECT_FALSE(is_remote_safe("/b/p/f"));
+  EXPECT_TRUE(has_error(run_task(primary_->wait_until_remote_safe("/b", get_deadline())), ErrorCode::kDataLoss));
+  EXPECT_EQ(count_held_back_datasets(), 1);
+
+  ASSERT_TRUE(is_ok(run_task(primary_->put_file("/b/p/f", content_))));
+  expect_replicated_file("/b/p/f");
+  wait_until_remote_safe("/");
+  EXPECT_EQ(count_held_back_datasets(), 0);
+}
+
+TEST_F(MissingFileTest, RecordOfTheLossEndsTheAlert) {
+  put_unreadable_file("/b/p/f");
+  replicate_later_dataset();
+  pb::Mutation loss;
+  loss.set_dataset_path("/b/p");
+  loss.mutable_record_lost_file()->set_file_id(require_value(run_task(primary_->look_up_entry("/b/p/f"))).sequence());
+  ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(loss))));
+  world_.run_for(30s);
+  EXPECT_EQ(count_held_back_datasets(), 0);
+  EXPECT_FALSE(is_remote_safe("/b/p/f"));
+}
+
+TEST_F(MissingFileTest, FileOfARecreatedDatasetHoldsBackNoDataset) {
+  put_unreadable_file("/b/p/d/f");
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/d/f"))));
+  ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/b/p/d"))));
+  ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(metadata::make_restore("/b/p/d/f")))));
+  replicate_later_dataset();
+  world_.run_for(30s);
+  EXPECT_FALSE(is_remote_safe("/b/p/d/f"));
+}
+
+TEST_F(MissingFileTest, RollbackOfThePrimaryDoesNotForgetThatNorthLacksTheBytes) {
+  put_unreadable_file("/b/p/f");
+  put_file("/b/p/other/f", 1000);
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  cluster_.set_wan_cut(false);
+  wait_until_remote_safe("/b/p/other/f");
+  roll_back_primary();
+  wait_until_remote_safe("/b/p/other/f");
+  world_.run_for(30s);
+  EXPECT_EQ(require_value(run_task(read_dataset(*primary_, "/b/p"))).peer_missing_file_ids_size(), 1);
+  EXPECT_FALSE(is_remote_safe("/b/p/f"));
+}
+
+TEST_F(MissingFileTest, NorthThatIsRolledBackToBeforeTheCopyRepeatsIt) {
+  put_unreadable_file("/b/p/f");
+  replicate_later_dataset();
+  const auto roll_back_north = take_snapshot(cluster_.get_north());
+  ASSERT_TRUE(is_ok(run_task(primary_->put_file("/b/p/f", content_))));
+  expect_replicated_file("/b/p/f");
+  roll_back_north();
+  expect_replicated_file("/b/p/f");
+}
+
+TEST_F(MissingFileTest, PromotedSiteAcceptsNoBytesThatItCannotCompare) {
+  ASSERT_TRUE(is_ok(run_task(primary_->put_file("/b/p/d/f", content_))));
+  destroy_stored_data(cluster_.get_primary());
+  pb::Mutation loss;
+  loss.set_dataset_path("/b/p/d");
+  loss.mutable_record_lost_file()->set_file_id(require_value(run_task(primary_->look_up_entry("/b/p/d/f"))).sequence());
+  ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(loss))));
+  replicate_later_dataset();
+  world_.run_for(30s);
+  cluster_.set_wan_cut(true);
+  ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::DeclarePrimaryLost>({}))));
+  world_.run_for(2s);
+  ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/b/p/d", false))));
+  EXPECT_TRUE(has_error(run_task(north_->put_file("/b/p/d/f", content_)), ErrorCode::kConflict));
+}
+
+}  // namespace
+}  // namespace paldera
