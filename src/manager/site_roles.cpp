@@ -195,4 +195,14 @@ Status take_over_primary_role(pb::ClusterMap& map, std::uint64_t takeover_token,
   return {};
 }
 
+void repeat_lost_takeover(pb::ClusterMap& map, const pb::ClusterMap& peer_map) {
+  const pb::RoleState& peer_state = peer_map.role_state();
+  if (map.role() != pb::SITE_ROLE_PROMOTED || peer_map.role() != pb::SITE_ROLE_REPLICA ||
+      peer_state.epoch() <= map.role_state().epoch() || peer_state.peer_takeover_token() != 0) {
+    return;
+  }
+  complete_role_change(map, pb::SITE_ROLE_PRIMARY);
+  map.mutable_role_state()->set_epoch(peer_state.epoch());
+}
+
 }  // namespace paldera

@@ -34,5 +34,8 @@ Status commit_handover(pb::ClusterMap& map, std::uint64_t handover_id, std::uint
 // Its steps at the site that becomes the primary. `new_takeover_token` must be random and not 0.
 Status accept_handover(pb::ClusterMap& map, bool is_rejoin, std::uint64_t new_takeover_token);
 Status take_over_primary_role(pb::ClusterMap& map, std::uint64_t takeover_token, std::uint64_t role_epoch);
+// A promoted site whose peer has completed a later handover to it was restored from an older copy. It takes the primary
+// role again, so that the peer compares their histories. No effect otherwise.
+void repeat_lost_takeover(pb::ClusterMap& map, const pb::ClusterMap& peer_map);
 
 }  // namespace paldera

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/scope_exit.h"
 #include "replication/copy_check.h"
+#include "replication/fenced_comparison.h"
 #include "replication/handover_check.h"
 #include "replication/history_merge.h"
 #include "replication/peer_restore.h"
@@ -189,8 +190,7 @@ Task<void> ReplicationService::serve_fenced_shard(ShardId shard_id) {
       });
   fenced_shards_[shard_id] = &runner;
   const ScopeExit unregister([&] { fenced_shards_.erase(shard_id); });
-  Condition never_notified;
-  co_await never_notified.wait();
+  co_await compare_fenced_shard(dependencies_.runtime.clock, clients_, shard_id);
 }
 
 Task<void> ReplicationService::restore_lost_segments() {

@@ -53,7 +53,7 @@ class ReplicationService {
   void update_read_status(ShardId shard_id);
   Task<void> replicate_shard(ShardId shard_id);
   Task<Status> prepare_and_replicate_shard(ShardId shard_id);
-  // Reconciles datasets on request, for a rejoin. Runs until it is cancelled.
+  // Compares the shard with the peer's, and reconciles datasets on request, for a rejoin. Runs until it is cancelled.
   Task<void> serve_fenced_shard(ShardId shard_id);
   Task<void> restore_lost_segments();
 

@@ -1,6 +1,7 @@
 #include "replication/site_identity.h"
 
 #include "base/log.h"
+#include "manager/site_roles.h"
 #include "topology/map_entries.h"
 
 namespace paldera {
@@ -10,17 +11,17 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kExchangeTimeout = 10s;
 constexpr Duration kSerialInterval = 10min;
 
-// Returns the role state that `map` should have after an answer with `peer_map`.
-pb::RoleState merge_peer_identity(const pb::ClusterMap& map, const pb::ClusterMap& peer_map, bool is_serial_due) {
-  pb::RoleState state = map.role_state();
+void merge_peer_identity(pb::ClusterMap& map, const pb::ClusterMap& peer_map, bool is_serial_due) {
+  pb::RoleState& state = *map.mutable_role_state();
   // A server that has just started answers with its configuration.
-  if (peer_map.version() == 0 || peer_map.settings().site_name() != map.peer().site_name()) return state;
+  if (peer_map.version() == 0 || peer_map.settings().site_name() != map.peer().site_name()) return;
   if (get_site_format_version(peer_map) < 4) {
     state.clear_peer_instance_id();
   } else if (peer_map.role_state().instance_id() != 0) {
     state.set_peer_instance_id(peer_map.role_state().instance_id());
   }
-  if (peer_map.peer().site_name() != map.settings().site_name()) return state;
+  if (peer_map.peer().site_name() != map.settings().site_name()) return;
+  repeat_lost_takeover(map, peer_map);
   const std::uint64_t peer_serial = peer_map.role_state().contact_serial();
   if (map.role() == pb::SITE_ROLE_REPLICA && is_primary_site(peer_map.role())) {
     state.set_contact_serial(std::max(state.contact_serial(), peer_serial));
@@ -28,7 +29,6 @@ pb::RoleState merge_peer_identity(const pb::ClusterMap& map, const pb::ClusterMa
              peer_serial + (is_serial_due ? 1 : 0) > state.contact_serial()) {
     state.set_contact_serial(peer_serial + 1);
   }
-  return state;
 }
 
 Task<Status> exchange_identities(Runtime runtime, const ClusterView& view, SiteClients& clients,
@@ -45,12 +45,11 @@ Task<Status> exchange_identities(Runtime runtime, const ClusterView& view, SiteC
   CO_ASSIGN_OR_RETURN(const auto peer, co_await peer_client->call_site<pb::GetClusterMap>({}));
   const bool is_serial_due = clock.get_time() >= serial_time;
   const pb::RoleState old_state = view.get_map().role_state();
-  if (merge_peer_identity(view.get_map(), peer.map(), is_serial_due).SerializeAsString() ==
-      old_state.SerializeAsString()) {
-    co_return Status{};
-  }
+  pb::ClusterMap merged_map = view.get_map();
+  merge_peer_identity(merged_map, peer.map(), is_serial_due);
+  if (merged_map.role_state().SerializeAsString() == old_state.SerializeAsString()) co_return Status{};
   const auto merge = [&](pb::ClusterMap& map) {
-    *map.mutable_role_state() = merge_peer_identity(map, peer.map(), is_serial_due);
+    merge_peer_identity(map, peer.map(), is_serial_due);
     return Status{};
   };
   CO_RETURN_IF_ERROR(co_await manager_service.change_map(merge, clock.get_deadline(kExchangeTimeout)));

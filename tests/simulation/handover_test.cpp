@@ -286,6 +286,55 @@ TEST_F(HandoverTest, FormerPrimaryThatIsRolledBackIsFencedAndRejoins) {
   expect_files_at_both_sites({"/b/p/d/first", "/b/p/d/second"});
 }
 
+TEST_F(HandoverTest, PrimaryWithdrawsTheFilesThatAFencedOlderCopyLacks) {
+  put_file("/b/p/d/first", 1000);
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  switch_roles(*primary_);
+  for (const char* path : {"/b/p/d/second", "/b/p/new/second"}) put_file(path, 1000, north_.get());
+  wait_for_replica(*north_);
+  roll_back_primary();
+  world_.run_for(20s);
+  for (const std::string path : {"/b/p/d/first", "/b/p/d/second", "/b/p/new/second"}) {
+    EXPECT_EQ(require_value(run_task(north_->look_up_entry(path))).is_remote_safe(), path.ends_with("first")) << path;
+  }
+  rejoin_primary();
+  expect_files_at_both_sites({"/b/p/d/first", "/b/p/d/second", "/b/p/new/second"});
+}
+
+TEST_F(HandoverTest, FencedSiteWithdrawsTheFilesThatARolledBackNorthLacks) {
+  put_file("/b/p/d/first", 1000);
+  wait_for_replica(*primary_);
+  const auto roll_back_north = take_snapshot(cluster_.get_north());
+  put_file("/b/p/d/second", 1000);
+  wait_for_replica(*primary_);
+  cluster_.set_wan_cut(true);
+  roll_back_north();
+  promote_site(*north_);
+  cluster_.set_wan_cut(false);
+  world_.run_for(20s);
+  EXPECT_TRUE(require_value(run_task(primary_->look_up_entry("/b/p/d/first"))).is_remote_safe());
+  EXPECT_FALSE(require_value(run_task(primary_->look_up_entry("/b/p/d/second"))).is_remote_safe());
+  rejoin_primary();
+  expect_files_at_both_sites({"/b/p/d/first", "/b/p/d/second"});
+}
+
+TEST_F(HandoverTest, PrimaryThatIsRestoredToBeforeARejoinIsComparedAndReconciled) {
+  put_file("/b/p/d/first", 1000);
+  wait_for_replica(*primary_);
+  promote_site(*north_);
+  const auto roll_back_north = take_snapshot(cluster_.get_north());
+  rejoin_primary();
+  put_file("/b/p/new/second", 1000, north_.get());
+  wait_for_replica(*north_);
+  roll_back_north();
+  world_.run_for(30s);
+  EXPECT_TRUE(has_error(check_file(*north_, "/b/p/new/second"), ErrorCode::kPrimaryUnreachable));
+  EXPECT_TRUE(has_error(put_text(*north_, "/b/p/new/second"), ErrorCode::kReadOnlySite));
+  ASSERT_TRUE(is_ok(run_task(reconcile_site(*primary_))));
+  wait_for_replica(*north_);
+  expect_files_at_both_sites({"/b/p/d/first", "/b/p/new/second"});
+}
+
 TEST_F(HandoverTest, SwitchIsRefusedWhileDatasetsOfALostPrimaryAreUnfinished) {
   put_file("/b/p/d/first", 1000);
   wait_for_replica(*primary_);

@@ -36,6 +36,7 @@ Status check_mark_role(pb::SiteRole role, const Mutation::MarkHistory& mark) {
 bool accepts_acknowledgement(const ShardUpdate& update, const Mutation::AcknowledgeEvents& acknowledgement) {
   const pb::SiteRole role = update.get_role();
   if (is_primary_site(role)) return true;
+  if (role == pb::SITE_ROLE_FENCED) return update.get_format_version() >= 4 && acknowledgement.allows_rewind();
   return update.get_format_version() >= 2 && !acknowledgement.allows_rewind() &&
          (role == pb::SITE_ROLE_REPLICA || role == pb::SITE_ROLE_PROMOTED);
 }
