@@ -16,4 +16,4 @@ The second history ignores the order between datasets. Waiting for it would dead
 
 **What remains.** North gives up its copies early in three cases, each of which would otherwise never end: a file of the dataset is lost at the primary (`record-lost` is refused while it is diverged); the entry is set aside from a dataset that `/reconciled` itself depends on, such as `/`; or both sites have written the beamline with different depths. The primary then has the files, and does not call them remote-safe.
 
-**Tests.** `RunningReconciliationTest` promotes North during the fetch and at the exchange, and restarts it. `tests/regressions/test_reconcile_withdraws_remote_safe_files.py`.
+**Tests.** `RunningReconciliationTest` promotes North during the fetch and at the exchange, and restarts it. `RollbackTest.FileThatIsLostAtThePrimaryDoesNotBlockAReconciliation`. `tests/regressions/test_reconcile_withdraws_remote_safe_files.py`.

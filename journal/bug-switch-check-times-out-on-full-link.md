@@ -1,6 +1,6 @@
 # The check before a planned switch timed out on a full link
 
-**Found by** a review of the switch, by a model.
+**Found by** a simulation test, during [another fix](bug-keys-copied-one-way.md).
 
 **Symptom.** With a backlog on a slow WAN, `admin switch-roles` failed with "the switch has not started", although the replica was reachable.
 
@@ -10,4 +10,4 @@
 
 **Cost.** During a cut the refusal takes about 20 s instead of 3.
 
-**Test.** `FullLinkHandoverTest.SwitchStartsWhileABacklogFillsTheLinks`.
+**Test.** `HandoverTest.SwitchStartsWhileABacklogDelaysEachRoundTrip`, which models the queue as a delay of 1.2 s. Three attempts with real servers and backlogs at 0.5 to 2 MB/s did not show the failure.

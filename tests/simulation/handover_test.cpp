@@ -184,14 +184,10 @@ TEST_F(HandoverTest, SwitchDoesNotStopWritesWhileTheReplicaIsUnreachable) {
   EXPECT_TRUE(is_ok(put_text(*primary_, "/b/p/d/file")));
 }
 
-class FullLinkHandoverTest : public ReplicationFixture {
- protected:
-  FullLinkHandoverTest() : ReplicationFixture({.wan_bytes_per_second = 1'000'000}) {}
-};
-
-TEST_F(FullLinkHandoverTest, SwitchStartsWhileABacklogFillsTheLinks) {
-  for (int index = 0; index < 60; ++index) put_file(fmt::format("/b/p/d{}/f{}", index % 4, index), 1'000'000);
+// Every response queues behind the backlog.
+TEST_F(HandoverTest, SwitchStartsWhileABacklogDelaysEachRoundTrip) {
   world_.run_for(5s);
+  for (const std::size_t index : {0, 1}) cluster_.get_link_to_north(index).latency = 1200ms;
   EXPECT_TRUE(is_ok(run_task(primary_->call_site<pb::StartHandover>({}))));
 }
 

@@ -192,6 +192,28 @@ TEST_F(RunningReconciliationTest, ReconciliationIsRepeatedAfterARestartOfNorth) 
   expect_north_files(*north_);
 }
 
+TEST_F(RollbackTest, FileThatIsLostAtThePrimaryDoesNotBlockAReconciliation) {
+  store_text("/b/p/d/common", "common");
+  wait_until_remote_safe("/");
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  store_text("/b/p/d/later", "north");
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  roll_back_primary();
+  pb::Mutation loss;
+  loss.set_dataset_path("/b/p/d");
+  loss.mutable_record_lost_file()->set_file_id(put_file("/b/p/d/lost", 1000).sequence());
+  destroy_stored_data(cluster_.get_primary());
+  cluster_.set_wan_cut(false);
+  wait_for_diverged_datasets({"/b/p/d"});
+
+  ASSERT_TRUE(is_ok(run_task(reconcile_site(*north_))));
+  EXPECT_EQ(require_value(read_text(*north_, "/b/p/d/common")), "common");
+  ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(loss))));
+  wait_until_remote_safe("/b/p/d/later");
+  expect_text_at_both_sites("/b/p/d/later", "north");
+}
+
 TEST_F(RollbackTest, PrimaryThatIsRolledForwardAgainNeedsNoReconciliation) {
   store_text("/b/p/d/1", "1");
   const auto roll_back_primary = take_snapshot(cluster_.get_primary());
