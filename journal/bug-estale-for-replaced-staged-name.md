@@ -1,11 +1,25 @@
-# ESTALE reaches programs without a fault
+# ESTALE reached programs without a fault
 
 **Found by:** the project's own test runs.
 
-**Symptom:** an open for writing, a rename or a link of a staged name fails with `ESTALE` while another host keeps replacing that name. Six processes on two mounts got it in 26 of 3,100 calls.
+**Symptom:** an open for writing, a rename or a link of a staged name failed with `ESTALE` while another host kept replacing that name. Six processes on two mounts got it in 26 of 3,100 calls.
 
 **Cause:** the mount answers `ESTALE` if the name has another file than at the kernel's lookup, and the kernel [repeats a call only once](staged-files-in-the-mount.md#seeing-the-last-close).
 
-**Not fixed.** Left to try: keep the name reserved at the shard from the first `ESTALE` until the retry, which would delay the other host's replacement. It was not built.
+**Fix:** the mount remembers the thread that it has answered `ESTALE`. That thread's next lookups of the name take the write lease of what they find, so the repeated open succeeds whatever happens to the name, as on a local disk. A repeated create that finds the name taken opens the file, if the caller owns it.
 
-**Tests:** `tests/regressions/test_replaced_staged_name_gives_estale.py`, expected to fail.
+Six processes that only wrote and renamed two names on two mounts got `ESTALE` in these opens:
+
+| Step | Errors |
+|---|---|
+| Only the lookup takes the lease | 18 of 1,116 |
+| The create opens an existing file | 6 of 1,127 |
+| It waits for a local writer of that file | 5 of 2,637 |
+| The name is that of the thread's lookup, not the node's | 5 of 3,081 |
+| More than two lookups take a lease. The guess that the kernel makes two was wrong | 0 of 2,972 |
+
+**Remains:** `ESTALE`, without any change, for a hard link, a rename or removal in a sticky directory, a create that meets another user's file or one that this mount keeps writing, and a repetition that is delayed by over 1 s.
+
+**Cost:** a lease that the kernel does not use lasts 1 s, and other hosts get `EBUSY` meanwhile.
+
+**Tests:** `tests/regressions/test_replaced_staged_name_gives_estale.py`. `test_link_of_replaced_staged_name_gives_estale.py` is expected to fail. `test_opens_for_writing_do_not_fail_while_both_hosts_replace_the_name` may still fail in the remaining cases, and keeps its mark.

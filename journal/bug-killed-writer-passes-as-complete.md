@@ -10,6 +10,6 @@ The watch of a mapping ends at a RELEASE that finds the process running without 
 
 **Cost.** The complete output of a pool is marked unless the pool is joined.
 
-**Not covered.** Before format 3 such a file is published unmarked, with a log line. A process that has inherited a mapping but no descriptor sends no request when it is killed.
+**Not covered.** Before format 3 such a file is published unmarked, with a log line. A process that has inherited a mapping but no descriptor sends no request when it is killed, [and is polled](bug-killed-child-with-inherited-mapping.md).
 
 **Tests.** `WriterHistoryTest`, `test_truncated_output_of_a_killed_child_is_marked_at_both_sites`, `tests/regressions/test_killed_mmap_writer_is_published_as_complete.py` and `test_signal_after_munmap_withholds_complete_file.py`.

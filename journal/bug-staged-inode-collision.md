@@ -6,6 +6,6 @@ Found by independent tests of the mount and of guards, by models that wrote none
 
 **Fix.** Both identify a staged file by its dataset and id, and the number is only reported. That also protects existing files. The node table's key uses SHA-256 of the dataset's path, because a user can choose names with equal CRCs. In format 3 the shard mixes the path's checksum before it adds the id.
 
-**Not fixed.** Stored duplicates remain, because the digests of events cover them. A program that compares inode numbers, as HDF5 does for open files, can still confuse two such files.
+**Stored duplicates** remain, because the digests of events cover them, and a program that compares inode numbers, as HDF5 does for open files, could still confuse two such files. The mount now reports the number of format 3 for them. A finished entry has no staged id, but the old mixer and the CRC can be inverted, which gives the id. Mixing the dataset into every reported number was rejected, because it changes all of them. The numbers of those entries change once, with the mount's upgrade.
 
-**Tests.** `NodeTableTest.StagedFilesWithOneInodeNumberShareNoNode`, `tests/regressions/test_staged_files_of_two_beamlines_share_an_inode.py` and `test_inode_number_aliases_staged_file_of_other_proposal.py`.
+**Tests.** `NodeAttributes.EqualInodeNumbersOfFormat2AreReportedAsDistinctAlsoAfterAFinish`, `NodeTableTest.StagedFilesWithOneInodeNumberShareNoNode`, `tests/regressions/test_staged_files_of_two_beamlines_share_an_inode.py` and `test_inode_number_aliases_staged_file_of_other_proposal.py`.

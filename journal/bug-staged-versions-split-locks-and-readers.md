@@ -8,6 +8,10 @@
 
 **Fix of the reader:** the mount combines the checksums of the new extents in the layout, and reads only the rest of the row in which the old version ends. The limit is gone. Recording in each version which one it appends to was not needed.
 
-**Locks are not fixed.**
+**Fix of the locks:** the mount implements `flock` and the record locks of `fcntl`, which had the same fault, by dataset and inode number. That also covers a reader that has followed an append, whose node never gets the write lease. FUSE cannot leave only some files to the kernel, so this applies to all.
 
-**Tests:** `tests/regressions/test_staged_reader_stops_following_after_large_append.py`. `test_flock_does_not_exclude_opener_of_changed_staged_file.py` is expected to fail.
+The kernel does not wait for the RELEASE that ends a `flock`, so a non-blocking request just after `close` could find the lock still held. If the holder's handle has had a FLUSH, the request therefore waits for up to 1 s.
+
+**Cost:** each lock call is a request to the mount, a refusal can take that second, and `/proc/locks` is empty. A RELEASE that is later still causes a needless `EAGAIN`.
+
+**Tests:** `test_staged_reader_stops_following_after_large_append.py` and `test_flock_does_not_exclude_opener_of_changed_staged_file.py` in `tests/regressions`, `LockTableTest`, `test_lock_excludes_openers_of_later_versions_and_a_waiter_can_be_killed` and `test_close_releases_flock_before_the_next_attempt`.

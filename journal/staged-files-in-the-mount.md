@@ -33,7 +33,7 @@ An open for writing must have the newest size, or `O_APPEND` would overwrite. If
 the inode's, the mount gives the lease to a new inode, answers `ESTALE`, and keeps it for 1 s for the retry. `O_TRUNC` is
 applied only afterwards, because the name may belong to another file.
 
-The error still reaches a program whose name is replaced twice during one call. Six processes that did nothing but write,
+Until [the retry's lookup took the lease](bug-estale-for-replaced-staged-name.md), the error reached a program whose name was replaced twice during one call. Six processes that did nothing but write,
 rename, link and delete two names got it in 1 of 3,700 calls on one mount, and in 26 of 3,100 on two.
 
 ## Several writers of one file

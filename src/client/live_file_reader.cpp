@@ -6,6 +6,15 @@
 namespace paldera {
 namespace {
 
+// Whether `current` can be `known` or a later version of it. A site that was rolled back gives the staged id to another
+// file, and the versions to other bytes.
+bool continues_history(const pb::Entry& known, const pb::Entry& current) {
+  if (known.inode_number() != current.inode_number()) return false;
+  const std::uint64_t known_version = known.staged().version();
+  return current.staged().version() == known_version ? current.checksum() == known.checksum()
+                                                     : current.staged().version() > known_version;
+}
+
 // Reads through a StoredFileReader of the newest version, and replaces it when there is a newer one.
 class VersionFollower final : public LiveFileReader {
  public:
@@ -76,7 +85,12 @@ class VersionFollower final : public LiveFileReader {
     pb::GetLayout::Request request = request_;
     request.set_offset(offset);
     request.set_known_version(known_version);
+    const pb::Entry known_entry = entry_;  // Before the request, because calls overlap.
     CO_ASSIGN_OR_RETURN(auto page, co_await context_.site.call_dataset<pb::GetLayout>(request.dataset_path(), request));
+    if (!continues_history(known_entry, page.entry())) {
+      co_return make_error(ErrorCode::kExpired, "the site was rolled back, and no longer has version {} of {}",
+                           known_entry.staged().version(), known_entry.path());
+    }
     const std::uint64_t version = page.entry().staged().version();
     if (version >= entry_.staged().version()) entry_ = page.entry();
     if (reader_ && reader_->get_entry().staged().version() < version) reader_.reset();  // Its lease keeps space.

@@ -127,6 +127,7 @@ class HolderSearch {
     if (descriptor == Reference::kInaccessible) return is_writer(status.process_id) || is_writer(status.parent_id);
     if (descriptor == Reference::kPresent) return true;
     if (!users_.may_be_mapped || find_shared_mapping(thread_id, users_.file) == Reference::kAbsent) return false;
+    verdict_.has_mapping = true;
     if (is_writer(status.process_id)) verdict_.watched_ids.push_back(status.process_id);
     return true;
   }

@@ -11,7 +11,6 @@ class DraftFile final : public WritableFile {
             std::unique_ptr<FileWriter> writer);
 
   bool change_basic_attributes(const pb::Attributes& change) override { return change_node_attributes(change); }
-  void destroy_writer() override { writer_.reset(); }
   bool is_open() const override { return writer_ != nullptr; }
   Task<Result<Buffer>> read_data(std::uint64_t offset, std::size_t size) override {
     return writer_->read_data(offset, size);
@@ -20,6 +19,7 @@ class DraftFile final : public WritableFile {
   Task<Status> update_name_reservation() override;
 
  private:
+  void destroy_writer() override { writer_.reset(); }
   Task<Status> store_data(std::uint64_t offset, Buffer data) override;
   Task<Status> store_size(std::uint64_t size) override;
   // Each commit takes all attributes from the node.

@@ -29,9 +29,7 @@ Task<Status> prepare_mutation_before_format_3(Client& client, const pb::Mutation
 }  // namespace
 
 pb::ExpectedEntry expect_entry(std::string path, const NodeAttributes& attributes) {
-  pb::Entry entry = make_file_entry(attributes, {});
-  entry.set_inode_number(attributes.inode_number);
-  return make_expected_entry(std::move(path), entry);
+  return make_expected_entry(std::move(path), make_file_entry(attributes, {}));
 }
 
 pb::ExpectedEntry expect_free_name(std::string path) {

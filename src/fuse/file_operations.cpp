@@ -11,6 +11,7 @@ namespace {
 // In failure timeouts: how long a create waits for the replica site to release the name (I10).
 constexpr int kNameWaitFactor = 3;
 constexpr Duration kNamePollInterval = 10ms;
+constexpr int kMaxOpenAttemptCount = 32;
 constexpr Duration kFreeNameLifetime = 100ms;
 // A smaller read is cheaper through the page cache, so it counts as this many bytes.
 constexpr std::uint64_t kMinDirectReadBytes = 128 * kKiB;
@@ -36,6 +37,7 @@ FileHandle& FileSystem::create_handle(Worker& worker, fuse_file_info& info, cons
   info.fh =
       reinterpret_cast<std::uint64_t>(new FileHandle{.node_id = node.id, .inode_number = node.attributes.inode_number});
   FileHandle& handle = get_file_handle(info);
+  handle.dataset_path = worker.get_dataset_path(node.path);
   if (node.attributes.is_staged()) hold_staged_file(worker, handle, node);
   return handle;
 }
@@ -103,21 +105,38 @@ Task<Result<NodeState>> FileSystem::create_draft_file(Worker& worker, NodeId par
   co_return *std::move(node);
 }
 
+Task<Result<NodeState>> FileSystem::create_new_file(Worker& worker, NodeId parent_id, std::string name,
+                                                    NodeAttributes attributes) {
+  CO_ASSIGN_OR_RETURN(const bool is_staging, co_await check_creation(worker, parent_id, name));
+  co_return co_await (is_staging ? create_staged_file(worker, parent_id, name, attributes)
+                                 : create_draft_file(worker, parent_id, name, attributes));
+}
+
 void FileSystem::create_file(Request request, NodeId parent_id, std::string name, mode_t mode, fuse_file_info info) {
   if (request.get_caller().pid == 0) return refuse_foreign_writer(request, get_child_path(parent_id, name));
+  repeated_opens_.record_name(request.get_caller().pid, parent_id, name);
+  // The kernel does not repeat a create twice.
+  const bool may_open = (info.flags & O_EXCL) == 0 && repeated_opens_.has_open(request.get_caller().pid);
   Worker& worker = choose_writing_worker(parent_id);
   worker.post_task([=, this, &worker]() mutable -> Task<void> {
     const auto create_node = [&]() -> Task<Result<NodeState>> {
       const PathLocks::Lock lock = co_await lock_path(worker, parent_id, name);
-      CO_ASSIGN_OR_RETURN(const bool is_staging, co_await check_creation(worker, parent_id, name));
       const NodeAttributes attributes = make_new_attributes(request, parent_id, mode);
-      co_return co_await (is_staging ? create_staged_file(worker, parent_id, name, attributes)
-                                     : create_draft_file(worker, parent_id, name, attributes));
+      Result<NodeState> created = co_await create_new_file(worker, parent_id, name, attributes);
+      for (int attempt = 0; may_open && attempt < kMaxOpenAttemptCount; ++attempt) {
+        if (!created.has_error(ErrorCode::kAlreadyExists)) break;
+        CO_ASSIGN_OR_RETURN(const std::optional<NodeState> opened,
+                            co_await open_existing_file(worker, request, parent_id, name, info.flags));
+        if (opened) co_return *opened;
+        created = co_await create_new_file(worker, parent_id, name, attributes);
+      }
+      co_return created;
     };
     const Result<NodeState> node = co_await create_node();
-    // After ESTALE the kernel looks the name up again, and opens what it finds.
-    if (node.has_error(ErrorCode::kAlreadyExists))
-      co_return request.reply_error_number((info.flags & O_EXCL) != 0 ? EEXIST : ESTALE);
+    const bool exists = node.has_error(ErrorCode::kAlreadyExists);
+    if (exists && (info.flags & O_EXCL) == 0) co_return request_repeated_open(request);
+    repeated_opens_.remove_open(request.get_caller().pid);
+    if (exists) co_return request.reply_error_number(EEXIST);
     if (!node.is_ok()) co_return request.reply_status(node.get_error(), get_child_path(parent_id, name));
     create_write_handle(info, *node,
                         node->file->add_handle(request.get_caller().pid, info.flags).value_or(WriteHandle{}));
@@ -251,6 +270,7 @@ void FileSystem::flush_file(Request request, const fuse_file_info& info) {
   FileHandle& handle = get_file_handle(info);
   const DescriptorTableId table_id{info.lock_owner};
   descriptors_.record_close(table_id, handle.inode_number);
+  locks_.record_close(handle.get_locked_file_id(), info.fh, info.lock_owner);
   const std::shared_ptr<WritableFile> file = handle.file;
   file ? file->flush_file(request, handle.write_handle, table_id) : request.reply_error_number(0);
 }
@@ -267,6 +287,7 @@ void FileSystem::synchronize_file(Request request, NodeId id, const fuse_file_in
 
 void FileSystem::release_file(Request request, const fuse_file_info& info) {
   const std::unique_ptr<FileHandle> handle(&get_file_handle(info));
+  locks_.release_handle(handle->get_locked_file_id(), info.fh);
   if (handle->staged_worker != nullptr) release_staged_file(*handle);
   handle->file ? handle->file->release_handle(request, handle->write_handle) : request.reply_error_number(0);
 }

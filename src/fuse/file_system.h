@@ -6,6 +6,7 @@
 
 #include "fuse/expected_entries.h"
 #include "fuse/file_handle.h"
+#include "fuse/repeated_opens.h"
 #include "io/monotonic_time.h"
 
 namespace paldera::mount {
@@ -23,7 +24,8 @@ struct FileSystemOptions {
 
 // The FUSE operations. They are called on any thread and never block it: each replies at once or from a worker.
 // The definitions are in name_operations.cpp, file_operations.cpp, staged_operations.cpp, staged_appends.cpp,
-// truncation_barrier.cpp, directory_operations.cpp and attribute_operations.cpp.
+// staged_reopening.cpp, truncation_barrier.cpp, lock_operations.cpp, directory_operations.cpp and
+// attribute_operations.cpp.
 class FileSystem {
  public:
   // `owner` is the loop of the thread that destroys this object.
@@ -56,6 +58,10 @@ class FileSystem {
   void synchronize_file(Request request, NodeId id, const fuse_file_info& info);
   void release_file(Request request, const fuse_file_info& info);
 
+  void test_lock(Request request, const fuse_file_info& info, struct flock range);
+  void change_lock(Request request, const fuse_file_info& info, const struct flock& range, bool is_flock,
+                   bool may_block);
+
   void open_directory(Request request, NodeId id, fuse_file_info info);
   void read_directory(Request request, NodeId id, const fuse_file_info& info, std::uint64_t offset, std::size_t size,
                       bool includes_attributes);
@@ -73,6 +79,9 @@ class FileSystem {
  private:
   // Runs on a worker. `node.file` is set only if the file is still open, and is then locked.
   using NodeOperation = std::function<Task<void>(Worker& worker, NodeState node)>;
+
+  // kExpired: the node is outdated. `successor_id` is then 0, or the node that has got the lease of its name instead.
+  using LeaseFailureHandler = std::function<void(Status status, NodeId successor_id)>;
 
   // A name that a lookup has just found free and creatable. The kernel looks a name up before it creates it.
   struct FreeName {
@@ -111,8 +120,9 @@ class FileSystem {
   Task<void> look_up_at_site(Worker& worker, Request request, NodeId parent_id, std::string name);
   // The path must be locked.
   Task<Result<NameState>> look_up_child(Worker& worker, NodeId parent_id, std::string name);
-  void reply_found_entry(Request request, NodeId parent_id, std::string name, pb::Entry entry,
-                         NodeAttributes attributes, TimePoint time);
+  // Counts one lookup of the node that `on_binding` gets.
+  void bind_found_entry(NodeId parent_id, std::string name, pb::Entry entry, NodeAttributes attributes, TimePoint time,
+                        std::function<void(const NodeState&)> on_binding);
   void make_entry(Request request, NodeId parent_id, std::string name,
                   std::function<pb::Mutation(std::string path)> make_mutation);
   // Removes or renames the entry that `node` has at `source`. The paths must be locked.
@@ -126,11 +136,17 @@ class FileSystem {
   // Returns whether the name lies in a staging dataset. kAlreadyExists if it is taken. The path must be locked.
   Task<Result<bool>> check_creation(Worker& worker, NodeId parent_id, std::string name);
   Worker& choose_writing_worker(NodeId parent_id) const;
-  // Both count one lookup of the node.
+  // These four count one lookup of the node.
+  Task<Result<NodeState>> create_new_file(Worker& worker, NodeId parent_id, std::string name,
+                                          NodeAttributes attributes);
   Task<Result<NodeState>> create_draft_file(Worker& worker, NodeId parent_id, std::string name,
                                             NodeAttributes attributes);
   Task<Result<NodeState>> create_staged_file(Worker& worker, NodeId parent_id, std::string name,
                                              NodeAttributes attributes);
+  // For a create that has found its name taken. Unset if it should be tried again. kAlreadyExists unless it has a
+  // staged file for which the caller's permissions are evident.
+  Task<Result<std::optional<NodeState>>> open_existing_file(Worker& worker, Request request, NodeId parent_id,
+                                                            std::string name, int open_flags);
   // Replies only if it fails, and returns whether it succeeded.
   Task<bool> resize_file(Worker& worker, Request request, const NodeState& node, std::uint64_t size);
   // Calls `reply`, and ends the node's truncation once the kernel has applied that.
@@ -145,10 +161,19 @@ class FileSystem {
   Task<void> open_closed_file(Worker& worker, Request request, NodeState node, fuse_file_info info);
   void read_open_file(Request request, NodeId id, FileHandle& handle, std::uint64_t offset, std::size_t size);
 
+  void cancel_lock_request(LockTable::WaiterId id, int error_number, Duration delay);
+
   // As post_node_operation(), but first opens a closed staged file for writing, and replies if that fails. The
   // operation must add a handle or call close_unused_file().
   void post_writing_operation(Request request, NodeId id, NodeOperation operation);
-  Task<void> reopen_staged_file(Worker& worker, Request request, NodeState node, NodeOperation operation);
+  void post_leased_operation(NodeId id, NodeOperation operation, LeaseFailureHandler on_failure);
+  Task<void> reopen_staged_file(Worker& worker, NodeState node, NodeOperation operation,
+                                LeaseFailureHandler on_failure);
+  // Replies ESTALE to an open for writing, and prepares for the kernel's repetition of it.
+  void request_repeated_open(Request request);
+  // Replies to a lookup of that repetition. The caller has counted one lookup of the node.
+  void reply_leased_entry(Request request, NodeId parent_id, std::string name, NodeId id);
+  void expire_repeated_opens();
   NodeState add_leased_file(Worker& worker, NodeId parent_id, std::string_view name,
                             std::unique_ptr<StagedFileWriter> writer);
   void hold_staged_file(Worker& worker, FileHandle& handle, const NodeState& node);
@@ -175,11 +200,13 @@ class FileSystem {
   PathLocks path_locks_{nodes_};
   DescriptorCache descriptors_;
   SocketPeers socket_peers_;
+  LockTable locks_;
   std::mutex staged_readers_mutex_;
   std::set<std::pair<NodeId, FileHandle*>> staged_readers_;  // The handles of staged files that only read.
   std::vector<std::unique_ptr<Worker>> workers_;
   std::atomic<std::size_t> next_worker_index_ = 0;
   ReadPath read_path_;
+  RepeatedOpens repeated_opens_;
 
   std::mutex mutex_;
   std::array<FreeName, 1024> free_names_;  // By the hash of the path.
@@ -191,6 +218,7 @@ class FileSystem {
 // How long the node's attributes are used without asking the site.
 Duration get_attribute_lifetime(const NodeAttributes& attributes);
 fuse_entry_param make_entry_reply(const NodeState& node);
+void reply_entry(const Request& request, const NodeState& node);
 NodeAttributes convert_entry(const Worker& worker, const pb::Entry& entry);
 std::shared_ptr<const StoredFile> make_stored_file(const Worker& worker, const NodeState& node);
 std::unique_ptr<LiveFileReader> open_live_reader(Worker& worker, const NodeState& node);

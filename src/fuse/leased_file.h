@@ -15,7 +15,6 @@ class LeasedFile final : public WritableFile {
   // The lock is held from the construction until this call, or until it is known that there is no lease.
   void set_writer(std::unique_ptr<StagedFileWriter> writer);
 
-  void destroy_writer() override { writer_.reset(); }
   bool is_open() const override { return writer_ != nullptr; }
   Task<Result<Buffer>> read_data(std::uint64_t offset, std::size_t size) override {
     return writer_->read_data(offset, size);
@@ -26,6 +25,7 @@ class LeasedFile final : public WritableFile {
   Task<void> adopt_site_attributes(pb::Entry entry) override;
 
  private:
+  void destroy_writer() override { writer_.reset(); }
   Task<Status> store_data(std::uint64_t offset, Buffer data) override;
   Task<Status> store_size(std::uint64_t size) override;
   Status store_attributes(const pb::Attributes& change) override;

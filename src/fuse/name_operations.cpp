@@ -4,14 +4,11 @@
 #include "fuse/file_system.h"
 
 namespace paldera::mount {
-namespace {
 
 void reply_entry(const Request& request, const NodeState& node) {
   const fuse_entry_param entry = make_entry_reply(node);
   fuse_reply_entry(request.get_handle(), &entry);
 }
-
-}  // namespace
 
 void FileSystem::look_up_name(Request request, NodeId parent_id, std::string name) {
   const std::optional<NodeState> child = nodes_.find_child(parent_id, name);
@@ -28,17 +25,17 @@ void FileSystem::look_up_name(Request request, NodeId parent_id, std::string nam
 }
 
 // The entry of an open staged file does not say who has the lease, so this waits for a local open that is in progress.
-void FileSystem::reply_found_entry(Request request, NodeId parent_id, std::string name, pb::Entry entry,
-                                   NodeAttributes attributes, TimePoint time) {
+void FileSystem::bind_found_entry(NodeId parent_id, std::string name, pb::Entry entry, NodeAttributes attributes,
+                                  TimePoint time, std::function<void(const NodeState&)> on_binding) {
   const std::shared_ptr<WritableFile> file =
       attributes.is_staged() ? nodes_.find_staged_file(attributes.entry_key) : nullptr;
-  if (!file) return reply_entry(request, nodes_.bind_child(parent_id, name, attributes, time));
+  if (!file) return on_binding(nodes_.bind_child(parent_id, name, attributes, time));
   file->get_worker().post_task([=, this]() -> Task<void> {
     const Semaphore::Permit lock = co_await file->lock_file();
     if (file->is_open()) co_await file->check_lease(attributes.staged_version);
-    if (!file->is_open()) co_return reply_found_entry(request, parent_id, name, entry, attributes, time);
+    if (!file->is_open()) co_return bind_found_entry(parent_id, name, entry, attributes, time, on_binding);
     co_await file->adopt_site_attributes(entry);
-    reply_entry(request, nodes_.bind_child(parent_id, name, attributes, time));
+    on_binding(nodes_.bind_child(parent_id, name, attributes, time));
   });
 }
 
@@ -59,7 +56,13 @@ Task<void> FileSystem::look_up_at_site(Worker& worker, Request request, NodeId p
   if (state->entry) {
     const Status status = co_await fetch_content_change_time(worker, *state->entry);
     if (!status.is_ok()) co_return request.reply_status(status, path);
-    co_return reply_found_entry(request, parent_id, name, *state->entry, convert_entry(worker, *state->entry), time);
+    const auto reply_node = [=, this](const NodeState& node) {
+      if (!node.attributes.is_staged_file()) return reply_entry(request, node);
+      repeated_opens_.record_name(request.get_caller().pid, parent_id, name);
+      const bool takes_lease = repeated_opens_.begin_lease_attempt(request.get_caller().pid, parent_id, name);
+      takes_lease ? reply_leased_entry(request, parent_id, name, node.id) : reply_entry(request, node);
+    };
+    co_return bind_found_entry(parent_id, name, *state->entry, convert_entry(worker, *state->entry), time, reply_node);
   }
   nodes_.record_missing_child(parent_id, name, time);
   if (state->creation_status.is_ok()) record_free_name({parent_id, path, get_monotonic_time(), state->is_staging});
@@ -134,7 +137,8 @@ void FileSystem::make_hard_link(Request request, NodeId id, NodeId parent_id, st
       co_return request.refuse_operation(EMLINK, path, entry.get_error().message);
     if (!entry.is_ok()) co_return request.reply_status(entry.get_error(), path);
     nodes_.record_content_change(parent_id, entry->change_unix_ns());
-    reply_found_entry(request, parent_id, name, *entry, convert_entry(worker, *entry), get_monotonic_time());
+    bind_found_entry(parent_id, name, *entry, convert_entry(worker, *entry), get_monotonic_time(),
+                     std::bind_front(reply_entry, request));
   });
 }
 

@@ -1,11 +1,14 @@
 #include "fuse/node_attributes.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <cstring>
 
 #include "base/units.h"
 #include "io/random.h"
 #include "security/hmac.h"
+#include "topology/staged_inode_numbers.h"
 
 namespace paldera::mount {
 namespace {
@@ -27,12 +30,13 @@ mode_t get_default_mode(pb::EntryType type) {
 }
 
 // Nodes of staged files are found by this key alone, so no choice of dataset names may make two keys equal. The top bit
-// separates it from those of compute_entry_key().
-std::uint64_t compute_staged_key(std::string_view dataset_path, std::uint64_t staged_id) {
+// separates it from those of compute_entry_key(). After a rollback only the inode number tells two files apart.
+std::uint64_t compute_staged_key(std::string_view dataset_path, const pb::Entry& entry) {
   thread_local const Hmac hmac("staged entry key");
+  const std::string message = fmt::format("{} {} {}", entry.staged().staged_id(), entry.inode_number(), dataset_path);
   std::uint64_t hash = 0;
-  std::memcpy(&hash, hmac.sign_message(dataset_path).data(), sizeof hash);
-  return (hash + staged_id) | 1ULL << 63;
+  std::memcpy(&hash, hmac.sign_message(message).data(), sizeof hash);
+  return hash | 1ULL << 63;
 }
 
 }  // namespace
@@ -53,11 +57,12 @@ std::uint64_t compute_entry_key(std::string_view dataset_path, std::uint64_t seq
 }
 
 NodeAttributes make_node_attributes(const pb::Entry& entry, std::string_view dataset_path) {
-  const std::uint64_t key = entry.has_staged() ? compute_staged_key(dataset_path, entry.staged().staged_id())
-                                               : compute_entry_key(dataset_path, entry.sequence());
+  const std::uint64_t key =
+      entry.has_staged() ? compute_staged_key(dataset_path, entry) : compute_entry_key(dataset_path, entry.sequence());
   NodeAttributes attributes{
       .mode = get_default_mode(entry.type()),
-      .inode_number = entry.inode_number() != 0 ? entry.inode_number() : key,
+      .inode_number = entry.inode_number() != 0 ? upgrade_inode_number(dataset_path, entry.inode_number()) : key,
+      .stored_inode_number = entry.inode_number(),
       .entry_key = key,
       .sequence = entry.sequence(),
       .staged_id = entry.staged().staged_id(),
@@ -88,6 +93,7 @@ pb::Entry make_file_entry(const NodeAttributes& attributes, std::string path) {
   entry.set_size(attributes.size);
   entry.set_checksum(attributes.checksum);
   if (attributes.is_staged()) {
+    entry.set_inode_number(attributes.stored_inode_number);
     entry.mutable_staged()->set_staged_id(attributes.staged_id);
     entry.mutable_staged()->set_version(attributes.staged_version);
   }

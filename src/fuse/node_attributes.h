@@ -32,7 +32,8 @@ struct NodeAttributes {
   mode_t mode = 0;  // With the file type.
   Ownership owner;
   std::uint64_t inode_number = 0;
-  std::uint64_t entry_key = 0;  // Identifies the entry in this mount. 0 until a file is published.
+  std::uint64_t stored_inode_number = 0;  // Of the site's entry. See upgrade_inode_number().
+  std::uint64_t entry_key = 0;            // Identifies the entry in this mount. 0 until a file is published.
   std::uint64_t sequence = 0;
   std::uint64_t staged_id = 0;  // 0 outside staging datasets.
   std::uint64_t staged_version = 0;

@@ -264,6 +264,11 @@ std::optional<NodeState> NodeTable::retain_child(NodeId parent_id, std::string_v
   return make_state(id);
 }
 
+void NodeTable::retain_node(NodeId id) {
+  const std::lock_guard lock(mutex_);
+  ++nodes_.at(id).lookup_count;
+}
+
 NodeState NodeTable::retain_parent(NodeId id) {
   const std::lock_guard lock(mutex_);
   ++nodes_.at(nodes_.at(id).parent_id).lookup_count;

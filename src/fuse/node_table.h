@@ -56,7 +56,7 @@ struct NodeName {
 class NodeTable {
  public:
   // Each node takes about this much memory.
-  static constexpr std::size_t kNodeBytes = 496;
+  static constexpr std::size_t kNodeBytes = 504;
 
   NodeTable(const NodeAttributes& root_attributes, std::size_t node_limit, const InheritanceOptions& inheritance = {});
 
@@ -85,6 +85,8 @@ class NodeTable {
   void detach_file(NodeId id);
   // Counts one lookup if the name has a node.
   std::optional<NodeState> retain_child(NodeId parent_id, std::string_view name);
+  // Counts one lookup.
+  void retain_node(NodeId id);
   // Returns the node, and counts one lookup of its directory.
   NodeState retain_parent(NodeId id);
   void forget_node(NodeId id, std::uint64_t lookup_count);

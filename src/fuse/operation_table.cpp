@@ -1,5 +1,6 @@
 #include "fuse/operation_table.h"
 
+#include <sys/file.h>
 #include <sys/xattr.h>
 
 #include "fuse/file_system.h"
@@ -17,10 +18,11 @@ FileSystem& get_file_system(fuse_req_t request) { return *static_cast<FileSystem
 
 void negotiate_features(void* user_data, fuse_conn_info* connection) {
   static_cast<FileSystem*>(user_data)->set_coherent_direct_io(connection->proto_minor >= kCoherentProtocolVersion);
-  // Without lock operations the kernel keeps flock and POSIX locks itself. Other hosts never outdate cached pages.
+  // Other hosts never outdate cached pages.
   // Without FUSE_CAP_ATOMIC_O_TRUNC, O_TRUNC arrives as SETATTR, under the inode lock that orders it with appends.
   const unsigned features = FUSE_CAP_ASYNC_READ | FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO |
-                            FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_CACHE_SYMLINKS;
+                            FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_FLOCK_LOCKS |
+                            FUSE_CAP_POSIX_LOCKS;
   connection->want = connection->capable & features;
   connection->max_write = kMaxWriteBytes;
   connection->max_background = kMaxBackgroundCount;
@@ -91,6 +93,21 @@ void add_file_operations(fuse_lowlevel_ops& table) {
   };
 }
 
+void add_lock_operations(fuse_lowlevel_ops& table) {
+  table.getlk = [](fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info, struct flock* range) {
+    get_file_system(request).test_lock({request, "fcntl"}, *info, *range);
+  };
+  table.setlk = [](fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info, struct flock* range, int may_block) {
+    get_file_system(request).change_lock({request, "fcntl"}, *info, *range, false, may_block != 0);
+  };
+  table.flock = [](fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info, int operation) {
+    struct flock range{.l_type = F_UNLCK};
+    if ((operation & LOCK_SH) != 0) range.l_type = F_RDLCK;
+    if ((operation & LOCK_EX) != 0) range.l_type = F_WRLCK;
+    get_file_system(request).change_lock({request, "flock"}, *info, range, true, (operation & LOCK_NB) == 0);
+  };
+}
+
 void add_directory_operations(fuse_lowlevel_ops& table) {
   table.opendir = [](fuse_req_t request, fuse_ino_t id, fuse_file_info* info) {
     get_file_system(request).open_directory({request, "opendir"}, id, *info);
@@ -135,6 +152,7 @@ fuse_lowlevel_ops make_operation_table() {
   fuse_lowlevel_ops table{.init = negotiate_features};
   add_name_operations(table);
   add_file_operations(table);
+  add_lock_operations(table);
   add_directory_operations(table);
   add_attribute_operations(table);
   return table;

@@ -1,5 +1,7 @@
 // The files of staging datasets. journal/staged-files-in-the-mount.md has the reasoning.
 
+#include <fcntl.h>
+
 #include <boost/asio/ip/host_name.hpp>
 
 #include "base/path.h"
@@ -12,6 +14,7 @@ namespace {
 
 // How long a lease waits for the kernel to repeat the call that took it.
 constexpr Duration kHandoverTimeout = 1s;
+constexpr Duration kLocalWriterPollInterval = 40ms;
 
 std::string get_writer_name() {
   boost::system::error_code error;
@@ -31,6 +34,18 @@ bool has_closed_version(const NodeState& node) {
 ExpectedEntries list_expected_directory(const NodeState& directory) {
   const std::optional<pb::ExpectedEntry> expected = expect_directory(directory);
   return expected ? ExpectedEntries{*expected} : ExpectedEntries{};
+}
+
+bool is_leased_by_this_mount(const Status& status) {
+  return status.has_error(ErrorCode::kConflict) &&
+         status.get_error().message.find(get_writer_name() + ";") != std::string::npos;
+}
+
+// A request has neither the caller's other groups nor its capabilities, and the kernel has more rules for these bits.
+bool is_evidently_permitted(uid_t user_id, const NodeAttributes& file, const NodeAttributes& directory) {
+  constexpr mode_t kOwnerAccess = S_IRUSR | S_IWUSR;
+  return file.owner.user_id == user_id && (file.mode & (kOwnerAccess | S_ISUID | S_ISGID)) == kOwnerAccess &&
+         (directory.mode & S_ISVTX) == 0 && !file.inherits_any();
 }
 
 }  // namespace
@@ -63,26 +78,56 @@ Task<Result<NodeState>> FileSystem::create_staged_file(Worker& worker, NodeId pa
   co_return add_leased_file(worker, parent_id, name, std::move(writer));
 }
 
-void FileSystem::post_writing_operation(Request request, NodeId id, NodeOperation operation) {
+// The file gets a new node, so the kernel has no size or pages that the truncation would outdate.
+Task<Result<std::optional<NodeState>>> FileSystem::open_existing_file(Worker& worker, Request request, NodeId parent_id,
+                                                                      std::string name, int open_flags) {
+  const Error exists_error{ErrorCode::kAlreadyExists, "the name exists"};
+  CO_ASSIGN_OR_RETURN(const NameState state, co_await look_up_child(worker, parent_id, name));
+  if (!state.entry) co_return std::nullopt;
+  const NodeAttributes attributes = convert_entry(worker, *state.entry);
+  const NodeState parent = nodes_.get_node(parent_id);
+  if (!attributes.is_staged_file() || !checks_expected_entries(worker.get_client()) ||
+      !is_evidently_permitted(request.get_caller().uid, attributes, parent.attributes) ||
+      (open_flags & O_ACCMODE) == O_RDONLY) {
+    co_return exists_error;
+  }
+  const std::string path = join_path(parent.path, name);
+  StagedOpenOptions options{.truncates = (open_flags & O_TRUNC) != 0,
+                            .writer_name = get_writer_name(),
+                            .expected_entries = list_expected_directory(parent)};
+  options.expected_entries.push_back(expect_entry(path, attributes));
+  auto writer = co_await worker.get_client().open_staged_file(path, std::move(options));
+  if (writer.has_error(ErrorCode::kExpired)) co_return std::nullopt;
+  // The reply to a create cannot share a node, whose truncation needs the kernel's lock of the inode.
+  if (is_leased_by_this_mount(to_status(writer))) {
+    co_await worker.get_clock().sleep_for(kLocalWriterPollInterval);
+    co_return std::nullopt;
+  }
+  CO_RETURN_IF_ERROR(writer);
+  co_return add_leased_file(worker, parent_id, name, *std::move(writer));
+}
+
+void FileSystem::post_leased_operation(NodeId id, NodeOperation operation, LeaseFailureHandler on_failure) {
   post_node_operation(id, [=, this](Worker& worker, NodeState node) -> Task<void> {
     if (node.file || !node.attributes.is_staged_file()) co_return co_await operation(worker, std::move(node));
     // Its client may remember the file from the last close.
     Worker& owner = *workers_[node.attributes.entry_key % workers_.size()];
-    owner.post_task([=, this, &owner] { return reopen_staged_file(owner, request, node, operation); });
+    owner.post_task([=, this, &owner] { return reopen_staged_file(owner, node, operation, on_failure); });
   });
 }
 
-Task<void> FileSystem::reopen_staged_file(Worker& worker, Request request, NodeState node, NodeOperation operation) {
+Task<void> FileSystem::reopen_staged_file(Worker& worker, NodeState node, NodeOperation operation,
+                                          LeaseFailureHandler on_failure) {
+  const Error outdated_error{ErrorCode::kExpired, "the name has another file or version"};
   const auto file = std::make_shared<LeasedFile>(make_file_dependencies(worker), node.id,
                                                  FileIdentity{device_, node.attributes.inode_number});
   Semaphore::Permit lock = co_await file->lock_file();
   // After ESTALE the kernel looks the name up again. If that has a newer version, this call takes the lease for it.
-  if (node.attributes.entry_key == 0 || !nodes_.has_name_of_its_file(node.id))
-    co_return request.reply_error_number(ESTALE);
+  if (node.attributes.entry_key == 0 || !nodes_.has_name_of_its_file(node.id)) co_return on_failure(outdated_error, 0);
   if (!nodes_.attach_file(node.id, file)) {
     const std::shared_ptr<WritableFile> other = nodes_.find_staged_file(node.attributes.entry_key);
-    if (other && other != nodes_.find_file(node.id)) co_return request.reply_error_number(ESTALE);
-    co_return post_writing_operation(request, node.id, std::move(operation));
+    if (other && other != nodes_.find_file(node.id)) co_return on_failure(outdated_error, 0);
+    co_return post_leased_operation(node.id, std::move(operation), std::move(on_failure));
   }
   PathLocks::Lock path_lock = co_await lock_path(worker, node.id);
   // A lookup of another hard link can move the node, and so release its directory.
@@ -111,12 +156,10 @@ Task<void> FileSystem::reopen_staged_file(Worker& worker, Request request, NodeS
   path_lock.reset();
   lock.reset();
   // The name has passed to a file that this mount writes, which the retry can share.
-  const bool is_leased_here = status.has_error(ErrorCode::kConflict) &&
-                              status.get_error().message.find(options.writer_name + ";") != std::string::npos;
-  if (!successor && !is_leased_here && !status.has_error(ErrorCode::kNotFound)) {
-    co_return request.reply_status(status, node.path);
+  if (!successor && !is_leased_by_this_mount(status) && !status.has_error(ErrorCode::kNotFound)) {
+    co_return on_failure(status, 0);
   }
-  request.reply_error_number(ESTALE);
+  on_failure(outdated_error, successor ? successor->id : 0);
   if (!successor) co_return;
   co_await worker.get_clock().sleep_for(kHandoverTimeout);
   lock = co_await successor->file->lock_file();
@@ -128,7 +171,6 @@ Task<void> FileSystem::reopen_staged_file(Worker& worker, Request request, NodeS
 void FileSystem::hold_staged_file(Worker& worker, FileHandle& handle, const NodeState& node) {
   handle.staged_worker = &worker;
   handle.staged_readers_key = next_staged_readers_key_++;
-  handle.dataset_path = worker.get_dataset_path(node.path);
   worker.get_staged_readers()[handle.staged_readers_key].live = open_live_reader(worker, node);
 }
 

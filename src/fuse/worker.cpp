@@ -39,7 +39,7 @@ Task<Status> Worker::stop_tasks(Loop& caller) {
 void Worker::destroy_client() {
   // Everything that refers to the client must be destroyed on this thread, before it.
   tasks_.cancel_tasks();
-  for (const std::shared_ptr<WritableFile>& file : std::exchange(open_files_, {})) file->destroy_writer();
+  for (const std::shared_ptr<WritableFile>& file : std::exchange(open_files_, {})) file->stop_file();
   staged_readers_.clear();
   if (const std::lock_guard lock(cache_mutex_); cache_) cache_.reset();
   client_.reset();

@@ -12,6 +12,7 @@ namespace {
 // An inspection blocks while a process that it reads is in execve(), which may itself be waiting for this mount.
 constexpr Duration kInspectionTimeout = 10s;
 constexpr Duration kExitCodeTimeout = 1s;
+constexpr Duration kMappingPollInterval = 50ms;
 // A write waits for the site once an earlier one has been unsaved for this long. A healthy site needs under half of it.
 constexpr Duration kMaxUnsavedTime = 2s;
 constexpr std::uint64_t kQueuedWriteOverheadBytes = kKiB;
@@ -82,6 +83,23 @@ std::optional<WriteHandle> WritableFile::add_handle(pid_t thread_id, int open_fl
   const pid_t process_id = add_writer(thread_id);
   shared_.history.record_open(process_id);
   return WriteHandle{.opener_id = process_id, .can_map = can_map};
+}
+
+std::shared_ptr<void> WritableFile::keep_open() {
+  const std::lock_guard lock(mutex_);
+  if (shared_.is_closing) return nullptr;
+  ++shared_.handle_count;
+  ++shared_.unflushed_handle_count;
+  const auto release_file = [self = shared_from_this()](void* /*file*/) {
+    const std::lock_guard release_lock(self->mutex_);
+    --self->shared_.handle_count;
+    --self->shared_.unflushed_handle_count;
+    self->worker_.post_task([self]() -> Task<void> {
+      const Semaphore::Permit operation_lock = co_await self->lock_file();
+      if (self->is_open()) static_cast<void>(co_await self->close_unused_file());
+    });
+  };
+  return {this, release_file};
 }
 
 void WritableFile::release_handle(Request request, const WriteHandle& handle) {
@@ -242,6 +260,10 @@ Task<Status> WritableFile::handle_flush(std::optional<Closer> closer, bool is_ev
   const Semaphore::Permit lock = co_await lock_file();
   if (!is_open()) co_return final_status_;
   if (closer) record_verdict(*verdict, holder);
+  if (verdict->has_mapping && !inherited_mappings_) {
+    inherited_mappings_ = std::make_shared<InheritedMappings>(get_users().creation_epoch);
+    polling_tasks_.spawn_task(poll_inherited_mappings());
+  }
   if (verdict->is_last && begin_closing(change_count)) co_return co_await close_file();
   if (!can_inspect) co_return co_await save_changes();
   // A shell closes a duplicate before the first write, when there is nothing to save.
@@ -310,8 +332,28 @@ Task<void> WritableFile::check_watched_processes() {
   }
 }
 
+Task<void> WritableFile::poll_inherited_mappings() {
+  while (true) {
+    co_await check_inherited_mappings(true);
+    co_await worker_.get_clock().sleep_for(kMappingPollInterval);
+  }
+}
+
+Task<void> WritableFile::check_inherited_mappings(bool finds_new_mappers) {
+  const auto inspect = [=, mappings = inherited_mappings_, users = get_users()]() -> Result<std::optional<pid_t>> {
+    if (finds_new_mappers) mappings->find_new_mappers(users);
+    return mappings->find_killed_mapper(users.file);
+  };
+  Clock& clock = worker_.get_clock();
+  const Result<std::optional<pid_t>> killed_id = co_await run_with_deadline(
+      clock, clock.get_deadline(kInspectionTimeout), worker_.get_loop().run_blocking(inspect));
+  const std::lock_guard lock(mutex_);
+  if (killed_id.is_ok() && *killed_id) shared_.history.record_kill({.process_id = **killed_id, .can_map = true});
+}
+
 Task<Status> WritableFile::close_file() {
   co_await check_watched_processes();
+  if (inherited_mappings_) co_await check_inherited_mappings(false);
   const WriterVerdict verdict = [this] {
     const std::lock_guard lock(mutex_);
     return shared_.history.get_verdict();
@@ -340,8 +382,13 @@ Task<void> WritableFile::abandon_file(std::string reason) {
   if (is_open()) co_await recover_file(std::move(reason));
 }
 
-void WritableFile::complete_file(const std::optional<pb::Entry>& published) {
+void WritableFile::stop_file() {
+  polling_tasks_.cancel_tasks();
   destroy_writer();
+}
+
+void WritableFile::complete_file(const std::optional<pb::Entry>& published) {
+  stop_file();
   std::optional<NodeAttributes> attributes;
   if (published) attributes = make_node_attributes(*published, worker_.get_dataset_path(published->path()));
   nodes_.complete_file(node_id_, attributes, worker_.get_clock().get_time());

@@ -4,6 +4,7 @@
 
 #include "base/semaphore.h"
 #include "fuse/close_detection.h"
+#include "fuse/inherited_mappings.h"
 #include "fuse/path_locks.h"
 #include "fuse/request.h"
 #include "fuse/worker.h"
@@ -40,6 +41,8 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   bool is_closing();
   // Declines if the file no longer accepts writes.
   std::optional<WriteHandle> add_handle(pid_t thread_id, int open_flags);
+  // The file counts as open until the result is destroyed, on any thread. Null if it no longer accepts writes.
+  std::shared_ptr<void> keep_open();
   void release_handle(Request request, const WriteHandle& handle);
   // `thread_id` is 0 for the kernel's write-back of mapped pages.
   void write_data(Request request, WriteHandle& handle, pid_t thread_id, std::uint64_t offset, Buffer data);
@@ -52,7 +55,8 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
 
   // The others run on the worker.
   Task<void> abandon_file(std::string reason);
-  virtual void destroy_writer() = 0;
+  // Destroys everything that must not outlive the worker's client.
+  void stop_file();
 
   // The methods below require this lock, and those after is_open() that it is true.
   Task<Semaphore::Permit> lock_file() { return operation_mutex_.acquire_permit(); }
@@ -73,6 +77,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   Task<Status> close_unused_file();
 
  protected:
+  virtual void destroy_writer() = 0;
   virtual Task<Status> store_data(std::uint64_t offset, Buffer data) = 0;
   virtual Task<Status> store_size(std::uint64_t size) = 0;
   virtual Status store_attributes(const pb::Attributes& change) = 0;
@@ -145,6 +150,8 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   bool begin_closing(std::uint64_t change_count);
   Task<Status> close_file();
   Task<void> check_watched_processes();
+  Task<void> poll_inherited_mappings();
+  Task<void> check_inherited_mappings(bool finds_new_mappers);
 
   NodeTable& nodes_;
   PathLocks& path_locks_;
@@ -159,6 +166,8 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
 
   Semaphore operation_mutex_{1};
   bool is_truncated_ = false;
+  std::shared_ptr<InheritedMappings> inherited_mappings_;  // Set once a mapping has outlasted a descriptor.
+  TaskGroup polling_tasks_;
 };
 
 }  // namespace paldera::mount

@@ -156,6 +156,15 @@ def test_kernel_enforces_owner_and_mode_at_both_sites(shared_cluster, mount, nor
     assert run_as_other_user("cat public", replica) == 0 and run_as_other_user("cat secret", replica) != 0
 
 
+def test_close_releases_flock_before_the_next_attempt(mount):
+    path = mount.create_dataset() / "file"
+    path.write_bytes(b"content")
+    for _ in range(200):
+        with open(path, "rb") as file:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            assert file.read() == b"content"
+
+
 def test_flock_excludes_other_descriptors(mount):
     path = mount.create_dataset() / "file"
     with open(path, "wb") as writer, open(path, "rb") as reader:

@@ -14,7 +14,7 @@ import pytest
 from cli_helpers import make_dataset_path
 from local_cluster import wait_until
 from local_mount import open_mount
-from mount_helpers import expect_error, generate_bytes, requires_fuse, wait_for_file
+from mount_helpers import expect_error, generate_bytes, make_python_command, requires_fuse, wait_for_file
 
 pytestmark = requires_fuse
 
@@ -244,6 +244,28 @@ def test_hard_links_share_bytes_and_locks(views):
     assert views.second.samefile(views.second.with_name("link")) and views.second.read_bytes() == b"content"
     views.first.unlink()
     assert link.stat().st_nlink == views.second.with_name("link").stat().st_nlink == 1
+
+
+@pytest.mark.parametrize("function", ["flock", "lockf"])
+def test_lock_excludes_openers_of_later_versions_and_a_waiter_can_be_killed(views, function):
+    def start_locker(flags):
+        script = f"import fcntl, sys; f = open(sys.argv[1], 'ab'); print(flush=True); fcntl.{function}(f, {flags})"
+        locker = subprocess.Popen([*make_python_command(script), views.first], stdout=subprocess.PIPE)
+        assert locker.stdout.readline() == b"\n"
+        return locker
+
+    views.first.write_bytes(b"first")
+    with open(views.first, "rb", buffering=0) as holder:
+        getattr(fcntl, function)(holder, fcntl.LOCK_SH)
+        append_bytes(views.second, b"second")
+        wait_until(lambda: os.fstat(holder.fileno()).st_size == 11, "the holder has followed the append")
+        assert start_locker(fcntl.LOCK_EX | fcntl.LOCK_NB).wait(60) == 1
+        killed_waiter, waiter = start_locker(fcntl.LOCK_EX), start_locker(fcntl.LOCK_EX)
+        with pytest.raises(subprocess.TimeoutExpired):
+            waiter.wait(0.5)
+        killed_waiter.kill()
+        assert killed_waiter.wait(60) == -signal.SIGKILL
+    assert waiter.wait(60) == 0
 
 
 def test_writer_follows_its_file_when_another_host_takes_the_name(views):

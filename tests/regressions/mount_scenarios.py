@@ -1,11 +1,21 @@
 """Settings and scenarios that the regression tests of the mount share."""
 
+import concurrent.futures
+import errno
+import os
 import socket
 import subprocess
 import sys
+import threading
 import time
 
+from guard_scenarios import open_cluster
+from local_cluster import wait_until
+from local_mount import open_mount
+
 MOUNT_ARGUMENTS = ("-o", "threads=2")
+REPLACEMENT_DURATION_S = 15
+REPLACER_COUNT = 3
 RECEIVER_PROGRAM = """
 import os, socket, sys
 connection = socket.socket(fileno=int(sys.argv[1]))
@@ -16,6 +26,32 @@ for step in sys.stdin:
 os.write(descriptor, b"second half")
 os.close(descriptor)
 """
+# Python's mmap module would keep a duplicate of the descriptor.
+MAPPER_PROGRAM = """
+import ctypes, os, signal, sys, time
+libc, size = ctypes.CDLL(None), ctypes.c_size_t(8192)
+libc.mmap.restype = ctypes.c_void_p
+descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+os.ftruncate(descriptor, size.value)
+address = libc.mmap(None, size, 3, 1, descriptor, ctypes.c_long(0))
+os.close(descriptor)
+if os.fork() == 0:
+    ctypes.memmove(address, b"first half", 10)
+    time.sleep(float(sys.argv[2]))
+    if sys.argv[3] == "True":
+        os.kill(os.getpid(), signal.SIGKILL)
+    os._exit(0)
+os.wait()
+libc.munmap(ctypes.c_void_p(address), size)
+"""
+
+
+def write_with_inherited_mapping(path, child_lifetime_s, is_child_killed):
+    """Let a child write through a mapping, without a descriptor. Return whether the file is marked incomplete."""
+    command = [sys.executable, "-c", MAPPER_PROGRAM, path, str(child_lifetime_s), str(is_child_killed)]
+    subprocess.run(command, check=True, timeout=60)
+    wait_until(lambda: os.getxattr(path, "user.paldera.open") == b"false", "the file is published")
+    return os.getxattr(path, "user.paldera.incomplete") == b"true"
 
 
 def write_with_sent_descriptor(path, steps):
@@ -40,3 +76,41 @@ def write_with_sent_descriptor(path, steps):
         for step in steps:
             {"receive": receive_descriptor, "close file": file.close, "close socket": sender_socket.close}[step]()
         receiver.communicate(timeout=60)
+
+
+def replace_repeatedly(path, index, is_done):
+    while not is_done.is_set():
+        temporary_path = path.with_name(f"temporary{index}")
+        temporary_path.write_bytes(b"replacement")
+        try:
+            temporary_path.rename(path)
+        except OSError as error:
+            if error.errno not in (errno.ESTALE, errno.EBUSY):
+                raise
+
+
+def find_error_during_replacements(change_file, is_replaced, is_existing=False):
+    """Call change_file(path) repeatedly while another host replaces that staged name, or else another one.
+
+    Return the first error other than EBUSY, or None after REPLACEMENT_DURATION_S.
+    """
+    dataset = "/mx1/p1/analysis"
+    with open_cluster("--sites=1") as cluster:
+        cluster.run_command("stage", dataset)
+        if is_existing:
+            cluster.put_bytes(f"{dataset}/state", b"first")
+        with open_mount(cluster, *MOUNT_ARGUMENTS) as mount, open_mount(cluster, *MOUNT_ARGUMENTS) as other_mount:
+            replaced_path = other_mount.get_path(f"{dataset}/{'state' if is_replaced else 'other'}")
+            is_done, first_error = threading.Event(), None
+            with concurrent.futures.ThreadPoolExecutor(REPLACER_COUNT) as pool:
+                futures = [pool.submit(replace_repeatedly, replaced_path, i, is_done) for i in range(REPLACER_COUNT)]
+                deadline = time.monotonic() + REPLACEMENT_DURATION_S
+                while first_error is None and time.monotonic() < deadline:
+                    try:
+                        change_file(mount.get_path(f"{dataset}/state"))
+                    except OSError as error:
+                        first_error = None if error.errno == errno.EBUSY else error
+                is_done.set()
+            for future in futures:
+                future.result()
+            return first_error

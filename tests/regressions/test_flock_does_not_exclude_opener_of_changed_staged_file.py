@@ -9,7 +9,7 @@ import fcntl
 from guard_scenarios import open_cluster
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 FILE_PATH = "/mx1/p1/analysis/table"
 
@@ -21,7 +21,6 @@ def try_lock(file):
     return False
 
 
-@known_issue
 def test_flock_does_not_exclude_opener_of_changed_staged_file():
     with open_cluster("--sites=1") as cluster:
         cluster.run_command("stage", "/mx1/p1/analysis")

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/checksum.h"
+#include "base/checksum_period.h"
 #include "metadata/state/dataset_time.h"
 #include "metadata/state/digest_concealment.h"
 #include "metadata/state/drafts.h"
@@ -15,8 +16,6 @@
 namespace paldera::metadata {
 namespace {
 
-// x^8 has this order modulo the polynomial of CRC-64/XZ, so a shift by this many bytes changes no remainder.
-constexpr std::uint64_t kChecksumPeriodBytes = std::uint64_t{32767} * 131071;
 // The gateways' checksums of an object, which describe one version only.
 constexpr std::string_view kDigestAttributePrefix = "user.s3.x-amz-checksum-";
 // rclone and s3fs-fuse prefer it to Last-Modified.

@@ -2,13 +2,12 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "base/path.h"
-#include "io/random.h"
 #include "metadata/state/dataset_time.h"
 #include "metadata/state/dataset_writer.h"
 #include "metadata/state/directory_times.h"
 #include "metadata/state/limits.h"
+#include "topology/staged_inode_numbers.h"
 
 namespace paldera::metadata {
 namespace {
@@ -35,13 +34,8 @@ pb::StagedNode StagedWriter::make_node(pb::EntryType type, const pb::Attributes&
   entry.mutable_staged()->set_staged_id(update_.allocate_serial());
   entry.mutable_staged()->set_version(1);
   entry.set_has_versioned_tag(type == pb::ENTRY_TYPE_FILE);
-  // A CRC is linear, so as its seed an id can cancel the difference between two paths.
-  const auto path_bytes = as_byte_span(names_.get_path());
-  SeededRandom mixer(update_.get_format_version() >= 3
-                         ? SeededRandom(compute_checksum(path_bytes)).generate_uint64() + get_staged_id(node)
-                         : compute_checksum(path_bytes, get_staged_id(node)));
-  // Some programs take an inode number for a signed integer.
-  entry.set_inode_number(mixer.generate_uint64() >> 1 | 2);
+  entry.set_inode_number(compute_staged_inode_number(names_.get_path(), get_staged_id(node),
+                                                     update_.get_format_version(), entry.creation_unix_ns()));
   return node;
 }
 

@@ -1,0 +1,15 @@
+# A killed child with only an inherited mapping was not noticed
+
+**Found by:** a review of [an earlier fix](bug-killed-writer-passes-as-complete.md), by a model.
+
+**Symptom:** a program mapped a new file, closed the descriptor and forked. A signal ended the child half-way, and the file was published without the mark `incomplete`.
+
+**Cause:** such a child sends no request that names it, at its start or at its end.
+
+**Fix, in part:** once a mapping has outlasted a descriptor, the mount looks every 50 ms for new descendants of the writers that have the mapping, and keeps a pidfd of each. A signal that ends one counts as for a holder of a descriptor.
+
+**Not fixed:** a child that is killed before the next poll, and before Linux 6.15 one that is reaped before it. Inspecting children at each write-back would miss those without dirty pages. Only the kernel's process connector reports every exit; it needs root in the initial namespaces, and was not built.
+
+**Cost:** the poll, for each such file. A pool that is terminated with the mapping marks the file.
+
+**Tests:** `tests/regressions/test_killed_child_with_inherited_mapping_is_not_noticed.py`. `test_short_lived_child_with_inherited_mapping_is_not_noticed.py` is expected to fail.

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace paldera::mount {
+
+// The same for every version, node and hard link of a file.
+struct LockedFileId {
+  std::uint64_t inode_number = 0;
+  std::string dataset_path;
+
+  auto operator<=>(const LockedFileId&) const = default;
+};
+
+struct FileLock {
+  bool is_flock = false;  // Else a record lock of fcntl(). The two kinds do not conflict.
+  bool is_exclusive = false;
+  std::uint64_t first_offset = 0;
+  std::uint64_t last_offset = INT64_MAX;
+  std::uint64_t owner_id = 0;   // The kernel's `lock_owner`.
+  std::uint64_t handle_id = 0;  // Of the open() through which it was taken.
+  pid_t process_id = 0;
+  bool is_handle_flushed = false;  // A descriptor of the handle has been closed since.
+};
+
+// The advisory locks of one mount. The kernel would keep them by inode, and each version of a staged file has its own.
+// Thread-safe. The callbacks run under the table's mutex.
+class LockTable {
+ public:
+  using WaiterId = std::uint64_t;
+  // Gets 0 or an errno value, exactly once.
+  using Completion = std::function<void(int error_number)>;
+
+  ~LockTable();
+
+  std::optional<FileLock> find_conflict(const LockedFileId& file, const FileLock& lock);
+  // Calls `on_wait` if the request waits. One that may not block waits only for locks whose handles have been flushed,
+  // because the kernel does not wait for the RELEASE that ends them. The caller must cancel it after a timeout.
+  void acquire_lock(const LockedFileId& file, const FileLock& lock, bool may_block, Completion completion,
+                    const std::function<void(WaiterId)>& on_wait);
+  // No effect if the request has ended.
+  void cancel_request(WaiterId id, int error_number);
+  // Removes the range of `lock` from its owner's locks of that kind.
+  void release_range(const LockedFileId& file, const FileLock& lock);
+  // For a FLUSH, which ends the record locks of `owner_id`.
+  void record_close(const LockedFileId& file, std::uint64_t handle_id, std::uint64_t owner_id);
+  void release_handle(const LockedFileId& file, std::uint64_t handle_id);
+
+ private:
+  struct Waiter {
+    WaiterId id = 0;
+    LockedFileId file;
+    FileLock lock;
+    bool may_block = false;
+    Completion completion;
+  };
+
+  std::vector<FileLock> list_conflicts(const LockedFileId& file, const FileLock& lock) const;
+  bool causes_deadlock(const LockedFileId& file, const FileLock& lock) const;
+  void erase_range(const LockedFileId& file, const FileLock& range);
+  void insert_lock(const LockedFileId& file, const FileLock& lock);
+  void grant_waiters(const LockedFileId& file);
+
+  std::mutex mutex_;
+  std::map<LockedFileId, std::vector<FileLock>> locks_;
+  std::list<Waiter> waiters_;  // The oldest first.
+  WaiterId last_waiter_id_ = 0;
+};
+
+}  // namespace paldera::mount
