@@ -10,10 +10,12 @@
 
 The second history ignores the order between datasets. Waiting for it would deadlock: a parent's removal of a child waits for the child, which may itself be diverged, and the child waits for the parent.
 
+A file that is unreadable at the primary is published without its bytes, because `record-lost` is refused while the dataset is diverged. The first version ended the fetch there, which withdrew North's later files; it still does for a primary of format 3.
+
 **Rejected on paper.** Returning to the discarded history at a promotion would lose the files that had become remote-safe in the new one meanwhile.
 
 **Cost.** Both sites refuse the dataset until North has all of it, including the primary's backlog, and North needs the space for its own later files twice. A change of leader restarts the fetch.
 
-**What remains.** North gives up its copies early in three cases, each of which would otherwise never end: a file of the dataset is lost at the primary (`record-lost` is refused while it is diverged); the entry is set aside from a dataset that `/reconciled` itself depends on, such as `/`; or both sites have written the beamline with different depths. The primary then has the files, and does not call them remote-safe.
+**What remains.** North gives up its copies early in two cases, in which the primary's copy cannot replicate before the discard: the entry is set aside from a diverged dataset above its new path, such as `/reconciled` itself; or both sites have written the beamline with different depths. The primary then has the files, and does not call them remote-safe. A fix would have to exchange several datasets, of different shards, at once, and was not built. `test_reconcile_withdraws_file_that_is_set_aside_again.py` shows the first case, and is expected to fail.
 
 **Tests.** `RunningReconciliationTest` promotes North during the fetch and at the exchange, and restarts it. `RollbackTest.FileThatIsLostAtThePrimaryDoesNotBlockAReconciliation`. `tests/regressions/test_reconcile_withdraws_remote_safe_files.py`.

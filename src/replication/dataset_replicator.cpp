@@ -184,6 +184,8 @@ Task<Result<bool>> DatasetReplicator::may_defer_content(const pb::Event& event, 
   for (Client* const client : {&resources_.local_client, &resources_.peer_client}) {
     if (client->get_view().get_format_version() < metadata::kMissingFileFormatVersion) co_return false;
   }
+  // The later events have the files of the history that is to be discarded.
+  if (target_ == Target::kReplacement) co_return true;
   CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(resources_.peer_client, dataset_path_));
   const bool has_child_datasets =
       get_path_depth(dataset_path_) < get_dataset_depth(resources_.local_client.get_settings(), dataset_path_);

@@ -209,6 +209,9 @@ TEST_F(RollbackTest, FileThatIsLostAtThePrimaryDoesNotBlockAReconciliation) {
 
   ASSERT_TRUE(is_ok(run_task(reconcile_site(*north_))));
   EXPECT_EQ(require_value(read_text(*north_, "/b/p/d/common")), "common");
+  EXPECT_EQ(require_value(read_text(*north_, "/b/p/d/later")), "north");
+  world_.run_for(10s);
+  EXPECT_FALSE(wait_briefly_until_remote_safe("/b/p/d/lost").is_ok());
   ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(loss))));
   wait_until_remote_safe("/b/p/d/later");
   expect_text_at_both_sites("/b/p/d/later", "north");
