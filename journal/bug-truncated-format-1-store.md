@@ -1,11 +1,17 @@
-# The upgrade keeps a store that release 0.1.0 had truncated
+# The upgrade kept a store that release 0.1.0 had truncated
 
 **Found by:** a review of the code and the journal, by a model.
 
-**Symptom:** release 0.1.0 seeds a replica from a damaged store without noticing the missing keys. If that copy is the one that survives, the upgraded site lists a dataset without those files, and exits with 0. Until a store of format 1 is migrated, its keys are also served unverified; no test shows that.
+**Symptom:** release 0.1.0 seeds a replica from a damaged store without noticing the missing keys. If that copy was the one that survived, the upgraded site listed a dataset without those files, and exited with 0.
 
 **Cause:** format 1 stored no digest, so the migration [computes one from what it finds](verifying-metadata-stores.md).
 
-**Not fixed.** Once no replica has the keys, the store layer has no evidence of them. Left to try: run the comparison of events and entries of `admin fsck` during the migration, and refuse a dataset that fails it. It was not built. Run `admin fsck` after an upgrade from 0.1.0.
+**Fix:** the keys cannot be recovered, but the loss is now an error. Before a leader first lists a dataset that began in format 1, calls a name in it absent or accepts a user's change, it compares the entries with the events of directories and links and with the count of files. If one is missing, those requests fail with "has lost entries". Entries that remain can still be looked up.
 
-**Tests:** `tests/regressions/test_upgrade_keeps_truncated_format_1_store.py`, expected to fail.
+Two other places for the check were rejected. Comparing the replicas' digests finds nothing when all were seeded from the truncated copy. A check during the migration would miss the sites that have already migrated.
+
+**Cost:** for such datasets only, one scan of the events and one of the entries in each leadership, which the first such request waits for. Other datasets pay one more read of their first event. Neither was measured.
+
+**Not covered:** a truncation that also took a dataset's own record leaves no evidence in that dataset, which then appears empty or absent. The check does not detect a wrong value that is read before a store is migrated.
+
+**Tests:** `tests/regressions/test_upgrade_keeps_truncated_format_1_store.py`.

@@ -9,7 +9,7 @@ from fault_helpers import get_only_shard
 from local_cluster import wait_until
 from operator_scenarios import OLD_PROGRAM, open_cluster, require_success, run_client, run_program
 from test_store_damage import DATASET, ENTRY_TABLE, FILE_COUNT, SITE, damage_table
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 FILL_OPTIONS = ("--files", FILE_COUNT, "--datasets", 1, "--writers", 64, "--threads", 1)
 
@@ -18,7 +18,6 @@ def start_old_cluster(cluster):
     require_success(run_program(OLD_PROGRAM, "cluster", "up", cluster.directory))
 
 
-@intermittent_known_issue
 def test_upgrade_keeps_truncated_format_1_store():
     with open_cluster(*SITE, program=OLD_PROGRAM) as cluster:
         require_success(run_client(cluster, "bench", "fill", "run", *FILL_OPTIONS))

@@ -1,5 +1,6 @@
 #include "metadata/service/history_checks.h"
 
+#include "metadata/service/entry_audit.h"
 #include "metadata/state/dataset_completeness.h"
 #include "metadata/state/site_role_checks.h"
 
@@ -61,6 +62,10 @@ Status check_fenced_site_read(const ShardSession& session, const Principal& prin
   return make_error(ErrorCode::kNotReplicated,
                     "'{}' may be outdated at this site, which was declared lost; read it at site {}", target.path,
                     session.get_view().get_map().peer().site_name());
+}
+
+Task<Status> audit_target_entries(ShardSession& session, ReadTarget target, Deadline deadline) {
+  return audit_dataset_entries(session, std::string(get_target_dataset(session.get_settings(), target)), deadline);
 }
 
 Status check_history_marks(const ShardSession& session, const ReadTarget& target, const Status& outcome) {

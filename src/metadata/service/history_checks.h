@@ -40,6 +40,8 @@ Status check_client_supports_target(const ShardSession& session, const CallConte
                                     const Status& outcome);
 // A fenced site has names that the promoted site may have bound to other bytes. An admin reads them to save its files.
 Status check_fenced_site_read(const ShardSession& session, const Principal& principal, const ReadTarget& target);
+// Precedes an answer that a name is absent, and a listing. See audit_dataset_entries().
+Task<Status> audit_target_entries(ShardSession& session, ReadTarget target, Deadline deadline);
 // An error that replaces the `outcome` of a user's read.
 Status check_history_marks(const ShardSession& session, const ReadTarget& target, const Status& outcome);
 
@@ -65,6 +67,9 @@ auto add_history_checks(const ReadGate& gate, const ReadGate& miss_gate, Handler
     bool is_miss = response.has_error(ErrorCode::kNotFound) || response.has_error(ErrorCode::kNotDirectory);
     if constexpr (std::is_same_v<Method, pb::LookUp>) is_miss |= response.is_ok() && response->has_creation_status();
     if (is_miss) CO_RETURN_IF_ERROR(check_miss_is_final(session, target, expects_primary));
+    if (is_miss || (response.is_ok() && target.kind == ReadTarget::Kind::kDirectory)) {
+      CO_RETURN_IF_ERROR(co_await audit_target_entries(session, target, call.deadline));
+    }
     if (is_miss && requires_final_miss && miss_gate && is_primary_site(session.get_role())) {
       CO_RETURN_IF_ERROR(co_await miss_gate(session.get_shard_id(), call.deadline));
     }

@@ -5,6 +5,7 @@
 
 #include "metadata/service/authorization.h"
 #include "metadata/service/draft_leases.h"
+#include "metadata/service/entry_audit.h"
 #include "metadata/service/file_writers.h"
 #include "metadata/service/history_checks.h"
 #include "metadata/service/identity_checks.h"
@@ -182,9 +183,14 @@ class MutateCall {
   // Returns the indexes of the mutations to submit, and stores the errors of the others.
   Task<std::vector<int>> admit_mutations() {
     std::vector<int> indexes;
+    std::string audited_dataset_path;
     std::map<std::string, Status> event_errors;  // By dataset: its later events must not be reported as a gap.
     for (pb::Mutation& mutation : *request_.mutable_mutations()) {
       Status status = check_mutation(mutation);
+      if (status.is_ok() && !principal_.is_server() && mutation.dataset_path() != audited_dataset_path) {
+        status = co_await audit_dataset_entries(session_, mutation.dataset_path(), deadline_);
+        if (status.is_ok()) audited_dataset_path = mutation.dataset_path();
+      }
       if (status.is_ok()) status = check_mutation_identities(session_, mutation);
       if (status.is_ok() && mutation.write_file().min_change_count() != 0) {
         status = co_await check_draft_is_current(session_, mutation.write_file(), deadline_);

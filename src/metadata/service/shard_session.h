@@ -36,6 +36,16 @@ struct OpenSegmentState {
   std::set<ServerId> servers_unusable_at_creation;
 };
 
+// The progress of audit_dataset_entries() in one dataset.
+struct EntryAudit {
+  bool has_checked_events = false;
+  std::string next_key;  // Empty at the start of a scan.
+  std::uint64_t start_sequence = 0;
+  std::uint64_t expected_file_count = 0;
+  std::uint64_t file_count = 0;
+  std::optional<Status> verdict;
+};
+
 // The soft state of one leadership of one shard. Handlers share it, so it outlives the leadership.
 class ShardSession {
  public:
@@ -101,6 +111,7 @@ class ShardSession {
   std::map<std::uint64_t, TimePoint> draft_renewal_times;
   // By staged id and version. A reader of the newest version has UINT64_MAX.
   std::map<std::pair<std::uint64_t, std::uint64_t>, TimePoint> read_renewal_times;
+  std::map<std::uint64_t, EntryAudit> entry_audits;  // By dataset id.
   FollowerPacer follower_pacer;
   ProposalUsageCache proposal_usage;
   DraftUsageCache draft_usage;
