@@ -141,6 +141,25 @@ Task<Result<Reply<Buffer>>> SiteConnection::call_preferred_server(MethodId metho
   co_return reply;
 }
 
+Task<void> SiteConnection::select_responsive_server(Deadline deadline) {
+  const auto servers = view_.get_map().servers();
+  pb::GetClusterMap::Request request;
+  request.set_known_version(view_.get_map().version());
+  bool is_selected = false;
+  Condition answered;
+  TaskGroup calls;
+  const std::uint64_t first_index = preferred_server_index_;
+  for (int count = 0; count < servers.size() && !is_selected && get_clock().get_time() < deadline; ++count) {
+    calls.spawn_task([&, index = first_index + count]() -> Task<void> {
+      const ServerId server_id{servers[static_cast<int>(index % servers.size())].server_id()};
+      const auto response = co_await rpc_client_->call_method<pb::GetClusterMap>(server_id, request, deadline);
+      if (response.is_ok() && !std::exchange(is_selected, true)) preferred_server_index_ = index;
+      answered.notify_all();
+    });
+    co_await get_clock().wait_for_notification(answered, std::min(deadline, get_clock().get_deadline(kSeedDelay)));
+  }
+}
+
 Task<Result<Reply<Buffer>>> SiteConnection::call_any_server(MethodId method_id, std::string request,
                                                             BufferList payload) {
   const Lane lane = payload.empty() ? Lane::kControl : Lane::kBulk;
@@ -151,8 +170,11 @@ Task<Result<Reply<Buffer>>> SiteConnection::call_any_server(MethodId method_id, 
         method_id, request, {std::min(deadline, get_clock().get_deadline(attempt_timeout)), lane, payload});
     const TimePoint retry_time = get_clock().get_deadline(get_retry_delay(failure_count));
     if (reply.is_ok() || !is_transient(reply.get_error().code) || retry_time >= deadline) co_return reply;
-    if (reply.has_error(ErrorCode::kTimeout))
+    if (reply.has_error(ErrorCode::kTimeout)) {
+      // The next server may have fallen silent at the same time, and would cost a longer timeout.
+      co_await select_responsive_server(std::min(deadline, get_clock().get_deadline(attempt_timeout)));
       attempt_timeout = std::min(2 * attempt_timeout, options_.operation_timeout);
+    }
     co_await get_clock().sleep_until(retry_time);
   }
 }

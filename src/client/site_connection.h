@@ -56,6 +56,8 @@ class SiteConnection {
   void update_addresses();
   ServerId get_preferred_server();
   Task<Result<Reply<Buffer>>> call_preferred_server(MethodId method_id, std::string request, CallOptions options);
+  // Asks one server after another, without waiting for each, and prefers the first that answers.
+  Task<void> select_responsive_server(Deadline deadline);
   Task<void> run_map_refresh();
 
   Runtime runtime_;
