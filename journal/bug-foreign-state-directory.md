@@ -17,8 +17,10 @@ The first version wrote the files before the devices had confirmed the configura
 
 The file has no server id: the servers of one site may exchange their directories, and a test requires that.
 
-**Not covered:** a directory that only an earlier version has used has no mark, and gets that of the first site that opens it. The simulator has no directories, so it does not model a foreign one.
+A directory that only releases before these files have used has no mark, and at first got that of any site that opened it. The server now refuses it if its shard records have log chunks on this server, none of them is on one of its devices, and those devices do hold log chunks.
+
+**Not covered:** an unmarked store whose records do not name the server, or beside blank or failed devices, is still accepted. The simulator has no directories, so it does not model a foreign one.
 
 **Cost:** each superblock is rewritten once, one copy at a time. A server with a foreign state directory is down until it gets another.
 
-**Tests:** `tests/regressions/test_foreign_state_directory_destroys_shard.py`, `test_flash_of_former_site_replaces_shard_log.py`, `test_state_directory_of_another_cluster_is_refused_by_a_running_server`, `StateIdentityTest`, `DeviceSetTest.RefusesDeviceOfAnotherInstallationOfTheSite`, `StaleStateTest.IgnoresLogChunkWithTheSameIdOnAnotherDevice`.
+**Tests:** `tests/regressions/test_foreign_state_directory_destroys_shard.py`, `test_flash_of_former_site_replaces_shard_log.py`, `test_unmarked_foreign_state_directory_is_accepted.py`, `test_state_directory_of_another_cluster_is_refused_by_a_running_server`, `StateIdentityTest`, `DeviceSetTest.RefusesDeviceOfAnotherInstallationOfTheSite`, `StaleStateTest.IgnoresLogChunkWithTheSameIdOnAnotherDevice`.

@@ -88,6 +88,13 @@ groups:
         annotations:
           summary: "Servers of {{ $labels.site }} reach no etcd quorum"
           runbook: docs/runbooks.md#lost-etcd-quorum
+      - alert: PalderaEtcdFull
+        expr: max by (site) (paldera_health_condition{condition="etcd_full"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd of {{ $labels.site }} has reached its quota"
+          runbook: docs/integrity.md#etcd
       - alert: PalderaDatasetsDiverged
         expr: max by (site) (paldera_health_condition{condition="datasets_diverged"}) == 1
         labels: {severity: critical}

@@ -47,32 +47,44 @@ Task<Status> declare_devices_dead(Session& session, const RecoveryOptions& optio
   co_return Status{};
 }
 
-// Tries the directory of each server, until one is current.
-Task<Status> recover_etcd(Session& session, const RecoveryOptions& options) {
-  CO_RETURN_IF_ERROR(co_await session.confirm_action(
-      "Start a new etcd cluster from a surviving member, and permanently discard the missing members?",
-      options.is_confirmed));
-  Client& client = session.get_client();
+// Tries the directory of each server, and returns the name of the first that is accepted. kDataLoss if none is.
+Task<Result<std::string>> try_etcd_directories(Client& client, bool allows_update) {
   std::string causes;
   const pb::ClusterMap map = client.get_view().get_map();
   for (const pb::ServerInfo& server : map.servers()) {
     pb::RecoverEtcd::Request request;
     request.set_server_id(server.server_id());
+    request.set_allows_update(allows_update);
     const auto response = co_await client.call_site<pb::RecoverEtcd>(request);
-    if (response.is_ok()) {
-      co_await session.print_result(
-          JsonObject().add_string("server", server.name()),
-          fmt::format(
-              "etcd runs on {}, and the other members rejoin. Check the latest revocations with `paldera key list`",
-              server.name()));
-      co_return Status{};
-    }
+    if (response.is_ok()) co_return server.name();
     if (response.has_error(ErrorCode::kNotFound)) continue;
     const Error error = add_context(response.get_error(), server.name());
     if (error.code == ErrorCode::kConflict) co_return error;
     causes += "; " + error.message;
   }
-  co_return make_error(ErrorCode::kDataLoss, "no server has a current etcd directory{}", causes);
+  co_return Error{ErrorCode::kDataLoss, causes};
+}
+
+Task<Status> recover_etcd(Session& session, const RecoveryOptions& options) {
+  CO_RETURN_IF_ERROR(co_await session.confirm_action(
+      "Start a new etcd cluster from a surviving member, and permanently discard the missing members?",
+      options.is_confirmed));
+  Result<std::string> server_name = co_await try_etcd_directories(session.get_client(), false);
+  const bool needs_update = server_name.has_error(ErrorCode::kDataLoss);
+  if (needs_update) {
+    const std::string causes = server_name.get_error().message;
+    server_name = co_await try_etcd_directories(session.get_client(), true);
+    if (server_name.has_error(ErrorCode::kDataLoss)) {
+      co_return make_error(ErrorCode::kDataLoss, "no server has a current etcd directory{}. None can be updated{}",
+                           causes, server_name.get_error().message);
+    }
+  }
+  CO_RETURN_IF_ERROR(server_name);
+  co_await session.print_result(
+      JsonObject().add_string("server", *server_name).add_boolean("updated", needs_update),
+      fmt::format("etcd runs on {}{}, and the other members rejoin. Check the latest keys with `paldera key list`",
+                  *server_name, needs_update ? " from a directory that was out of date" : ""));
+  co_return Status{};
 }
 
 }  // namespace

@@ -77,6 +77,7 @@ KeyStore::KeyStore(Runtime runtime, ClusterView& view, KeyRing& key_ring, RpcSer
       Access::kServer,
       [this](CallContext&, pb::ApplyRevocation::Request request) -> Task<Result<pb::ApplyRevocation::Response>> {
         key_ring_.update_key(request.key());
+        if (save_revocation_) co_await save_revocation_(request.key());
         co_return pb::ApplyRevocation::Response{};
       });
   rpc_server.register_method<pb::ListKeys>(
@@ -187,6 +188,16 @@ Task<Status> KeyStore::merge_keys(std::vector<pb::AccessKey> keys, Deadline dead
     on_change_();
   }
   co_return Status{};
+}
+
+Task<void> KeyStore::restore_revocations(std::vector<pb::AccessKey> keys) {
+  while (true) {
+    // After the reload, merge_keys() skips what the coordinator has.
+    Status status = co_await wait_for_reload();
+    if (status.is_ok()) status = co_await merge_keys(keys, get_attempt_deadline());
+    if (status.is_ok()) co_return;
+    co_await runtime_.clock.sleep_for(kAttemptTimeoutFactor * view_.get_failure_timeout());
+  }
 }
 
 Task<Result<pb::CreateKey::Response>> KeyStore::create_key(pb::AccessKey key, Deadline deadline) {

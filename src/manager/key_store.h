@@ -18,6 +18,8 @@ namespace paldera {
 // Succeeds once the peer site refuses the revoked key.
 using PeerRevocation = std::function<Task<Status>(pb::AccessKey key, Deadline deadline)>;
 
+using RevocationSaver = std::function<Task<void>(pb::AccessKey key)>;
+
 // The access key records in the coordinator, one entry each, and their way into this server's KeyRing.
 class KeyStore {
  public:
@@ -31,6 +33,9 @@ class KeyStore {
   Task<Status> wait_for_reload();
 
   Task<Status> merge_keys(std::vector<pb::AccessKey> keys, Deadline deadline);
+  // See ManagerService.
+  void set_revocation_saver(RevocationSaver save_revocation) { save_revocation_ = std::move(save_revocation); }
+  Task<void> restore_revocations(std::vector<pb::AccessKey> keys);
   void set_peer_revocation(PeerRevocation revoke_at_peer) { revoke_at_peer_ = std::move(revoke_at_peer); }
 
   // The KeyRing has every change up to this coordinator revision.
@@ -66,6 +71,7 @@ class KeyStore {
   Coordinator& coordinator_;
   std::function<void()> on_change_;
   PeerRevocation revoke_at_peer_;
+  RevocationSaver save_revocation_;
   std::map<std::string, Record> records_;  // As of this server's last reload.
   std::int64_t records_revision_ = 0;
   std::int64_t revision_ = 0;

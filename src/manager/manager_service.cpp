@@ -131,6 +131,12 @@ class ManagerServiceImpl final : public ManagerService {
   Task<Status> merge_keys(std::vector<pb::AccessKey> keys, Deadline deadline) override {
     return key_store_.merge_keys(std::move(keys), deadline);
   }
+  void set_revocation_saver(RevocationSaver save_revocation) override {
+    key_store_.set_revocation_saver(std::move(save_revocation));
+  }
+  Task<void> restore_revocations(std::vector<pb::AccessKey> keys) override {
+    return key_store_.restore_revocations(std::move(keys));
+  }
   void set_peer_revocation(PeerRevocation revoke_at_peer) override {
     key_store_.set_peer_revocation(std::move(revoke_at_peer));
   }

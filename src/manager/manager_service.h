@@ -101,6 +101,10 @@ class ManagerService {
   virtual std::uint64_t compute_key_digest() const = 0;
   // Stores key records of the peer site. A revocation is never undone.
   virtual Task<Status> merge_keys(std::vector<pb::AccessKey> keys, Deadline deadline) = 0;
+  // `save_revocation` runs before this server confirms a revocation.
+  virtual void set_revocation_saver(std::function<Task<void>(pb::AccessKey)> save_revocation) = 0;
+  // Returns once the coordinator has the revoked `keys`.
+  virtual Task<void> restore_revocations(std::vector<pb::AccessKey> keys) = 0;
   // `revoke_at_peer` runs for each revocation that a user requests here, and succeeds once the peer site has it too.
   virtual void set_peer_revocation(std::function<Task<Status>(pb::AccessKey, Deadline)> revoke_at_peer) = 0;
 };

@@ -11,9 +11,8 @@
 #include "io/etcd_coordinator.h"
 #include "io/host_and_port.h"
 #include "io/tcp_sockets.h"
-#include "manager/site_record.h"
 #include "rpc/audited_method.h"
-#include "shardlog/shard_record.h"
+#include "server/etcd_contents.h"
 
 namespace paldera {
 namespace {
@@ -115,34 +114,14 @@ Task<Status> force_snapshot(Clock& clock, EtcdClient& client, Coordinator& coord
   co_return co_await overwrite_entry(coordinator, kRecoveryKey, server.name, deadline);
 }
 
-Task<Result<EtcdContents>> read_contents(Coordinator& coordinator, std::uint32_t shard_count, Deadline deadline) {
-  EtcdContents contents;
-  CO_ASSIGN_OR_RETURN(const auto site_entries, co_await coordinator.list_entries("site/", deadline));
-  for (const CoordinatorEntry& entry : site_entries) {
-    CO_ASSIGN_OR_RETURN(const pb::SiteRecord record, decode_site_record(entry));
-    if (record.has_map()) contents.map = record.map();
-    if (record.has_key()) contents.key_revision = std::max(contents.key_revision, entry.revision);
-  }
-  CO_ASSIGN_OR_RETURN(const auto shard_entries, co_await coordinator.list_entries(shardlog::kShardKeyPrefix, deadline));
-  for (std::uint32_t index = 0; index < shard_count; ++index) {
-    const auto entry =
-        std::ranges::find(shard_entries, shardlog::get_shard_key(ShardId{index}), &CoordinatorEntry::key);
-    pb::ShardLogRecord& record = contents.records.emplace_back();
-    if (entry == shard_entries.end()) continue;
-    CO_ASSIGN_OR_RETURN(record, shardlog::parse_record(entry->value));
-    record.set_revision(entry->revision);
-  }
-  co_return contents;
-}
-
 }  // namespace
 
 EtcdRecovery::EtcdRecovery(Components components) : components_(components), node_(components.node) {
   node_.get_rpc_server().register_method<pb::GetEtcdEvidence>(
       Access::kServer,
-      [this](CallContext&, pb::GetEtcdEvidence::Request) -> Task<Result<pb::GetEtcdEvidence::Response>> {
+      [this](CallContext&, pb::GetEtcdEvidence::Request request) -> Task<Result<pb::GetEtcdEvidence::Response>> {
         pb::GetEtcdEvidence::Response response;
-        CO_ASSIGN_OR_RETURN(*response.mutable_evidence(), co_await collect_own_evidence());
+        CO_ASSIGN_OR_RETURN(*response.mutable_evidence(), co_await collect_own_evidence(request.includes_records()));
         co_return response;
       });
   register_audited_method<pb::RecoverEtcd>(
@@ -150,7 +129,8 @@ EtcdRecovery::EtcdRecovery(Components components) : components_(components), nod
       [this](CallContext& call, pb::RecoverEtcd::Request request) -> Task<Result<pb::RecoverEtcd::Response>> {
         const ServerId server_id{request.server_id()};
         if (server_id == node_.get_server_id()) {
-          CO_RETURN_IF_ERROR(co_await recover_cluster(Cause::kOperator));
+          CO_RETURN_IF_ERROR(
+              co_await recover_cluster(request.allows_update() ? Cause::kOperatorWithUpdate : Cause::kOperator));
           co_return pb::RecoverEtcd::Response();
         }
         const auto response =
@@ -160,8 +140,8 @@ EtcdRecovery::EtcdRecovery(Components components) : components_(components), nod
       });
 }
 
-Task<Result<pb::EtcdEvidence>> EtcdRecovery::collect_own_evidence() {
-  CO_ASSIGN_OR_RETURN(const std::vector<std::int64_t> revisions, co_await node_.read_shard_revisions());
+Task<Result<pb::EtcdEvidence>> EtcdRecovery::collect_own_evidence(bool includes_records) {
+  CO_ASSIGN_OR_RETURN(const std::vector<pb::ShardLogRecord> records, co_await node_.read_shard_records());
   pb::EtcdEvidence evidence;
   *evidence.mutable_state() = components_.supervisor.get_host_state();
   evidence.set_is_recovering(is_checking_ || node_.get_runtime().clock.get_time() < recovery_end_time_);
@@ -171,7 +151,13 @@ Task<Result<pb::EtcdEvidence>> EtcdRecovery::collect_own_evidence() {
   for (const pb::DeviceInfo& device : chunk_store.get_devices()) {
     if (device.tier() == pb::TIER_FLASH && !device.is_failed()) evidence.add_working_flash_ids(device.device_id());
   }
-  for (const std::int64_t revision : revisions) evidence.add_shards()->set_revision(revision);
+  evidence.set_saved_map_version(components_.saved_records.get_map().version());
+  if (includes_records) *evidence.mutable_saved_map() = components_.saved_records.get_map();
+  for (const pb::ShardLogRecord& record : records) {
+    pb::EtcdEvidence::Shard& shard = *evidence.add_shards();
+    shard.set_revision(record.revision());
+    if (includes_records) *shard.mutable_record() = record;
+  }
   for (ChunkId first_id{make_log_segment_id(ShardId{0}, 0)};;) {
     const std::vector<LocalChunk> chunks = chunk_store.list_chunks(first_id, kChunkListPageSize);
     for (const LocalChunk& chunk : chunks) {
@@ -190,13 +176,15 @@ Task<Result<pb::EtcdEvidence>> EtcdRecovery::collect_own_evidence() {
   }
 }
 
-Task<Status> EtcdRecovery::collect_site_evidence(SiteEvidence& evidence, Duration timeout) {
+Task<Status> EtcdRecovery::collect_site_evidence(SiteEvidence& evidence, Duration timeout, bool includes_records) {
   const Deadline deadline = node_.get_runtime().clock.get_deadline(timeout);
   const auto servers = node_.get_view().get_map().servers();
+  pb::GetEtcdEvidence::Request request;
+  request.set_includes_records(includes_records);
   std::vector<Task<Result<pb::GetEtcdEvidence::Response>>> calls;
   for (const pb::ServerInfo& server : servers) {
     calls.push_back(
-        node_.get_rpc_client().call_method<pb::GetEtcdEvidence>(ServerId{server.server_id()}, {}, deadline));
+        node_.get_rpc_client().call_method<pb::GetEtcdEvidence>(ServerId{server.server_id()}, request, deadline));
   }
   Status status;
   for (int index = 0; const auto& response : co_await wait_for_all(std::move(calls))) {
@@ -234,7 +222,7 @@ Task<Status> EtcdRecovery::verify_own_member(bool needs_most_servers) {
   const Deadline deadline =
       node_.get_runtime().clock.get_deadline(kVerificationReadTimeoutFactor * view.get_failure_timeout());
   const Result<EtcdContents> contents =
-      co_await read_contents(coordinator, view.get_settings().shard_count(), deadline);
+      co_await read_etcd_contents(*client, coordinator, view.get_settings().shard_count(), deadline);
   if (contents.is_ok()) co_return check_no_update_is_lost(evidence, *contents);
   // A value that is damaged or has a later format is no sign of a rollback, and the reader of its key reports it.
   co_return contents.has_error(ErrorCode::kTimeout) ? to_status(contents) : Status{};
@@ -244,15 +232,17 @@ Task<Status> EtcdRecovery::recover_cluster(Cause cause) {
   const Semaphore::Permit permit = co_await recovery_mutex_.acquire_permit();
   Clock& clock = node_.get_runtime().clock;
   if (clock.get_time() < recovery_end_time_) co_return Status{};
-  if (cause == Cause::kOperator && clock.get_time() < failure_end_time_) co_return last_failure_;
+  if (cause != Cause::kStaleQuorum && cause == failed_cause_ && clock.get_time() < failure_end_time_) {
+    co_return last_failure_;
+  }
   if (!components_.member.get_state().has_directory())
     co_return Error{ErrorCode::kNotFound, "it has no etcd directory"};
   // Set before the others are asked, so that of two concurrent recoveries at least one sees the other.
   is_checking_ = true;
   const ScopeExit end_check([this] { is_checking_ = false; });
   SiteEvidence evidence;
-  CO_RETURN_IF_ERROR(
-      co_await collect_site_evidence(evidence, kEvidenceTimeoutFactor * node_.get_view().get_failure_timeout()));
+  CO_RETURN_IF_ERROR(co_await collect_site_evidence(
+      evidence, kEvidenceTimeoutFactor * node_.get_view().get_failure_timeout(), cause == Cause::kOperatorWithUpdate));
   const std::size_t member_count =
       get_etcd_member_count(node_.get_view().get_settings().parity_chunk_count(), evidence.size());
   CO_RETURN_IF_ERROR(check_quorum_is_lost(evidence, node_.get_server_id(), member_count));
@@ -267,12 +257,13 @@ Task<Status> EtcdRecovery::recover_cluster(Cause cause) {
   last_failure_ = !status.is_ok() && is_transient(status.get_error().code)
                       ? Status(Error{ErrorCode::kIoError, status.get_error().message})
                       : status;
+  failed_cause_ = cause;
   if (!status.is_ok())
     failure_end_time_ = clock.get_deadline(kFailureReplayFactor * node_.get_view().get_failure_timeout());
   co_return last_failure_;
 }
 
-Task<Result<EtcdContents>> EtcdRecovery::read_forced_copy(ServerConfig server) {
+Task<Result<EtcdContents>> EtcdRecovery::read_forced_copy(ServerConfig server, const SiteEvidence* update_source) {
   EventLoop& loop = components_.loop;
   CO_ASSIGN_OR_RETURN(server.etcd_client_address, choose_private_address(loop, server.etcd_client_address));
   CO_ASSIGN_OR_RETURN(server.etcd_peer_address, choose_private_address(loop, server.etcd_peer_address));
@@ -282,8 +273,16 @@ Task<Result<EtcdContents>> EtcdRecovery::read_forced_copy(ServerConfig server) {
   EtcdCoordinator coordinator(*client, node_.get_runtime());
   CO_RETURN_IF_ERROR(co_await wait_for_copy(node_.get_runtime().clock, *copy, *client));
   const Deadline deadline = node_.get_runtime().clock.get_deadline(kCopyReadTimeout);
+  const std::uint32_t shard_count = node_.get_view().get_settings().shard_count();
+  if (update_source != nullptr) {
+    CO_ASSIGN_OR_RETURN(const EtcdContents contents,
+                        co_await read_etcd_contents(*client, coordinator, shard_count, deadline));
+    CO_ASSIGN_OR_RETURN(EtcdUpdate update, plan_etcd_update(*update_source, contents));
+    CO_RETURN_IF_ERROR(co_await apply_etcd_update(coordinator, std::move(update), kRecoveryKey, deadline));
+  }
   CO_RETURN_IF_ERROR(co_await force_snapshot(node_.get_runtime().clock, *client, coordinator, server, deadline));
-  co_return co_await read_contents(coordinator, node_.get_view().get_settings().shard_count(), deadline);
+  CO_RETURN_IF_ERROR(co_await verify_key_records(coordinator, deadline));
+  co_return co_await read_etcd_contents(*client, coordinator, shard_count, deadline);
 }
 
 Task<Status> EtcdRecovery::replace_directory(SiteEvidence evidence, Cause cause) {
@@ -293,9 +292,10 @@ Task<Status> EtcdRecovery::replace_directory(SiteEvidence evidence, Cause cause)
   const path copy_state = copy_server.state_directory;
   co_await components_.member.stop_process();
   CO_RETURN_IF_ERROR(co_await components_.loop.run_blocking([=] { return copy_directory(directory, copy_state); }));
-  CO_ASSIGN_OR_RETURN(const EtcdContents contents, co_await read_forced_copy(copy_server));
-  CO_RETURN_IF_ERROR(cause == Cause::kOperator ? check_contents_are_current(evidence, contents)
-                                               : check_no_update_is_lost(evidence, contents));
+  const SiteEvidence* const update_source = cause == Cause::kOperatorWithUpdate ? &evidence : nullptr;
+  CO_ASSIGN_OR_RETURN(const EtcdContents contents, co_await read_forced_copy(copy_server, update_source));
+  CO_RETURN_IF_ERROR(cause != Cause::kStaleQuorum ? check_contents_are_current(evidence, contents)
+                                                  : check_no_update_is_lost(evidence, contents));
   CO_RETURN_IF_ERROR(
       co_await components_.loop.run_blocking([=] { return exchange_directories(directory, copy_state / "etcd"); }));
   log_warning("started a new etcd cluster from {}; its previous contents are in {}", directory.string(),

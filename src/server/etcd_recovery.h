@@ -4,6 +4,7 @@
 #include "server/etcd_recovery_policy.h"
 #include "server/etcd_supervisor.h"
 #include "server/node.h"
+#include "server/saved_records.h"
 #include "server/server_inputs.h"
 
 namespace paldera {
@@ -17,12 +18,14 @@ class EtcdRecovery {
     Node& node;
     EtcdMember& member;
     EtcdSupervisor& supervisor;
+    const SavedRecords& saved_records;
     const ServerInputs& inputs;
   };
 
   enum class Cause {
     kOperator,
-    kStaleQuorum,  // The directory needs to meet only the standard of a cold start.
+    kOperatorWithUpdate,  // See RecoverEtcd.allows_update.
+    kStaleQuorum,         // The directory needs to meet only the standard of a cold start.
   };
 
   // The RPC server must stop serving before the event loop runs again after this object is destroyed.
@@ -34,12 +37,12 @@ class EtcdRecovery {
   Task<Status> verify_own_member(bool needs_most_servers);
 
  private:
-  Task<Result<pb::EtcdEvidence>> collect_own_evidence();
+  Task<Result<pb::EtcdEvidence>> collect_own_evidence(bool includes_records);
   // Adds the replies to `evidence`. Fails if a server does not reply.
-  Task<Status> collect_site_evidence(SiteEvidence& evidence, Duration timeout);
+  Task<Status> collect_site_evidence(SiteEvidence& evidence, Duration timeout, bool includes_records = false);
   Result<std::unique_ptr<EtcdClient>> create_member_client(const std::string& address);
-  // Leaves the forced copy in `server.state_directory`.
-  Task<Result<EtcdContents>> read_forced_copy(ServerConfig server);
+  // Leaves the forced copy in `server.state_directory`. Updates it first from `update_source`, unless that is null.
+  Task<Result<EtcdContents>> read_forced_copy(ServerConfig server, const SiteEvidence* update_source);
   Task<Status> replace_directory(SiteEvidence evidence, Cause cause);
 
   Components components_;
@@ -48,9 +51,10 @@ class EtcdRecovery {
   bool is_checking_ = false;
   // Until then, this server's recovery counts as in progress, and a repeated request succeeds.
   TimePoint recovery_end_time_{};
-  // Until then, a request gets `last_failure_`. The caller's retries have queued behind the attempt, and each further
-  // one would keep the member stopped and other servers from recovering.
+  // Until then, a request with `failed_cause_` gets `last_failure_`. The caller's retries have queued behind the
+  // attempt, and each further one would keep the member stopped and other servers from recovering.
   TimePoint failure_end_time_{};
+  Cause failed_cause_ = Cause::kOperator;
   Status last_failure_;
 };
 

@@ -68,9 +68,43 @@ Status check_no_update_is_lost(const SiteEvidence& evidence, const EtcdContents&
   return {};
 }
 
+Result<EtcdUpdate> plan_etcd_update(const SiteEvidence& evidence, const EtcdContents& contents) {
+  const pb::ClusterMap* newest_map = nullptr;
+  std::vector<pb::ShardLogRecord> records = contents.records;
+  EtcdUpdate update;
+  for (const auto& [server_id, server] : evidence) {
+    // It holds revisions of keys that no server saves, such as the term of the manager.
+    if (server.map_version() > 0 || server.key_revision() > 0) {
+      return make_error(ErrorCode::kConflict,
+                        "no etcd directory is current; to update one, stop all servers and start them again "
+                        "(server_id={} has not restarted)",
+                        server_id);
+    }
+    if (server.saved_map().version() > (newest_map != nullptr ? newest_map->version() : 0)) {
+      newest_map = &server.saved_map();
+    }
+    for (int index = 0; index < server.shards_size() && std::cmp_less(index, records.size()); ++index) {
+      const pb::ShardLogRecord& record = server.shards(index).record();
+      update.seen_revision = std::max(update.seen_revision, record.revision());
+      if (record.revision() <= records[index].revision() || record.epoch() < records[index].epoch()) continue;
+      update.records[ShardId{static_cast<std::uint32_t>(index)}] = records[index] = record;
+    }
+  }
+  if (newest_map == nullptr) {
+    return Error{ErrorCode::kDataLoss, "no server has saved a cluster map that could update its directory"};
+  }
+  if (newest_map->version() <= contents.map.version()) return update;
+  if (newest_map->proposals().serial() != contents.map.proposals().serial()) {
+    return Error{ErrorCode::kDataLoss, "its directory lacks a change of a proposal, which no server saves"};
+  }
+  update.map = *newest_map;
+  return update;
+}
+
 Status check_contents_are_current(const SiteEvidence& evidence, const EtcdContents& contents) {
   RETURN_IF_ERROR(check_no_update_is_lost(evidence, contents));
   for (const auto& [server_id, server] : evidence) {
+    if (server.saved_map_version() > contents.map.version()) return make_stale_error("the cluster map", server_id);
     if (std::cmp_not_equal(server.shards_size(), contents.records.size()))
       return make_stale_error("the shard count", server_id);
     for (int index = 0; index < server.shards_size(); ++index) {

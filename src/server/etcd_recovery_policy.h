@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,17 @@ Status check_quorum_is_lost(const SiteEvidence& evidence, ServerId recovering_id
 
 // kDataLoss if a server proves that `contents` lacks an update. `evidence` must be older than `contents`.
 Status check_no_update_is_lost(const SiteEvidence& evidence, const EtcdContents& contents);
+
+// What brings a directory that is out of date up to the records that servers have saved.
+struct EtcdUpdate {
+  std::optional<pb::ClusterMap> map;
+  std::map<ShardId, pb::ShardLogRecord> records;
+  std::int64_t seen_revision = 0;  // The records must be written at later revisions.
+};
+
+// kConflict if a server has used etcd since it started. kDataLoss if the saved records cannot replace what `contents`
+// lacks. The updated directory must still pass check_contents_are_current().
+Result<EtcdUpdate> plan_etcd_update(const SiteEvidence& evidence, const EtcdContents& contents);
 
 // Also kDataLoss for a log chunk that may belong to a lost update. kConflict if too few servers could prove it.
 Status check_contents_are_current(const SiteEvidence& evidence, const EtcdContents& contents);

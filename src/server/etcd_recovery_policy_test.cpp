@@ -45,6 +45,31 @@ TEST_F(EtcdRecoveryPolicy, AcceptsACurrentMinority) {
   EXPECT_TRUE(is_ok(check_contents_are_current(evidence_, contents_)));
 }
 
+TEST_F(EtcdRecoveryPolicy, UpdateTakesTheNewestSavedRecordsOfRestartedServers) {
+  EXPECT_TRUE(has_error(plan_etcd_update(evidence_, contents_), ErrorCode::kConflict));
+  for (auto& [server_id, server] : evidence_) {
+    server.clear_map_version();
+    server.clear_key_revision();
+  }
+  EXPECT_TRUE(has_error(plan_etcd_update(evidence_, contents_), ErrorCode::kDataLoss));
+
+  for (const std::uint32_t id : {3, 4}) {
+    pb::EtcdEvidence& server = evidence_[ServerId{id}];
+    server.set_saved_map_version(20 - id);
+    server.mutable_saved_map()->set_version(20 - id);
+    server.mutable_shards(0)->mutable_record()->set_revision(40 - id);
+    server.mutable_shards(0)->mutable_record()->set_epoch(10 - id);
+  }
+  EXPECT_TRUE(has_error(check_contents_are_current(evidence_, contents_), ErrorCode::kDataLoss));
+  const EtcdUpdate update = require_value(plan_etcd_update(evidence_, contents_));
+  EXPECT_EQ(update.map.value_or(pb::ClusterMap()).version(), 17);
+  EXPECT_EQ(update.records.at(ShardId{0}).epoch(), 7);
+  EXPECT_EQ(update.seen_revision, 37);
+
+  evidence_[ServerId{3}].mutable_saved_map()->mutable_proposals()->set_serial(1);
+  EXPECT_TRUE(has_error(plan_etcd_update(evidence_, contents_), ErrorCode::kDataLoss));
+}
+
 TEST_F(EtcdRecoveryPolicy, RefusesWhileASecondClusterCouldForm) {
   for (const auto& change : std::vector<std::function<void(pb::EtcdEvidence&)>>{
            [](auto& server) { server.mutable_state()->set_has_directory(true); },

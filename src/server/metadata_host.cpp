@@ -166,15 +166,15 @@ Task<Status> MetadataHost::wait_for_current_map() {
   return to_metadata_loop_.call_function([] { return Status{}; });
 }
 
-Task<Result<std::vector<std::int64_t>>> MetadataHost::read_shard_revisions() {
+Task<Result<std::vector<pb::ShardLogRecord>>> MetadataHost::read_shard_records() {
   return to_metadata_loop_.call_function(
-      [this, shard_count = view_.get_settings().shard_count()]() -> Result<std::vector<std::int64_t>> {
-        std::vector<std::int64_t> revisions;
+      [this, shard_count = view_.get_settings().shard_count()]() -> Result<std::vector<pb::ShardLogRecord>> {
+        std::vector<pb::ShardLogRecord> records;
         for (std::uint32_t index = 0; index < shard_count; ++index) {
           ASSIGN_OR_RETURN(const auto record, shardlog::load_stored_record(store_, ShardId{index}));
-          revisions.push_back(record ? record->revision() : 0);
+          records.push_back(record.value_or(pb::ShardLogRecord()));
         }
-        return revisions;
+        return records;
       });
 }
 

@@ -50,8 +50,8 @@ class MetadataHost {
   void publish_loads(std::vector<pb::ServerLoad> loads);
   // Completes once the services act on the current map.
   Task<Status> wait_for_current_map();
-  // Of the newest record of each shard in the store; 0 if there is none.
-  Task<Result<std::vector<std::int64_t>>> read_shard_revisions();
+  // The newest record of each shard in the store; revision 0 if there is none.
+  Task<Result<std::vector<pb::ShardLogRecord>>> read_shard_records();
 
  private:
   struct Services;

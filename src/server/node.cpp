@@ -90,9 +90,10 @@ class NodeImpl final : public Node {
   RpcServer& get_rpc_server() override { return *rpc_server_; }
   RpcClient& get_rpc_client() override { return *rpc_client_; }
   ChunkStore& get_chunk_store() override { return *chunk_store_; }
+  ManagerService& get_manager_service() override { return *manager_service_; }
   std::int64_t get_key_revision() const override { return manager_service_->get_key_revision(); }
-  Task<Result<std::vector<std::int64_t>>> read_shard_revisions() override {
-    return metadata_host_->read_shard_revisions();
+  Task<Result<std::vector<pb::ShardLogRecord>>> read_shard_records() override {
+    return metadata_host_->read_shard_records();
   }
   Task<Status> reconfigure_node(NodeOptions options) override {
     CO_RETURN_IF_ERROR(check_fixed_settings(view_.get_map(), options.configured_map.settings()));
@@ -107,8 +108,8 @@ class NodeImpl final : public Node {
   }
   void set_state_directory_full(bool is_full) override { is_state_directory_full_ = is_full; }
   void set_state_directory_failed(bool is_failed) override { is_state_directory_failed_ = is_failed; }
-  void set_etcd_quorum_source(std::function<bool()> has_lost_quorum) override {
-    has_lost_etcd_quorum_ = std::move(has_lost_quorum);
+  void set_etcd_health_source(std::function<void(pb::ServerLoad&)> fill_etcd_health) override {
+    fill_etcd_health_ = std::move(fill_etcd_health);
   }
   Task<Error> wait_for_fatal_error() override { return fatal_error_.take_value(); }
 
@@ -120,7 +121,7 @@ class NodeImpl final : public Node {
     load.set_set_aside_store_count(static_cast<std::uint32_t>(health.set_aside_store_count));
     load.set_is_state_directory_failed(is_state_directory_failed_ ||
                                        (health.has_failed_recovery && !is_state_directory_full_));
-    load.set_lacks_etcd_quorum(has_lost_etcd_quorum_ && has_lost_etcd_quorum_());
+    if (fill_etcd_health_) fill_etcd_health_(load);
     load.set_store_damage_count(health.damage_count);
     for (const ServerId peer_id : metadata_host_->get_report().slow_peers) load.add_slow_peer_ids(to_integer(peer_id));
   }
@@ -163,7 +164,7 @@ class NodeImpl final : public Node {
   std::optional<PeerSiteService> peer_site_service_;
   bool is_state_directory_full_ = false;
   bool is_state_directory_failed_ = false;
-  std::function<bool()> has_lost_etcd_quorum_;
+  std::function<void(pb::ServerLoad&)> fill_etcd_health_;
   Promise<Error> fatal_error_;
   TaskGroup tasks_;
 };

@@ -11,6 +11,7 @@
 #include "io/device.h"
 #include "io/key_value_store.h"
 #include "io/runtime.h"
+#include "proto/shardlog.pb.h"
 #include "proto/topology.pb.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
@@ -18,6 +19,8 @@
 #include "topology/cluster_view.h"
 
 namespace paldera {
+
+class ManagerService;
 
 struct NodeOptions {
   ServerId server_id{};
@@ -68,10 +71,11 @@ class Node {
   virtual RpcServer& get_rpc_server() = 0;
   virtual RpcClient& get_rpc_client() = 0;
   virtual ChunkStore& get_chunk_store() = 0;
+  virtual ManagerService& get_manager_service() = 0;
   // See ManagerService::get_key_revision().
   virtual std::int64_t get_key_revision() const = 0;
-  // See MetadataHost::read_shard_revisions().
-  virtual Task<Result<std::vector<std::int64_t>>> read_shard_revisions() = 0;
+  // See MetadataHost::read_shard_records().
+  virtual Task<Result<std::vector<pb::ShardLogRecord>>> read_shard_records() = 0;
   // Applies the devices and the configured map of `options` while the node runs. See ChunkStore::reconfigure_devices().
   virtual Task<Status> reconfigure_node(NodeOptions options) = 0;
   // See ManagerService::change_map().
@@ -80,7 +84,7 @@ class Node {
   virtual void set_state_directory_full(bool is_full) = 0;
   // The heartbeats report these two for the site's health.
   virtual void set_state_directory_failed(bool is_failed) = 0;
-  virtual void set_etcd_quorum_source(std::function<bool()> has_lost_quorum) = 0;
+  virtual void set_etcd_health_source(std::function<void(pb::ServerLoad&)> fill_etcd_health) = 0;
   // Completes if the node must not continue: its configuration contradicts the settings that the site has stored, or
   // the server was removed from the site.
   virtual Task<Error> wait_for_fatal_error() = 0;

@@ -87,6 +87,21 @@ Task<Result<std::unique_ptr<Node>>> start_node(NodeEnvironment environment, Node
   }
 }
 
+// A store that cannot be read is replaced, and proves nothing.
+Task<Status> check_unmarked_store(Node& node, const ServerConfig& server) {
+  const Result<std::vector<pb::ShardLogRecord>> records = co_await node.read_shard_records();
+  const ChunkStore& chunk_store = node.get_chunk_store();
+  const bool has_log_chunks = !chunk_store.list_chunks(ChunkId{make_log_segment_id(ShardId{0}, 0)}, 1).empty();
+  if (!records.is_ok() || !has_log_chunks ||
+      !names_only_foreign_devices(*records, server.id, chunk_store.get_devices())) {
+    co_return Status{};
+  }
+  co_return make_error(ErrorCode::kInvalidArgument,
+                       "the metadata store in {} belongs to another site: its shard logs name none of the devices of "
+                       "server {}; give the server its own or an empty state_directory",
+                       server.state_directory.string(), server.name);
+}
+
 // A server with neither a device nor a store would create its state under the mount point of a late volume.
 Task<void> wait_for_volumes(Clock& clock, const ServerConfig& server) {
   const auto has_volume = [&] {
@@ -128,6 +143,7 @@ Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
   NodeOptions options = make_node_options(setup.inputs);
   options.chunk_store.presumed_site_id = identity->get_site_id();
   CO_ASSIGN_OR_RETURN(const auto node, co_await start_node(environment, std::move(options)));
+  if (!identity->is_store_marked()) CO_RETURN_IF_ERROR(co_await check_unmarked_store(*node, setup.server));
   if (const std::uint64_t site_id = node->get_chunk_store().get_site_id(); site_id != 0) {
     identity->confirm_site_id(site_id);
     CO_RETURN_IF_ERROR(identity->claim_all_directories());
@@ -136,18 +152,22 @@ Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
 
   // The components beside the node start here, and are destroyed before it. A front end finds its address in
   // setup.server (s3_address, status_address) and its certificate in setup.secrets.s3_tls.
+  SavedRecords saved_records(loop, *node, setup.server.state_directory);
   EtcdSupervisor etcd_supervisor(node->get_runtime().clock, node->get_view(), node->get_rpc_server(),
                                  node->get_rpc_client(), coordinator, *etcd_client, *etcd_member, setup.site,
                                  setup.server);
-  EtcdRecovery etcd_recovery({loop, *node, *etcd_member, etcd_supervisor, setup.inputs});
+  EtcdRecovery etcd_recovery({loop, *node, *etcd_member, etcd_supervisor, saved_records, setup.inputs});
   EtcdQuorumGuard etcd_guard({loop, *node, *etcd_client, *etcd_member, etcd_supervisor, etcd_recovery, gate, identity});
   coordinator.get_agreement().set_outlier_handler(std::bind_front(&EtcdSupervisor::report_outlier, &etcd_supervisor));
-  node->set_etcd_quorum_source([&] { return etcd_supervisor.has_lost_quorum(); });
+  node->set_etcd_health_source([&](pb::ServerLoad& load) {
+    load.set_lacks_etcd_quorum(etcd_supervisor.has_lost_quorum());
+    load.set_has_etcd_space_alarm(etcd_supervisor.has_space_alarm());
+  });
   ProcessService process_service(loop, *node, etcd_supervisor, setup.invocation, setup.inputs);
   // Requests in progress hold locks of the components above.
   const ScopeExit stop_serving([&] {
     node->get_rpc_server().stop_serving();
-    node->set_etcd_quorum_source({});
+    node->set_etcd_health_source({});
     coordinator.get_agreement().set_outlier_handler({});
   });
   CO_ASSIGN_OR_RETURN(const auto gateway, start_gateway(loop, *node, setup));

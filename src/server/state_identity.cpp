@@ -1,5 +1,6 @@
 #include "server/state_identity.h"
 
+#include <algorithm>
 #include <charconv>
 #include <optional>
 
@@ -74,6 +75,24 @@ Status StateIdentity::claim_directory(const std::filesystem::path& directory) {
 Status StateIdentity::claim_all_directories() {
   RETURN_IF_ERROR(claim_directory(state_directory_ / "metadata"));
   return claim_directory(state_directory_ / "etcd");
+}
+
+bool StateIdentity::is_store_marked() const { return is_existing_path(state_directory_ / "metadata" / kMarkName); }
+
+bool names_only_foreign_devices(std::span<const pb::ShardLogRecord> records, ServerId server_id,
+                                std::span<const pb::DeviceInfo> devices) {
+  if (std::ranges::any_of(devices, &pb::DeviceInfo::is_failed)) return false;
+  bool has_foreign_device = false;
+  for (const pb::ShardLogRecord& record : records) {
+    for (const pb::LogSegment& segment : record.chain()) {
+      for (const pb::LogChunk& chunk : segment.chunks()) {
+        if (ServerId{chunk.server_id()} != server_id) continue;
+        if (std::ranges::count(devices, chunk.device_id(), &pb::DeviceInfo::device_id) > 0) return false;
+        has_foreign_device = true;
+      }
+    }
+  }
+  return has_foreign_device;
 }
 
 }  // namespace paldera

@@ -2,9 +2,12 @@
 
 #include <atomic>
 #include <filesystem>
+#include <span>
 #include <string>
 
+#include "base/ids.h"
 #include "base/result.h"
+#include "proto/shardlog.pb.h"
 #include "proto/topology.pb.h"
 
 namespace paldera {
@@ -23,6 +26,8 @@ class StateIdentity {
   // kInvalidArgument if `directory` belongs to another site. Otherwise marks it, if it exists and can be written.
   Status claim_directory(const std::filesystem::path& directory);
   Status claim_all_directories();
+  // Programs of formats 1 and 2 left no mark.
+  bool is_store_marked() const;
 
  private:
   std::filesystem::path state_directory_;
@@ -30,5 +35,10 @@ class StateIdentity {
   std::atomic<std::uint64_t> site_id_ = 0;
   std::atomic<bool> is_confirmed_ = false;
 };
+
+// True if `records` have log chunks on `server_id`, and none of them is on one of its `devices`, all of which are
+// known.
+bool names_only_foreign_devices(std::span<const pb::ShardLogRecord> records, ServerId server_id,
+                                std::span<const pb::DeviceInfo> devices);
 
 }  // namespace paldera

@@ -179,6 +179,14 @@ constexpr HealthCondition kConditions[] = {
        });
        return describe_count("Servers that reach no etcd quorum", server_count, "; shards stop at their next failure");
      }},
+    {"etcd_full", Severity::kCritical,
+     [](const SiteStatus& status) {
+       const bool has_alarm = std::ranges::any_of(status.servers(), [](const pb::ServerStatus& server) {
+         return server.state() != pb::SERVER_STATE_DOWN && server.load().has_etcd_space_alarm();
+       });
+       return describe_if(has_alarm,
+                          "etcd has reached its quota and refuses writes; shards stop at their next failure");
+     }},
     {"datasets_diverged", Severity::kCritical,
      [](const SiteStatus& status) {
        return describe_count("Datasets that have diverged between the sites", status.diverged_dataset_count(),
