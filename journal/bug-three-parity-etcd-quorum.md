@@ -17,6 +17,6 @@ An earlier pass left this open for two reasons:
 
 **Cost:** two more etcd processes and directories. Until an upgraded site has seven voters, a cold start from only three directories waits 120 failure timeouts.
 
-**Not covered:** with five or six servers no number of members survives three failures. Such a site has five, or six after an evacuation.
+**Not covered:** with five or six servers no number of members survives three failures, because the other three are no majority. Such a site has five, or six after an evacuation.
 
-**Tests:** `tests/regressions/test_three_parity_site_loses_etcd_quorum.py`, `test_an_etcd_member_that_no_server_can_replace_is_evacuated`. Tests that counted five members on seven or more servers now count seven.
+**Tests:** `tests/regressions/test_three_parity_site_loses_etcd_quorum.py`, `test_an_etcd_member_that_no_server_can_replace_is_evacuated`, and `test_six_server_site_loses_etcd_quorum.py`, which is expected to fail. Tests that counted five members on seven or more servers now count seven.

@@ -12,6 +12,6 @@ Two other places for the check were rejected. Comparing the replicas' digests fi
 
 **Cost:** for such datasets only, one scan of the events and one of the entries in each leadership, which the first such request waits for. Other datasets pay one more read of their first event. Neither was measured.
 
-**Not covered:** a truncation that also took a dataset's own record leaves no evidence in that dataset, which then appears empty or absent. The check does not detect a wrong value that is read before a store is migrated.
+**Not covered:** a truncation that also took a dataset's own record leaves no evidence in that dataset, which is then "not found". A count of the shard's datasets has nothing to be compared with, and was not built. The check does not detect a wrong value that is read before a store is migrated.
 
-**Tests:** `tests/regressions/test_upgrade_keeps_truncated_format_1_store.py`.
+**Tests:** `tests/regressions/test_upgrade_keeps_truncated_format_1_store.py`, and `test_truncated_format_1_store_hides_datasets.py`, which is expected to fail.

@@ -18,23 +18,27 @@ def start_old_cluster(cluster):
     require_success(run_program(OLD_PROGRAM, "cluster", "up", cluster.directory))
 
 
+def upgrade_truncated_store(cluster, table, fill_options):
+    require_success(run_client(cluster, "bench", "fill", "run", *fill_options))
+    cluster.stop_cluster()
+    start_old_cluster(cluster)
+    wait_until(lambda: get_only_shard(cluster)["log_segments"][0]["begin_position"] > 0, "the log is trimmed")
+    leader, successor, *sources = (cluster.get_server(row["server"]) for row in get_only_shard(cluster)["replicas"])
+    cluster.stop_cluster()
+    for source in () if IS_CONTROL else (leader, *sources):
+        damage_table(source, table)
+    shutil.rmtree(successor.state_directory / "metadata")
+    start_old_cluster(cluster)
+    wait_until(lambda: "has seeded" in successor.read_log(), f"{successor.name} is seeded")
+    cluster.stop_cluster()
+    for source in (leader, *sources):
+        shutil.rmtree(source.state_directory / "metadata")
+    cluster.start_cluster()
+
+
 def test_upgrade_keeps_truncated_format_1_store():
     with open_cluster(*SITE, program=OLD_PROGRAM) as cluster:
-        require_success(run_client(cluster, "bench", "fill", "run", *FILL_OPTIONS))
-        cluster.stop_cluster()
-        start_old_cluster(cluster)
-        wait_until(lambda: get_only_shard(cluster)["log_segments"][0]["begin_position"] > 0, "the log is trimmed")
-        leader, successor, *sources = (cluster.get_server(row["server"]) for row in get_only_shard(cluster)["replicas"])
-        cluster.stop_cluster()
-        for source in () if IS_CONTROL else (leader, *sources):
-            damage_table(source, ENTRY_TABLE)
-        shutil.rmtree(successor.state_directory / "metadata")
-        start_old_cluster(cluster)
-        wait_until(lambda: "has seeded" in successor.read_log(), f"{successor.name} is seeded")
-        cluster.stop_cluster()
-        for source in (leader, *sources):
-            shutil.rmtree(source.state_directory / "metadata")
-        cluster.start_cluster()
+        upgrade_truncated_store(cluster, ENTRY_TABLE, FILL_OPTIONS)
         listing = run_client(cluster, "ls", DATASET, "--json")
         file_count = len(listing.stdout.splitlines())
         require_promise(

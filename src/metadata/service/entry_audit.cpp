@@ -40,6 +40,10 @@ Error make_missing_error(const pb::DatasetRecord& record, std::string_view evide
 
 // No counter covers directories and links.
 Status audit_event_slice(const KeyValueReader& state, const pb::DatasetRecord& record, EntryAudit& audit) {
+  const DatasetReader reader(state, record);
+  if (const std::uint64_t sequence = record.dataset().last_sequence(); !reader.read_event(sequence)) {
+    return make_missing_error(record, fmt::format("event {} is absent", sequence));
+  }
   std::vector<pb::EventRecord> creations;
   audit.has_checked_events = scan_slice(state, Table::kEvent, record.dataset_id(), audit, [&](std::string_view value) {
     auto creation = parse_record<pb::EventRecord>(value);
@@ -47,7 +51,6 @@ Status audit_event_slice(const KeyValueReader& state, const pb::DatasetRecord& r
     if (type != pb::EVENT_TYPE_MAKE_DIRECTORY && type != pb::EVENT_TYPE_SYMLINK) return;
     if (creation.has_inode() && !creation.inode().has_deletion()) creations.push_back(std::move(creation));
   });
-  const DatasetReader reader(state, record);
   for (const pb::EventRecord& creation : creations) {
     const bool is_link = creation.event().type() == pb::EVENT_TYPE_SYMLINK;
     const std::string sort_key =
