@@ -89,6 +89,12 @@ Task<Status> export_deleted_files(Session& session, TransferPool& pool, OutputDi
 }
 
 Task<Status> export_dataset(Session& session, TransferPool& pool, OutputDirectory directory, pb::Dataset dataset) {
+  if (dataset.open_file_count() > 0) {
+    session.report_status(make_error(ErrorCode::kConflict,
+                                     "dataset {} has {} open files, which are not exported; they appear below "
+                                     ".recovered/ a minute after their writers have ended, so repeat this command then",
+                                     dataset.path(), dataset.open_file_count()));
+  }
   if (dataset.remote_safe_sequence() == dataset.last_sequence() && !dataset.has_unreplicated_loss() &&
       !dataset.has_staging()) {
     co_return Status{};

@@ -3,6 +3,7 @@
 #include "base/path.h"
 #include "client/dataset_copy.h"
 #include "client/deleted_files.h"
+#include "proto/site_loss.pb.h"
 #include "replication/handover_client.h"
 #include "replication/site_identity.h"
 #include "rpc/conversions.h"
@@ -266,6 +267,23 @@ TEST_F(SiteHistoryTest, FinishBeforeThePromotionDoesNotMakeAnUnsealedDatasetComp
     EXPECT_TRUE(is_ok(check_copy_at_north(path))) << path;
     EXPECT_FALSE(require_value(run_task(north_->look_up_name(path + "/a"))).entry) << path;
   }
+}
+
+TEST_F(SiteHistoryTest, PurgeAtAPromotedSiteDoesNotMakeADatasetComplete) {
+  put_file("/b/p/d/a", 10);
+  ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/b/p/d", false))));
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/d/a"))));
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  promote_north();
+  ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::ResumePurges>({}))));
+  world_.run_for(2 * kRetention);
+  ASSERT_GT(require_value(run_task(read_dataset(*north_, "/b/p/d"))).last_sequence(), 3);
+  EXPECT_TRUE(has_error(check_copy_at_north("/b/p/d"), ErrorCode::kPrimaryUnreachable));
+  EXPECT_TRUE(has_error(run_task(north_->look_up_entry("/b/p/d/a")), ErrorCode::kPrimaryUnreachable));
+  ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/b/p/d", false))));
+  EXPECT_TRUE(is_ok(check_copy_at_north("/b/p/d")));
+  EXPECT_TRUE(has_error(run_task(north_->look_up_entry("/b/p/d/a")), ErrorCode::kNotFound));
 }
 
 TEST_F(SiteHistoryTest, PromotedSiteRefusesAFileThatThePrimaryMayHaveRewritten) {

@@ -33,7 +33,7 @@ bool may_lack_events(const KeyValueReader& store, const pb::DatasetRecord& recor
   if (dataset.state() == pb::DATASET_STATE_OPEN || !is_live_dataset(record)) return true;
   // An earlier format cannot record a finish after the promotion, so any finish counts.
   if (format_version < kCompletenessFormatVersion) return false;
-  return !is_dataset_sealed(record) || dataset.has_outdated_names() ||
+  return !is_dataset_sealed(record) || dataset.has_outdated_names() || dataset.may_lack_events() ||
          has_key_with_prefix(store, make_key(Table::kDeletedFile, record.dataset_id()));
 }
 
@@ -42,6 +42,14 @@ bool may_have_outdated_names(const KeyValueReader& store, const pb::DatasetRecor
   const pb::Dataset& dataset = record.dataset();
   return (dataset.has_outdated_names() || dataset.last_sequence() < dataset.catch_up_sequence()) &&
          role != pb::SITE_ROLE_FENCED && may_lack_events(store, record, role, format_version);
+}
+
+void record_local_purge(const ShardUpdate& update, pb::DatasetRecord& record) {
+  const pb::SiteRole role = update.get_role();
+  if (update.get_format_version() >= 4 && !is_read_only_site(role) &&
+      may_lack_events(update.get_store(), record, role, update.get_format_version())) {
+    record.mutable_dataset()->set_may_lack_events(true);
+  }
 }
 
 Status track_completeness(const MutationContext& context, const pb::Mutation& mutation,
@@ -64,6 +72,7 @@ Status track_completeness(const MutationContext& context, const pb::Mutation& mu
       record->dataset().is_replicated_from_peer()) {
     record->mutable_dataset()->set_is_known_complete(true);
     record->mutable_dataset()->clear_has_outdated_names();
+    record->mutable_dataset()->clear_may_lack_events();
     record->mutable_dataset()->clear_catch_up_sequence();
   }
   if (record->dataset().last_sequence() > old_sequence && makes_dataset_for_rejoin(context, mutation)) {

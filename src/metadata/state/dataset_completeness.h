@@ -14,6 +14,9 @@ bool may_lack_events(const KeyValueReader& store, const pb::DatasetRecord& recor
 bool may_have_outdated_names(const KeyValueReader& store, const pb::DatasetRecord& record, pb::SiteRole role,
                              std::uint32_t format_version);
 
+// Call it before a purge. The lost primary may have restored the file, which nothing else would show afterwards.
+void record_local_purge(const ShardUpdate& update, pb::DatasetRecord& record);
+
 // Calls `apply`, which applies `mutation`, and maintains is_known_complete and has_outdated_names of its dataset.
 Status track_completeness(const MutationContext& context, const pb::Mutation& mutation,
                           const std::function<Status()>& apply);

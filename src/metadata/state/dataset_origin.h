@@ -15,6 +15,7 @@ inline void apply_dataset_origin(const pb::DatasetOrigin& origin, pb::DatasetRec
   if (dataset.has_outdated_names()) dataset.clear_catch_up_sequence();
   dataset.clear_has_outdated_names();
   dataset.clear_is_known_complete();
+  dataset.clear_may_lack_events();
 }
 
 inline bool is_entry_from_peer(const pb::DatasetRecord& record, const pb::Entry& entry) {

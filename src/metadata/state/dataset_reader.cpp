@@ -278,6 +278,7 @@ std::optional<pb::EntryRecord> DatasetReader::find_vacating_file(std::string_vie
 }
 
 bool DatasetReader::is_name_excluded(std::string_view path) const {
+  if (record_.dataset().may_lack_events()) return false;  // A purged file may have been restored at the lost primary.
   return is_dataset_sealed(record_) && path.size() > get_path().size() && list_deleted_files(path, true, 1).empty();
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/path.h"
+#include "metadata/state/dataset_completeness.h"
 #include "metadata/state/dataset_time.h"
 #include "metadata/state/directory_times.h"
 #include "metadata/state/file_content.h"
@@ -344,6 +345,7 @@ pb::EntryRecord DatasetWriter::restore_file(pb::Event event, LocatedFile file, c
 }
 
 void DatasetWriter::purge_file(pb::Event event, LocatedFile file) {
+  record_local_purge(update_, record_);
   const std::uint64_t file_id = file.record.entry().sequence();
   append_entry_event(std::move(event), file.record.entry());
   update_deletion_indexes(file_id, file.creation.inode().deletion(), false);
