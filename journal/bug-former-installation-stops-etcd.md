@@ -4,10 +4,12 @@
 
 **Symptom:** a site was created anew from the same configuration, and one server started with its former volumes. At the next start of the site, all etcd members stopped with "etcd has lost updates", and that server started a cluster from the former directory. No file was readable until it was stopped and all others had restarted.
 
+If that server was started once more, it was a quorum by itself, became the manager, and gave the replicas the former site's shard. Acknowledged files were then "not found", and the shard stayed halted.
+
 **Cause:** the check for rolled-back etcd directories, itself a recent fix, compared revisions from any server that answered. The answers named no installation.
 
 **Fix:** a server's etcd state carries its site id. A server with another id counts as one that does not answer, and `recover-etcd` names it.
 
-**Not covered:** a server that runs an earlier version reports no id.
+**Not covered:** a server that runs an earlier version reports no id. Other calls between servers carry none either, so by the code, former servers that have a quorum of their own could still pass on their shard records. That takes a majority of the former members, or a directory that the faulty version has already reduced to one voter. An id in the handshake would exclude it; it was not built, and no test shows the case.
 
-**Tests:** `tests/regressions/test_server_of_former_site_stops_etcd.py`.
+**Tests:** `tests/regressions/test_server_of_former_site_stops_etcd.py`, `test_server_of_former_site_captures_shards.py`.

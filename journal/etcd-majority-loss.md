@@ -52,4 +52,6 @@ its restart erases the only good copy. The test had checked the files and the me
 
 The same lag lost the last revocation in 3 of 16 runs that killed all servers right after it. A revocation is now followed by one more write, and 32 of 32 runs keep it.
 
+A member's verification reads only the newest revision of the keys, because a listing of very many could exceed its timeout. That timeout was suspected from the code and not reproduced; a site with 500 keys of 60 kB starts in 0.8 s.
+
 At first, a change of a key or of the map that reached only the lost majority left no trace after a restart of all servers, and a survivor that was behind was refused. Servers now [save revocations](bug-recover-etcd-revives-key.md), and [the map, from which a survivor is updated](bug-recover-etcd-refuses-old-survivor.md).
