@@ -8,4 +8,4 @@ Found by an independent test of the mount, by a model that wrote none of the cod
 
 **Cost.** The kernel repeats such an open once. Through `/dev/fd/N` it fails with `ESTALE`.
 
-**Tests.** `tests/regressions/test_append_overwrites_another_hosts_append.py`. Two mounts with appenders and followers by name lost none of 2,220 lines afterwards, but also none of 5,448 before, so the explanation of the loss by name is unconfirmed.
+**Tests.** `tests/regressions/test_append_overwrites_another_hosts_append.py`. Two mounts with appenders and followers by name lost none of 2,220 lines afterwards, but also none of 5,448 before, so the explanation of the loss by name is unconfirmed. A later run of six appenders and two followers on two mounts, without faults, found each of 61,608 acknowledged lines exactly once.
