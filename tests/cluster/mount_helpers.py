@@ -9,9 +9,11 @@ import sys
 import pytest
 
 from local_cluster import wait_until
+from prerequisites import mark_prerequisite
 
-requires_fuse = pytest.mark.skipif(not os.access("/dev/fuse", os.R_OK | os.W_OK), reason="/dev/fuse is not accessible")
-requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+HAS_FUSE = os.access("/dev/fuse", os.R_OK | os.W_OK)
+requires_fuse = mark_prerequisite(HAS_FUSE, "/dev/fuse is not accessible")
+requires_root = mark_prerequisite(os.geteuid() == 0, "needs root")
 
 
 @contextlib.contextmanager

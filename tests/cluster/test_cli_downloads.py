@@ -10,6 +10,7 @@ from cli_helpers import list_paths, make_dataset_path, read_files, write_files
 from local_cluster import make_key_variables, wait_until
 from local_mount import create_mount_point, is_mounted, open_mount
 from mount_helpers import requires_fuse
+from prerequisites import mark_prerequisite
 
 TIMEOUT_S = 120
 
@@ -37,7 +38,7 @@ def test_get_appends_to_a_redirected_standard_output(cluster, dataset, tmp_path)
 
 
 @requires_fuse
-@pytest.mark.skipif(not shutil.which("rclone"), reason="rclone provides the file system that ignores case")
+@mark_prerequisite(shutil.which("rclone"), "rclone provides the file system that ignores case")
 @pytest.mark.parametrize("names", [("Frame", "frame"), ("Raw/frame", "raw/frame")])
 def test_get_reports_names_that_the_target_does_not_distinguish(cluster, dataset, tmp_path, names):
     for name in names:

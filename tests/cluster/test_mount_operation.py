@@ -8,11 +8,10 @@ import signal
 import subprocess
 import time
 
-import pytest
-
 from local_cluster import PALDERA, destroy_device, kill_servers, make_environment, wait_until
 from local_mount import create_mount_point, is_mounted, open_mount
 from mount_helpers import expect_error, generate_bytes, get_stat_error, requires_fuse, requires_root, wait_for_file
+from prerequisites import mark_prerequisite
 
 pytestmark = requires_fuse
 
@@ -49,7 +48,7 @@ def test_invalid_arguments_fail_without_mounting(shared_cluster):
 
 
 @requires_root
-@pytest.mark.skipif(not shutil.which("mount.fuse3", path="/sbin:/usr/sbin"), reason="needs mount.fuse3")
+@mark_prerequisite(shutil.which("mount.fuse3", path="/sbin:/usr/sbin"), "needs mount.fuse3")
 def test_fstab_entry_mounts_in_the_background(shared_cluster, tmp_path):
     shared_cluster.put_bytes("/mx1/fstab/scan/file", b"content")
     with create_mount_point() as root:

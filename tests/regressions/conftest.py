@@ -7,12 +7,13 @@ import pytest
 
 from client_installation import install_current_clients
 from isolated_run import run_isolated
+from prerequisites import report_missing_prerequisite
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_pyfunc_call(pyfuncitem):
     if os.geteuid() != 0:
-        pytest.skip("creating namespaces needs root")
+        report_missing_prerequisite("creating namespaces needs root")
     if pyfuncitem.get_closest_marker("needs_current_clients"):
         install_current_clients("s3-clients")
     with tempfile.TemporaryDirectory(prefix="paldera-regression-") as directory:
