@@ -144,6 +144,13 @@ def kill_servers(servers: Iterable[Server]) -> None:
     wait_until(lambda: not any(map(is_process_running, pids)), "the killed servers have exited")
 
 
+def kill_servers_with_etcd_members(servers: list[Server]) -> None:
+    """An etcd member outlives its server by a moment. When this returns, no process writes the state directories."""
+    child_pids = [pid for server in servers for pid in list_child_pids(server.pid)]
+    kill_servers(servers)
+    wait_until(lambda: not any(map(is_process_running, child_pids)), "the etcd members have exited")
+
+
 @contextlib.contextmanager
 def pause_servers(servers: list[Server]) -> Iterator[None]:
     for server in servers:
@@ -178,6 +185,9 @@ class LocalCluster:
 
     def stop_cluster(self) -> None:
         run_paldera("cluster", "down", self.directory)
+
+    def kill_site(self, site: str) -> None:
+        kill_servers_with_etcd_members(self.get_servers(site))
 
     def cut_wan(self, *options: object) -> None:
         run_paldera("cluster", "wan", self.directory, "cut", *options)
@@ -266,11 +276,11 @@ class LocalCluster:
         for csv_path in self.directory.glob("*.csv"):
             shutil.copy(csv_path, output_directory)
 
-    def list_repair_starts(self) -> list[RepairStart]:
-        """Return the repairs that the managers of the primary have logged."""
+    def list_repair_starts(self, site: str = "primary") -> list[RepairStart]:
+        """Return the repairs that the managers of `site` have logged."""
         return [
             RepairStart(int(margin), None if waiting_margin == "none" else int(waiting_margin))
-            for server in self.get_servers()
+            for server in self.get_servers(site)
             for margin, waiting_margin in REPAIR_START_PATTERN.findall(server.read_log())
         ]
 

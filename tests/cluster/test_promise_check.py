@@ -2,10 +2,14 @@
 
 import itertools
 import lzma
-import os
+import random
+import subprocess
 
 import pytest
 
+from local_cluster import LocalCluster
+from mount_helpers import HAS_FUSE
+from prerequisites import is_required, report_missing_prerequisite
 from promise_check.checks import SWITCH_DESCRIPTION, check_history
 from promise_check.error_table import ERROR_TABLE
 from promise_check.failback import list_permitted_paths
@@ -16,6 +20,7 @@ from promise_check.history import (
     MOUNT,
     NORTH,
     PRIMARY,
+    ROLE_CHANGE,
     S3,
     WAN,
     WRITES,
@@ -25,8 +30,12 @@ from promise_check.history import (
     read_fault_file,
 )
 from promise_check.library_client import LIBRARY_PATH
+from promise_check.open_files import compare_open_file
+from promise_check.protection import is_verified
 from promise_check.rebinding import make_colliding_content
 from promise_check.run import record_history
+from promise_check.site_records import read_retention_s
+from promise_check.stages import list_unknown_paths
 from promise_check.tree import TREE_COMMANDS
 
 DATASET = "/b/p/d"
@@ -274,11 +283,17 @@ def test_draft_has_every_acknowledged_byte(exit_status, size, matching_size, pro
         (Operation("get", PRIMARY, FIRST, 23, 24, 1), {1}),
         (Operation("get", PRIMARY, FIRST, 23, 24, 4), {1}),
         (Operation("get", PRIMARY, SECOND, 23, 24, 4), set()),
+        (Operation("get", PRIMARY, SECOND, 23, 24, 1, interface=S3, answer="503"), set()),
+        (Operation("get", PRIMARY, FIRST, 23, 24, 1, interface=S3, answer="503"), {1}),
+        (Operation("get", NORTH, RENAMED, 23, 24, 1), {3}),
     ],
 )
 def test_switch_excuses_only_writes_and_has_one_writable_site(operation, promises):
     takeover = Operation("role_probe", NORTH, "/r/p/d/a", 21, 22, 0)
-    assert find_broken_promises([takeover, operation], [Fault(SWITCH_DESCRIPTION, [WRITES, WAN], 20, 30)]) == promises
+    assert (
+        find_broken_promises([takeover, operation], [Fault(SWITCH_DESCRIPTION, [WRITES, ROLE_CHANGE], 20, 30)])
+        == promises
+    )
 
 
 @pytest.mark.parametrize(
@@ -288,8 +303,128 @@ def test_switch_excuses_only_writes_and_has_one_writable_site(operation, promise
 def test_only_the_mount_of_its_writer_shows_an_open_file(site, start_time, is_open, promises):
     path = "/b/p/other/file"
     write = Operation("put", PRIMARY, path, 20, 22, 0, "whole", interface=MOUNT)
-    read = Operation("get", site, path, start_time, 24, 0, "partial", records=[{"is_open": is_open}], interface=MOUNT)
+    records = [compare_open_file(b"wh", b"whol")] * is_open
+    read = Operation("get", site, path, start_time, 24, 0, "partial", records=records, interface=MOUNT)
     assert find_broken_promises([write, read]) == promises
+
+
+# The writer of an odd size leaves a hole of 10,000 bytes, and fills it last.
+ODD_CONTENT = bytes(random.Random(0).choices(range(1, 255), k=20_001))
+EVEN_CONTENT = ODD_CONTENT[:-1]
+OPEN_FILE_READS = {
+    "empty": (ODD_CONTENT, b"", set()),
+    "prefix": (EVEN_CONTENT, EVEN_CONTENT[:5000], set()),
+    "hole and part of the second half": (ODD_CONTENT, bytes(10_000) + ODD_CONTENT[10_000:15_000], set()),
+    "hole being filled": (ODD_CONTENT, ODD_CONTENT[:5000] + bytes(5000) + ODD_CONTENT[10_000:], set()),
+    "hole filled between two requests": (ODD_CONTENT, bytes(4096) + ODD_CONTENT[4096:], set()),
+    "other byte": (EVEN_CONTENT, EVEN_CONTENT[:5000] + b"\xff", {2}),
+    "other byte in the hole": (ODD_CONTENT, b"\xff" + ODD_CONTENT[1:], {2}),
+    "zeros without a hole": (EVEN_CONTENT, bytes(4096) + EVEN_CONTENT[4096:], {2}),
+    "zero after the hole": (ODD_CONTENT, bytes(10_001) + ODD_CONTENT[10_001:], {2}),
+    "longer than the file": (EVEN_CONTENT, EVEN_CONTENT + bytes(1), {2}),
+    "end within the hole": (ODD_CONTENT, bytes(5000), {2}),
+    "second write without the first": (ODD_CONTENT, ODD_CONTENT[:15_000], {2}),
+}
+
+
+@pytest.mark.parametrize("written_content, read_content, promises", OPEN_FILE_READS.values(), ids=OPEN_FILE_READS)
+def test_read_of_open_file_has_only_bytes_that_the_file_had(written_content, read_content, promises):
+    path, records = "/b/p/other/file", [compare_open_file(read_content, written_content)]
+    write = Operation("put", PRIMARY, path, 20, 22, 0, "whole", interface=MOUNT)
+    read = Operation("get", PRIMARY, path, 21, 24, 0, "partial", records=records, interface=MOUNT)
+    assert find_broken_promises([write, read]) == promises
+
+
+@pytest.mark.parametrize(
+    "operation, promises",
+    [
+        (Operation("get_redirected", NORTH, RENAMED, 21, 22, 4), set()),
+        (Operation("get", NORTH, RENAMED, 21, 22, 4, interface=MOUNT, answer="EHOSTUNREACH"), set()),
+        (Operation("get", NORTH, RENAMED, 21, 22, 1, interface=S3, answer="503"), set()),
+        (Operation("get", NORTH, RENAMED, 31, 32, 1, interface=S3, answer="503"), {3}),
+        (Operation("get", NORTH, RENAMED, 21, 22, 1, interface=S3, answer="500"), {3}),
+        (Operation("get", NORTH, RENAMED, 21, 22, 1, interface=MOUNT, answer="EIO"), {3}),
+        (Operation("get", NORTH, RENAMED, 21, 22, None), {3}),
+        (Operation("get", NORTH, FIRST, 21, 22, 4), {3}),
+        (Operation("get", NORTH, FIRST, 21, 22, 1, interface=S3, answer="503"), {3}),
+        (Operation("ls", NORTH, DATASET, 21, 22, 4), {3}),
+        (Operation("read_back", NORTH, FIRST, 21, 22, 1, expected_digest="a", answer="503"), set()),
+        (Operation("read_back", NORTH, FIRST, 21, 22, 1, expected_digest="a"), {1}),
+        (Operation("reread", NORTH, "/r/p/d/f", 21, 22, 1), {1}),
+        (Operation("reread", PRIMARY, "/r/p/d/f", 21, 22, 4), {1}),
+    ],
+)
+def test_role_change_excuses_only_refusals_of_names_that_are_not_remote_safe(operation, promises):
+    assert find_broken_promises([operation], [Fault("rejoin", [ROLE_CHANGE], 20, 30)]) == promises
+
+
+@pytest.mark.parametrize("retention_s, promises", [(5, set()), (6, {1})])
+def test_deleted_file_is_restorable_until_its_retention_ends(retention_s, promises):
+    operations = [Operation("tree_rm", PRIMARY, FIRST, start_time, start_time + 1, 0) for start_time in (1, 10, 20)]
+    operations.append(Operation("tree_restore", PRIMARY, FIRST, 14, 15, 3))
+    history = History(operations, [Fault("site down", [PRIMARY], 0)], retention_s)
+    assert {violation.promise for violation in check_history(history)} == promises
+
+
+@pytest.mark.parametrize("setting, retention_s", [('retention = "5s"', 5), ('retention = "2h"', 7200), ("", 604_800)])
+def test_reads_retention_of_the_site(tmp_path, setting, retention_s):
+    (tmp_path / PRIMARY).mkdir()
+    (tmp_path / PRIMARY / "site.toml").write_text(f"[site]\n{setting}")
+    assert read_retention_s(LocalCluster(tmp_path)) == retention_s
+
+
+def test_error_for_open_staged_file_fails_verification():
+    report = b'{"damaged_cell_count": 0, "error_count": 1}'
+    assert not is_verified(subprocess.CompletedProcess([], 1, report, b"is open for writing and has never been closed"))
+    assert is_verified(subprocess.CompletedProcess([], 0, report.replace(b"1", b"0"), b""))
+
+
+@pytest.mark.parametrize(
+    "is_finished, restorable_paths, expected_paths",
+    [(False, [], [f"{DATASET}/absent"]), (True, [SECOND], [SECOND]), (True, [], [])],
+)
+def test_promoted_site_refuses_names_that_a_dataset_may_have_gained(is_finished, restorable_paths, expected_paths):
+    assert list_unknown_paths(DATASET, is_finished, restorable_paths) == expected_paths
+    for path in expected_paths:
+        probe = Operation("probe", NORTH, path, 9, 10, 3, answer="3", expected_error="primary_unreachable")
+        assert find_broken_promises([probe]) == {5}
+
+
+@pytest.mark.parametrize("margin, lowest_waiting_margin, promises", [(2, None, set()), (2, 2, set()), (3, 2, {6})])
+def test_reports_repair_that_starts_before_a_lower_margin(margin, lowest_waiting_margin, promises):
+    records = [{"margin": margin, "lowest_waiting_margin": lowest_waiting_margin}]
+    assert find_broken_promises([Operation("repair_log", NORTH, "/", 9, 9, 0, records=records)]) == promises
+
+
+@pytest.mark.parametrize(
+    "site, interface, exit_status, digest, promises",
+    [
+        (NORTH, COMMAND_LINE, 0, "a", set()),
+        (PRIMARY, COMMAND_LINE, 4, None, set()),
+        (PRIMARY, MOUNT, 3, None, set()),
+        (PRIMARY, COMMAND_LINE, 3, None, {3}),
+        (NORTH, MOUNT, 3, None, {3}),
+        (NORTH, COMMAND_LINE, 1, None, {3}),
+        (PRIMARY, S3, 0, "other", {2}),
+    ],
+)
+def test_rolled_back_site_returns_or_refuses_a_remote_safe_file(site, interface, exit_status, digest, promises):
+    read = Operation("rollback_get", site, FIRST, 9, 10, exit_status, digest, interface=interface)
+    assert find_broken_promises([read]) == promises
+
+
+@pytest.mark.parametrize("expected_error, promise", [("over_quota", 5), ("closed_proposal", 2), ("outside_grant", 2)])
+def test_reports_accepted_write_that_a_restriction_forbids(expected_error, promise):
+    probe = Operation("probe", PRIMARY, FIRST, 9, 10, 0, answer="0", expected_error=expected_error)
+    assert find_broken_promises([probe]) == {promise}
+
+
+@pytest.mark.parametrize("value, outcome", [("true", pytest.fail.Exception), ("", pytest.skip.Exception)])
+def test_missing_prerequisite_fails_only_in_ci(monkeypatch, value, outcome):
+    monkeypatch.setenv("CI", value)
+    with pytest.raises(BaseException) as raised:
+        report_missing_prerequisite("no client")
+    assert raised.type is outcome
 
 
 def test_rejoin_may_move_only_files_that_north_lacked():
@@ -310,9 +445,9 @@ def test_reads_fault_times_of_an_operator(tmp_path):
 
 
 def test_cluster_keeps_promises_under_faults(tmp_path):
-    interfaces = INTERFACES if os.access("/dev/fuse", os.R_OK | os.W_OK) else (COMMAND_LINE, S3)
-    # A sanitizer build has no C library. With the environment variable CI set, its absence fails the run.
-    all_interfaces = (*interfaces, LIBRARY) if LIBRARY_PATH.exists() or os.environ.get("CI") else interfaces
+    interfaces = INTERFACES if is_required(HAS_FUSE) else (COMMAND_LINE, S3)
+    # A sanitizer build has no C library.
+    all_interfaces = (*interfaces, LIBRARY) if is_required(LIBRARY_PATH.exists()) else interfaces
     history = record_history(tmp_path, seed=1, duration_s=20, interfaces=all_interfaces)
     assert list(map(str, check_history(history))) == []
     reads = {(read.site, read.interface) for read in history.select_operations("get") if read.exit_status == 0}

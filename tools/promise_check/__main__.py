@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import argparse
+import os
 import shutil
 import signal
 import sys
@@ -21,9 +22,11 @@ from .history import INTERFACES, LIBRARY, NORTH, History, read_fault_file
 from .probes import probe_healthy_sites
 from .protection import wait_until_protected
 from .report import print_report
-from .run import record_failback_history, record_history
+from .restrictions import probe_restrictions
+from .run import record_failback_history, record_history, record_rollback_history
 from .stages import audit_both_sites, audit_north
 from .staging import list_unfinished_staged_files
+from .storage_faults import FAULTY_FILE, StorageFaultInjector
 
 ALL_INTERFACES = (*INTERFACES, LIBRARY)
 
@@ -50,10 +53,14 @@ def create_parser() -> argparse.ArgumentParser:
         command.add_argument("--duration", type=float, default=120, metavar="SECONDS", help="time under load")
     for command in (local, load):
         command.add_argument("--deleted-fraction", type=float, default=0, help="of each dataset, before it is finished")
-    local.add_argument("--hardware", action="store_true", help="evacuate, restart and rotate instead of outages")
+    rounds = local.add_mutually_exclusive_group()
+    rounds.add_argument("--hardware", action="store_true", help="evacuate, restart and rotate instead of outages")
+    rounds.add_argument("--storage", action="store_true", help="only unreadable sectors and full state directories")
+    local.add_argument("--upgrade-faults", action="store_true", help="with --upgrade-from: faults in each mixed site")
     servers = local.add_mutually_exclusive_group()
     servers.add_argument("--upgrade-from", type=Path, metavar="PROGRAM", help="start with it, and upgrade under load")
     servers.add_argument("--failback", action="store_true", help="switch roles under the faults, then rejoin")
+    servers.add_argument("--rollback", action="store_true", help="roll each site back, and reconcile")
     servers.add_argument("--io-loops", type=int, metavar="COUNT", help="the setting io_loops of both sites")
     local.add_argument("cluster_options", nargs="*", metavar="OPTION", help="after --: options of cluster up")
     north.add_argument("--before-rejoin", action="store_true", help="leave half of the interrupted datasets open")
@@ -73,10 +80,17 @@ def run_local_check(arguments: argparse.Namespace) -> int:
     options = (directory, arguments.seed, arguments.duration, arguments.interfaces, arguments.cluster_options)
     if arguments.failback:
         history = record_failback_history(*options)
+    elif arguments.rollback:
+        history = record_rollback_history(*options)
     else:
         injector_type = HardwareChanger if arguments.hardware else FaultInjector
         history = record_history(
-            *options, arguments.deleted_fraction, injector_type, arguments.upgrade_from, arguments.io_loops
+            *options,
+            arguments.deleted_fraction,
+            StorageFaultInjector if arguments.storage else injector_type,
+            arguments.upgrade_from,
+            arguments.io_loops,
+            arguments.upgrade_faults,
         )
     exit_status = check_and_report(history)
     if exit_status == 0:
@@ -92,6 +106,7 @@ def record_deployment_stage(arguments: argparse.Namespace) -> None:
             wait_until_protected(recorder.cluster)
             with recorder.open_clients():
                 probe_healthy_sites(recorder)
+                probe_restrictions(recorder)
                 record_contention(recorder)
                 audit_both_sites(recorder)
                 audit_drafts(recorder)
@@ -117,8 +132,14 @@ def run_program() -> int:
     if arguments.command == "local":
         if arguments.upgrade_from and not arguments.upgrade_from.is_file():
             parser.error(f"--upgrade-from={arguments.upgrade_from} is not a file")
-        if arguments.failback and (arguments.hardware or arguments.deleted_fraction):
-            parser.error("--failback excludes --hardware and --deleted-fraction")
+        if arguments.upgrade_faults and not arguments.upgrade_from:
+            parser.error("--upgrade-faults needs --upgrade-from")
+        if arguments.storage and (os.geteuid() != 0 or not FAULTY_FILE.is_file()):
+            parser.error(f"--storage needs root and {FAULTY_FILE}, which `make cluster-test` builds")
+        if (arguments.failback or arguments.rollback) and (
+            arguments.hardware or arguments.storage or arguments.deleted_fraction
+        ):
+            parser.error("--failback and --rollback exclude --hardware, --storage and --deleted-fraction")
         return run_local_check(arguments)
     if arguments.command not in ("load", "switch") and not arguments.history.is_file():
         parser.error(f"history={arguments.history} is not a file")

@@ -7,15 +7,17 @@ from collections import defaultdict
 from dataclasses import dataclass
 from typing import Any, Iterator
 
+from local_cluster import RepairStart
+
 from .error_table import ERROR_TABLE
 from .history import (
-    CATCH_UP,
     EXIT_FULL,
     EXIT_NOT_FOUND,
     EXIT_NOT_REPLICATED,
     MOUNT,
     NORTH,
     PRIMARY,
+    ROLE_CHANGE,
     SITES,
     WAN,
     WRITES,
@@ -23,6 +25,7 @@ from .history import (
     Operation,
     get_dataset,
 )
+from .open_files import is_state_of_open_file
 
 READ_KINDS = ("get", "get_redirected", "stat")
 TREE_CHANGE_KINDS = ("tree_put", "tree_mv", "tree_rm", "tree_restore", "tree_finish")
@@ -88,15 +91,22 @@ def collect_lifetimes(history: History) -> defaultdict[str, NameLifetime]:
     return lifetimes
 
 
+def is_permitted_refusal(history: History, read: Operation) -> bool:
+    """For a name that is not remote-safe. With a primary to ask, S3 redirects instead of answering 503."""
+    if read.site != NORTH:
+        return False
+    return read.exit_status == EXIT_NOT_REPLICATED or (read.is_refusal() and history.overlaps_outage(read, ROLE_CHANGE))
+
+
 def check_read(history: History, read: Operation, name: NameLifetime) -> Iterator[Violation]:
     is_kept = read.end_time < name.removal_start
     is_remote_safe = is_kept and name.remote_safe_time < read.start_time
-    is_marked_open = name.is_open_on_mount(read) and {"is_open": True} in read.records
+    is_unfinished_state = name.is_open_on_mount(read) and any(map(is_state_of_open_file, read.records))
     is_killed_after_download = read.exit_status is None and read.digest == name.digest
     if read.exit_status == 0:
         if read.end_time < name.creation_start:
             yield Violation(2, "a name that was never written exists", read)
-        elif read.kind != "stat" and read.digest != name.digest and not is_marked_open:
+        elif read.kind != "stat" and read.digest != name.digest and not is_unfinished_state:
             yield Violation(2, f"wrong bytes, expected digest {name.digest}", read)
         cache_s = MOUNT_CACHE_S if (read.interface, read.kind) == (MOUNT, "stat") else 0
         if read.site == PRIMARY and name.removal_end + cache_s < read.start_time:
@@ -107,19 +117,21 @@ def check_read(history: History, read: Operation, name: NameLifetime) -> Iterato
         if is_kept and name.creation_end < read.start_time:
             yield Violation(1 if read.site == PRIMARY else 5, "an acknowledged file is reported as not found", read)
     elif read.exit_status == EXIT_NOT_REPLICATED and read.site == NORTH:
-        if is_remote_safe and not history.overlaps_outage(read, CATCH_UP):
+        may_lack_primary = history.overlaps_outage(read, PRIMARY, NORTH, WAN, ROLE_CHANGE)
+        if is_remote_safe:
             yield Violation(3, "a remote-safe file is not at North", read)
-        elif read.kind == "get_redirected" and is_kept and not history.overlaps_outage(read, PRIMARY, NORTH, WAN):
+        elif read.kind == "get_redirected" and is_kept and not may_lack_primary:
             yield Violation(5, "a redirect failed although the primary was reachable", read)
-        elif read.answer == "EHOSTUNREACH" and not history.overlaps_outage(read, PRIMARY, NORTH, WAN):
+        elif read.answer == "EHOSTUNREACH" and not may_lack_primary:
             yield Violation(5, "North calls the primary unreachable although it was reachable", read)
-    elif read.exit_status == EXIT_NOT_REPLICATED and history.overlaps_outage(read, WRITES):
+    elif read.site == PRIMARY and read.is_refusal() and history.overlaps_outage(read, WRITES):
         # The former primary has become the replica, and no longer knows that a name is absent.
         if is_kept and name.creation_end < read.start_time and not history.overlaps_outage(read, PRIMARY):
             yield Violation(1, "the former primary lacks a file that it has acknowledged", read)
     elif not read.may_fail and not history.overlaps_outage(read, read.site):
         may_need_primary = read.site == NORTH and not is_remote_safe
-        if not (may_need_primary and history.overlaps_outage(read, PRIMARY, WAN)):
+        is_excused = history.overlaps_outage(read, PRIMARY, WAN) or is_permitted_refusal(history, read)
+        if not (may_need_primary and is_excused):
             yield Violation(1 if read.site == PRIMARY else 3, "a read failed within the tolerated failures", read)
 
 
@@ -132,13 +144,24 @@ def check_error_table(history: History) -> Iterator[Violation]:
                 yield Violation(promise, description, operation)
 
 
+def may_have_expired(history: History, restore: Operation) -> bool:
+    """Return whether the retention period of the last deletion of `restore.path` may have ended."""
+    deletion_times = [
+        deletion.start_time
+        for deletion in history.select_operations("tree_rm")
+        if deletion.path == restore.path and deletion.start_time < restore.start_time
+    ]
+    return bool(deletion_times) and deletion_times[-1] + history.retention_s <= restore.end_time
+
+
 def check_writes(history: History) -> Iterator[Violation]:
     for write in history.select_operations(
         "put", "overwrite", "mv", "rm", "finish", "draft_sync", *TREE_CHANGE_KINDS, *STAGED_WRITE_KINDS
     ):
-        if write.kind == "tree_restore" and write.exit_status == EXIT_NOT_FOUND:  # The retention may have ended.
-            continue
-        if write.exit_status == EXIT_FULL:
+        if write.kind == "tree_restore" and write.exit_status == EXIT_NOT_FOUND:
+            if not may_have_expired(history, write):
+                yield Violation(1, f"a deleted file is not found within retention_s={history.retention_s}", write)
+        elif write.exit_status == EXIT_FULL:
             # An errno has no message. The mount logs the cause.
             if write.interface != MOUNT and not any(cause in write.message for cause in REFUSAL_CAUSES):
                 yield Violation(5, "a refusal does not name its cause", write)
@@ -163,7 +186,7 @@ def check_rebinding(history: History) -> Iterator[Violation]:
                 yield Violation(2, "a name that was bound again has other bytes than its newest", operation)
         elif operation.exit_status == EXIT_NOT_FOUND:
             yield Violation(5, "a name that was bound again is reported as not found", operation)
-        elif operation.exit_status != EXIT_NOT_REPLICATED and not history.overlaps_outage(operation, *SITES, WAN):
+        elif not is_permitted_refusal(history, operation) and not history.overlaps_outage(operation, *SITES, WAN):
             yield Violation(1, "a read failed within the tolerated failures", operation)
 
 
@@ -193,7 +216,7 @@ def check_staged_files(history: History) -> Iterator[Violation]:
         elif read.exit_status == EXIT_NOT_FOUND:
             yield Violation(1 if read.site == PRIMARY else 5, "a staged file is reported as not found", read)
         elif read.exit_status != 0:
-            is_refusal = read.site == NORTH and (read.exit_status == EXIT_NOT_REPLICATED or read.answer == "503")
+            is_refusal = read.site == NORTH and read.is_refusal()
             if not is_refusal and not history.overlaps_outage(
                 read, *([*SITES, WAN] if read.site == NORTH else SITES[:1])
             ):
@@ -253,8 +276,28 @@ def check_read_backs(history: History) -> Iterator[Violation]:
         elif read.claim is not None:
             if read.exit_status == EXIT_NOT_REPLICATED or not history.overlaps_outage(read, NORTH):
                 yield Violation(3, f"North does not return a path that is remote-safe by: {read.claim}", read)
-        elif read.exit_status != EXIT_NOT_REPLICATED and not history.overlaps_outage(read, *SITES, WAN):
+        elif not is_permitted_refusal(history, read) and not history.overlaps_outage(read, *SITES, WAN):
             yield Violation(1, "a read failed within the tolerated failures", read)
+
+
+def check_rollback_reads(history: History, lifetimes: dict[str, NameLifetime]) -> Iterator[Violation]:
+    """After a rollback each site returns a file or refuses it. Only the primary's mount may answer from old history."""
+    for read in history.select_operations("rollback_get"):
+        if read.exit_status == 0:
+            if read.digest != lifetimes[read.path].digest:
+                yield Violation(2, f"wrong bytes, expected digest {lifetimes[read.path].digest}", read)
+        elif read.exit_status == EXIT_NOT_FOUND:
+            if (read.site, read.interface) != (PRIMARY, MOUNT):
+                yield Violation(3, "a remote-safe file is reported as not found after a rollback", read)
+        elif not read.is_refusal():
+            yield Violation(3, "a read after a rollback failed instead of being refused", read)
+
+
+def check_repair_order(history: History) -> Iterator[Violation]:
+    for log in history.select_operations("repair_log"):
+        for record in log.records:
+            if not RepairStart(**record).is_in_margin_order():
+                yield Violation(6, f"a repair at {log.site} started while a lower margin was waiting: {record}")
 
 
 def check_revocations(history: History) -> Iterator[Violation]:
@@ -269,8 +312,7 @@ def check_listing_errors(history: History, lifetimes: dict[str, NameLifetime]) -
     for path, name in lifetimes.items():
         arrival_times[get_dataset(path)] = min(arrival_times[get_dataset(path)], name.remote_safe_time)
     for listing in history.select_operations("ls"):
-        is_refusal = listing.exit_status == EXIT_NOT_REPLICATED or listing.answer == "503"
-        if listing.site == NORTH and is_refusal and listing.start_time < arrival_times[listing.path]:
+        if listing.site == NORTH and listing.is_refusal() and listing.start_time < arrival_times[listing.path]:
             continue
         if listing.exit_status not in (0, EXIT_NOT_FOUND) and not history.overlaps_outage(listing, listing.site):
             yield Violation(
@@ -412,6 +454,8 @@ def check_history(history: History) -> list[Violation]:
         *check_roles(history),
         *check_read_backs(history),
         *check_revocations(history),
+        *check_rollback_reads(history, lifetimes),
+        *check_repair_order(history),
     ]
     for read in history.select_operations(*READ_KINDS):
         violations.extend(check_read(history, read, lifetimes[read.path]))

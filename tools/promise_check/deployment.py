@@ -12,6 +12,7 @@ from local_cluster import LocalCluster
 from .drafts import Drafts
 from .history import SITES, History
 from .recorder import Recorder
+from .site_records import read_retention_s
 from .staging import StagedFiles
 from .tree_walk import TreeWalk
 from .workload import Workload
@@ -24,6 +25,7 @@ def open_recorder(deployment_directory: Path, history_path: Path, interfaces: Se
     """`deployment_directory` is the output of `cluster generate`, of which only the client's view is used."""
     history = History.read_file(history_path) if history_path.exists() else History()
     recorder = Recorder(LocalCluster(deployment_directory), history, interfaces, history_path.parent)
+    history.retention_s = read_retention_s(recorder.cluster)
     history.write_file(history_path)
     try:
         yield recorder

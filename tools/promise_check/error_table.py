@@ -22,6 +22,8 @@ ERROR_TABLE = {
     "not_replicated": define_case(5, 4, "EREMOTE", 0, "307"),  # The library follows the redirect.
     "primary_unreachable": define_case(5, 4, "EHOSTUNREACH", 15, "503"),
     "full": define_case(5, 5, "ENOSPC", 13, "503 SlowDown"),
+    "over_quota": define_case(5, 5, "ENOSPC", 13, "503 SlowDown"),
+    "closed_proposal": define_case(2, 1, "EACCES", 11, "403"),
     "write_at_north": define_case(4, 1, "EROFS", 12, "403"),
     "outside_grant": define_case(2, 1, "EACCES", 11, "403"),
     "other_bytes": define_case(2, 1, "EPERM", 4, "409"),

@@ -13,12 +13,12 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from typing import Iterator, Sequence
+from typing import Iterable, Iterator, Mapping, Sequence
 
-from .checks import SWITCH_DESCRIPTION, collect_lifetimes
+from .checks import SWITCH_DESCRIPTION, NameLifetime, collect_lifetimes
 from .client import OPERATION_TIMEOUT_S
 from .drafts import Drafts, audit_drafts
-from .history import CATCH_UP, COMMAND_LINE, NORTH, PRIMARY, RECONCILED, SITES, WAN, WRITES, Fault, History, get_time
+from .history import COMMAND_LINE, NORTH, PRIMARY, RECONCILED, ROLE_CHANGE, SITES, WRITES, Fault, History, get_time
 from .recorder import Recorder
 from .stages import AUDIT_THREAD_COUNT, audit_both_sites
 from .staging import list_unfinished_staged_files
@@ -63,8 +63,8 @@ def probe_roles(recorder: Recorder) -> Iterator[None]:
 
 
 def switch_roles(recorder: Recorder) -> None:
-    """Both sites must go on answering reads. Only writes, and what North must ask the primary, may fail."""
-    fault = Fault(f"{SWITCH_DESCRIPTION} to {recorder.site_names[NORTH]}", [WRITES, WAN], get_time())
+    """Both sites must go on answering reads. Writes may fail, and a name that a site lacks may be refused."""
+    fault = Fault(f"{SWITCH_DESCRIPTION} to {recorder.site_names[NORTH]}", [WRITES, ROLE_CHANGE], get_time())
     recorder.history.faults.append(fault)
     with probe_roles(recorder):
         repeat_admin_command(recorder, PRIMARY, "switch-roles", recorder.site_names[NORTH])
@@ -112,28 +112,40 @@ def record_switches(recorder: Recorder, seed: int) -> Iterator[None]:
     audit_drafts(recorder, name)
 
 
+def list_kept_paths(lifetimes: Mapping[str, NameLifetime]) -> list[str]:
+    """Return the acknowledged names that were never vacated."""
+    return [path for path, name in lifetimes.items() if name.creation_end < math.inf and name.removal_start == math.inf]
+
+
+def list_earlier_paths(history: History) -> dict[str, list[str]]:
+    """Map the target of each rename to the file's earlier paths, newest first."""
+    earlier_paths: dict[str, list[str]] = {}
+    for rename in history.select_operations("mv"):
+        assert rename.target is not None
+        earlier_paths[rename.target] = [rename.path, *earlier_paths.get(rename.path, [])]
+    return earlier_paths
+
+
 def list_permitted_paths(history: History) -> dict[str, tuple[str | None, list[str]]]:
     """Map each acknowledged name that was never vacated to its digest, and to its permitted paths after a rejoin.
 
     A file that North had keeps its path. Another one may be set aside, or lack its last renames.
     """
-    sources = {rename.target: rename.path for rename in history.select_operations("mv")}
+    lifetimes, earlier_paths = collect_lifetimes(history), list_earlier_paths(history)
     reads = history.select_operations("get")
     replicated_paths = {read.path for read in reads if read.site == NORTH and read.exit_status == 0}
     files = {}
-    for path, name in collect_lifetimes(history).items():
-        if name.creation_end < math.inf and name.removal_start == math.inf:
-            paths = [path]
-            if path not in replicated_paths:
-                while paths[-1] in sources:
-                    paths.append(sources[paths[-1]])
-                paths += [RECONCILED + earlier_path for earlier_path in paths]
-            files[path] = name.digest, paths
+    for path in list_kept_paths(lifetimes):
+        paths = [path]
+        if path not in replicated_paths:
+            paths += earlier_paths.get(path, [])
+            paths += [RECONCILED + earlier_path for earlier_path in paths]
+        files[path] = lifetimes[path].digest, paths
     return files
 
 
-def read_rejoined_files(recorder: Recorder, history: History) -> None:
-    """`history` is that from before the rejoin."""
+def read_moved_files(recorder: Recorder, files: Iterable[tuple[str | None, Sequence[str]]]) -> None:
+    """Each of `files` is a digest and the paths of which one must have those bytes, at both sites."""
 
     def read_file(site: str, interface: str, digest: str | None, paths: Sequence[str]) -> None:
         for path in paths:
@@ -143,9 +155,9 @@ def read_rejoined_files(recorder: Recorder, history: History) -> None:
                 break
         read.expected_digest, read.must_succeed = digest, True
 
-    files = zip(itertools.cycle(recorder.interfaces), list_permitted_paths(history).values())
+    reads = zip(itertools.cycle(recorder.interfaces), files)
     with ThreadPoolExecutor(AUDIT_THREAD_COUNT) as executor:
-        futures = [executor.submit(read_file, site, name, *file) for name, file in files for site in SITES]
+        futures = [executor.submit(read_file, site, name, *file) for name, file in reads for site in SITES]
     for future in futures:
         future.result()
 
@@ -156,7 +168,7 @@ def record_rejoin(recorder: Recorder, seed: int) -> None:
     recorder.cluster.wait_for_status(lambda status: status["role"] == "fenced", "the lost primary is fenced")
     # The audit of this load must leave out the interrupted datasets, whose sequence numbers the rejoin changes.
     recorder.history = History(faults=history.faults)
-    fault = Fault("rejoin", [NORTH, WAN, CATCH_UP], get_time())
+    fault = Fault("rejoin", [ROLE_CHANGE], get_time())
     history.faults.append(fault)
     try:
         with recorder.open_clients():
@@ -164,13 +176,13 @@ def record_rejoin(recorder: Recorder, seed: int) -> None:
             with run_load(recorder, seed, f"rejoin{int(time.time())}-"):
                 time.sleep(generator.uniform(*ROLE_DURATION_RANGE_S))
                 repeat_admin_command(recorder, NORTH, "rejoin")
+                fault.end_time = get_time()
                 repeat_admin_command(recorder, PRIMARY, "resume-purges")
                 recorder.record_command("audit", PRIMARY, "/", "wait", "/", "--remote-safe")
-                fault.end_time = get_time()
                 time.sleep(generator.uniform(*ROLE_DURATION_RANGE_S))
                 switch_roles(recorder)
                 time.sleep(generator.uniform(*ROLE_DURATION_RANGE_S))
-            read_rejoined_files(recorder, history)
+            read_moved_files(recorder, list_permitted_paths(history).values())
     finally:
         history.operations += recorder.history.operations
         recorder.history = history

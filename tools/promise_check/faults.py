@@ -67,18 +67,33 @@ class FaultInjector:
             self._generator.shuffle(self._pending_rounds)
         return self._run_round(self._pending_rounds.pop(), self._generator.choice([PRIMARY, PRIMARY, NORTH]))
 
-    def upgrade_sites(self, installation: Installation) -> bool:
+    def upgrade_sites(self, installation: Installation, has_faults: bool) -> bool:
         """Upgrade one site after the other, in an order that the seed selects. Return whether both succeeded."""
 
         def upgrade_from_site(first_site: str) -> None:
             self._describe_fault("rolling upgrade, then that of the other site")
             self._hold_fault()
             for site in sorted(SITES, key=lambda site: site != first_site):
+                if has_faults:
+                    self._inject_faults_in_mixed_site(site)
                 installation.upgrade_site(site)
                 time.sleep(COMPARISON_WAIT_S)
                 installation.check_stores()
 
         return self._run_round(upgrade_from_site, self._generator.choice(SITES))
+
+    def _inject_faults_in_mixed_site(self, site: str) -> None:
+        """`cluster up` starts the new program, so a server that restarts is upgraded."""
+        first, second, third = self._choose_three_servers(site)
+        self._describe_fault(f"upgrade {first.name} by a crash")
+        kill_servers([first])
+        self._cluster.start_cluster()
+        for server in (first, second):
+            destroy_device(self._choose_device("truncate", server))
+        self._describe_fault(f"kill {third.name}")
+        kill_servers([third])
+        self._hold_fault()
+        self._recover_cluster()
 
     def _run_round(self, inject_fault: Callable[[str], None], site: str) -> bool:
         fault = self._fault = Fault(site, [], get_time())

@@ -14,7 +14,7 @@ NORTH = "north"
 SITES = (PRIMARY, NORTH)
 WAN = "wan"
 WRITES = "writes"  # An outage during which the primary still answers reads.
-CATCH_UP = "catch_up"  # After a rejoin, the replica refuses a dataset until it has the events that vacated names.
+ROLE_CHANGE = "role_change"  # North has no primary to ask, so it may refuse a name that is not remote-safe.
 
 COMMAND_LINE = "command_line"
 S3 = "s3"
@@ -64,6 +64,10 @@ class Operation:
     expected_digest: str | None = None  # Of what the primary has at `path` during the whole read.
     claim: str | None = None  # The query that called `path` remote-safe, with no change of it since.
 
+    def is_refusal(self) -> bool:
+        """Return whether the answer is "not yet replicated" or "unknown", as opposed to an error."""
+        return self.exit_status == EXIT_NOT_REPLICATED or self.answer == "503"
+
     def is_acknowledged(self) -> bool:
         """A repeated `mv` or `rm` that finds no file proves that an earlier attempt took effect."""
         was_applied_before = self.is_retry and self.kind in ("mv", "rm") and self.exit_status == EXIT_NOT_FOUND
@@ -85,6 +89,7 @@ class Fault:
 class History:
     operations: list[Operation] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
+    retention_s: float = math.inf  # The time for which a deleted file can be restored.
 
     def select_operations(self, *kinds: str) -> list[Operation]:
         return sorted((item for item in self.operations if item.kind in kinds), key=lambda item: item.start_time)
@@ -109,7 +114,9 @@ class History:
     def read_file(path: Path) -> History:
         content = json.loads(path.read_text())
         return History(
-            [Operation(**item) for item in content["operations"]], [Fault(**item) for item in content["faults"]]
+            [Operation(**item) for item in content["operations"]],
+            [Fault(**item) for item in content["faults"]],
+            content.get("retention_s", math.inf),
         )
 
 

@@ -6,6 +6,7 @@ would then not be the last one.
 
 from __future__ import annotations
 
+import base64
 import hashlib
 import json
 import os
@@ -13,11 +14,15 @@ import pickle
 import sys
 
 
+def get_hole_size(file_size: int) -> int:
+    return file_size // 2 if file_size % 2 else 0
+
+
 def write_file(local_path: str, content: bytes) -> None:
     """A file of odd size is written from the middle first, with an fsync between its halves."""
     os.makedirs(os.path.dirname(local_path), exist_ok=True)
     with open(local_path, "wb") as file:
-        middle = len(content) // 2 if len(content) % 2 else 0
+        middle = get_hole_size(len(content))
         file.seek(middle)
         file.write(content[middle:])
         if middle:
@@ -56,8 +61,10 @@ def perform_operation(kind: str, mount_point: str, path: str, target: str = "") 
         append_blocks(local_path)
     elif kind == "get":
         with open(local_path, "rb") as file:
-            print(json.dumps({"is_open": is_being_written(file.fileno())}))
-            print(json.dumps(hashlib.sha256(file.read()).hexdigest()))
+            is_open, content = is_being_written(file.fileno()), file.read()
+        if is_open:
+            print(json.dumps(base64.b64encode(content).decode()))
+        print(json.dumps(hashlib.sha256(content).hexdigest()))
     elif kind == "stat":
         os.stat(local_path)
         print(json.dumps({"path": path, "remote_safe": os.getxattr(local_path, "user.paldera.remote_safe") == b"true"}))

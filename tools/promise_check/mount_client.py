@@ -2,11 +2,15 @@
 
 from __future__ import annotations
 
+import base64
 import contextlib
 import errno
 import pickle
 import subprocess
 import sys
+import threading
+import weakref
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Iterator, Mapping
 
@@ -15,6 +19,7 @@ from local_mount import open_mount
 
 from .client import ChildProcesses, Reply
 from .history import EXIT_FAILURE, EXIT_FULL, EXIT_NOT_FOUND, EXIT_NOT_REPLICATED
+from .open_files import compare_open_file
 
 MOUNT_CALL = Path(__file__).with_name("mount_call.py")
 MOUNT_OPTIONS = "threads=2,memory_budget=128MiB"
@@ -52,11 +57,24 @@ class Appender:
         return translate_errno(ChildProcesses().collect_reply(self._process))
 
 
+@dataclass
+class SharedFile:
+    """Exists while a put or a get of one path is in progress. `content` is that of the first such put."""
+
+    content: bytes | None = None
+
+
 class MountClient:
     def __init__(self, mount_point: Path, process: subprocess.Popen[bytes]) -> None:
         self.process = process
         self.mount_point = mount_point
         self._callers = ChildProcesses()
+        self._lock = threading.Lock()
+        self._shared_files: weakref.WeakValueDictionary[str, SharedFile] = weakref.WeakValueDictionary()
+
+    def _share_file(self, path: str) -> SharedFile:
+        with self._lock:
+            return self._shared_files.setdefault(path, SharedFile())
 
     def _start_caller(self, kind: str, *paths: str) -> subprocess.Popen[bytes]:
         command = [sys.executable, "-IS", str(MOUNT_CALL), kind, str(self.mount_point), *paths]
@@ -75,12 +93,20 @@ class MountClient:
                 process.kill()
 
     def put_file(self, path: str, content: bytes) -> Reply:
+        file = self._share_file(path)
+        if file.content is None:
+            file.content = content
         return self._call_mount("put", path, stdin=content)
 
     def get_file(self, path: str, follows_redirect: bool) -> Reply:
         assert not follows_redirect, "a mount never redirects"
+        file = self._share_file(path)
         reply = self._call_mount("get", path)
-        reply.digest = reply.records.pop() if reply.exit_status == 0 else None
+        lines, reply.records = reply.records, []
+        if reply.exit_status == 0:
+            reply.digest = lines.pop()
+            if lines and file.content is not None:
+                reply.records.append(compare_open_file(base64.b64decode(lines[0]), file.content))
         return reply
 
     def stat_file(self, path: str) -> Reply:

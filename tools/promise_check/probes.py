@@ -7,12 +7,13 @@ import itertools
 import os
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import Iterator
 
 from cell_damage import overwrite_stored_bytes
 from local_cluster import kill_servers
 
-from .history import COMMAND_LINE, NORTH, PRIMARY, SITES, WAN, Fault, History, get_time
+from .history import COMMAND_LINE, MOUNT, NORTH, PRIMARY, SITES, WAN, Fault, History, get_time
 from .protection import wait_until_protected
 from .recorder import Recorder
 
@@ -25,6 +26,8 @@ DAMAGED_CONTENT = random.Random(0).randbytes(20_000)
 FILLER_BYTES = 48 << 20
 # A gateway or a mount may use up the grant that it holds before it learns of a refusal.
 WRITES_BEFORE_REFUSAL = 20
+OPEN_FILE_SIZES = (6_000_000, 6_000_001) * 2
+OPEN_FILE_READER_COUNT = 4
 
 
 @contextlib.contextmanager
@@ -60,6 +63,21 @@ def probe_healthy_sites(recorder: Recorder) -> None:
     with recorder.open_new_clients(PRIMARY, key=key) as restricted:
         probe_read(restricted, "outside_grant", PRIMARY, STORED_PATH)
         probe_write(restricted, "outside_grant", PRIMARY, ABSENT_PATH)
+
+
+def read_open_files(recorder: Recorder) -> None:
+    """Read files on their writer's mount during the write, which the load does only rarely."""
+
+    def read_during_write(path: str) -> None:
+        while not write.done():
+            recorder.record_get(MOUNT, PRIMARY, path)
+
+    for index, size in enumerate(OPEN_FILE_SIZES if MOUNT in recorder.interfaces else ()):
+        path = f"{DATASET}/open{index}"
+        with ThreadPoolExecutor(1 + OPEN_FILE_READER_COUNT) as executor:
+            write = executor.submit(recorder.record_put, MOUNT, path, os.urandom(size))
+            list(executor.map(read_during_write, [path] * OPEN_FILE_READER_COUNT))
+            write.result()
 
 
 def probe_full_backlog(recorder: Recorder) -> None:

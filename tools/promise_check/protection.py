@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import json
 import subprocess
 import time
 from typing import Any
@@ -23,11 +22,7 @@ def is_protected(status: Any) -> bool:
 
 
 def is_verified(result: subprocess.CompletedProcess[bytes]) -> bool:
-    """`verify` counts a staged file that has no closed version yet as an error."""
-    if b'"damaged_cell_count": 0' not in result.stdout:
-        return False
-    open_file_count = result.stderr.count(b"is open for writing and has never been closed")
-    return result.returncode == 0 or 0 < open_file_count == json.loads(result.stdout)["error_count"]
+    return result.returncode == 0 and b'"damaged_cell_count": 0' in result.stdout
 
 
 def wait_until_protected(cluster: LocalCluster) -> None:

@@ -15,10 +15,20 @@ from .drafts import Drafts, audit_drafts
 from .failback import record_rejoin, record_switches
 from .faults import FaultInjector
 from .history import INTERFACES, NORTH, PRIMARY, SITES, WAN, Fault, History, get_time
-from .probes import BEAMLINE, probe_damaged_file, probe_healthy_sites, probe_stopped_replication, record_outage
+from .probes import (
+    BEAMLINE,
+    probe_damaged_file,
+    probe_healthy_sites,
+    probe_stopped_replication,
+    read_open_files,
+    record_outage,
+)
 from .protection import wait_until_protected
 from .recorder import Recorder
+from .restrictions import probe_restrictions
 from .revocation import create_read_key, revoke_key
+from .rollback import record_rollback
+from .site_records import read_retention_s, record_repair_starts
 from .stages import audit_both_sites, audit_north
 from .staging import STAGING_BEAMLINE, StagedFiles
 from .tree_cases import TreeCases
@@ -118,16 +128,19 @@ def record_history(
     injector_type: type[FaultInjector] = FaultInjector,
     old_program: Path | None = None,
     io_loop_count: int | None = None,
+    has_upgrade_faults: bool = False,
 ) -> History:
     """Create a cluster under `directory`, inject faults for at least `duration_s`, and return what clients saw.
 
     With `old_program`, that program creates the cluster, which is upgraded under load before the first fault.
+    With `has_upgrade_faults`, each site also has tolerated faults while its servers run both programs.
     """
     history = History()
     with LocalCluster(directory / "cluster") as cluster:
         recorder = Recorder(cluster, history, interfaces, directory)
         installation = Installation(cluster, old_program, directory / "programs") if old_program else None
         (installation or cluster).start_cluster(*CLUSTER_OPTIONS, *cluster_options)
+        history.retention_s = read_retention_s(cluster)
         if installation:
             recorder.client_programs = installation.client_programs
         if io_loop_count is not None:
@@ -150,7 +163,7 @@ def record_history(
                 cut_cases.create_trees()
                 loss_cases.create_trees()
                 workload.start_clients()
-                is_recovered = installation is None or injector.upgrade_sites(installation)
+                is_recovered = installation is None or injector.upgrade_sites(installation, has_upgrade_faults)
                 if is_recovered:
                     # An older mount that an upgrade has left running does not keep the promises about trees.
                     with recorder.open_new_clients(*SITES) as walker, walks[0].run_in_background(walker):
@@ -163,6 +176,8 @@ def record_history(
                 workload.join_clients()
                 if is_recovered:
                     probe_healthy_sites(recorder)
+                    probe_restrictions(recorder)
+                    read_open_files(recorder)
                     change_trees_during_cut(recorder, cut_cases)
                     record_contention(recorder)
                     probe_stopped_replication(recorder)
@@ -178,6 +193,7 @@ def record_history(
                 for stopped_workload in (workload, final_workload):
                     stopped_workload.request_stop()
                     stopped_workload.join_followers(0)
+                record_repair_starts(cluster, history)
                 history.write_file(directory / "history.json")
     return history
 
@@ -209,6 +225,7 @@ def record_failback_history(
     with LocalCluster(directory / "cluster") as cluster:
         cluster.start_cluster(*CLUSTER_OPTIONS, *cluster_options)
         recorder = Recorder(cluster, history, interfaces, directory)
+        history.retention_s = read_retention_s(cluster)
         injector = FaultInjector(cluster, history, seed, directory)
         try:
             with recorder.open_clients():
@@ -222,6 +239,23 @@ def record_failback_history(
             cluster.start_cluster()
             fault.end_time = get_time()
             record_rejoin(recorder, seed)
+        finally:
+            record_repair_starts(cluster, history)
+            history.write_file(directory / "history.json")
+    return history
+
+
+def record_rollback_history(
+    directory: Path, seed: int, duration_s: float, interfaces: Sequence[str], cluster_options: Sequence[str] = ()
+) -> History:
+    """Roll North back, and then the primary, each after half of `duration_s` under load."""
+    history = History()
+    with LocalCluster(directory / "cluster") as cluster:
+        cluster.start_cluster(*CLUSTER_OPTIONS, *cluster_options)
+        try:
+            with Recorder(cluster, history, interfaces, directory).open_clients() as recorder:
+                for site in (NORTH, PRIMARY):
+                    record_rollback(recorder, seed, site, duration_s / 2)
         finally:
             history.write_file(directory / "history.json")
     return history

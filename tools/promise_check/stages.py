@@ -39,6 +39,25 @@ def audit_both_sites(recorder: Recorder) -> None:
         read_every_name(recorder, site)
 
 
+def list_unknown_paths(dataset: str, is_finished: bool, restorable_paths: list[str]) -> list[str]:
+    """Return absent paths that a promoted site must refuse. A finished dataset can gain only its restorable files."""
+    return restorable_paths[:1] + ([] if is_finished else [f"{dataset}/absent"])
+
+
+def probe_absent_names(recorder: Recorder, dataset: str, has_finish_attempt: bool) -> None:
+    """North may or may not have a finish that was attempted, so it is asked for the dataset's state."""
+    is_finished = has_finish_attempt and any(
+        entry.get("dataset_state") == "finished"
+        for entry in recorder.record_command("dataset_state", NORTH, dataset, "stat", dataset).records
+    )
+    deletions = recorder.record_command("deleted_files", NORTH, dataset, "ls", "--deleted", "-r", dataset).records
+    for path in list_unknown_paths(dataset, is_finished, [deletion["path"] for deletion in deletions]):
+        probe_read(recorder, "primary_unreachable", NORTH, path)
+    if is_finished:  # "Not found" or a refusal, depending on the dataset's seal, which clients cannot see.
+        for interface in recorder.transfer_interfaces:
+            recorder.record_get(interface, NORTH, f"{dataset}/absent")
+
+
 def audit_north(recorder: Recorder, precedes_rejoin: bool = False) -> None:
     """The primary must have been declared lost. This finishes the datasets that it left open.
 
@@ -48,9 +67,9 @@ def audit_north(recorder: Recorder, precedes_rejoin: bool = False) -> None:
     finished_datasets = {item.path for item in recorder.history.select_operations("audit")}
     finished_by_load = {item.path for item in recorder.history.select_operations("finish")}
     for index, dataset in enumerate(recorder.history.list_datasets()):
+        probe_absent_names(recorder, dataset, dataset in finished_by_load)
         if dataset in finished_datasets or (precedes_rejoin and index % 2):
             continue
-        if dataset not in finished_by_load:  # North may or may not have that finish.
-            probe_read(recorder, "primary_unreachable", NORTH, f"{dataset}/absent")
         if recorder.record_command("finish_at_north", NORTH, dataset, "finish", dataset).exit_status == 0:
+            probe_read(recorder, "not_found", NORTH, f"{dataset}/absent")
             read_whole_feed(recorder, NORTH, dataset)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -39,10 +40,16 @@ class Installation:
         """Upgrade the servers, then the command line. Running mounts and followers keep the old program."""
         servers = self._cluster.get_all_servers()
         install_program(PALDERA, self._server_program)
+        # A server that has restarted after a fault already runs PALDERA.
+        old_count = sum(
+            not os.path.samefile(f"/proc/{item.pid}/exe", PALDERA) for item in self._cluster.get_servers(site)
+        )
         steps = self._cluster.run_json_lines_command("admin", "restart", "--if-changed", site=site)
         restart_count = sum(step["state"] == "restarted" for step in steps)
-        if restart_count != len(self._cluster.get_servers(site)):
-            raise RuntimeError(f"admin restart --if-changed restarted {restart_count} servers of {site}, expected all")
+        if restart_count != old_count:
+            raise RuntimeError(
+                f"admin restart --if-changed restarted {restart_count} servers of {site}, not {old_count}"
+            )
         install_program(PALDERA, self.client_programs[site])
         for server in self._cluster.get_servers(site):
             wait_until(lambda: MIGRATION_MESSAGE in server.read_log(), f"{server.name} has migrated its store")
@@ -50,7 +57,7 @@ class Installation:
             raise RuntimeError(f"the servers {ended_names} have ended during the upgrade of {site}")
 
     def check_stores(self) -> None:
-        """Raise RuntimeError for a sign of damage. No storage fault may have been injected yet."""
+        """Raise RuntimeError for a sign of damage. No fault may have damaged a state directory yet."""
         for server in self._cluster.get_all_servers():
             for line in server.read_log().splitlines():
                 if any(message in line for message in DAMAGE_MESSAGES):
