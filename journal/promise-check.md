@@ -13,12 +13,14 @@ The store, its simulator and the history checker of `bench beamtime` were writte
 | 3: remote-safe files survive the primary | Recorded: whatever an interface called remote-safe is read at North, also after the primary was lost with the WAN cut or up |
 | 4: North shows a prefix in close order | Recorded: feeds have no gap, agree between sites and respect real time. Each listing equals the state after some event, and never goes back |
 | 5: explicit refusal, redirect, no false "not found" | Recorded, with a full backlog and WAN cuts. Full flash or capacity is left to the cluster tests |
-| 6: repair while ingest continues | Only in part: no write fails and full protection returns. Repair order and rates are not observed |
+| 6: repair while ingest continues | Only in part: no write fails, full protection returns, and no manager logs the start of a repair while a lower margin waits. Rates are not observed |
 | What `fsync` on a mount acknowledged survives the writer, the mount and a switch of roles | Recorded: the file, or its copy below `.recovered/`, has every such byte at both sites |
 | A staged file is one whole, recent version and never remote-safe. Another mount sees its synced bytes while it grows | Recorded. Not checked: the order of writes that were not synced, the 200 ms, hard links, and the refusal of a second writer |
 | A switch loses nothing, reads continue, and the sites never accept writes together | Recorded: the usual load runs through every switch, and two probes write at both sites. That nothing is copied again is left to `test_failback.py` |
 | After a rejoin every acknowledged file is at its path or below `/reconciled` | Recorded; a file that North had must keep its path. The report's text is not compared |
-| Rollback of a site, full state directories, bad sectors, permissions, quotas, CORS, MD5, S3 links, `cancel-switch` | Only their authors' tests |
+| A read of a file that is open on the reader's mount | Recorded: each byte is the written one, or a zero in the writer's hole, and the writes appear in their order |
+| Rollback of a site, two full state directories, unreadable sectors, grants, quotas, closed proposals | Recorded; see [the stages](#the-stages) |
+| Writes to a rolled-back primary, m or more full state directories, owners and modes, CORS, MD5, S3 links, `cancel-switch` | Only their authors' tests |
 
 ## Method
 
@@ -27,7 +29,7 @@ The store, its simulator and the history checker of `bench beamtime` were writte
 | Decision | Why |
 |---|---|
 | After a switch, the recorder exchanges the sites' names | The history's primary is always the writable site, so every existing rule judges the switch too. A separate, simpler load would have missed finding 3 below |
-| A switch excuses writes only | The manual says that reads continue |
+| A switch excuses failed writes. Until a switch or `admin rejoin` returns, North may also refuse names that are not remote-safe | The manual says that reads continue, so no read may end with an error |
 | The C library runs in a pool of long-lived processes | Its calls cannot be interrupted, and its caches should live through the faults |
 | On separate hosts, a preloaded library makes the request for `O_DIRECT` fail | The emulated power loss keeps direct writes. This way the released program uses the page cache, so the devices' syncs are tested too |
 
@@ -37,7 +39,7 @@ The store, its simulator and the history checker of `bench beamtime` were writte
 
 | Stage | Does |
 |---|---|
-| With `--upgrade-from PROGRAM` | That older program creates the cluster and the first data. Each site is then [upgraded](../docs/operations.md#rolling-restart-and-upgrade) under load, with the old mounts still running. No operation may fail, no replica may differ and no chunk may be quarantined |
+| With `--upgrade-from PROGRAM` | That older program creates the cluster and the first data. Each site is then [upgraded](../docs/operations.md#rolling-restart-and-upgrade) under load, with the old mounts still running. No operation may fail, no replica may differ and no chunk may be quarantined. With `--upgrade-faults`, each site first loses two devices and a server while its servers run both programs |
 | Load | With a key that is not an admin key, four writers put, repeat, overwrite, copy, rename and delete. At each site two readers get, list, stat and wait. Another deletes one name, creates it with other bytes, often of the same CRC, and reads it at both sites. Each operation takes a random interface. Every dataset has a `follow` command and an S3 feed at each site |
 | Trees | A further writer renames files and directories, deletes and restores. North must return whatever an interface calls remote-safe. `get -r`, `verify` and `manifest export` may succeed there only with the whole tree |
 | Staging | Every interface replaces [staged files](../docs/staging.md). A read at either site must return one whole, recent version or a refusal, also after the finish and the loss of the primary, and nothing may be remote-safe |
@@ -45,15 +47,17 @@ The store, its simulator and the history checker of `bench beamtime` were writte
 | Tolerated faults | Two devices or state directories are truncated, overwritten, corrupted, swapped, emptied, rolled back or get a flipped bit, and a third server is killed or paused. No operation may fail. An S3 request that gets no response moves to the next gateway, but an error status is not retried |
 | Outages | A WAN cut; six servers paused or without devices; a crash of one or both sites, with two storage faults before the restart. Operations may fail, but no answer may be wrong |
 | With `--hardware`, instead of outages | A server or a device is evacuated, or a server is in maintenance, while others crash or lose devices; a rolling restart; a rotation of the authority and the secret. No operation may fail |
+| With `--storage`, as the only faults | Two devices get an unreadable sector, or two state directories become full, and a third server is killed. No operation may fail. It needs root and `faulty_file` |
 | After each fault | `status` and `verify` must show full protection within 300 s, and no server may have aborted |
-| Errors | Each interface must give its documented error for a missing name, an unreplicated file, an unreachable primary, a full backlog, a write at North, a missing grant, other bytes and a file beyond repair |
+| Errors | Each interface must give its documented error for a missing name, an unreplicated file, an unreachable primary, a full backlog, a write at North, each missing grant, a full quota, a closed proposal, other bytes and a file beyond repair |
 | Changes during a cut | The checks of trees, through every interface, after renames, a restore, and the reuse of a name with the same CRC or below a deleted link. A revoked key must be refused wherever `key revoke` says so |
 | Contention | Three keys pause 240 transfers at one gateway, which exhausts its memory for reads and writes, and then continue. Those may fail, but must not store or return a part of a file. The transfers of a fourth key must succeed |
 | Audit | Every name is read at both sites |
 | Site loss | Under load, the WAN is cut, trees change, and the primary is killed and declared lost. North loses two devices and a server, and every name is read there |
 | With `--failback` | Instead of the stages from Errors on, the sites switch roles again and again during the faults; reads may not fail for that. Then the primary is killed with the WAN up, and rejoins under load. Every acknowledged file must be at its path or below `/reconciled` |
+| With `--rollback`, as the only stage after the load | North, then the primary, returns to a copy that was made under load. Each site must return or refuse every file. After `admin reconcile` both must have it, at its path or one from before a rename |
 
-It does not observe the order of repairs, rates or stalls; [repair](../docs/integrity.md#repair) and [the benchmarks](../docs/command-line.md#bench) cover those.
+It knows the order of repairs only from the managers' logs, and does not observe rates or stalls; [repair](../docs/integrity.md#repair) and [the benchmarks](../docs/command-line.md#bench) cover those.
 
 ## Current results
 
@@ -107,9 +111,9 @@ No run lost an acknowledged byte. Four answers were false; each is fixed and has
 
 One report is open. 0.15 s after a switch, a library client with the former map followed a redirect for a name that neither site had yet, and returned "not replicated" instead of "not found". That is a refusal, which promise 5 permits, but the check expects the exact answer and still reports it.
 
-Other reports were the check's mistakes:
+Other reports were taken for the check's mistakes. Most of these rules were too wide, and have been [replaced](bug-promise-check-accepts-too-much.md):
 
-| Report | Cause | Rule now |
+| Report | Cause | Rule then |
 |---|---|---|
 | Wrong bytes through the primary's mount | The read overlapped the write on the writer's own mount, where open files are now visible. One digest was reconstructed: the first request preceded the writer's first half, and the second followed it, as on a local disk | Partial bytes only there, during that write, and if the mount marks the file as open |
 | A remote-safe file refused at the replica, 4 s after a rejoin | The documented refusal until the replica has the events that vacated names. A promoted site would return the file | Accepted from the rejoin until `wait /` returns |
