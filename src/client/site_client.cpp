@@ -68,6 +68,14 @@ Status check_regular_file(const pb::Entry& entry) {
   return {};
 }
 
+// The existing entry that `mutation` changes or removes; empty for other mutations.
+std::string get_changed_entry_path(const pb::Mutation& mutation) {
+  if (mutation.has_delete_file()) return mutation.delete_file().path();
+  if (mutation.has_remove_directory()) return mutation.remove_directory().path();
+  if (mutation.has_set_attributes()) return mutation.set_attributes().path();
+  return mutation.rename().old_path();
+}
+
 }  // namespace
 
 SiteClient::SiteClient(std::unique_ptr<SiteConnection> site)
@@ -154,9 +162,17 @@ Task<Result<pb::MutationResult>> SiteClient::apply_checked_mutation(pb::Mutation
     co_await site_->refresh_map();
     CO_RETURN_IF_ERROR(site_->check_writable());
   }
+  const std::string changed_path = get_changed_entry_path(mutation);
   CO_ASSIGN_OR_RETURN(pb::MutationResult result,
                       co_await write_context_.mutations.submit_mutation(std::move(mutation), std::move(check_caller)));
-  CO_RETURN_IF_ERROR(from_proto(result.status()));
+  const Status status = from_proto(result.status());
+  // The lost primary may have the entry, and a rejoin would bring it back unchanged.
+  if (status.has_error(ErrorCode::kNotFound) && !changed_path.empty() &&
+      site_->get_options().credentials.access_key != kServerAccessKey) {
+    const Error error = co_await resolve_miss(changed_path, status.get_error());
+    if (error.code == ErrorCode::kPrimaryUnreachable || is_transient(error.code)) co_return error;
+  }
+  CO_RETURN_IF_ERROR(status);
   co_return result;
 }
 
@@ -207,18 +223,26 @@ Task<Result<pb::Entry>> SiteClient::look_up_entry(std::string path) {
   pb::LookUp::Request request;
   request.set_requires_final_miss(!site_->get_options().accepts_provisional_misses);
   Result<pb::LookUp::Response> response = co_await look_up_path(path, std::move(request));
-  if (!response.is_ok()) co_return co_await resolve_miss(path, response.get_error());
-  co_return std::move(*response->mutable_entry());
+  if (response.is_ok()) co_return std::move(*response->mutable_entry());
+  const Error error = co_await resolve_miss(path, response.get_error());
+  if (error.code != ErrorCode::kExpired) co_return error;
+  co_return co_await look_up_local_entry(path);
 }
 
 Task<Result<NameState>> SiteClient::look_up_name_in(std::string path, std::optional<pb::ExpectedEntry> directory) {
   pb::LookUp::Request request;
   if (directory) *request.mutable_expected_directory() = *std::move(directory);
   request.set_checks_creation(true);
-  CO_ASSIGN_OR_RETURN(pb::LookUp::Response response, co_await look_up_path(path, std::move(request)));
+  CO_ASSIGN_OR_RETURN(pb::LookUp::Response response, co_await look_up_path(path, request));
+  if (!response.has_entry()) {
+    const Error error = co_await resolve_miss(path, {ErrorCode::kNotFound, ""});
+    if (error.code == ErrorCode::kExpired) {
+      CO_ASSIGN_OR_RETURN(response, co_await look_up_path(path, std::move(request)));
+    } else if (error.code != ErrorCode::kNotFound) {
+      co_return error;
+    }
+  }
   if (response.has_entry()) co_return NameState{.entry = std::move(*response.mutable_entry())};
-  const Error error = co_await resolve_miss(path, {ErrorCode::kNotFound, ""});
-  if (error.code != ErrorCode::kNotFound) co_return error;
   co_return NameState{.creation_status = from_proto(response.creation_status()), .is_staging = response.is_staging()};
 }
 
@@ -260,6 +284,11 @@ Task<Result<std::unique_ptr<FileReader>>> SiteClient::open_file(std::string path
   for (bool is_last_attempt = false;; is_last_attempt = true) {
     const TimePoint start_time = clock.get_time();
     Error error = co_await resolve_miss(path, local_error);
+    if (error.code == ErrorCode::kExpired) {
+      reader = co_await open_local_file(path);
+      if (reader.is_ok()) co_return *std::move(reader);
+      co_return reader.get_error();
+    }
     if (error.code != ErrorCode::kNotReplicated || policy == RedirectPolicy::kRefuse) co_return error;
     primary_round_trip_time_ = clock.get_time() - start_time;
     reader = co_await open_at_primary(path);
@@ -278,7 +307,11 @@ Task<Result<std::unique_ptr<FileReader>>> SiteClient::open_file_by_id(std::strin
     co_return reader;
   }
   const Result<pb::Dataset> dataset = co_await read_local_dataset(*this, dataset_path);
-  if (!dataset.is_ok()) co_return co_await resolve_miss(dataset_path, dataset.get_error());
+  if (!dataset.is_ok()) {
+    const Error error = co_await resolve_miss(dataset_path, dataset.get_error());
+    if (error.code != ErrorCode::kExpired) co_return error;
+    co_return co_await open_local_file_by_id(dataset_path, file_id);
+  }
   const bool is_incomplete = get_role() == pb::SITE_ROLE_REPLICA || !check_no_events_lost(*dataset).is_ok();
   if (is_incomplete && dataset->last_sequence() < file_id) {
     co_return make_error(ErrorCode::kNotReplicated, "this site has dataset {} only up to sequence number {}",
@@ -311,12 +344,12 @@ Task<Result<pb::ListDirectory::Response>> SiteClient::list_directory(ListRequest
   co_return page;
 }
 
-Task<Result<pb::ListDirectory::Response>> SiteClient::list_entries(ListRequest request) {
+Task<Result<pb::ListDirectory::Response>> SiteClient::list_entries(ListRequest request, bool resolves_miss) {
   CO_ASSIGN_OR_RETURN(const std::string path, normalize_path(request.path));
   pb::ListDirectory::Request message;
   message.set_path(path);
-  message.set_start_after(std::move(request.start_after));
-  message.set_name_prefix(std::move(request.name_prefix));
+  message.set_start_after(request.start_after);
+  message.set_name_prefix(request.name_prefix);
   message.set_limit(request.limit);
   message.set_hides_open_files(site_->get_options().hides_open_files);
   if (request.at_sequence) message.set_at_sequence(*request.at_sequence);
@@ -331,8 +364,10 @@ Task<Result<pb::ListDirectory::Response>> SiteClient::list_entries(ListRequest r
   // A dataset gets its record with its first event. Until then its entry in the parent says that it exists.
   const Status status = dataset_path == path ? to_status(co_await look_up_local_directory(path)) : to_status(response);
   if (status.is_ok()) co_return pb::ListDirectory::Response{};
-  if (status.has_error(ErrorCode::kNotDirectory)) co_return status.get_error();
-  co_return co_await resolve_miss(path, status.get_error());
+  if (status.has_error(ErrorCode::kNotDirectory) || !resolves_miss) co_return status.get_error();
+  const Error error = co_await resolve_miss(path, status.get_error());
+  if (error.code != ErrorCode::kExpired) co_return error;
+  co_return co_await list_entries(std::move(request), false);
 }
 
 }  // namespace paldera

@@ -58,6 +58,7 @@ class SiteClient final : public Client {
   Task<Result<typename Method::Response>> call_with_expected_role(std::string dataset_path,
                                                                   typename Method::Request request);
   // Returns the error for a name that this site does not have (I14); any other error is returned unchanged.
+  // kExpired if the name has appeared since `local_error`: the result of a second local read is then final.
   Task<Error> resolve_miss(std::string path, Error local_error);
   // Succeeds if `path` is a directory at this site.
   Task<Result<pb::Entry>> look_up_local_directory(std::string path);
@@ -65,7 +66,7 @@ class SiteClient final : public Client {
   Task<Result<std::unique_ptr<FileReader>>> open_local_file_by_id(std::string dataset_path, std::uint64_t file_id);
   Task<Result<std::unique_ptr<StoredFileReader>>> open_at_primary(std::string path);
 
-  Task<Result<pb::ListDirectory::Response>> list_entries(ListRequest request);
+  Task<Result<pb::ListDirectory::Response>> list_entries(ListRequest request, bool resolves_miss = true);
 
   std::unique_ptr<SiteConnection> site_;
   ReadContext read_context_;

@@ -44,7 +44,9 @@ Task<Result<pb::ReadEvents::Response>> SiteClient::read_local_events(pb::ReadEve
 Task<Result<pb::ReadEvents::Response>> SiteClient::read_events(pb::ReadEvents::Request request) {
   auto response = co_await read_local_events(request);
   if (!response.has_error(ErrorCode::kNotFound)) co_return response;
-  co_return co_await resolve_miss(*normalize_path(request.dataset_path()), response.get_error());
+  const Error error = co_await resolve_miss(*normalize_path(request.dataset_path()), response.get_error());
+  if (error.code != ErrorCode::kExpired) co_return error;
+  co_return co_await read_local_events(std::move(request));
 }
 
 Task<Result<pb::DatasetState>> SiteClient::follow_dataset(std::string dataset_path, std::uint64_t from_sequence,

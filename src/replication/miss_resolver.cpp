@@ -26,6 +26,10 @@ Task<Result<bool>> has_reached_target(Client& client, const pb::PendingEvents::T
   co_return !response->dataset().is_diverged() && response->dataset().last_sequence() >= target.sequence();
 }
 
+bool is_miss(const Status& status) {
+  return status.has_error(ErrorCode::kNotFound) || status.has_error(ErrorCode::kNotDirectory);
+}
+
 }  // namespace
 
 MissResolver::MissResolver(Clock& clock, ClusterView& view, RpcServer& rpc_server, SiteClients& clients)
@@ -37,7 +41,7 @@ MissResolver::MissResolver(Clock& clock, ClusterView& view, RpcServer& rpc_serve
         if (!call.principal->has_grant_within(request.path())) {
           CO_RETURN_IF_ERROR(call.principal->check_permission(pb::PERMISSION_READ, request.path()));
         }
-        if (view_.get_map().role() != pb::SITE_ROLE_REPLICA) co_return co_await explain_after_loss(request.path());
+        if (view_.get_map().role() != pb::SITE_ROLE_REPLICA) co_return co_await resolve_locally(request.path());
         const std::string& path = request.path();
         if (request.is_from_peer()) {
           co_return make_error(ErrorCode::kPrimaryUnreachable, "{} may exist, but neither site is the primary", path);
@@ -121,6 +125,19 @@ Task<Result<pb::Entry>> MissResolver::look_up_at_primary(std::string path) {
   co_return co_await peer_client->look_up_entry(std::move(path));
 }
 
+// The name may have arrived since the caller's lookup, and a handover or a finish may have followed. So the lookup is
+// repeated once the dataset is known to be complete. No staged entry comes from the peer.
+Task<Error> MissResolver::resolve_locally(std::string path) {
+  Error error = co_await explain_after_loss(path);
+  const Result<Client*> client = co_await clients_.get_local_client();
+  if (error.code != ErrorCode::kNotFound || !client.is_ok()) co_return error;
+  const Result<pb::Entry> entry = co_await (*client)->look_up_local_entry(path);
+  if (entry.is_ok() && !entry->has_staged()) {
+    co_return make_error(ErrorCode::kExpired, "{} has appeared at this site since the lookup; repeat it", path);
+  }
+  co_return entry.is_ok() || is_miss(to_status(entry)) ? error : entry.get_error();
+}
+
 // The nearest dataset that this site has decides. If it may lack events of the primary, the name may have
 // existed there. Without any such dataset, nothing was ever replicated, so the same holds.
 Task<Error> MissResolver::explain_after_loss(std::string path) {
@@ -128,8 +145,7 @@ Task<Error> MissResolver::explain_after_loss(std::string path) {
   if (!client.is_ok()) co_return client.get_error();
   std::string dataset_path(get_entry_dataset(view_.get_settings(), path));
   Result<pb::Dataset> dataset = co_await read_local_dataset(**client, dataset_path);
-  while ((dataset.has_error(ErrorCode::kNotFound) || dataset.has_error(ErrorCode::kNotDirectory)) &&
-         dataset_path != "/") {
+  while (is_miss(to_status(dataset)) && dataset_path != "/") {
     dataset_path = std::string(get_parent_path(dataset_path));
     dataset = co_await read_local_dataset(**client, dataset_path);
   }

@@ -23,6 +23,8 @@ class MissResolver {
       CallContext& call, pb::GetPendingEventsAtPrimary::Request request);
   Task<Result<std::vector<pb::PendingEvents>>> fetch_pending_events_at_primary(std::vector<std::string> paths);
   Task<Result<pb::Entry>> look_up_at_primary(std::string path);
+  // At a site without a primary.
+  Task<Error> resolve_locally(std::string path);
   Task<Error> explain_after_loss(std::string path);
 
   Clock& clock_;
