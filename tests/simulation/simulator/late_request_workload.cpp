@@ -60,4 +60,15 @@ Task<void> LateRequestWorkload::run_operation() {
                         "a request whose caller had given up destroyed the later bytes of {}", path);
 }
 
+Task<void> LateRequestWorkload::finish_dataset() {
+  if (operation_count_ == 0) co_return;
+  // A writer that was destroyed after an error keeps its file open until its lease ends.
+  Status status = co_await writer_.finish_dataset(kDatasetPath, false);
+  while (status.has_error(ErrorCode::kNotEmpty) || status.has_error(ErrorCode::kFull)) {
+    co_await writer_.get_runtime().clock.sleep_for(1s);
+    status = co_await writer_.finish_dataset(kDatasetPath, false);
+  }
+  model_.require_success(status, "finish", kDatasetPath);
+}
+
 }  // namespace paldera

@@ -20,6 +20,8 @@ class LateRequestWorkload {
         random_(seed) {}
 
   Task<void> run_operation();
+  // A staging dataset never becomes remote-safe.
+  Task<void> finish_dataset();
 
  private:
   // Returns the entry, if the new bytes are still at the path afterwards.

@@ -221,6 +221,7 @@ class Scenario {
                              dataset.path);
     }
     if (staging_) followers_.spawn_task(staging_->finish_dataset());
+    if (late_requests_) followers_.spawn_task(late_requests_->finish_dataset());
     wait_for_tasks(followers_, "the followers");
   }
 
