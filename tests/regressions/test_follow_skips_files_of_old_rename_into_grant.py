@@ -33,7 +33,7 @@ def test_follow_skips_files_of_old_rename_into_grant():
         time.sleep(0 if IS_CONTROL else EXPIRY_WAIT_S)
         result = run_with_key(cluster, key, "follow", DATASET, "--output-directory", output_directory)
         print(result.stdout.decode())
-        files = read_tree(output_directory / "public")
+        files = {name: data for name, data in read_tree(output_directory / "public").items() if data is not None}
         errors = result.stderr.decode().splitlines()
         is_tree_reported = result.returncode == 1 and any("public/tree" in line for line in errors)
         require_promise(
