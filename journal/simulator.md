@@ -81,3 +81,15 @@ Throughout, it checks that no read is wrong, stale or falsely "not found"; that 
 | RocksDB | Failure, emptying, rollback, a range of keys that scans skip or that is dropped, altered values |
 | etcd | No quorum, lost replies, changes that take effect late |
 | Aimed at a shard | Power loss during a commit, a rolled-back log chunk, log chunks of unequal length, a rival leader, takeovers interrupted at a random step |
+
+## Faults that it had missed
+
+Independent tests of real processes found three kinds of bug that no seed could reach.
+
+| Fault | Model | Shown by |
+|---|---|---|
+| A late request | In every fifth seed a gateway is cut off within 1.5 ms of starting a deletion or a rename. Its caller gives up and rewrites the staged file | The mutation `late-mutation-ignores-version` |
+| A replica with an old map | In every fifth seed a beamline with its own depth is added while one server reaches neither etcd nor the manager. The audit now also compares the replicas' digests | The mutation `replica-uses-own-depths` |
+| A foreign device | A server starts with a copy of another server's device, of the other site if there is one | No mutation |
+
+A foreign state directory is not modelled, because its mark is a file and the simulator has none. The first version left the dataset of the late requests staged, so a later wait for `/` failed in one seed of 44.
