@@ -55,6 +55,9 @@ TEST_F(BacklogTest, OneLinkStaysFullWhenTheOtherIsCut) {
 }
 
 TEST_F(BacklogTest, DatasetThatIsReadOrNamedGoesFirst) {
+  // A new replica site starts only once the primary has identified it, which must not fall into the measurement.
+  put_file("/first/p/d/file", 1);
+  wait_until_remote_safe("/first");
   cluster_.set_wan_cut(true);
   for (const char* path : {"/a/p/other", "/a/p/read", "/b/p/named"}) write_backlog(path, 100 * kMiB, kMiB);
   cluster_.set_wan_cut(false);
