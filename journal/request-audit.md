@@ -1,6 +1,6 @@
 # What servers accept from a key without the admin grant
 
-Several bugs came from fields that the servers stored or trusted unchecked, and the [protocol fuzzer](fuzzing.md) had found none of them. A model therefore read the handler of each of the 24 methods that any key may call, field by field, and then wrote a property test. Unless a test is named, a result comes from reading.
+Several bugs came from fields that the servers stored or trusted unchecked, and the [protocol fuzzer](fuzzing.md) had found none of them. A model therefore read the handler of each of the 24 methods that any key may call, field by field. A property test that commits what it generates is not finished. Unless a test is named, a result comes from reading.
 
 ## Fixed
 

@@ -127,7 +127,12 @@ TEST(EtcdSupervisor, DefragmentsAndDisarmsTheSpaceAlarm) {
     return get_json_integer(call_member("/v3/maintenance/status", nlohmann::json::object()), "dbSize");
   };
   const nlohmann::json write{{"key", "a2V5"}, {"value", std::string(256 * kKiB, 'A')}};
-  while (get_size_bytes() < std::int64_t{4 * kMiB}) call_member("/v3/kv/put", write);
+  // Only the size matters, so a write may time out, as during an election.
+  for (const Deadline deadline = site.get_clock().get_deadline(60s); get_size_bytes() < std::int64_t{4 * kMiB};) {
+    ASSERT_LT(site.get_clock().get_time(), deadline);
+    static_cast<void>(site.get_loop().run_task(site.get_client().call_member(
+        site.get_config().servers[0].etcd_client_address, "/v3/kv/put", write, site.get_deadline())));
+  }
   call_member("/v3/maintenance/alarm", {{"action", "ACTIVATE"}, {"memberID", "1"}, {"alarm", "NOSPACE"}});
 
   const Deadline deadline = site.get_clock().get_deadline(60s);
