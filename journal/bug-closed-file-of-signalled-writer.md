@@ -1,4 +1,4 @@
-# A file had no name although its creator's close succeeded
+# A file has no name although its creator's close succeeded (open)
 
 **Found by:** the project's own test runs.
 
@@ -6,8 +6,8 @@
 
 **Cause:** the parent's close was not the last, and the only writer died while it held the file. The mount cannot tell that from a truncated output; see [signalled writers](saving-open-files.md#signalled-writers).
 
-**Fix:** from format 3 the file gets its name and the mark `incomplete`, as it already did if the parent closed after the child's end. The order of two closes no longer decides the name.
+**An attempt that was undone:** the file got its name and the mark `incomplete`, as it does if the parent closes after the child's end. That worked, but a review by a model that wrote none of it showed the result to be worse. A truncated file took an immutable name, was read without an error by programs that ignore the mark, and blocked the repeated job. It also broke the documented rule that such a name never appears.
 
-**Cost:** this reverses a documented rule, because "a successful close keeps its name" and "a killed writer's file never appears" cannot both hold here. A program that polls for the name and ignores the mark can read a truncated file, and a repeated job must delete it first.
+"A successful close keeps its name" and "a killed writer's file never appears" cannot both hold here. The second is kept: a close that is not the last promises only a draft, and the bytes are below `.recovered/`.
 
-**Tests:** `tests/regressions/test_closed_file_is_absent_after_its_writer_is_signalled.py` and `WriterHistoryTest`. The cluster test that required `.recovered/` for this case is replaced by `test_killed_sole_writer_marks_the_file_that_its_creator_has_closed`.
+**Tests:** `tests/regressions/test_closed_file_is_absent_after_its_writer_is_signalled.py`, expected to fail, and `test_killed_sole_writer_publishes_nothing_after_the_creator_has_closed`.

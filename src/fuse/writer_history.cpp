@@ -38,7 +38,7 @@ void WriterHistory::record_mapper_end(pid_t process_id, bool is_killed) {
 WriterVerdict WriterHistory::get_verdict() const {
   if (interrupted_id_) return {WriterOutcome::kInterrupted, *interrupted_id_};
   if (is_first_writer_killed_ && !has_several_writers_ && has_write_after_creator_close_) {
-    return {WriterOutcome::kOnlyWriterKilled, first_writer_id_.value_or(0)};
+    return {WriterOutcome::kInterrupted, first_writer_id_.value_or(0)};
   }
   if (is_creator_end_unobserved_) return {WriterOutcome::kCreatorEndUnobserved, creator_id_.value_or(0)};
   if (killed_writer_id_) return {WriterOutcome::kHelperKilled, *killed_writer_id_};

@@ -15,9 +15,6 @@ enum class WriterOutcome {
   kHelperKilled,
   // The creator was killed or has an unknown exit status, and may have had the file mapped then.
   kCreatorEndUnobserved,
-  // The only writer was killed after it had written beyond the last close of the creator, which that close has told
-  // that the file is saved.
-  kOnlyWriterKilled,
   kInterrupted,
 };
 

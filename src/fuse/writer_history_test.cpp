@@ -25,11 +25,11 @@ TEST_F(WriterHistoryTest, KilledChildThatWroteMarksTheFileAlsoBesideOtherWriters
   EXPECT_EQ(history_.get_verdict().process_id, kChildId);
 }
 
-TEST_F(WriterHistoryTest, KilledOnlyWriterDoesNotInterruptAFileThatItsCreatorHasClosed) {
+TEST_F(WriterHistoryTest, KilledOnlyWriterInterruptsAFileThatItsCreatorHasClosed) {
   history_.record_close(kCreatorId);
   history_.record_write(kChildId);
   history_.record_kill({.process_id = kChildId});
-  EXPECT_EQ(get_outcome(), WriterOutcome::kOnlyWriterKilled);
+  EXPECT_EQ(get_outcome(), WriterOutcome::kInterrupted);
 }
 
 TEST_F(WriterHistoryTest, KilledHolderMattersOnlyIfNobodyWrites) {

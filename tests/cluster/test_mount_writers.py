@@ -236,7 +236,7 @@ def test_killed_writers_publish_only_under_recovered(mounts):
         assert (views[1] / "out").read_bytes() == b"second attempt"
 
 
-def test_killed_sole_writer_marks_the_file_that_its_creator_has_closed(mounts):
+def test_killed_sole_writer_publishes_nothing_after_the_creator_has_closed(mounts):
     written, other, _ = create_dataset(mounts)
     with open(written / "out", "wb") as file:
         child = subprocess.Popen(
@@ -244,9 +244,8 @@ def test_killed_sole_writer_marks_the_file_that_its_creator_has_closed(mounts):
         )
     child.communicate(b"\n")
     assert child.returncode == -signal.SIGKILL
-    assert wait_for_file(other / "out") == b"partial\n"
-    assert os.getxattr(other / "out", "user.paldera.incomplete") == b"true"
-    assert os.listdir(other) == ["out"]
+    assert wait_for_file(other / ".recovered/out") == b"partial\n"
+    assert not (other / "out").exists()
 
 
 def test_other_host_cannot_take_a_name_after_a_close_that_is_not_the_last(shared_cluster, mounts):

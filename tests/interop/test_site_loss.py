@@ -1,6 +1,7 @@
 """North never passes off a part of a tree as the whole, and reports what a lost primary leaves uncertain."""
 
 import errno
+import json
 import os
 import subprocess
 
@@ -64,6 +65,8 @@ def test_promoted_north_reports_and_restores_the_source_of_a_lost_move(create_cl
     cluster = create_cluster(*SMALL_CLUSTER, "--wan-rate", "300kB/s")
     files = put_files(cluster, [f"{PROPOSAL}/source/f", f"{PROPOSAL}/whole/d/f", f"{PROPOSAL}/aborted/f"], size=10)
     cluster.run_command("finish", f"{PROPOSAL}/aborted", "--aborted")
+    files |= put_files(cluster, [f"{PROPOSAL}/deleted/d/f"], size=11)
+    cluster.run_command("rm", "-r", f"{PROPOSAL}/deleted")
     cluster.run_command("wait", "/", "--remote-safe")
     cluster.put_bytes(f"{PROPOSAL}/target/backlog", os.urandom(60_000_000))
     with open_mount(cluster) as mount:
@@ -84,8 +87,9 @@ def test_promoted_north_reports_and_restores_the_source_of_a_lost_move(create_cl
         assert datasets[f"{PROPOSAL}/target"]["last_sequence"] == 0
         assert [path for path, line in datasets.items() if line["finished"]] == []
         deleted_paths = {line["path"] for line in report if line["type"] == "deletion"}
-        assert deleted_paths == {f"{PROPOSAL}/source/f", f"{PROPOSAL}/whole/d/f"}
-        assert {line["path"] for line in report if line["type"] == "restoration"} == deleted_paths
+        moved_paths = {f"{PROPOSAL}/source/f", f"{PROPOSAL}/whole/d/f"}
+        assert deleted_paths == moved_paths | {f"{PROPOSAL}/deleted/d/f"}
+        assert {line["path"] for line in report if line["type"] == "restoration"} == moved_paths
 
         client = Gateway.create_for_admin(cluster).select_server("north").create_boto3_client()
         client.create_bucket(Bucket="saxs")
@@ -113,6 +117,7 @@ def test_promoted_north_reports_and_restores_the_source_of_a_lost_move(create_cl
 
     assert cluster.get_status("north")["purges_suspended"]
     assert b"resume-purges" in cluster.run_command("admin", "purge", "/", "-y", site="north", expected_status=1).stderr
+    assert json.loads(cluster.run_command("restore", "-r", PROPOSAL, "--json", site="north").stdout)["file_count"] == 1
     assert cluster.run_json_lines_command("ls", "-r", "--deleted", PROPOSAL, site="north") == []
     assert {path: cluster.get_bytes(path, site="north") for path in files} == files
     cluster.run_command("admin", "resume-purges", "--yes", site="north")

@@ -10,7 +10,7 @@ import os
 import subprocess
 import time
 
-from core_scenarios import get_cluster_options, list_etcd_servers, open_cluster
+from core_scenarios import list_etcd_servers, open_cluster
 from local_cluster import kill_servers, run_paldera
 from site_checks import (
     find_offsets,
@@ -44,7 +44,9 @@ def undo_flip(path):
 
 
 def test_etcd_bit_flip_corrupts_cluster_map():
-    with open_cluster(*get_cluster_options(), "--shards", SHARD_COUNT) as cluster:
+    # Seven servers are etcd members, and the one that crashes must be neither a member nor the manager.
+    options = ("--sites", 1, "--servers", 9, "--code", "4+3", "--flash-size", "64MiB", "--disk-size", "256MiB")
+    with open_cluster(*options, "--shards", SHARD_COUNT) as cluster:
         set_operation_timeout(cluster, "3s")
         files = {f"/tomo/p1/scan{index}/frame": os.urandom(100_000) for index in range(12)}
         for path, content in files.items():

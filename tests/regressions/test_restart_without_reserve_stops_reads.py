@@ -28,8 +28,8 @@ def test_restart_without_reserve_stops_reads():
             fill_state_directories(servers)
             for server in servers:
                 server.start_process()
-            set_operation_timeout(cluster, "30s")
-            outcomes = count_outcomes(cluster, {FILE_PATH: b"frame"}, timeout_s=90)
+            set_operation_timeout(cluster, "5s")
+            outcomes = count_outcomes(cluster, {FILE_PATH: b"frame"}, timeout_s=60)
             require_promise(outcomes == {"intact": 1}, "the file is intact", outcomes)
 
             free_state_directories(cluster, servers)
