@@ -252,6 +252,10 @@ Task<Status> complete_multipart_upload(Call& call) {
   // An earlier attempt of this request may have consumed the drafts.
   if (entry.has_error(kNoSuchUpload) || entry.has_error(kInvalidPart)) {
     Result<pb::Entry> existing = co_await call.get_client().look_up_local_entry(call.get_path());
+    // The shard conceals the checksum of a staged file from this key, so only the size and the upload id are compared.
+    if (existing.is_ok() && existing->has_staged() && !call.check_permission(pb::PERMISSION_READ).is_ok()) {
+      existing->set_checksum(combine_entity_tags(parts).checksum);
+    }
     if (existing.is_ok() && existing->type() == pb::ENTRY_TYPE_FILE && !existing->is_lost() &&
         EntityTag{existing->checksum(), existing->size()} == combine_entity_tags(parts)) {
       CO_ASSIGN_OR_RETURN(const bool is_completed, co_await has_completed_as(call, *existing));

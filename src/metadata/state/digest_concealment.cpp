@@ -38,7 +38,8 @@ void clear_digests(pb::Entry& entry) {
   if (!entry.has_attributes()) return;
   auto& attributes = *entry.mutable_attributes()->mutable_extended();
   const auto is_from_s3 = [](const pb::ExtendedAttribute& attribute) {
-    return attribute.name().starts_with("user.s3.");
+    // A repeated completion of a multipart upload needs the upload id, which is random.
+    return attribute.name().starts_with("user.s3.") && attribute.name() != "user.s3.upload-id";
   };
   attributes.erase(std::remove_if(attributes.begin(), attributes.end(), is_from_s3), attributes.end());
 }
