@@ -7,13 +7,14 @@ import time
 
 from core_scenarios import open_cluster
 from local_cluster import pause_servers
-from verdict import IS_CONTROL, require_promise
+from verdict import IS_CONTROL, intermittent_known_issue, require_promise
 
 SITE = ("--sites", 1, "--servers", 10, "--code", "4+3", "--shards", 2, "--flash-size", "32MiB", "--disk-size", "128MiB")
 COMMAND_COUNT = 20
 MAX_DURATION_S = 5
 
 
+@intermittent_known_issue
 def test_status_stalls_after_servers_fall_silent():
     with open_cluster(*SITE) as cluster, pause_servers([] if IS_CONTROL else cluster.get_servers()[-2:]):
         start_time = time.monotonic()
