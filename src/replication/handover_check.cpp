@@ -49,7 +49,11 @@ std::optional<Blocker::Cause> find_listed_cause(const DatasetPair& pair, bool is
   const bool has_other_parent = local.state() != pb::DATASET_STATE_REMOVED &&
                                 local.last_sequence() == peer.last_sequence() &&
                                 local.parent_sequence() != peer.parent_sequence();
-  if (peer.last_sequence() < local.last_sequence() || may_differ_in_trimmed_events || has_other_parent) {
+  // The peer published these files without their bytes, which only this site may have.
+  const bool has_missing_file = std::ranges::any_of(
+      peer.missing_file_ids(), [&](std::uint64_t file_id) { return file_id <= local.last_sequence(); });
+  if (peer.last_sequence() < local.last_sequence() || may_differ_in_trimmed_events || has_other_parent ||
+      has_missing_file) {
     return Blocker::CAUSE_OTHER_HISTORY;
   }
   return std::nullopt;

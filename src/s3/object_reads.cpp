@@ -161,6 +161,18 @@ Task<Status> send_directory_marker(Call& call) {
   co_return co_await call.exchange.send_response({200, make_object_fields(call, *entry, trail, false, false)});
 }
 
+// Uploading clients send a HEAD first. Opening the file would wait while a restarted primary is not compared with its
+// replica site, so the name is looked up without that.
+Task<Status> check_name_exists(Call& call) {
+  CO_RETURN_IF_ERROR(call.check_permission(pb::PERMISSION_READ));
+  const Status status = to_status(co_await call.get_client().look_up_entry(call.get_path()));
+  if (!status.has_error(ErrorCode::kNotFound)) co_return Status{};
+  LinkResolver resolver(call.get_client());
+  LinkTrail trail;
+  co_return (co_await resolver.resolve_path(call.get_path(), trail)).has_error(ErrorCode::kNotFound) ? status
+                                                                                                     : Status{};
+}
+
 }  // namespace
 
 Task<Status> get_object(Call& call) {
@@ -170,6 +182,9 @@ Task<Status> get_object(Call& call) {
     co_return co_await send_object(call, {std::move(reader)});
   }
   if (call.resource.names_directory) co_return co_await send_directory_marker(call);
+  if (call.exchange.get_request().method == "HEAD" && call.get_site_role() == pb::SITE_ROLE_PRIMARY) {
+    CO_RETURN_IF_ERROR(co_await check_name_exists(call));
+  }
   Result<OpenObject> object = co_await open_object(call, call.get_path());
   if (object.has_error(ErrorCode::kNotReplicated)) co_return co_await redirect_to_primary(call, object.get_error());
   CO_RETURN_IF_ERROR(object);
