@@ -245,8 +245,12 @@ Status apply_replicated_event(const MutationContext& context, const pb::ApplyEve
     copy = stored != nullptr ? *stored : update.make_dataset(context.get_dataset_path());
   }
   const auto store_copy = [&] {
-    if (copy && stored != nullptr) *stored = *std::move(copy);
-    if (copy && stored == nullptr) update.put_dataset(*std::move(copy));
+    if (!copy) return;
+    if (stored != nullptr) {
+      *stored = *std::move(copy);
+    } else {
+      update.put_dataset(*std::move(copy));
+    }
   };
   pb::DatasetRecord& record = copy ? *copy : *stored;
   pb::Dataset& dataset = *record.mutable_dataset();
