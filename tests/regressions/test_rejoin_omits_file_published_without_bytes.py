@@ -1,4 +1,4 @@
-"""North publishes a file without bytes, and is promoted. The old primary has the bytes, but `rejoin` does not copy them.
+"""`rejoin` does not return a file that the promoted site has published without its bytes.
 
 The file was damaged and then stored again during a WAN cut. With --control it lies in a dataset of its own, so North
 does not publish it without bytes.
