@@ -144,7 +144,11 @@ TEST(EtcdSupervisor, DefragmentsAndDisarmsTheSpaceAlarm) {
   const auto is_defragmented = [&](std::size_t index) {
     return fs::file_size(site.get_state_directory(index) / "etcd/member/snap/db") < 2 * kMiB;
   };
-  EXPECT_TRUE(std::ranges::any_of(std::array<std::size_t, kEtcdMemberCount>{0, 1, 2, 3, 4}, is_defragmented));
+  // Another server may have disarmed the alarm while the one that compacted is still defragmenting.
+  while (std::ranges::none_of(std::array<std::size_t, kEtcdMemberCount>{0, 1, 2, 3, 4}, is_defragmented)) {
+    ASSERT_LT(site.get_clock().get_time(), deadline);
+    site.run_for(100ms);
+  }
 }
 
 }  // namespace

@@ -54,7 +54,8 @@ Task<void> EtcdSpaceReclaimer::run_checks(Duration period, std::function<bool()>
 
 Task<Status> EtcdSpaceReclaimer::reclaim_space() {
   CO_ASSIGN_OR_RETURN(json status, co_await call_member(kStatusTarget));
-  if (!std::exchange(has_alarm_, has_space_alarm(status)) && has_alarm_) {
+  const bool is_new_alarm = !std::exchange(has_alarm_, has_space_alarm(status)) && has_alarm_;
+  if (is_new_alarm) {
     log_error("etcd refuses writes, because a database has reached its quota; this member has size_bytes={}",
               get_json_integer(status, "dbSize"));
   }
@@ -71,7 +72,8 @@ Task<Status> EtcdSpaceReclaimer::reclaim_space() {
   }
   CO_ASSIGN_OR_RETURN(status, co_await call_member(kStatusTarget));
   const std::int64_t size_bytes = get_json_integer(status, "dbSize");
-  if (size_bytes - get_json_integer(status, "dbSizeInUse") >= size_bytes / kMinFreeDivisor) {
+  // dbSizeInUse falls only with a later commit than the compaction's, which the alarm may prevent.
+  if (is_new_alarm || size_bytes - get_json_integer(status, "dbSizeInUse") >= size_bytes / kMinFreeDivisor) {
     CO_RETURN_IF_ERROR(co_await call_member("/v3/maintenance/defragment"));
     CO_ASSIGN_OR_RETURN(status, co_await call_member(kStatusTarget));
     log_info("defragmented the etcd member from {} to {} bytes", size_bytes, get_json_integer(status, "dbSize"));
