@@ -10,6 +10,6 @@
 
 **Cost:** such a program exits up to 2 s later.
 
-**Remaining:** an independent test showed that the call still hangs if another thread is disconnecting from silent servers for over 2 s, because not all threads have stopped then.
+**Remaining:** an independent test showed that the call still hangs, or the program crashes, if another thread is disconnecting from silent servers for over 2 s, because not all threads have stopped then.
 
 **Tests:** `tests/regressions/test_library_hangs_at_exit_in_call.py`; `test_library_hangs_at_exit_during_disconnect.py` is expected to fail.
