@@ -5,15 +5,18 @@
 namespace paldera {
 namespace {
 
-TEST(Scenario, EqualSeedsGiveEqualRuns) {
-  for (const std::uint64_t seed : {1, 2, 3, 4}) {
-    const ScenarioReport first = run_scenario(seed);
-    const ScenarioReport second = run_scenario(seed);
-    EXPECT_THAT(first.violations, testing::IsEmpty()) << "seed " << seed;
-    EXPECT_EQ(first.event_count, second.event_count) << "seed " << seed;
-    EXPECT_EQ(first.virtual_duration, second.virtual_duration) << "seed " << seed;
-  }
+// One test for each seed, so that they run in different processes.
+using ScenarioTest = testing::TestWithParam<std::uint64_t>;
+
+TEST_P(ScenarioTest, EqualSeedsGiveEqualRuns) {
+  const ScenarioReport first = run_scenario(GetParam());
+  const ScenarioReport second = run_scenario(GetParam());
+  EXPECT_THAT(first.violations, testing::IsEmpty());
+  EXPECT_EQ(first.event_count, second.event_count);
+  EXPECT_EQ(first.virtual_duration, second.virtual_duration);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ScenarioTest, testing::Values(1, 2, 3, 4));
 
 }  // namespace
 }  // namespace paldera
