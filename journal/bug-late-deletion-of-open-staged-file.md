@@ -8,6 +8,6 @@
 
 **Fix:** the guard always has the version. Expecting only that the file has not been closed since was rejected: it would still destroy bytes that `fsync` acknowledged after the caller had given up.
 
-**Cost:** deleting, renaming or replacing a staged file that is synced without pause takes several attempts, and can time out. Beside a mount that synced 70 appends a second, five of five `rm` took 0.1 s. Mounts send their own guards.
+**Cost:** deleting, renaming or replacing a staged file that is synced without pause takes several attempts, and can time out. Beside a mount that synced 70 appends a second, five of five `rm` took 0.1 s. The mount's guards [lacked the version too](bug-timed-out-unlink-deletes-later-version.md).
 
 **Tests:** `tests/regressions/test_late_delete_destroys_rewritten_staged_file.py`.

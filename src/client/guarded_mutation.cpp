@@ -34,7 +34,10 @@ std::vector<std::string> list_destroyed_paths(const pb::Mutation& mutation) {
 
 std::vector<std::string> list_unguarded_paths(const pb::Mutation& mutation) {
   std::vector<std::string> paths = list_destroyed_paths(mutation);
-  for (const pb::ExpectedEntry& expected : mutation.expected_entries()) std::erase(paths, expected.path());
+  for (const pb::ExpectedEntry& expected : mutation.expected_entries()) {
+    const pb::EntryIdentity& identity = expected.identity();
+    if (identity.staged_id() == 0 || identity.staged_version() != 0) std::erase(paths, expected.path());
+  }
   return paths;
 }
 

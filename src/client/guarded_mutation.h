@@ -9,7 +9,8 @@ namespace paldera {
 
 using MutationSender = std::function<Task<Result<pb::MutationResult>>(pb::Mutation)>;
 
-// True if the mutation can remove, replace or truncate an entry for which it has no expected entry.
+// True if the mutation can remove, replace or truncate an entry for which it has no expected entry, or only one
+// that accepts any version of a staged entry.
 bool needs_guard(const pb::Mutation& mutation);
 
 // A request can reach its shard long after its caller has given up, and a path may have a newer entry by then. So this

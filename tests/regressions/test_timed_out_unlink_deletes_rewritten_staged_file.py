@@ -16,7 +16,7 @@ from partition_scenarios import get_shard_leader, restart_with_connection_marks
 from server_faults import apply_filter_rules
 from site_checks import set_operation_timeout
 from two_site_scenarios import list_entries
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 MAX_ATTEMPT_COUNT = 4
 DIRECTORY_COUNT = 16
@@ -64,7 +64,6 @@ def run_attempt(cluster, other_mount, dataset, local_directory):
     return sorted(lost_paths)
 
 
-@intermittent_known_issue
 def test_timed_out_unlink_deletes_rewritten_staged_file():
     with open_cluster(*get_cluster_options(), "--shards", 1) as cluster, contextlib.ExitStack() as stack:
         set_operation_timeout(cluster, "2s")
