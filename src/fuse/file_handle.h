@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fuse/lock_table.h"
+#include "fuse/pending_reads.h"
 #include "fuse/read_path.h"
 #include "fuse/writable_file.h"
 
@@ -16,6 +17,7 @@ struct FileHandle {
   std::shared_ptr<WritableFile> file;  // Set if it was opened for writing.
   WriteHandle write_handle;
   ReadStream stream;
+  PendingReads pending_reads;
   bool reads_directly = false;
   // For a staged file: the worker that has its StagedReaders, and their key.
   Worker* staged_worker = nullptr;

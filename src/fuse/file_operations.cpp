@@ -206,6 +206,8 @@ Task<void> FileSystem::open_closed_file(Worker& worker, Request request, NodeSta
 void FileSystem::read_data(Request request, NodeId id, const fuse_file_info& info, std::uint64_t offset,
                            std::size_t size) {
   FileHandle& handle = get_file_handle(info);
+  // Only a read that bypasses the page cache has a `lock_owner`.
+  request = handle.pending_reads.add_read(request, offset, size, info.lock_owner != 0);
   if (handle.staged_worker != nullptr) return read_staged_file(request, id, handle, offset, size);
   if (handle.reads_directly) nodes_.add_direct_read_bytes(id, std::max(size, kMinDirectReadBytes));
   if (std::unique_lock lock(handle.stream.mutex); handle.stream.file) {
@@ -224,8 +226,8 @@ void FileSystem::read_open_file(Request request, NodeId id, FileHandle& handle, 
     if (node.file) {
       const Result<Buffer> data = co_await node.file->read_data(offset, size);
       if (!data.is_ok()) co_return request.reply_status(data.get_error(), node.path);
-      fuse_reply_buf(request.get_handle(), data->as_string_view().data(), data->size());
-      co_return;
+      const iovec piece{data->data(), data->size()};
+      co_return request.reply_data({&piece, 1});
     }
     if (node.attributes.entry_key == 0) co_return request.refuse_operation(ESTALE, node.path, "it was not published");
     if (handle.staged_worker != nullptr) co_return read_staged_file(request, id, handle, offset, size);
@@ -270,9 +272,14 @@ void FileSystem::flush_file(Request request, const fuse_file_info& info) {
   FileHandle& handle = get_file_handle(info);
   const DescriptorTableId table_id{info.lock_owner};
   descriptors_.record_close(table_id, handle.inode_number);
-  locks_.record_close(handle.get_locked_file_id(), info.fh, info.lock_owner);
-  const std::shared_ptr<WritableFile> file = handle.file;
-  file ? file->flush_file(request, handle.write_handle, table_id) : request.reply_error_number(0);
+  const pid_t thread_id = request.get_caller().pid;
+  handle.pending_reads.record_close(thread_id);
+  const auto end_locks = [=, this] { end_locks_at_close(thread_id, info); };
+  if (const std::shared_ptr<WritableFile> file = handle.file) {
+    return file->flush_file(request, handle.write_handle, table_id, end_locks);
+  }
+  end_locks();
+  request.reply_error_number(0);
 }
 
 // The file of a handle that writes may have ended with an error, and the node may have another by now.
@@ -286,10 +293,12 @@ void FileSystem::synchronize_file(Request request, NodeId id, const fuse_file_in
 }
 
 void FileSystem::release_file(Request request, const fuse_file_info& info) {
-  const std::unique_ptr<FileHandle> handle(&get_file_handle(info));
-  locks_.release_handle(handle->get_locked_file_id(), info.fh);
-  if (handle->staged_worker != nullptr) release_staged_file(*handle);
-  handle->file ? handle->file->release_handle(request, handle->write_handle) : request.reply_error_number(0);
+  locks_.release_handle(get_file_handle(info).get_locked_file_id(), info.fh);
+  get_file_handle(info).pending_reads.run_after_reads([=, this] {
+    const std::unique_ptr<FileHandle> handle(&get_file_handle(info));
+    if (handle->staged_worker != nullptr) release_staged_file(*handle);
+    handle->file ? handle->file->release_handle(request, handle->write_handle) : request.reply_error_number(0);
+  });
 }
 
 }  // namespace paldera::mount

@@ -162,6 +162,11 @@ class FileSystem {
   void read_open_file(Request request, NodeId id, FileHandle& handle, std::uint64_t offset, std::size_t size);
 
   void cancel_lock_request(LockTable::WaiterId id, int error_number, Duration delay);
+  // For a blocking request of a record lock that has begun to wait.
+  void start_deadlock_detection(LockTable::WaiterId id, pid_t thread_id);
+  void end_locks_at_close(pid_t thread_id, const fuse_file_info& info);
+  // Cancels the read-ahead that may delay a RELEASE which ends locks of `file`.
+  void start_read_ahead_cancellation(const LockedFileId& file, bool requires_waiter = true);
 
   // As post_node_operation(), but first opens a closed staged file for writing, and replies if that fails. The
   // operation must add a handle or call close_unused_file().

@@ -7,6 +7,11 @@ namespace {
 
 // How long a request that may not block waits for the RELEASE of a handle that may have been closed.
 constexpr Duration kReleaseTimeout = 1s;
+constexpr Duration kPollInterval = 2ms;
+// A read-ahead that ends within this time is not cancelled for a lock request.
+constexpr Duration kReadAheadTimeout = 100ms;
+// An inspection blocks while the process is in execve().
+constexpr Duration kCallInspectionTimeout = 10s;
 
 FileLock make_file_lock(const fuse_file_info& info, const struct flock& range, bool is_flock) {
   const auto first_offset = static_cast<std::uint64_t>(range.l_start);
@@ -19,11 +24,7 @@ FileLock make_file_lock(const fuse_file_info& info, const struct flock& range, b
           .process_id = range.l_pid};
 }
 
-}  // namespace
-
-void FileSystem::test_lock(Request request, const fuse_file_info& info, struct flock range) {
-  const std::optional<FileLock> conflict =
-      locks_.find_conflict(get_file_handle(info).get_locked_file_id(), make_file_lock(info, range, false));
+void reply_conflict(const Request& request, struct flock range, const std::optional<FileLock>& conflict) {
   range.l_type = F_UNLCK;
   if (conflict) {
     range.l_type = conflict->is_exclusive ? F_WRLCK : F_RDLCK;
@@ -35,6 +36,29 @@ void FileSystem::test_lock(Request request, const fuse_file_info& info, struct f
   fuse_reply_lock(request.get_handle(), &range);
 }
 
+}  // namespace
+
+void FileSystem::test_lock(Request request, const fuse_file_info& info, struct flock range) {
+  const LockedFileId file = get_file_handle(info).get_locked_file_id();
+  const FileLock lock = make_file_lock(info, range, false);
+  const auto reply_if_certain = [=, this] {
+    const std::optional<FileLock> conflict = locks_.find_conflict(file, lock);
+    if (conflict && conflict->is_handle_flushed) return false;
+    reply_conflict(request, range, conflict);
+    return true;
+  };
+  if (reply_if_certain()) return;
+  start_read_ahead_cancellation(file, /*requires_waiter=*/false);
+  Worker& worker = get_next_worker();
+  worker.post_task([=, this, &clock = worker.get_clock()]() -> Task<void> {
+    for (const Deadline deadline = clock.get_deadline(kReleaseTimeout); clock.get_time() < deadline;) {
+      co_await clock.sleep_for(kPollInterval);
+      if (reply_if_certain()) co_return;
+    }
+    reply_conflict(request, range, locks_.find_conflict(file, lock));
+  });
+}
+
 void FileSystem::change_lock(Request request, const fuse_file_info& info, const struct flock& range, bool is_flock,
                              bool may_block) {
   const LockedFileId file = get_file_handle(info).get_locked_file_id();
@@ -44,7 +68,9 @@ void FileSystem::change_lock(Request request, const fuse_file_info& info, const 
     return request.reply_error_number(0);
   }
   const auto prepare_cancellation = [&](LockTable::WaiterId id) {
+    start_read_ahead_cancellation(file);
     if (!may_block) return cancel_lock_request(id, EAGAIN, kReleaseTimeout);
+    if (!is_flock) start_deadlock_detection(id, request.get_caller().pid);
     const auto handle_signal = [](fuse_req_t handle, void* waiter_id) {
       static_cast<FileSystem*>(fuse_req_userdata(handle))
           ->cancel_lock_request(reinterpret_cast<LockTable::WaiterId>(waiter_id), EINTR, {});
@@ -62,6 +88,48 @@ void FileSystem::cancel_lock_request(LockTable::WaiterId id, int error_number, D
   worker.post_task([=, this, &worker]() -> Task<void> {
     co_await worker.get_clock().sleep_for(delay);
     locks_.cancel_request(id, error_number);
+  });
+}
+
+// A request does not tell F_OFD_SETLKW from F_SETLKW, but the system call of its thread does.
+void FileSystem::start_deadlock_detection(LockTable::WaiterId id, pid_t thread_id) {
+  Worker& worker = get_next_worker();
+  worker.post_task([=, this, &worker, &clock = worker.get_clock()]() -> Task<void> {
+    const auto read_command = [thread_id]() -> Result<std::optional<std::uint64_t>> {
+      return read_second_call_argument(thread_id);
+    };
+    std::optional<std::uint64_t> command;
+    while (!command) {
+      co_await clock.sleep_for(kPollInterval);
+      if (!locks_.is_waiting(id)) co_return;
+      const auto result = co_await run_with_deadline(clock, clock.get_deadline(kCallInspectionTimeout),
+                                                     worker.get_loop().run_blocking(read_command));
+      command = result.is_ok() ? *result : 0;
+    }
+    if (static_cast<int>(*command) != F_OFD_SETLKW) locks_.check_deadlock(id);
+  });
+}
+
+void FileSystem::end_locks_at_close(pid_t thread_id, const fuse_file_info& info) {
+  const LockedFileId file = get_file_handle(info).get_locked_file_id();
+  if (!locks_.has_locks(file)) return;
+  locks_.record_close(file, info.fh, info.lock_owner,
+                      read_thread_status(thread_id).value_or(ThreadStatus{}).process_id);
+  start_read_ahead_cancellation(file);
+}
+
+// Repeated, because the kernel sends further reads as earlier ones end.
+void FileSystem::start_read_ahead_cancellation(const LockedFileId& file, bool requires_waiter) {
+  // A handle exists while it has a lock.
+  const auto cancel_reads = [](std::uint64_t handle_id) {
+    get_file_handle({.fh = handle_id}).pending_reads.cancel_read_ahead();
+  };
+  Worker& worker = get_next_worker();
+  worker.post_task([=, this, &clock = worker.get_clock()]() -> Task<void> {
+    for (const Deadline deadline = clock.get_deadline(kReleaseTimeout); clock.get_time() < deadline;) {
+      co_await clock.sleep_for(kReadAheadTimeout);
+      if (!locks_.visit_flushed_handles(file, requires_waiter, cancel_reads)) break;
+    }
   });
 }
 

@@ -28,15 +28,19 @@ std::vector<FileLock> LockTable::list_conflicts(const LockedFileId& file, const 
   return conflicts;
 }
 
+bool LockTable::has_locks(const LockedFileId& file) {
+  const std::lock_guard guard(mutex_);
+  return locks_.contains(file);
+}
+
 std::optional<FileLock> LockTable::find_conflict(const LockedFileId& file, const FileLock& lock) {
   const std::lock_guard guard(mutex_);
   const std::vector<FileLock> conflicts = list_conflicts(file, lock);
-  return conflicts.empty() ? std::nullopt : std::optional(conflicts.front());
+  return conflicts.empty() ? std::nullopt
+                           : std::optional(std::ranges::min(conflicts, {}, &FileLock::is_handle_flushed));
 }
 
-// As in Linux, only record locks are checked.
 bool LockTable::causes_deadlock(const LockedFileId& file, const FileLock& lock) const {
-  if (lock.is_flock) return false;
   std::set<std::uint64_t> visited_ids;
   for (std::vector<FileLock> blockers = list_conflicts(file, lock); !blockers.empty();) {
     const std::uint64_t owner_id = blockers.back().owner_id;
@@ -44,7 +48,7 @@ bool LockTable::causes_deadlock(const LockedFileId& file, const FileLock& lock) 
     if (owner_id == lock.owner_id) return true;
     if (!visited_ids.insert(owner_id).second) continue;
     for (const Waiter& waiter : waiters_) {
-      if (!waiter.may_block || waiter.lock.is_flock || waiter.lock.owner_id != owner_id) continue;
+      if (!waiter.is_process_owned || waiter.lock.owner_id != owner_id) continue;
       std::ranges::copy(list_conflicts(waiter.file, waiter.lock), std::back_inserter(blockers));
     }
   }
@@ -98,9 +102,38 @@ void LockTable::acquire_lock(const LockedFileId& file, const FileLock& lock, boo
     return grant_waiters(file);
   }
   if (!may_block && !std::ranges::all_of(conflicts, &FileLock::is_handle_flushed)) return completion(EAGAIN);
-  if (may_block && causes_deadlock(file, lock)) return completion(EDEADLK);
-  waiters_.push_back({++last_waiter_id_, file, lock, may_block, std::move(completion)});
+  waiters_.push_back({++last_waiter_id_, file, lock, std::move(completion)});
   on_wait(last_waiter_id_);
+}
+
+bool LockTable::is_waiting(WaiterId id) {
+  const std::lock_guard guard(mutex_);
+  return std::ranges::find(waiters_, id, &Waiter::id) != waiters_.end();
+}
+
+void LockTable::check_deadlock(WaiterId id) {
+  const std::lock_guard guard(mutex_);
+  const auto waiter = std::ranges::find(waiters_, id, &Waiter::id);
+  if (waiter == waiters_.end()) return;
+  waiter->is_process_owned = true;
+  if (!causes_deadlock(waiter->file, waiter->lock)) return;
+  waiter->completion(EDEADLK);
+  waiters_.erase(waiter);
+}
+
+bool LockTable::visit_flushed_handles(const LockedFileId& file, bool requires_waiter,
+                                      const std::function<void(std::uint64_t)>& visit) {
+  const std::lock_guard guard(mutex_);
+  const auto found = locks_.find(file);
+  if (found == locks_.end()) return false;
+  const bool has_waiter = std::ranges::find(waiters_, file, &Waiter::file) != waiters_.end();
+  if (requires_waiter && !has_waiter) return false;
+  std::set<std::uint64_t> handle_ids;
+  for (const FileLock& held : found->second) {
+    if (held.is_handle_flushed) handle_ids.insert(held.handle_id);
+  }
+  std::ranges::for_each(handle_ids, visit);
+  return !handle_ids.empty();
 }
 
 void LockTable::cancel_request(WaiterId id, int error_number) {
@@ -117,11 +150,15 @@ void LockTable::release_range(const LockedFileId& file, const FileLock& lock) {
   grant_waiters(file);
 }
 
-void LockTable::record_close(const LockedFileId& file, std::uint64_t handle_id, std::uint64_t owner_id) {
+void LockTable::record_close(const LockedFileId& file, std::uint64_t handle_id, std::uint64_t owner_id,
+                             pid_t process_id) {
   const std::lock_guard guard(mutex_);
   const auto found = locks_.find(file);
   if (found == locks_.end()) return;
-  for (FileLock& held : found->second) held.is_handle_flushed |= held.handle_id == handle_id;
+  for (FileLock& held : found->second) {
+    const bool may_be_holder = process_id == 0 || held.process_id == 0 || held.process_id == process_id;
+    held.is_handle_flushed |= held.handle_id == handle_id && may_be_holder;
+  }
   erase_range(file, {.owner_id = owner_id});
   grant_waiters(file);
 }

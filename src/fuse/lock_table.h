@@ -26,10 +26,10 @@ struct FileLock {
   bool is_exclusive = false;
   std::uint64_t first_offset = 0;
   std::uint64_t last_offset = INT64_MAX;
-  std::uint64_t owner_id = 0;   // The kernel's `lock_owner`.
-  std::uint64_t handle_id = 0;  // Of the open() through which it was taken.
-  pid_t process_id = 0;
-  bool is_handle_flushed = false;  // A descriptor of the handle has been closed since.
+  std::uint64_t owner_id = 0;      // The kernel's `lock_owner`.
+  std::uint64_t handle_id = 0;     // Of the open() through which it was taken.
+  pid_t process_id = 0;            // 0: unknown.
+  bool is_handle_flushed = false;  // That process may have closed its descriptors of the handle since.
 };
 
 // The advisory locks of one mount. The kernel would keep them by inode, and each version of a staged file has its own.
@@ -42,17 +42,27 @@ class LockTable {
 
   ~LockTable();
 
+  bool has_locks(const LockedFileId& file);
+  // Prefers a lock whose handle has not been flushed.
   std::optional<FileLock> find_conflict(const LockedFileId& file, const FileLock& lock);
   // Calls `on_wait` if the request waits. One that may not block waits only for locks whose handles have been flushed,
   // because the kernel does not wait for the RELEASE that ends them. The caller must cancel it after a timeout.
   void acquire_lock(const LockedFileId& file, const FileLock& lock, bool may_block, Completion completion,
                     const std::function<void(WaiterId)>& on_wait);
+  bool is_waiting(WaiterId id);
+  // For a blocking request whose owner is a process. Ends it with EDEADLK if it closes a cycle of such requests. As in
+  // Linux, those of an open file description do not count, because any of its users can release its locks.
+  void check_deadlock(WaiterId id);
+  // Calls `visit` for each flushed handle that has a lock of `file`, and returns whether there is one. With
+  // `requires_waiter` there is none unless a request waits for the file.
+  bool visit_flushed_handles(const LockedFileId& file, bool requires_waiter,
+                             const std::function<void(std::uint64_t handle_id)>& visit);
   // No effect if the request has ended.
   void cancel_request(WaiterId id, int error_number);
   // Removes the range of `lock` from its owner's locks of that kind.
   void release_range(const LockedFileId& file, const FileLock& lock);
-  // For a FLUSH, which ends the record locks of `owner_id`.
-  void record_close(const LockedFileId& file, std::uint64_t handle_id, std::uint64_t owner_id);
+  // For a FLUSH, which ends the record locks of `owner_id`. `process_id` is its sender, or 0 if that is unknown.
+  void record_close(const LockedFileId& file, std::uint64_t handle_id, std::uint64_t owner_id, pid_t process_id = 0);
   void release_handle(const LockedFileId& file, std::uint64_t handle_id);
 
  private:
@@ -60,8 +70,8 @@ class LockTable {
     WaiterId id = 0;
     LockedFileId file;
     FileLock lock;
-    bool may_block = false;
     Completion completion;
+    bool is_process_owned = false;
   };
 
   std::vector<FileLock> list_conflicts(const LockedFileId& file, const FileLock& lock) const;

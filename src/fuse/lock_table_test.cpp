@@ -80,8 +80,12 @@ TEST_F(LockTableTest, ReleaseSplitsARecordLockAndAnyCloseOfItsOwnerEndsIt) {
 TEST_F(LockTableTest, CycleOfRecordLocksIsRefused) {
   EXPECT_EQ(request_lock(make_record_lock(1, 0, 0)), 0);
   EXPECT_EQ(request_lock(make_record_lock(2, 1, 1)), 0);
-  EXPECT_EQ(request_lock(make_record_lock(1, 1, 1), true), kWaiting);
-  EXPECT_EQ(request_lock(make_record_lock(2, 0, 0), true), EDEADLK);
+  const int& first_result = request_lock(make_record_lock(1, 1, 1), true);
+  table_.check_deadlock(last_waiter_id_);
+  const int& second_result = request_lock(make_record_lock(2, 0, 0), true);
+  table_.check_deadlock(last_waiter_id_);
+  EXPECT_EQ(first_result, kWaiting);
+  EXPECT_EQ(second_result, EDEADLK);
 }
 
 }  // namespace

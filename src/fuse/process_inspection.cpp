@@ -162,6 +162,19 @@ ExitState read_exit_state(pid_t thread_id) {
   return classify_exit_code(static_cast<int>(get_stat_field(*stat, kExitCodeField)));
 }
 
+// The file has "running", or "NUMBER 0xARGUMENT 0xARGUMENT ...".
+std::optional<std::uint64_t> read_second_call_argument(pid_t thread_id) {
+  constexpr std::string_view kPrefix = " 0x";
+  const std::string text = read_text(fmt::format("/proc/{}/syscall", thread_id)).value_or("");
+  if (text.starts_with("running")) return std::nullopt;
+  const std::size_t position = text.find(kPrefix, text.find(kPrefix) + 1);
+  std::uint64_t value = 0;
+  if (position != std::string::npos) {
+    std::from_chars(text.data() + position + kPrefix.size(), text.data() + text.size(), value, 16);
+  }
+  return value;
+}
+
 ProcessWatch::ProcessWatch(pid_t process_id)
     : process_id_(process_id), descriptor_(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0))) {}
 

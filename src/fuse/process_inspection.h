@@ -33,6 +33,10 @@ enum class ExitState { kRunning, kExited, kKilled, kUnknown };
 // kUnknown if the thread no longer exists, or is exiting and may not be inspected.
 ExitState read_exit_state(pid_t thread_id);
 
+// The second argument of the system call in which the thread sleeps. Unset while it runs, and 0 if it may not be
+// inspected.
+std::optional<std::uint64_t> read_second_call_argument(pid_t thread_id);
+
 // Reports how a process ended, on Linux 6.15 and later also after it has been reaped.
 class ProcessWatch {
  public:

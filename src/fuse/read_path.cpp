@@ -44,7 +44,7 @@ void reply_buffers(const Request& request, std::span<const Result<BufferList>> p
     }
     for (const Buffer& buffer : *part) pieces.push_back({buffer.data(), buffer.size()});
   }
-  fuse_reply_iov(request.get_handle(), pieces.data(), static_cast<int>(pieces.size()));
+  request.reply_data(pieces);
 }
 
 // A request has one part for each block that it touches. The thread that completes the last part replies.
@@ -100,7 +100,7 @@ void ReadPath::read_data(Request request, ReadStream& stream, std::uint64_t offs
     for (std::uint64_t index = blocks.begin_index; index < blocks.end_index; ++index) prefetch_block(file, index);
   }
   lock.unlock();
-  if (offset >= end_offset) return static_cast<void>(fuse_reply_buf(request.get_handle(), nullptr, 0));
+  if (offset >= end_offset) return request.reply_data({});
   if (offset == 0 && !file->entry.has_staged()) record_file_read(file);
 
   const std::uint64_t first_index = offset / block_bytes_;

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/log.h"
+#include "fuse/pending_reads.h"
 
 namespace paldera::mount {
 
@@ -45,6 +46,21 @@ int get_error_number(ErrorCode code) {
     default:
       return EIO;
   }
+}
+
+void Request::set_pending_read(PendingReads& reads, std::uint64_t read_id) {
+  pending_reads_ = &reads;
+  read_id_ = read_id;
+}
+
+bool Request::claim_reply() const { return pending_reads_ == nullptr || pending_reads_->end_read(read_id_); }
+
+void Request::reply_error_number(int error_number) const {
+  if (claim_reply()) fuse_reply_err(handle_, error_number);
+}
+
+void Request::reply_data(std::span<const iovec> pieces) const {
+  if (claim_reply()) fuse_reply_iov(handle_, pieces.data(), static_cast<int>(pieces.size()));
 }
 
 void Request::refuse_operation(int error_number, std::string_view path, std::string_view reason) const {

@@ -213,7 +213,8 @@ Task<Status> WritableFile::limit_unsaved_time(TimePoint arrival_time) {
   co_return Status{};
 }
 
-void WritableFile::flush_file(Request request, WriteHandle& handle, DescriptorTableId table_id) {
+void WritableFile::flush_file(Request request, WriteHandle& handle, DescriptorTableId table_id,
+                              const std::function<void()>& before_reply) {
   const pid_t thread_id = request.get_caller().pid;
   std::optional<Closer> closer;
   if (const std::optional<ThreadStatus> status = read_thread_status(thread_id)) closer = {thread_id, *status, table_id};
@@ -230,6 +231,7 @@ void WritableFile::flush_file(Request request, WriteHandle& handle, DescriptorTa
   const bool is_evidently_last = closer && is_evident_last_close(get_users(), *closer);
   worker_.post_task([=, self = shared_from_this()]() -> Task<void> {
     const Status status = co_await self->handle_flush(closer, is_evidently_last, holder, change_count);
+    before_reply();
     request.reply_status(status, status.is_ok() ? "" : self->nodes_.get_node(self->node_id_).path);
   });
 }

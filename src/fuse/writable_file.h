@@ -46,7 +46,9 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   void release_handle(Request request, const WriteHandle& handle);
   // `thread_id` is 0 for the kernel's write-back of mapped pages.
   void write_data(Request request, WriteHandle& handle, pid_t thread_id, std::uint64_t offset, Buffer data);
-  void flush_file(Request request, WriteHandle& handle, DescriptorTableId table_id);
+  // Calls `before_reply` after the save or the publication, also if that has failed.
+  void flush_file(Request request, WriteHandle& handle, DescriptorTableId table_id,
+                  const std::function<void()>& before_reply);
   void synchronize_file(Request request);
   // Whether adopt_site_attributes() is due.
   virtual bool has_expired_attributes() const { return false; }

@@ -12,13 +12,12 @@ from guard_scenarios import open_cluster
 from local_cluster import pause_servers
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 PATH = "/mx1/p1/scan/frames.h5"
 MIB = 1 << 20
 
 
-@intermittent_known_issue
 def test_flock_outlives_close_during_read_ahead():
     with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
         cluster.put_bytes(PATH, os.urandom(24 * MIB))

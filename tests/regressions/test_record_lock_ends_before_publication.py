@@ -11,7 +11,7 @@ import os
 from guard_scenarios import open_cluster
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 FILE_COUNT = 15
 lock_file = fcntl.flock if IS_CONTROL else fcntl.lockf
@@ -26,7 +26,6 @@ def consume_files(connection):
             connection.send(other_path.exists())
 
 
-@intermittent_known_issue
 def test_record_lock_ends_before_publication():
     with open_cluster("--sites=1") as cluster:
         with open_mount(cluster, *MOUNT_ARGUMENTS) as mount, open_mount(cluster, *MOUNT_ARGUMENTS) as other_mount:
