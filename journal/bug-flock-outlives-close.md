@@ -1,11 +1,15 @@
-# A flock outlives its close during a read-ahead (open)
+# A flock outlived its close during a read-ahead
 
 **Found by:** an independent test of the mount's own locks, by a model that wrote none of it.
 
-**Symptom:** with all servers paused, a non-blocking `flock` fails after the holder has closed its descriptor.
+**Symptom:** with all servers paused, a non-blocking `flock` failed after the holder had closed its descriptor.
 
-**Cause:** only RELEASE ends the lock, and the kernel sends that after the pending reads.
+**Cause:** only RELEASE ends the lock, and the kernel sends that after the handle's pending reads.
 
-**Left to try:** interrupt the reads of a handle that has been flushed. No attempt was made yet.
+**Fix:** once a lock request has waited for 100 ms, the mount fails the read-ahead of the file's lock holders that have had a FLUSH. If that close was not the last, the kernel reads the pages again when they are needed, so no process sees the error. The handle is freed only after the mount's own work for those reads has ended.
 
-**Tests:** `tests/regressions/test_flock_outlives_close_during_read_ahead.py`, expected to fail.
+A READ does not say whether a process waits for it. It counts as a read-ahead if it is buffered, has several pages and repeats no cancelled one, or if its thread has sent a FLUSH since. Failing every read was rejected, because the holder of a duplicate would get `EIO`. So was turning off asynchronous reads, which would serialize every read-ahead.
+
+**Cost:** a map entry for each READ. After a cancellation the kernel reads those pages one by one. A RELEASE that is over 1 s late for another reason, such as 64 stalled background requests of other files, still causes a needless `EAGAIN`.
+
+**Tests:** `tests/regressions/test_flock_outlives_close_during_read_ahead.py` and `test_lock_request_does_not_fail_the_reads_of_the_holder`.
