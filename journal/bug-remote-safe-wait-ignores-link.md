@@ -4,7 +4,7 @@ Found by an independent test of the S3 gateway, by a model that wrote none of th
 
 **Cause.** The wait used the literal path.
 
-**Fix.** It also waits for each link on the way and for the target. The command line, for which a link is an entry of its own, opts out. The wait for a directory still omits the targets of links inside it.
+**Fix.** It also waits for each link on the way and for the target. The command line, for which a link is an entry of its own, opts out. Links inside a directory [were added later](bug-directory-wait-ignores-link-targets.md).
 
 **Cost.** A resolution of the path for each wait.
 

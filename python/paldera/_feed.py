@@ -122,13 +122,36 @@ def _check_end_state(dataset: str, state: str) -> None:
 
 
 def wait_until_remote_safe(path: str, *, timeout_s: float | None = None, connection: Connection | None = None) -> None:
-    """Return once the file, or everything now below the directory, is at both sites. Raise TimeoutError otherwise."""
+    """Return once the file, or everything now below the directory, is at both sites. Raise TimeoutError otherwise.
+
+    If a rollback removes an awaited change, raise PalderaError with status 404 or 409.
+    """
     connection = connection or Connection.read_environment()
     deadline = math.inf if timeout_s is None else time.monotonic() + timeout_s
+    try:
+        # A repeated wait for the path does not cover the events that a rollback has removed since.
+        for dataset, sequence, time_unix_ns in _repeat_wait(connection, path, {"awaited-events": ""}, deadline):
+            _repeat_wait(
+                connection, dataset, {"expected-sequence": sequence, "expected-time-ns": time_unix_ns}, deadline
+            )
+    except TimeoutError:
+        raise TimeoutError(f"{path} was not remote-safe after timeout_s={timeout_s}") from None
+
+
+def _repeat_wait(
+    connection: Connection, path: str, parameters: dict[str, object], deadline: float
+) -> set[tuple[str, int, int]]:
+    """Return the dataset, sequence number and time of each event that only interrupted requests have awaited."""
+    unconfirmed_events: set[tuple[str, int, int]] = set()
     while True:
         timeout_ms = math.ceil(1000 * min(max(deadline - time.monotonic(), 0), MAX_WAIT_S))
-        messages = read_messages(connection, path, {"paldera-remote-safe": "", "timeout-ms": timeout_ms})
-        if _read_next_message(messages) == ("end", {"state": "remote_safe"}):
-            return
+        messages = read_messages(connection, path, {"paldera-remote-safe": "", "timeout-ms": timeout_ms, **parameters})
+        awaited_events = set()
+        while (message := _read_next_message(messages)) and message[0] == "awaited":
+            data = message[1]
+            awaited_events.add((_read_name(data, "path"), data["sequence"], data["time_unix_ns"]))
+        if message == ("end", {"state": "remote_safe"}):
+            return unconfirmed_events - awaited_events
+        unconfirmed_events |= awaited_events
         if time.monotonic() >= deadline:
-            raise TimeoutError(f"{path} was not remote-safe after timeout_s={timeout_s}")
+            raise TimeoutError

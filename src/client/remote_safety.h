@@ -18,13 +18,14 @@ class RemoteSafety {
 
   // The implementation of Client::wait_until_remote_safe().
   Task<Status> wait_for_path(std::string path, Deadline deadline);
+  // Waits until the event is acknowledged. kConflict if the history of its dataset was replaced.
+  Task<Status> wait_for_target(pb::PendingEvents::Target target, Deadline deadline);
   // Sets is_remote_safe of the directories that are known to be remote-safe.
   Task<void> mark_directories(pb::ListDirectory::Response& page);
 
  private:
   Task<Result<pb::PendingEvents>> fetch_path_state(std::string path, Deadline deadline);
   Task<Result<pb::Entry>> wait_for_entry(std::string path, Deadline deadline);
-  Task<Status> wait_for_target(pb::PendingEvents::Target target, Deadline deadline);
   // Bounds a query. Even a deadline that has passed leaves time to find that a path is already remote-safe.
   template <typename T>
   Task<Result<T>> run_query(Task<Result<T>> query, std::string path, Deadline deadline);

@@ -3,9 +3,9 @@
 #include "base/path.h"
 #include "s3/feed_format.h"
 #include "s3/feed_tail.h"
-#include "s3/link_resolver.h"
 #include "s3/operations.h"
 #include "s3/protocol_extensions.h"
+#include "s3/remote_safe_wait.h"
 #include "topology/datasets.h"
 #include "topology/event_identity.h"
 
@@ -203,19 +203,24 @@ Task<Status> wait_until_remote_safe(Call& call) {
   }
   start_event_stream(call.exchange);
   std::optional<Status> status;
-  Condition finished;
+  std::string unsent_messages;
+  Condition changed;
+  RemoteSafeWait wait(call, deadline, [&](const pb::PendingEvents::Target& event) {
+    if (!call.get_parameters().has_field(kAwaitedEventsParameter)) return;
+    unsent_messages += format_awaited_message(event);
+    changed.notify_all();
+  });
   TaskGroup tasks;
   tasks.spawn_task([&]() -> Task<void> {
-    // For the command line a link is an entry of its own. For S3 it stands for its target.
-    status = co_await (call.get_fields().has_field(kEntryField)
-                           ? call.get_client().wait_until_remote_safe(call.get_path(), deadline)
-                           : wait_for_linked_path(call.get_client(), call.get_path(), deadline));
-    finished.notify_all();
+    status = co_await wait.wait_for_request();
+    changed.notify_all();
   });
-  while (!status) {
+  while (!status || !unsent_messages.empty()) {
+    if (unsent_messages.empty()) co_await clock.wait_for_notification(changed, clock.get_deadline(kHeartbeatInterval));
+    if (status && unsent_messages.empty()) break;
     // The comment keeps proxies from closing the connection, and reveals a client that has gone.
-    co_await clock.wait_for_notification(finished, clock.get_deadline(kHeartbeatInterval));
-    if (!status) CO_RETURN_IF_ERROR(co_await send_message(call.exchange, ":\n\n"));
+    const std::string text = unsent_messages.empty() ? ":\n\n" : std::exchange(unsent_messages, {});
+    CO_RETURN_IF_ERROR(co_await send_message(call.exchange, text));
   }
   // The expiry of the timeout is an outcome, unlike a timeout of the site, which a client retries.
   if (status->has_error(ErrorCode::kTimeout) && clock.get_time() >= deadline) {

@@ -74,6 +74,10 @@ Result<FeedMessage> parse_message(const std::string& name, std::string_view data
     if (name == "error") {
       return FeedMessage{.error = Error{ErrorCode{json.at("number").get<std::uint32_t>()}, json.at("message")}};
     }
+    if (name == "awaited") {
+      return FeedMessage{.awaited_event =
+                             AwaitedEvent{read_name(json, "path"), json.at("sequence"), json.at("time_unix_ns")}};
+    }
     pb::EventType type{};
     if (!pb::EventType_Parse(std::string(kTypePrefix) + boost::to_upper_copy(name), &type)) return FeedMessage{};
     return FeedMessage{.event = read_event(json, type)};
@@ -126,6 +130,13 @@ std::string format_heartbeat_message(const pb::Dataset& dataset, std::uint64_t n
             {"site_lag", nullptr}};
   if (primary_last_sequence) json["site_lag"] = std::max(*primary_last_sequence, last_sequence) - last_sequence;
   return format_message("heartbeat", json);
+}
+
+std::string format_awaited_message(const pb::PendingEvents::Target& event) {
+  std::string text = fmt::format("event: awaited\ndata: {{\"sequence\":{},\"time_unix_ns\":{}", event.sequence(),
+                                 event.time_unix_ns());
+  append_name(text, "path", event.dataset_path());
+  return text + "}\n\n";
 }
 
 std::string format_end_message(std::string_view state) { return format_message("end", {{"state", state}}); }

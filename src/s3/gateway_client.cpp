@@ -1,5 +1,7 @@
 #include "s3/gateway_client.h"
 
+#include <set>
+
 #include "base/path.h"
 #include "io/base64.h"
 #include "rpc/method.h"
@@ -105,16 +107,16 @@ class GatewayClientImpl final : public GatewayClient {
   }
 
   Task<Status> wait_until_remote_safe(std::string path, Deadline deadline) override {
-    while (true) {
-      const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
-          deadline - std::min(deadline, connection_.get_clock().get_time()));
-      const Result<std::string> state = co_await read_stream(
-          {path, {{kRemoteSafeParameter, ""}, {"timeout-ms", std::to_string(timeout.count())}}}, deadline, nullptr);
-      if (state.is_ok() ? *state == "remote_safe" : !is_transient(state.get_error().code)) co_return to_status(state);
-      if (!co_await connection_.prepare_retry(deadline)) {
-        co_return make_error(ErrorCode::kTimeout, "{} was not remote-safe at the deadline", path);
-      }
+    std::set<AwaitedEvent> unconfirmed_events;
+    CO_RETURN_IF_ERROR(
+        co_await repeat_wait({std::move(path), {{kAwaitedEventsParameter, ""}}}, deadline, unconfirmed_events));
+    // A repeated wait for the path does not cover the events that a rollback has removed since.
+    for (const AwaitedEvent& event : std::exchange(unconfirmed_events, {})) {
+      const http::Fields parameters{{kExpectedSequenceParameter, std::to_string(event.sequence)},
+                                    {kExpectedTimeParameter, std::to_string(event.time_unix_ns)}};
+      CO_RETURN_IF_ERROR(co_await repeat_wait({event.dataset_path, parameters}, deadline, unconfirmed_events));
     }
+    co_return Status{};
   }
 
   Task<Result<pb::Entry>> put_file(std::string path, Buffer data) override {
@@ -152,8 +154,30 @@ class GatewayClientImpl final : public GatewayClient {
     }
   }
 
+  // Adds the events that only interrupted requests have awaited to `unconfirmed_events`.
+  Task<Status> repeat_wait(http::Target target, Deadline deadline, std::set<AwaitedEvent>& unconfirmed_events) {
+    target.parameters.add_field(kRemoteSafeParameter, "");
+    while (true) {
+      const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
+          deadline - std::min(deadline, connection_.get_clock().get_time()));
+      http::Target attempt = target;
+      attempt.parameters.add_field("timeout-ms", std::to_string(timeout.count()));
+      std::set<AwaitedEvent> awaited_events;
+      const Result<std::string> state = co_await read_stream(std::move(attempt), deadline, nullptr, &awaited_events);
+      if (state.is_ok() ? *state == "remote_safe" : !is_transient(state.get_error().code)) {
+        for (const AwaitedEvent& event : awaited_events) unconfirmed_events.erase(event);
+        co_return to_status(state);
+      }
+      unconfirmed_events.merge(awaited_events);
+      if (!co_await connection_.prepare_retry(deadline)) {
+        co_return make_error(ErrorCode::kTimeout, "{} was not remote-safe at the deadline", target.path);
+      }
+    }
+  }
+
   // Returns the state of the stream's end message.
-  Task<Result<std::string>> read_stream(http::Target target, Deadline deadline, EventVisitor visitor) {
+  Task<Result<std::string>> read_stream(http::Target target, Deadline deadline, EventVisitor visitor,
+                                        std::set<AwaitedEvent>* awaited_events = nullptr) {
     CO_ASSIGN_OR_RETURN(
         const GatewayResponse response,
         co_await connection_.send_request({.target = std::move(target), .fields = {{kEntryField, "1"}}}, deadline));
@@ -163,6 +187,8 @@ class GatewayClientImpl final : public GatewayClient {
       for (FeedMessage& message : messages) {
         if (message.error) co_return *message.error;
         if (message.end_state) co_return *message.end_state;
+        if (message.awaited_event && awaited_events != nullptr)
+          awaited_events->insert(*std::move(message.awaited_event));
         if (message.event && visitor) CO_RETURN_IF_ERROR(co_await visitor(*std::move(message.event)));
       }
     }

@@ -24,6 +24,7 @@ struct KeySession {
 
   // A shard leader lists on the event loop that also commits closes and stores cells.
   static constexpr std::uint64_t kMaxListingCount = 2;
+  static constexpr std::uint64_t kMaxLinkSearchCount = 4;
   static constexpr double kMaxItemsPerSecond = 20'000;
   static constexpr std::uint64_t kItemsPerRequest = 10;
 
@@ -41,7 +42,8 @@ struct KeySession {
   Semaphore md5_computations{kMaxMd5ComputationCount};
   Semaphore requests{kMaxRequestCount};
   Semaphore listings{kMaxListingCount};
-  Semaphore streams{kMaxStreamCount};  // Feeds and waits.
+  Semaphore link_searches{kMaxLinkSearchCount};  // Of waits for directories.
+  Semaphore streams{kMaxStreamCount};            // Feeds and waits.
   // Only one download of the key at a time queues for the gateway's read rate, so the keys alternate.
   Semaphore pacing_mutex{1};
 

@@ -95,20 +95,4 @@ Task<Result<pb::Entry>> LinkResolver::look_up_entry(std::string path, LinkTrail&
   co_return entry;
 }
 
-Task<Status> wait_for_linked_path(Client& client, std::string path, Deadline deadline) {
-  const Status status = co_await client.wait_until_remote_safe(path, deadline);
-  // A path below a link has no entry of its own.
-  if (!status.has_error(ErrorCode::kNotFound) && !status.has_error(ErrorCode::kNotDirectory))
-    CO_RETURN_IF_ERROR(status);
-  LinkResolver resolver(client);
-  LinkTrail trail;
-  const Result<pb::Entry> target = co_await resolver.resolve_path(path, trail);
-  if (!trail.has_links() && (target.is_ok() || get_error_kind(target.get_error().code).status < 500)) co_return status;
-  CO_RETURN_IF_ERROR(target);
-  for (const std::string& link_path : trail.link_paths) {
-    CO_RETURN_IF_ERROR(co_await client.wait_until_remote_safe(link_path, deadline));
-  }
-  co_return co_await client.wait_until_remote_safe(target->path(), deadline);
-}
-
 }  // namespace paldera::s3

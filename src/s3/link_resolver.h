@@ -40,7 +40,4 @@ class LinkResolver {
   std::set<std::string> known_directories_;
 };
 
-// As Client::wait_until_remote_safe(), and also for each link on the way to `path` and for their target.
-Task<Status> wait_for_linked_path(Client& client, std::string path, Deadline deadline);
-
 }  // namespace paldera::s3

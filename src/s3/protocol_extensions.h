@@ -7,8 +7,11 @@ inline constexpr char kFeedParameter[] = "paldera-feed";
 inline constexpr char kRemoteSafeParameter[] = "paldera-remote-safe";
 inline constexpr char kFileIdParameter[] = "paldera-file-id";
 // With kFeedParameter or kEventsParameter: an event that the caller has seen. See ReadEvents.Request.expected_event.
+// With kRemoteSafeParameter: the only event to wait for.
 inline constexpr char kExpectedSequenceParameter[] = "expected-sequence";
 inline constexpr char kExpectedTimeParameter[] = "expected-time-ns";
+// With kRemoteSafeParameter: send an "awaited" message for the events that the wait depends on.
+inline constexpr char kAwaitedEventsParameter[] = "awaited-events";
 // The responses to these five are serialized Protocol Buffers messages.
 inline constexpr char kSettingsParameter[] = "paldera-settings";
 inline constexpr char kEntryParameter[] = "paldera-entry";

@@ -12,7 +12,7 @@ import time
 from local_cluster import PALDERA, kill_servers, make_key_variables
 from s3_scenarios import get_admin_key, get_endpoint
 from two_site_scenarios import open_cluster, snapshot_site, try_command, wait_until_remote_safe
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/b/p/d"
 PATH = f"{DATASET}/frame"
@@ -20,7 +20,6 @@ CONTENT = b"the only copy"
 PYTHON_PROGRAM = f"import paldera; paldera.wait_until_remote_safe('{DATASET}', timeout_s=60)"
 
 
-@known_issue
 def test_gateway_wait_succeeds_after_rollback():
     with open_cluster() as (cluster, scratch_directory):
         cluster.put_bytes(f"{DATASET}/first", b"first")
