@@ -1,11 +1,13 @@
-# A dead server blocks the evacuation of an etcd member (open)
+# A dead server blocked the evacuation of an etcd member
 
 **Found by:** an independent test of the change to seven etcd members, by a model that wrote none of it.
 
-**Symptom:** at eight servers and m = 3, an evacuation never ends while the one server without a member is down.
+**Symptom:** at eight servers and m = 3, an evacuation never ended while the one server without a member was down.
 
-**Cause:** `find_surplus_etcd_voter` counts that server as a replacement.
+**Cause:** `find_surplus_etcd_voter` counted that server as a replacement.
 
-**Left to try:** count only servers that are up. No attempt was made yet.
+**Fix:** it counts only servers that are up and active, and whose state directory has not failed. The member is then removed, and the other server fills the vacancy when it returns.
 
-**Tests:** `tests/regressions/test_dead_spare_server_blocks_evacuation.py`, expected to fail.
+**Cost:** until then six voters survive two failures, not three.
+
+**Tests:** `tests/regressions/test_dead_spare_server_blocks_evacuation.py`.

@@ -1,11 +1,15 @@
-# Seven servers on fewer hosts lose the etcd quorum (open)
+# Seven servers on fewer hosts lose the etcd quorum (the outage is open)
 
 **Found by:** an independent test of the change to seven etcd members, by a model that wrote none of it. Version 0.3.0 has it too.
 
-**Symptom:** with seven servers on six hosts at m = 3, `status` says that the site survives any host and two disks. Those failures stop reads and writes.
+**Symptom:** with seven servers on six hosts at m = 3, `status` said that the site survives any host and two disks. Those failures stop reads and writes.
 
-**Cause:** one host has two of the seven members, and the assessment does not count members by host.
+**Cause:** one host has two of the seven members, and the assessment did not count members.
 
-**Left to try:** include the members in what `status` says the site survives. No attempt was made yet.
+**Fix of the status:** the manager counts the healthy voters beyond a majority, less those of the worst host or rack. `domains` reports that beside the counts for data, and the line "Survives" begins with the lower number. That also corrects the line for five or six servers, and for 10+4 with one server on each host, whose data survives a host and three disks and whose quorum a host and two.
 
-**Tests:** `tests/regressions/test_shared_hosts_lose_etcd_quorum.py`, expected to fail.
+**The outage has no fix** with quorums of these servers. The double host with two state directories is one tolerated failure, and the other three servers are another. The survivors of the two have no server in common, so if both were quorums, a partition would give two. Nothing is lost.
+
+**Cost:** the manager lists the etcd members every four failure timeouts at every site, not only at those with shared hosts or racks.
+
+**Tests:** `tests/regressions/test_status_ignores_etcd_members_on_one_host.py`, and `test_shared_hosts_lose_etcd_quorum.py`, which is expected to fail.

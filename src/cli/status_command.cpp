@@ -81,6 +81,10 @@ JsonObject describe_domains(const pb::DomainStatus& domains) {
                   make_optional_if(domains.has_disks_after_host_loss(), domains.disks_after_host_loss()))
       .add_number("disks_after_rack_loss",
                   make_optional_if(domains.has_disks_after_rack_loss(), domains.disks_after_rack_loss()))
+      .add_number("etcd_members_after_host_loss",
+                  make_optional_if(domains.has_etcd_members_after_host_loss(), domains.etcd_members_after_host_loss()))
+      .add_number("etcd_members_after_rack_loss",
+                  make_optional_if(domains.has_etcd_members_after_rack_loss(), domains.etcd_members_after_rack_loss()))
       .add_number("crowded_segment_count", domains.crowded_segment_count())
       .add_number("crowded_shard_count", domains.crowded_shard_count())
       .add_boolean("etcd_crowded", domains.is_etcd_crowded());

@@ -36,6 +36,22 @@ bool has_failed_state_directory(const ClusterView& view, ServerId server_id) {
   return load != nullptr && load->is_state_directory_failed();
 }
 
+// A majority of the voters must remain.
+DomainMargins compute_quorum_margins(const ClusterView& view, const std::vector<pb::ListEtcdMembers::Member>& members) {
+  std::size_t voter_count = 0;
+  std::vector<DomainLocation> locations;
+  for (const pb::ListEtcdMembers::Member& member : members) {
+    const ServerId server_id{member.server_id()};
+    voter_count += member.is_learner() ? 0 : 1;
+    if (member.is_healthy_voter() && !view.is_server_down(server_id) && !has_failed_state_directory(view, server_id)) {
+      locations.push_back(view.get_domains().get_location(server_id));
+    }
+  }
+  const int margin = static_cast<int>(locations.size()) - static_cast<int>(get_majority(voter_count));
+  return {margin - count_largest_domain(locations, &DomainLocation::host_index),
+          margin - count_largest_domain(locations, &DomainLocation::rack_index)};
+}
+
 bool needs_shard_records(const ClusterView& view) {
   return view.get_domains().has_shared_domains() ||
          std::ranges::any_of(view.get_map().servers(), [&](const pb::ServerInfo& server) {
@@ -73,18 +89,25 @@ Task<void> DomainMonitor::poll_etcd() {
   while (true) {
     while (!needs_shard_records(view_)) {
       shard_records_.reset();
-      co_await clock_.wait_for_notification(view_.get_map_change_condition(),
-                                            clock_.get_deadline(kPollPeriod * view_.get_failure_timeout()));
+      const Deadline deadline = clock_.get_deadline(kPollPeriod * view_.get_failure_timeout());
+      co_await update_etcd_members(deadline);
+      while (!needs_shard_records(view_) &&
+             co_await clock_.wait_for_notification(view_.get_map_change_condition(), deadline)) {
+      }
     }
     const Deadline deadline = clock_.get_deadline(kPollPeriod * view_.get_failure_timeout());
     // After a failure the last answers stand.
     if (auto records = co_await inspector_.list_shard_records(deadline); records.is_ok()) {
       shard_records_ = *std::move(records);
     }
-    if (auto members = co_await inspector_.list_etcd_members(deadline); members.is_ok()) {
-      etcd_members_ = *std::move(members);
-    }
+    co_await update_etcd_members(deadline);
     co_await clock_.sleep_until(deadline);
+  }
+}
+
+Task<void> DomainMonitor::update_etcd_members(Deadline deadline) {
+  if (auto members = co_await inspector_.list_etcd_members(deadline); members.is_ok()) {
+    etcd_members_ = *std::move(members);
   }
 }
 
@@ -124,6 +147,11 @@ void DomainMonitor::fill_status(pb::SiteStatus& status) const {
   }
   const SpreadLimits etcd_limits = domains.compute_even_limits(static_cast<int>(etcd_members_.size()));
   result.set_is_etcd_crowded(make_member_spread(domains, etcd_limits, etcd_members_).is_crowded());
+  if (!etcd_members_.empty()) {
+    const DomainMargins quorum_margins = compute_quorum_margins(view_, etcd_members_);
+    result.set_etcd_members_after_host_loss(quorum_margins.host_margin);
+    if (!settings.racks().empty()) result.set_etcd_members_after_rack_loss(quorum_margins.rack_margin);
+  }
   if (!is_known) return;
   result.set_disks_after_host_loss(margins.host_margin);
   if (!settings.racks().empty()) result.set_disks_after_rack_loss(margins.rack_margin);

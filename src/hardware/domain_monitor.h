@@ -20,15 +20,16 @@ class DomainMonitor {
 
  private:
   Task<void> poll_etcd();
+  Task<void> update_etcd_members(Deadline deadline);
   void fill_status(pb::SiteStatus& status) const;
 
   Clock& clock_;
   ClusterView& view_;
   SiteInspector& inspector_;
   ActiveManager& manager_;
+  std::vector<pb::ListEtcdMembers::Member> etcd_members_;
   // Read only at a site with shared domains or a failed state directory.
   std::optional<std::vector<pb::ShardLogRecord>> shard_records_;
-  std::vector<pb::ListEtcdMembers::Member> etcd_members_;
 };
 
 }  // namespace paldera

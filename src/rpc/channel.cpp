@@ -112,8 +112,11 @@ Task<Result<std::unique_ptr<Connection>>> Channel::open_connection() {
       std::unique_ptr<Connection> connection,
       co_await runtime_.transport.open_connection(address_, {.ca_certificate = options_.ca_certificate}));
   const bool is_seed = to_integer(server_id_) >= RpcClient::kFirstSeedServerId;
+  std::uint64_t site_id = 0;
   CO_RETURN_IF_ERROR(co_await authenticate_to_server(*connection, runtime_.random, options_.credentials,
-                                                     is_seed ? std::nullopt : std::optional(server_id_), lane_));
+                                                     is_seed ? std::nullopt : std::optional(server_id_), lane_,
+                                                     &site_id));
+  if (options_.check_site_id) CO_RETURN_IF_ERROR(options_.check_site_id(server_id_, site_id));
   co_return connection;
 }
 

@@ -64,7 +64,7 @@ Task<Result<std::string>> verify_client_proof(KeyRing& key_ring, const Connectio
 }  // namespace
 
 Task<Status> authenticate_to_server(Connection& connection, Random& random, Credentials credentials,
-                                    std::optional<ServerId> expected_server_id, Lane lane) {
+                                    std::optional<ServerId> expected_server_id, Lane lane, std::uint64_t* site_id) {
   if (credentials.access_key.size() > kMaxAccessKeyBytes) co_return make_long_key_error();
   CO_ASSIGN_OR_RETURN(const auto greeting, co_await receive_message<pb::ServerGreeting>(connection));
   CO_RETURN_IF_ERROR(check_protocol_version(greeting.protocol_version()));
@@ -88,14 +88,16 @@ Task<Status> authenticate_to_server(Connection& connection, Random& random, Cred
     co_return make_error(ErrorCode::kUnauthenticated, "{} does not know the cluster secret",
                          connection.get_peer_address());
   }
+  if (site_id != nullptr) *site_id = greeting.site_id();
   co_return Status{};
 }
 
 Task<Status> authenticate_client(Connection& connection, Random& random, KeyRing& key_ring, ServerId server_id,
-                                 ConnectionAdmission admit_connection) {
+                                 ConnectionAdmission admit_connection, std::uint64_t site_id) {
   pb::ServerGreeting greeting;
   greeting.set_protocol_version(kProtocolVersion);
   greeting.set_server_id(to_integer(server_id));
+  greeting.set_site_id(site_id);
   greeting.set_nonce(random.generate_bytes(kNonceBytes));
   connection.send_frame(greeting.SerializeAsString(), {});
 

@@ -33,6 +33,8 @@ struct RpcClientOptions {
   std::string ca_certificate;
   // If set: a recent round-trip time to the servers. An address is silent only after several of them.
   std::function<Duration()> get_round_trip_time;
+  // If set: is called for each new connection with the server's site id, or 0. An error fails the connection.
+  std::function<Status(ServerId server_id, std::uint64_t site_id)> check_site_id;
 };
 
 // Calls the servers of one site. Connections are opened and mutually authenticated on first use.

@@ -44,6 +44,7 @@ class RpcServerImpl final : public RpcServer {
         key_ring_(key_ring),
         audit_log_(audit_log),
         requires_channel_binding_(limits.requires_channel_binding),
+        get_site_id_(limits.get_site_id),
         max_connection_count_(limits.connection_count),
         client_connections_(limits.connection_count, limits.connection_count / 64),
         admin_connections_(limits.connection_count / 8, limits.connection_count / 8),
@@ -163,12 +164,14 @@ class RpcServerImpl final : public RpcServer {
   }
 
   Task<Status> run_handshake(Session& session) {
-    Task<Status> handshake = authenticate_client(*session.connection, runtime_.random, key_ring_, server_id_,
-                                                 [&](const std::string& key, Lane lane, std::uint32_t format_version) {
-                                                   session.client_format_version = format_version;
-                                                   session.lane = lane;
-                                                   return admit_connection(session, key);
-                                                 });
+    Task<Status> handshake = authenticate_client(
+        *session.connection, runtime_.random, key_ring_, server_id_,
+        [&](const std::string& key, Lane lane, std::uint32_t format_version) {
+          session.client_format_version = format_version;
+          session.lane = lane;
+          return admit_connection(session, key);
+        },
+        get_site_id_ ? get_site_id_() : 0);
     EvictionQueue::Entry entry;
     co_return co_await session.endpoint.handshakes.run_task(
         entry, run_with_deadline(runtime_.clock, runtime_.clock.get_deadline(kHandshakeTimeout), std::move(handshake)));
@@ -288,6 +291,7 @@ class RpcServerImpl final : public RpcServer {
   AuditLog& audit_log_;
   std::map<MethodId, Method> methods_;
   const std::function<bool()> requires_channel_binding_;
+  const std::function<std::uint64_t()> get_site_id_;
   bool has_unbound_peer_ = false;
   const std::uint64_t max_connection_count_;
   FairBudget client_connections_;

@@ -41,6 +41,8 @@ struct RpcLimits {
   std::uint64_t connection_count = 32768;
   // Optional. While it is true, a TLS listener refuses the users of version 0.1.0, whose handshake can be relayed.
   std::function<bool()> requires_channel_binding;
+  // Optional. The handshake passes its result to RpcClientOptions::check_site_id.
+  std::function<std::uint64_t()> get_site_id;
 };
 
 // Authenticates connections and dispatches their requests. The handlers of one connection start in the order of

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/split.hpp>
+#include <charconv>
 #include <csignal>
 
 #include "base/log.h"
@@ -24,6 +25,7 @@ constexpr int kHeartbeatsPerFailureTimeout = 10;
 constexpr int kHeartbeatsPerElectionTimeout = 6;
 constexpr std::uintmax_t kMaxLogBytes = kMiB;
 constexpr const char* kStampName = "supervisor-stamp";
+constexpr const char* kVoterCountName = "voter-count";
 
 std::string generate_token(Random& random) { return fmt::format("{:016x}", random.generate_uint64()); }
 
@@ -152,6 +154,9 @@ Result<std::unique_ptr<EtcdMember>> EtcdMember::open(EventLoop& loop, const Site
     member->bootstrap_nonce_ = generate_token(loop.get_runtime().random);
     RETURN_IF_ERROR(replace_host_file(member->nonce_path_, member->bootstrap_nonce_, FileAccess::kOwnerOnly));
   }
+  if (const Result<std::string> text = read_host_file(member->data_directory_ / kVoterCountName); text.is_ok()) {
+    std::from_chars(text->data(), text->data() + text->size(), member->saved_voter_count_);
+  }
   return member;
 }
 
@@ -196,6 +201,7 @@ Task<Status> EtcdMember::force_new_cluster() {
 Task<Status> EtcdMember::start_process(std::vector<const ServerConfig*> members,
                                        std::vector<std::string> extra_arguments) {
   CHECK(!is_running());
+  is_voter_count_written_ = false;
   directory_stamp_ = generate_token(loop_.get_runtime().random);
   CO_ASSIGN_OR_RETURN(
       std::vector<std::string> arguments,
@@ -254,6 +260,15 @@ Task<void> EtcdMember::erase_bootstrap_nonce() {
   const Status status =
       co_await loop_.run_blocking([nonce_path = nonce_path_] { return remove_host_tree(nonce_path); });
   if (!status.is_ok()) log_warning("{}", status.get_error().message);
+}
+
+// After a failure, the next call repeats the write.
+Task<void> EtcdMember::save_voter_count(std::size_t voter_count) {
+  if (std::exchange(saved_voter_count_, voter_count) == voter_count && is_voter_count_written_) co_return;
+  const Status status = co_await loop_.run_blocking([file_path = data_directory_ / kVoterCountName, voter_count] {
+    return replace_host_file(file_path, std::to_string(voter_count), FileAccess::kOwnerOnly);
+  });
+  is_voter_count_written_ = status.is_ok();
 }
 
 Task<Status> EtcdMember::check_state_directory_is_writable() {

@@ -47,6 +47,10 @@ class EtcdMember {
   // Stops the process, and renames the directory to `etcd.set-aside`, in place of an earlier one.
   Task<Status> set_directory_aside();
   Task<void> erase_bootstrap_nonce();
+  // The size of the cluster when the member last served, also before a restart of the server. 0: unknown.
+  std::size_t get_saved_voter_count() const { return saved_voter_count_; }
+  // etcd reveals its members only while it has a quorum.
+  Task<void> save_voter_count(std::size_t voter_count);
   void end_cold_start() { is_cold_starting_ = false; }
 
   // False once the directory has been emptied, replaced or rolled back since the process started. Another error,
@@ -67,6 +71,8 @@ class EtcdMember {
   std::filesystem::path nonce_path_;
   std::string bootstrap_nonce_;
   std::function<Status(const std::filesystem::path&)> directory_check_;
+  std::size_t saved_voter_count_ = 0;
+  bool is_voter_count_written_ = false;  // Since the process started, perhaps with a new directory.
   bool has_started_from_directory_ = false;
   bool is_cold_starting_ = false;
   bool is_directory_intact_ = true;

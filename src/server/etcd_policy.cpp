@@ -17,7 +17,10 @@ std::optional<ServerId> find_surplus_etcd_voter(const ClusterView& view, const s
   const auto is_evacuating = [&](ServerId server_id) { return view.is_server_evacuating(server_id); };
   const bool has_replacement = std::ranges::any_of(view.get_map().servers(), [&](const pb::ServerInfo& server) {
     const ServerId server_id{server.server_id()};
-    return !is_evacuating(server_id) && std::ranges::count(voters, server_id) == 0;
+    const pb::ServerLoad* const load = view.find_load(server_id);
+    if (load != nullptr && load->is_state_directory_failed()) return false;
+    return view.is_server_active(server_id) && !view.is_server_down(server_id) &&
+           std::ranges::count(voters, server_id) == 0;
   });
   const auto voter = std::ranges::find_if(voters, is_evacuating);
   if (voter == voters.end() || has_replacement ||

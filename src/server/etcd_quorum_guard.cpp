@@ -112,6 +112,11 @@ Task<Status> EtcdQuorumGuard::ask_voters(const EtcdMemberList& list) {
 }
 
 Status EtcdQuorumGuard::open_gate(std::uint64_t site_id) {
+  // The servers that remain of a former installation can have a quorum, and would answer the clients of its successor.
+  const std::size_t foreign_count = components_.node.get_foreign_server_count();
+  if (foreign_count >= get_majority(components_.supervisor.list_server_ids().size())) {
+    return make_error(ErrorCode::kConflict, "{} servers belong to another installation of the site", foreign_count);
+  }
   RETURN_IF_ERROR(components_.node.get_chunk_store().adopt_site_id(site_id));
   if (!std::exchange(has_adopted_site_id_, true)) {
     components_.client.set_cluster_id(site_id);

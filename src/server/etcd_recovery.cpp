@@ -13,6 +13,7 @@
 #include "io/tcp_sockets.h"
 #include "rpc/audited_method.h"
 #include "server/etcd_contents.h"
+#include "topology/etcd_member_count.h"
 
 namespace paldera {
 namespace {
@@ -228,6 +229,26 @@ Task<Status> EtcdRecovery::verify_own_member(bool needs_most_servers) {
   co_return contents.has_error(ErrorCode::kTimeout) ? to_status(contents) : Status{};
 }
 
+// The bounds cover a file that is damaged.
+std::size_t EtcdRecovery::get_saved_voter_count() const {
+  const pb::ClusterMap& map = node_.get_view().get_map();
+  return std::min({components_.member.get_saved_voter_count(), static_cast<std::size_t>(map.servers_size()),
+                   get_etcd_member_count(map.settings().parity_chunk_count(), SIZE_MAX)});
+}
+
+bool EtcdRecovery::can_omit_silent_server(const SiteEvidence& evidence) const {
+  const pb::ClusterMap& map = node_.get_view().get_map();
+  std::vector<ServerId> silent_ids;
+  for (const pb::ServerInfo& server : map.servers()) {
+    if (!evidence.contains(ServerId{server.server_id()})) silent_ids.push_back(ServerId{server.server_id()});
+  }
+  const std::size_t min_voter_count = std::max(
+      get_saved_voter_count(),
+      std::min<std::size_t>(get_min_etcd_member_count(map.settings().parity_chunk_count()), map.servers_size()));
+  return silent_ids.size() == 1 &&
+         can_recover_without_server(evidence, node_.get_server_id(), silent_ids.front(), min_voter_count);
+}
+
 Task<Status> EtcdRecovery::recover_cluster(Cause cause) {
   const Semaphore::Permit permit = co_await recovery_mutex_.acquire_permit();
   Clock& clock = node_.get_runtime().clock;
@@ -241,17 +262,32 @@ Task<Status> EtcdRecovery::recover_cluster(Cause cause) {
   is_checking_ = true;
   const ScopeExit end_check([this] { is_checking_ = false; });
   SiteEvidence evidence;
-  CO_RETURN_IF_ERROR(co_await collect_site_evidence(
-      evidence, kEvidenceTimeoutFactor * node_.get_view().get_failure_timeout(), cause == Cause::kOperatorWithUpdate));
+  const ClusterView& view = node_.get_view();
+  const Status replies = co_await collect_site_evidence(evidence, kEvidenceTimeoutFactor * view.get_failure_timeout(),
+                                                        cause == Cause::kOperatorWithUpdate);
+  if (!replies.is_ok() &&
+      (cause != Cause::kStaleQuorum || clock.get_time() < failure_end_time_ || !can_omit_silent_server(evidence))) {
+    co_return replies;
+  }
+  // A site that has shrunk can have more voters than it would create.
   const std::size_t member_count =
-      get_etcd_member_count(node_.get_view().get_settings().parity_chunk_count(), evidence.size());
+      std::max(get_etcd_member_count(view.get_settings().parity_chunk_count(), view.get_map().servers_size()),
+               get_saved_voter_count());
   CO_RETURN_IF_ERROR(check_quorum_is_lost(evidence, node_.get_server_id(), member_count));
 
+  const bool has_other_directory = std::ranges::any_of(evidence, [&](const auto& entry) {
+    const pb::EtcdHostState& state = entry.second.state();
+    return entry.first != node_.get_server_id() && state.has_directory() && !state.is_stale();
+  });
   components_.supervisor.suspend_supervision();
-  const Status status = co_await replace_directory(std::move(evidence), cause);
+  Status status = co_await replace_directory(std::move(evidence), cause);
   components_.supervisor.resume_supervision();
   if (status.is_ok()) {
     recovery_end_time_ = clock.get_deadline(kRecoverySettleFactor * node_.get_view().get_failure_timeout());
+  }
+  if (!status.is_ok() && !replies.is_ok() && !has_other_directory) {
+    // The silent server may have a better directory, so the caller must not conclude that all are stale.
+    status = add_context(replies.get_error(), status.get_error().message);
   }
   // The caller must not repeat a failed attempt as if it had not been made.
   last_failure_ = !status.is_ok() && is_transient(status.get_error().code)

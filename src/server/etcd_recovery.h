@@ -40,6 +40,9 @@ class EtcdRecovery {
   Task<Result<pb::EtcdEvidence>> collect_own_evidence(bool includes_records);
   // Adds the replies to `evidence`. Fails if a server does not reply.
   Task<Status> collect_site_evidence(SiteEvidence& evidence, Duration timeout, bool includes_records = false);
+  std::size_t get_saved_voter_count() const;
+  // True if `evidence` lacks exactly one server, and can_recover_without_server().
+  bool can_omit_silent_server(const SiteEvidence& evidence) const;
   Result<std::unique_ptr<EtcdClient>> create_member_client(const std::string& address);
   // Leaves the forced copy in `server.state_directory`. Updates it first from `update_source`, unless that is null.
   Task<Result<EtcdContents>> read_forced_copy(ServerConfig server, const SiteEvidence* update_source);

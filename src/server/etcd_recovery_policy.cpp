@@ -55,6 +55,20 @@ Status check_quorum_is_lost(const SiteEvidence& evidence, ServerId recovering_id
                     member_count);
 }
 
+// The silent server may only be cut off from the recovering one. It cannot recover too: it would need the reply of the
+// third server that lists `recovering_id` as a voter, and then that of `recovering_id`. If it has a directory, that
+// only takes the place of the recovering server's, so the old cluster still has no majority.
+bool can_recover_without_server(const SiteEvidence& evidence, ServerId recovering_id, ServerId silent_id,
+                                std::size_t min_voter_count) {
+  bool is_known_voter = false;
+  for (const auto& [server_id, server] : evidence) {
+    const auto& voter_ids = server.state().voter_ids();
+    if (std::ranges::count(voter_ids, to_integer(silent_id)) > 0) return false;
+    is_known_voter |= server_id != recovering_id && std::ranges::count(voter_ids, to_integer(recovering_id)) > 0;
+  }
+  return is_known_voter && check_quorum_is_lost(evidence, recovering_id, min_voter_count).is_ok();
+}
+
 Status check_no_update_is_lost(const SiteEvidence& evidence, const EtcdContents& contents) {
   for (const auto& [server_id, server] : evidence) {
     if (server.map_version() > contents.map.version()) return make_stale_error("the cluster map", server_id);

@@ -24,8 +24,13 @@ struct EtcdContents {
 };
 
 // kConflict unless the old cluster can never form a quorum again, and no other server is recovering it. `evidence` must
-// cover every configured server.
+// cover every configured server, unless can_recover_without_server().
 Status check_quorum_is_lost(const SiteEvidence& evidence, ServerId recovering_id, std::size_t member_count);
+
+// True if a stale quorum may be replaced although `silent_id`, the only server that `evidence` lacks, does not reply.
+// The old cluster has at least `min_voter_count` voters.
+bool can_recover_without_server(const SiteEvidence& evidence, ServerId recovering_id, ServerId silent_id,
+                                std::size_t min_voter_count);
 
 // kDataLoss if a server proves that `contents` lacks an update. `evidence` must be older than `contents`.
 Status check_no_update_is_lost(const SiteEvidence& evidence, const EtcdContents& contents);

@@ -82,6 +82,21 @@ TEST_F(EtcdRecoveryPolicy, RefusesWhileASecondClusterCouldForm) {
   }
 }
 
+TEST_F(EtcdRecoveryPolicy, OmitsOnlyASilentServerThatCannotFormASecondCluster) {
+  evidence_.erase(ServerId{8});
+  const auto can_recover = [&] { return can_recover_without_server(evidence_, ServerId{1}, ServerId{8}, 5); };
+  evidence_[ServerId{1}].mutable_state()->add_voter_ids(1);
+  EXPECT_FALSE(can_recover());
+  evidence_[ServerId{3}].mutable_state()->add_voter_ids(1);
+  EXPECT_TRUE(can_recover());
+  evidence_[ServerId{4}].mutable_state()->set_has_directory(true);
+  EXPECT_FALSE(can_recover());
+  evidence_[ServerId{4}].mutable_state()->set_is_stale(true);
+  EXPECT_TRUE(can_recover());
+  evidence_[ServerId{4}].mutable_state()->add_voter_ids(8);
+  EXPECT_FALSE(can_recover());
+}
+
 TEST_F(EtcdRecoveryPolicy, OneServerProvesThatTheDirectoryIsOutOfDate) {
   for (const auto& change : std::vector<std::function<void(pb::EtcdEvidence&)>>{
            [](auto& server) { server.set_map_version(10); }, [](auto& server) { server.set_key_revision(21); },

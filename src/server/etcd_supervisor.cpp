@@ -71,7 +71,9 @@ pb::EtcdHostState EtcdSupervisor::get_host_state() {
   state.set_is_stale(quorum_check_ != nullptr && quorum_check_->is_stale());
   state.set_site_id(client_.get_cluster_id());
   for (const EtcdMemberRecord& record : last_list_.members) {
-    if (record.server && !record.is_learner) state.add_voter_client_addresses(record.server->etcd_client_address);
+    if (!record.server || record.is_learner) continue;
+    state.add_voter_client_addresses(record.server->etcd_client_address);
+    state.add_voter_ids(to_integer(record.server->id));
   }
   return state;
 }
@@ -293,7 +295,9 @@ Task<bool> EtcdSupervisor::check_directory() {
     co_await clock_.sleep_for(kUnhealthyMemberWait * failure_timeout_);
     is_healthy_voter_ = false;
   });
-  co_return co_await member_.check_directory();
+  if (!co_await member_.check_directory()) co_return false;
+  co_await member_.save_voter_count(last_list_.list_voters().size());
+  co_return true;
 }
 
 Task<bool> EtcdSupervisor::must_rejoin(const EtcdMemberRecord& own_record) {

@@ -75,7 +75,7 @@ class EtcdSupervisor {
   void report_missing_quorum(std::string_view cause);
   Task<Status> verify_quorum(const EtcdMemberList& list);
 
-  // See EtcdMember::check_directory(). The member is not healthy while the check hangs.
+  // See EtcdMember::check_directory(). Also saves the voter count. The member is not healthy while the check hangs.
   Task<bool> check_directory();
   Task<bool> must_rejoin(const EtcdMemberRecord& own_record);
   Task<Status> rejoin_cluster(std::string replaced_member_id);

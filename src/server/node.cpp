@@ -1,5 +1,7 @@
 #include "server/node.h"
 
+#include <set>
+
 #include "hardware/hardware_service.h"
 #include "manager/depth_adoption.h"
 #include "manager/manager_service.h"
@@ -13,7 +15,8 @@ namespace {
 
 constexpr int kDepthCheckFactor = 6;  // In failure timeouts.
 
-RpcLimits make_rpc_limits(RpcLimits limits, const ClusterView& view) {
+RpcLimits make_rpc_limits(RpcLimits limits, const ClusterView& view, std::function<std::uint64_t()> get_site_id) {
+  limits.get_site_id = std::move(get_site_id);
   limits.requires_channel_binding = [&view] { return view.get_format_version() >= 3; };
   return limits;
 }
@@ -26,9 +29,12 @@ class NodeImpl final : public Node {
         incarnation_(environment.runtime.random.generate_uint64()),
         view_(options.configured_map),
         key_ring_(environment.runtime.clock, options.cluster_secrets, view_.get_settings().site_name()),
-        rpc_client_(RpcClient::create(environment.runtime, {key_ring_.get_credentials(kServerAccessKey)})),
+        rpc_client_(
+            RpcClient::create(environment.runtime, {.credentials = key_ring_.get_credentials(kServerAccessKey),
+                                                    .check_site_id = std::bind_front(&NodeImpl::check_site_id, this)})),
         rpc_server_(RpcServer::create(environment.runtime, server_id_, key_ring_,
-                                      make_rpc_limits(options.rpc_limits, view_), environment.audit_log)),
+                                      make_rpc_limits(options.rpc_limits, view_, [this] { return get_site_id(); }),
+                                      environment.audit_log)),
         router_(ShardRouter::create(environment.runtime, *rpc_client_, view_)) {
     tasks_.spawn_task(track_map_changes());
   }
@@ -111,9 +117,24 @@ class NodeImpl final : public Node {
   void set_etcd_health_source(std::function<void(pb::ServerLoad&)> fill_etcd_health) override {
     fill_etcd_health_ = std::move(fill_etcd_health);
   }
+  std::size_t get_foreign_server_count() const override { return foreign_server_ids_.size(); }
   Task<Error> wait_for_fatal_error() override { return fatal_error_.take_value(); }
 
  private:
+  std::uint64_t get_site_id() const { return chunk_store_ ? chunk_store_->get_site_id() : 0; }
+
+  // A site that is created again from its configuration shares the secret and the server ids with its predecessor.
+  Status check_site_id(ServerId server_id, std::uint64_t site_id) {
+    if (site_id == 0 || get_site_id() == 0 || site_id == get_site_id()) {
+      foreign_server_ids_.erase(server_id);
+      return {};
+    }
+    foreign_server_ids_.insert(server_id);
+    return make_error(ErrorCode::kUnavailable,
+                      "server {} has the volumes of another installation of the site, with site_id={:016x}", server_id,
+                      site_id);
+  }
+
   void complete_load(pb::ServerLoad& load) {
     load.set_is_state_directory_full(is_state_directory_full_);
     repair_service_->fill_quarantine_usage(load);
@@ -152,6 +173,7 @@ class NodeImpl final : public Node {
   ClusterView view_;
   KeyRing key_ring_;
   std::optional<BytePacer> redirect_pacer_;
+  std::set<ServerId> foreign_server_ids_;
   std::unique_ptr<RpcClient> rpc_client_;
   std::unique_ptr<RpcServer> rpc_server_;
   std::unique_ptr<ShardRouter> router_;

@@ -71,6 +71,8 @@ class Node {
   virtual RpcServer& get_rpc_server() = 0;
   virtual RpcClient& get_rpc_client() = 0;
   virtual ChunkStore& get_chunk_store() = 0;
+  // The servers whose last handshake stated the site id of another installation.
+  virtual std::size_t get_foreign_server_count() const = 0;
   virtual ManagerService& get_manager_service() = 0;
   // See ManagerService::get_key_revision().
   virtual std::int64_t get_key_revision() const = 0;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <climits>
+
 #include "base/text_format.h"
 #include "base/units.h"
 
@@ -11,6 +13,13 @@ namespace {
 std::string describe_loss(std::string_view domain_kind, int disk_count) {
   if (disk_count < 0) return fmt::format("not the loss of every {}", domain_kind);
   return fmt::format("any {} and {} disk{}", domain_kind, disk_count, disk_count == 1 ? "" : "s");
+}
+
+// The state directory of an etcd member is a disk too.
+std::string describe_loss_with_quorum(std::string_view domain_kind, int disk_count, int etcd_member_count) {
+  if (disk_count < 0 || etcd_member_count >= disk_count) return describe_loss(domain_kind, disk_count);
+  return fmt::format("{} (limited by the etcd quorum; no data is lost with {})",
+                     describe_loss(domain_kind, etcd_member_count), describe_loss(domain_kind, disk_count));
 }
 
 double get_age_seconds(const pb::SiteStatus& status, std::int64_t unix_ns) {
@@ -80,9 +89,14 @@ std::string format_held_back_dataset(const pb::HeldBackDataset& dataset) {
 
 std::string describe_survival(const pb::DomainStatus& domains) {
   if (!domains.has_disks_after_host_loss()) return "unknown until every shard is examined";
-  std::string text = describe_loss("host", domains.disks_after_host_loss());
-  if (domains.has_disks_after_rack_loss()) text += "; " + describe_loss("rack", domains.disks_after_rack_loss());
-  return text;
+  std::string text = describe_loss_with_quorum(
+      "host", domains.disks_after_host_loss(),
+      domains.has_etcd_members_after_host_loss() ? domains.etcd_members_after_host_loss() : INT_MAX);
+  if (!domains.has_disks_after_rack_loss()) return text;
+  return text + "; " +
+         describe_loss_with_quorum(
+             "rack", domains.disks_after_rack_loss(),
+             domains.has_etcd_members_after_rack_loss() ? domains.etcd_members_after_rack_loss() : INT_MAX);
 }
 
 std::string describe_stalls(const pb::StallSummary& stalls) {

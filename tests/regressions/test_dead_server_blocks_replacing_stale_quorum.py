@@ -1,9 +1,11 @@
-"""Three of five etcd directories are rolled back, and a server without a member is dead. The site does not restart.
+"""Three of five etcd directories are rolled back, and a server without a member is dead.
 
+The site does not restart if it stopped before either other directory had recorded the last update as committed.
 With --control that server starts too.
 """
 
 import shutil
+import time
 
 from core_scenarios import list_etcd_servers, open_cluster
 from local_cluster import copy_sparse, wait_until
@@ -15,8 +17,7 @@ FILE_PATH = "/mx/p1/scan/frame"
 STALE_QUORUM_TEXT = "etcd has lost updates"
 
 
-@intermittent_known_issue
-def test_dead_server_blocks_replacing_stale_quorum():
+def check_restart_with_stale_quorum(stop_delay_s):
     with open_cluster(*SMALL_SITES, *SMALL_DEVICES, "--sites", 1) as cluster:
         members = list_etcd_servers(cluster)
         stale_members, current_members = members[:3], members[3:]
@@ -25,6 +26,7 @@ def test_dead_server_blocks_replacing_stale_quorum():
             copy_sparse(member.state_directory / "etcd", member.state_directory.with_name("old-etcd"))
         cluster.start_cluster()
         cluster.put_bytes(FILE_PATH, b"frame")
+        time.sleep(stop_delay_s)
         cluster.stop_cluster()
         for member in stale_members:
             shutil.rmtree(member.state_directory / "etcd")
@@ -38,3 +40,8 @@ def test_dead_server_blocks_replacing_stale_quorum():
         set_operation_timeout(cluster, "5s")
         outcomes = count_outcomes(cluster, {FILE_PATH: b"frame"}, 60 if IS_CONTROL else 15)
         require_promise(outcomes == {"intact": 1}, "the file is intact", outcomes)
+
+
+@intermittent_known_issue
+def test_dead_server_blocks_replacing_stale_quorum():
+    check_restart_with_stale_quorum(stop_delay_s=0)

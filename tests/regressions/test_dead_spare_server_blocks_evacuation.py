@@ -6,13 +6,12 @@ The evacuation is accepted, but its etcd member is neither replaced nor removed.
 from core_scenarios import list_etcd_servers, open_cluster
 from local_cluster import kill_servers
 from operator_scenarios import describe_result, run_client
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 SITE_OPTIONS = ("--sites", 1, "--servers", 8, "--code", "2+3", "--disks-per-server", 1, "--shards", 2)
 DEVICE_OPTIONS = ("--flash-size", "64MiB", "--disk-size", "256MiB", "--repair-grace", "2s")
 
 
-@intermittent_known_issue
 def test_dead_spare_server_blocks_evacuation():
     with open_cluster(*SITE_OPTIONS, *DEVICE_OPTIONS) as cluster:
         cluster.put_bytes("/mx/p1/scan/frame", b"frame")

@@ -1,7 +1,7 @@
 """Seven servers on six hosts at m = 3: one host has two of the seven etcd members.
 
-Its crash and two failed state directories stop the site, although `status` says that it survives "any host and
-2 disks". With --control a host with one server crashes.
+Its crash and two failed state directories stop the site, which keeps its data with "any host and 2 disks".
+With --control a host with one server crashes.
 """
 
 import contextlib

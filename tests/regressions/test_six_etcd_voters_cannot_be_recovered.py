@@ -10,7 +10,7 @@ import time
 from core_scenarios import list_etcd_servers, open_cluster
 from local_cluster import kill_servers_with_etcd_members
 from operator_scenarios import describe_result, run_client
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 SITE_OPTIONS = ("--sites", 1, "--code", "3+3", "--disks-per-server", 1, "--shards", 2)
 DEVICE_OPTIONS = ("--flash-size", "64MiB", "--disk-size", "256MiB")
@@ -28,7 +28,6 @@ def remove_last_server(cluster):
     cluster.run_command("admin", "reload")
 
 
-@known_issue
 def test_six_etcd_voters_cannot_be_recovered():
     with open_cluster(*SITE_OPTIONS, *DEVICE_OPTIONS, "--servers", 6 if IS_CONTROL else 7) as cluster:
         cluster.put_bytes(FILE_PATH, b"frame")
