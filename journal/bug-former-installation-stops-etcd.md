@@ -10,6 +10,6 @@ If that server was started once more, it was a quorum by itself, became the mana
 
 **Fix:** a server's etcd state carries its site id. A server with another id counts as one that does not answer, and `recover-etcd` names it.
 
-**Not covered:** a server that runs an earlier version reports no id. Other calls between servers carry none either, so by the code, former servers that have a quorum of their own could still pass on their shard records. That takes a majority of the former members, or a directory that the faulty version has already reduced to one voter. An id in the handshake would exclude it; it was not built, and no test shows the case.
+**Not covered:** a server that runs an earlier version reports no id. Former servers that have a quorum of their own needed [a further fix](bug-quorum-of-former-installation.md).
 
 **Tests:** `tests/regressions/test_server_of_former_site_stops_etcd.py`, `test_server_of_former_site_captures_shards.py`.
