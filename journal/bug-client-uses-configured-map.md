@@ -1,0 +1,15 @@
+# A client takes a starting server's configuration for the cluster map
+
+**Found by:** simulator seed 1347, the only failure of seeds 101 to 1400.
+
+**Symptom:** in the simulator, a client and North saw a new beamline's `dataset_depth` that the primary had not adopted, and North stored it. On real processes, after a role switch and before `site.toml` was updated, `wait --remote-safe` exited with 2 and "this site has no replica" if it connected to a server that had just started.
+
+**Cause:** until a server has read the map from etcd, it answers `GetClusterMap` with a map of version 0 that it derives from its configuration. That has the configured role and depths, and the program's format instead of the site's. A new client took the first answer, and a running one took five such answers for a rollback.
+
+**Wrong guesses:** the workload and the adoption of depths were suspected first; the log had no adoption at the primary at all. The first test used `get -r` at a fenced site, which holds, because the leaders mark those datasets themselves.
+
+**Fix:** a client asks the other seeds, waits up to `operation_timeout` for a stored map, and never replaces one with a configured map. Refusing the request in the server was rejected: `admin recover-etcd`, also that of earlier versions, finds the servers through that map. So the `admin` commands still accept it once no seed has a better one.
+
+**Cost:** while a whole site starts, connecting waits instead of the first operation.
+
+**Test:** `tests/regressions/test_client_takes_role_from_starting_server.py`.
