@@ -10,7 +10,7 @@
 | "Admission is open" while too few servers had flash | Servers without flash were counted | They are not |
 | Ingest while three paused servers let nothing be saved | Admitted bytes were counted | They are not counted while fewer than k+m servers can take a chunk |
 | No stall during a new beamline's first file | Reports for beamlines that the map does not list were dropped | They count without a name |
-| No forecast for 42 s after an idle minute, and one at 0 B/s | The trend's window kept the idle samples | 15 idle seconds empty the window, and a falling level without ingest ends the forecast |
+| No forecast for 42 s after an idle minute, and one at 0 B/s | The trend's window kept the idle samples | 15 idle seconds empty the window, and [3 s without ingest](bug-forecast-outlives-ingest.md) end the forecast |
 | Two of five bursts in the plot | A sample was the rate of one instant | It is the interval's mean |
 
 **Fix.** See the table. The ingest rate still counts admitted bytes. Counting published bytes was rejected, because a large or staged file would show as nothing and then as a spike.

@@ -66,6 +66,15 @@ TEST(LevelTrendTest, FollowsABurstAfterAnIdleMinute) {
   EXPECT_EQ(trend.get_fill_bytes_per_second(), std::nullopt);
 }
 
+TEST(LevelTrendTest, EndsWithTheIngestAlthoughNothingIsFreed) {
+  LevelTrend trend;
+  TimePoint now{};
+  for (int index = 1; index <= 30; ++index) trend.add_sample(index * 10e6, index * 10e6, now += 1s);
+  EXPECT_EQ(trend.get_fill_bytes_per_second(), 10e6);
+  for (int index = 0; index < 3; ++index) trend.add_sample(300e6, 300e6, now += 1s);
+  EXPECT_EQ(trend.get_fill_bytes_per_second(), std::nullopt);
+}
+
 TEST(LevelTrendTest, ReportsAStableRateWhileTheTierFallsBehind) {
   const auto fill_rates = record_fill_rates(3, 18e6);
   for (std::size_t index = 60; index < fill_rates.size(); ++index) {

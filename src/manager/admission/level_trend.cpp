@@ -29,8 +29,7 @@ std::optional<double> LevelTrend::get_fill_bytes_per_second() const {
   if (samples_.size() < kMinSampleCount) return std::nullopt;
   // Without ingest the level cannot keep rising, although the earlier minima did.
   const Sample& recent = samples_[samples_.size() - 1 - kRecentSampleCount];
-  if (samples_.back().ingested_bytes <= recent.ingested_bytes && samples_.back().used_bytes < recent.used_bytes)
-    return std::nullopt;
+  if (samples_.back().ingested_bytes <= recent.ingested_bytes) return std::nullopt;
   const auto part_size = static_cast<std::ptrdiff_t>(samples_.size() / 3);
   // Of equal minima the last, at which the rise began.
   const auto find_minimum = [&](int parts_from_end) -> const Sample& {
