@@ -18,9 +18,12 @@ ChunkVerdict compare_unusable_chunk(const ChunkObservation& observation, const p
   pb::ReportChunks::Report report = make_report(observation, location);
   if (segment.length() > 0) {
     const bool has_drained = report.tier() == pb::TIER_CAPACITY && location.tier() == pb::TIER_FLASH;
-    if (location.is_damaged() && !has_drained) return {};
+    // Only a sealed chunk drains, and repair does not replace the chunks of a segment that it cannot decode.
+    const bool needs_seal = segment.is_sealed() && observation.local_chunk && !observation.local_chunk->is_sealed;
+    const ChunkAction action = needs_seal ? ChunkAction::kSeal : ChunkAction::kNone;
+    if (location.is_damaged() && !has_drained) return {action};
     report.set_is_damaged(true);
-    return {ChunkAction::kNone, report};
+    return {action, report};
   }
   if (segment.is_sealed()) return {};
   // The leader commits a segment before it creates the chunks, so this one may be about to appear. It may also have

@@ -76,6 +76,17 @@ TEST_F(ChunkComparison, SealsAChunkThatMissedThePush) {
   EXPECT_EQ(get_action(), ChunkAction::kSeal);
 }
 
+TEST_F(ChunkComparison, SealsAShortChunkOnlyIfItsSegmentIsSealed) {
+  local_.is_sealed = false;
+  local_.length = 99;
+  EXPECT_EQ(get_action(), ChunkAction::kSeal);
+  EXPECT_TRUE(get_report().is_damaged());
+  location_.set_is_damaged(true);
+  EXPECT_EQ(get_action(), ChunkAction::kSeal);
+  segment_.set_is_sealed(false);
+  EXPECT_EQ(get_action(), ChunkAction::kNone);
+}
+
 TEST_F(ChunkComparison, HasAnOpenSegmentSealedOnlyIfTheChunkRefusesAppends) {
   segment_.set_is_sealed(false);
   local_.is_sealed = false;
