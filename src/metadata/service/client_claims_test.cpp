@@ -1,3 +1,4 @@
+#include "metadata/state/limits.h"
 #include "proto/site_loss.pb.h"
 #include "support/metadata_harness.h"
 
@@ -96,6 +97,44 @@ TEST_F(ClientClaimsTest, KeyWithoutAReadGrantGetsNoChecksumOfAStagedFileAndCanOn
   EXPECT_TRUE(has_error(writer.apply_mutation(mutation), ErrorCode::kPermissionDenied));
   mutation.mutable_open_staged_file()->set_truncates(true);
   EXPECT_TRUE(is_ok(writer.apply_mutation(mutation)));
+}
+
+TEST_F(ClientClaimsTest, StagedDraftAcceptsNoMutationBetweenTheStepsOfItsTruncatingOpen) {
+  constexpr std::uint64_t kRowCount = 2 * kMaxStepItemCount;
+  pb::Mutation open;
+  open.set_dataset_path(kDataset);
+  open.mutable_stage_dataset();
+  admin_.require_mutations({make_mkdir(kDataset), open});
+  const std::uint64_t segment_id = admin_.open_segment_id(kDataset);
+  std::vector<pb::Extent> extents;
+  Checksum checksum = 0;
+  for (std::uint64_t index = 0; index < kRowCount; ++index) {
+    extents.push_back(make_extent(300 * index, segment_id, 100 * index));
+    extents.back().set_data_checksum(index + 1);
+    checksum = combine_checksums(checksum, index + 1, 300);
+  }
+  admin_.require_mutations({make_close("/b/p/d/f", 300 * kRowCount, checksum, extents)});
+
+  MetadataCaller writer(site_, "writer", {{pb::PERMISSION_WRITE, "/b/p"}, {pb::PERMISSION_READ, "/b/p/d/own"}});
+  open.mutable_open_staged_file()->set_path("/b/p/d/own");
+  open.mutable_open_staged_file()->set_draft_id(7);
+  const pb::Mutation readable_open = open;
+  open.mutable_open_staged_file()->set_path("/b/p/d/f");
+  open.mutable_open_staged_file()->set_truncates(true);
+  const pb::Mutation draft_write = make_draft_write("/b/p/d/f", 7, pb::DRAFT_KIND_STAGED, 300);
+  pb::Mutation version_write = draft_write;  // Its entry would have the checksum of the first row.
+  version_write.mutable_write_file()->set_advances_version(true);
+  pb::Mutate::Request request;
+  for (const pb::Mutation& mutation : {open, readable_open, draft_write, version_write}) {
+    *request.add_mutations() = writer.complete_mutation(mutation);
+  }
+  const pb::Mutate::Response response = require_value(writer.call_method<pb::Mutate>(kDataset, request));
+  EXPECT_TRUE(is_ok(from_proto(response.results(0).status())));
+  for (int index = 1; index < request.mutations_size(); ++index) {
+    EXPECT_TRUE(has_error(from_proto(response.results(index).status()), ErrorCode::kConflict)) << "index=" << index;
+    EXPECT_EQ(response.results(index).entry().checksum(), 0U) << "index=" << index;
+  }
+  EXPECT_EQ(require_value(writer.apply_mutation(version_write)).entry().checksum(), extend_checksum_with_zeros(0, 300));
 }
 
 TEST_F(ClientClaimsTest, ExtentHasNeitherAVersionNorOversizedCellsNorTheRowOfAnotherExtent) {

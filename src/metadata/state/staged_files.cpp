@@ -254,12 +254,23 @@ Status check_no_writer(const pb::StagedNode& node, std::string_view path) {
                     node.writer_name().empty() ? "another client" : node.writer_name(), to_seconds(kDraftLease));
 }
 
+Status check_open_is_complete(const MutationContext& context, const pb::DraftRecord& draft) {
+  ShardUpdate& update = context.get_update();
+  // Until its first change, the draft has the size at which the open leaves the file.
+  if (update.get_format_version() < 4 || draft.change_count() != 0) return {};
+  ASSIGN_OR_RETURN(const pb::StagedNode node,
+                   find_staged_file(update.get_store(), context.get_dataset_path(), draft.staged_id()));
+  if (node.entry().size() <= draft.size()) return {};
+  return make_error(ErrorCode::kConflict, "the OpenStagedFile that truncates '{}' has not completed", draft.path());
+}
+
 Status open_staged_file(const MutationContext& context, StagedWriter& writer,
                         const pb::Mutation::OpenStagedFile& request) {
   ShardUpdate& update = context.get_update();
   pb::StagedNode node;
   if (update.get_store().get_value(make_key(Table::kDraft, request.draft_id()))) {  // A further step of the truncation.
     ASSIGN_OR_RETURN(const pb::DraftRecord draft, context.find_draft(request.draft_id()));
+    if (!request.truncates()) RETURN_IF_ERROR(check_open_is_complete(context, draft));
     ASSIGN_OR_RETURN(node, find_staged_file(update.get_store(), context.get_dataset_path(), draft.staged_id()));
   } else {
     RETURN_IF_ERROR(from_proto(context.get_operation().refusal()));

@@ -9,6 +9,9 @@ namespace paldera::metadata {
 
 // kConflict, with the writer's name, if the file is open for writing.
 Status check_no_writer(const pb::StagedNode& node, std::string_view path);
+// kConflict between the steps of a truncating open. The file then still has rows that the writer may have no read grant
+// for, and a version that kept them would reveal their checksum.
+Status check_open_is_complete(const MutationContext& context, const pb::DraftRecord& draft);
 Status open_staged_file(const MutationContext& context, StagedWriter& writer,
                         const pb::Mutation::OpenStagedFile& request);
 // `removals` are the extents that `write` removes from `draft`. A long truncation proceeds in steps, each a version.

@@ -204,6 +204,7 @@ class FileWrite {
     if (draft_.kind() != write_.draft_kind()) {
       return make_error(ErrorCode::kInvalidArgument, "draft {:016x} has another draft_kind", write_.draft_id());
     }
+    RETURN_IF_ERROR(check_open_is_complete(context_, draft_));
     if (!write_.publishes() && !write_.advances_version()) return save_draft();
     RETURN_IF_ERROR(check_extents());
     return advance_staged_version(context_, write_, std::move(draft_), removals_);
