@@ -9,6 +9,7 @@
 #include "proto/admin.pb.h"
 #include "rpc/conversions.h"
 #include "s3/gateway_limits.h"
+#include "security/key_expiry.h"
 
 namespace paldera {
 namespace {
@@ -80,6 +81,10 @@ Task<Status> reissue_key(Session& session, std::string access_key) {
   const auto key = std::ranges::find(keys, access_key, &pb::AccessKey::access_key);
   if (key == keys.end()) co_return make_error(ErrorCode::kNotFound, "no access key {}", access_key);
   if (key->is_revoked()) co_return make_error(ErrorCode::kConflict, "access key {} was revoked", access_key);
+  if (has_key_expired(*key, session.get_clock().get_wall_time())) {
+    co_return make_error(ErrorCode::kConflict, "access key {} expired at {}; use `paldera key create`", access_key,
+                         format_unix_time(key->expiry_unix_ns()));
+  }
   pb::CreateKey::Request request;
   *request.mutable_key() = *key;
   co_return co_await store_and_print_key(session, std::move(request));

@@ -10,6 +10,7 @@
 #include "devcluster/rotation.h"
 #include "proto/admin.pb.h"
 #include "proto/hardware.pb.h"
+#include "security/key_expiry.h"
 #include "server/server_inputs.h"
 
 namespace paldera {
@@ -71,11 +72,10 @@ Task<Status> check_servers_use_files(Client& client, const Deployment& deploymen
 
 Task<Status> check_no_previous_keys(Client& client, std::uint32_t generation) {
   CO_ASSIGN_OR_RETURN(const auto keys, co_await list_all_keys(client));
-  const std::int64_t now_unix_ns = to_unix_nanoseconds(client.get_runtime().clock.get_wall_time());
+  const WallTime now = client.get_runtime().clock.get_wall_time();
   std::vector<std::string> access_keys;
   for (const pb::AccessKey& key : keys) {
-    const bool has_expired = key.expiry_unix_ns() != 0 && key.expiry_unix_ns() <= now_unix_ns;
-    if (key.secret_generation() < generation && !key.is_revoked() && !has_expired)
+    if (key.secret_generation() < generation && !key.is_revoked() && !has_key_expired(key, now))
       access_keys.push_back(key.access_key());
   }
   if (access_keys.empty()) co_return Status{};

@@ -4,6 +4,7 @@
 
 #include "s3/errors.h"
 #include "s3/gateway_limits.h"
+#include "security/key_expiry.h"
 
 namespace paldera::s3 {
 namespace {
@@ -104,8 +105,7 @@ Task<Status> KeySessions::validate_session(KeySession& session) {
   Clock& clock = runtime_.clock;
   const auto is_valid = [&] {
     if (!session.validation_time || clock.get_time() - *session.validation_time > kValidationLifetime) return false;
-    const std::int64_t expiry_unix_ns = session.principal->get_key().expiry_unix_ns();
-    return expiry_unix_ns == 0 || expiry_unix_ns > to_unix_nanoseconds(clock.get_wall_time());
+    return !has_key_expired(session.principal->get_key(), clock.get_wall_time());
   };
   if (is_valid()) co_return Status{};
   const Semaphore::Permit lock = co_await session.setup_mutex.acquire_permit();

@@ -7,6 +7,7 @@
 #include "base/semaphore.h"
 #include "proto/admin.pb.h"
 #include "security/hmac.h"
+#include "security/key_expiry.h"
 
 namespace paldera {
 namespace {
@@ -113,7 +114,7 @@ Result<std::shared_ptr<const Principal>> KeyRing::find_principal(std::string_vie
   }
   const pb::AccessKey& key = found->second->get_key();
   if (key.is_revoked()) return make_error(ErrorCode::kUnauthenticated, "access key {} was revoked", access_key);
-  if (key.expiry_unix_ns() != 0 && key.expiry_unix_ns() <= to_unix_nanoseconds(state_->clock.get_wall_time())) {
+  if (has_key_expired(key, state_->clock.get_wall_time())) {
     return make_error(ErrorCode::kUnauthenticated, "access key {} has expired", access_key);
   }
   return found->second;

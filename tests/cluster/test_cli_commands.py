@@ -315,3 +315,9 @@ def test_status_has_documented_fields(cluster, site):
         "backlog_bytes",
     }
     assert b"of 16 up" in cluster.run_command("status", site=site).stdout
+
+
+def test_key_reissue_refuses_expired_key(cluster, dataset):
+    key = cluster.run_json_command("key", "create", "--read", dataset, "--expires-in", "1ms")
+    process = cluster.run_command("key", "reissue", key["access_key"], expected_status=1)
+    assert b"expired at" in process.stderr and not process.stdout
