@@ -1,4 +1,4 @@
-paldera_add_module(simulation TEST_SHARD_COUNT 32 DEPENDS paldera_server paldera_bench paldera_test_support)
+paldera_add_module(simulation TEST_SHARD_COUNT 32 DEPENDS paldera_server paldera_bench paldera_test_support TEST_DEPENDS paldera_fsck)
 
 add_executable(paldera_simulator simulator/main.cpp)
 target_compile_options(paldera_simulator PRIVATE ${PALDERA_WARNINGS})
