@@ -10,6 +10,6 @@
 
 **Cost.** A program that parses the `id` field as a number must use `sequence` in the data. A gateway of an earlier version refuses the new ids with 400.
 
-**What cannot be fixed.** `follow --from N`, `from=N` and a bare `Last-Event-ID` carry only a number. A caller that saw the events before N in the replaced history sends the same request as one that saw them in the current one, and a site that was rolled back has no record that there was another.
+**What cannot be fixed.** `follow --from N`, `from=N` and a bare `Last-Event-ID` carry only a number. A caller that saw the events before N in the replaced history sends the same request as one that saw them in the current one, and a site that was rolled back has no record that there was another. The only error that covers this case would refuse every N above 1, which is documented use.
 
 **Tests.** `tests/regressions/test_follow_resume_skips_files_after_rejoin.py`, and the ids in `tests/interop/test_s3_feed.py`. `test_follow_from_skips_files_of_replaced_history.py` shows what remains, and is expected to fail.

@@ -243,6 +243,8 @@ Task<Status> DatasetMirror::start_entry_change(pb::Event event, std::uint64_t se
 
 Task<Result<pb::Event>> DatasetMirror::find_creation_event(pb::Event event) {
   if (event.type() != pb::EVENT_TYPE_RESTORE) co_return event;
+  // It stands for the creation if that lies outside the key's grants.
+  if (!event.symlink_target().empty()) event.set_type(pb::EVENT_TYPE_SYMLINK);
   pb::ReadEvents::Request request;
   request.set_dataset_path(dataset_path_);
   request.set_from_sequence(event.file_id());

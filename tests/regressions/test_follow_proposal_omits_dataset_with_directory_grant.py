@@ -6,12 +6,11 @@ The key reads the dataset scan1, and public/ of the dataset scan2. A follower th
 
 from client_scenarios import open_cluster, read_tree
 from guard_scenarios import create_key, run_with_key
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 PROPOSAL = "/mx1/p1"
 
 
-@known_issue
 def test_follow_proposal_omits_dataset_with_directory_grant():
     with open_cluster("--sites=1") as (cluster, work_directory):
         for name in ("scan1/a.h5", "scan2/public/b.h5"):

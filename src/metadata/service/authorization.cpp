@@ -104,19 +104,25 @@ std::set<std::string> list_granted_names(const Principal& principal, std::string
   return names;
 }
 
-bool redact_event(const Principal& principal, pb::Event& event) {
+bool redact_event(const Principal& principal, const pb::SiteSettings& settings, std::string_view dataset_path,
+                  pb::Event& event) {
   event.clear_digest();  // A CRC of the hidden events.
   if (event.type() == pb::EVENT_TYPE_FINISHED || event.type() == pb::EVENT_TYPE_ABORTED ||
       event.type() == pb::EVENT_TYPE_TRIMMED)
     return true;
   // The rename of a directory above a read grant moves entries into or out of it.
+  const bool may_rename_directory = event.type() == pb::EVENT_TYPE_RENAME && event.size() == 0;
+  // The follower of a proposal learns of its datasets from these events.
+  const bool changes_child_dataset =
+      (event.type() == pb::EVENT_TYPE_MAKE_DIRECTORY || event.type() == pb::EVENT_TYPE_REMOVE_DIRECTORY) &&
+      is_shallow_dataset(settings, dataset_path) && event.path() != dataset_path;
   const auto is_visible = [&](const std::string& path) {
     const auto is_below_path = [&](const pb::Grant& grant) {
       return is_path_within(grant.path_prefix(), path) &&
              principal.has_permission(pb::PERMISSION_READ, grant.path_prefix());
     };
     return principal.has_permission(pb::PERMISSION_READ, path) ||
-           (event.type() == pb::EVENT_TYPE_RENAME && event.size() == 0 &&
+           ((may_rename_directory || changes_child_dataset) &&
             std::ranges::any_of(principal.get_key().grants(), is_below_path));
   };
   event.set_is_old_path_readable(event.type() == pb::EVENT_TYPE_RENAME &&

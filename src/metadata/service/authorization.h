@@ -32,6 +32,7 @@ inline bool is_directory_visible(const Principal& principal, std::string_view di
 // The names in `directory` that lead to grants below it.
 std::set<std::string> list_granted_names(const Principal& principal, std::string_view directory);
 // For a key that cannot read the whole dataset: removes what it may not see, and returns false if that is everything.
-bool redact_event(const Principal& principal, pb::Event& event);
+bool redact_event(const Principal& principal, const pb::SiteSettings& settings, std::string_view dataset_path,
+                  pb::Event& event);
 
 }  // namespace paldera::metadata

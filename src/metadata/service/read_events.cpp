@@ -115,6 +115,13 @@ bool is_event_remote_safe(const ShardSession& session, const DatasetReader& read
          !dataset.has_staging() && !is_shallow_dataset(session.get_settings(), dataset.path());
 }
 
+// The stored event does not tell the restore of a link from that of an empty file.
+void add_restored_link_target(const DatasetReader& reader, pb::Event& event) {
+  if (event.type() != pb::EVENT_TYPE_RESTORE || event.size() != 0) return;
+  const std::optional<pb::EventRecord> creation = reader.read_event(event.file_id());
+  if (creation) event.set_symlink_target(creation->event().symlink_target());
+}
+
 // Adds the visible events of one page from response.next_sequence on.
 void read_event_page(const ShardSession& session, const Principal& principal, const pb::DatasetRecord& dataset,
                      const pb::ReadEvents::Request& request, pb::ReadEvents::Response& response) {
@@ -128,12 +135,15 @@ void read_event_page(const ShardSession& session, const Principal& principal, co
   const auto add_event = [&](std::string_view, std::string_view value) {
     auto record = parse_record<pb::EventRecord>(value);
     response.set_next_sequence(record.event().sequence() + 1);
-    size_bytes += value.size();
+    // Servers replicate the stored event, which its digest covers.
+    if (!principal.is_server()) add_restored_link_target(reader, *record.mutable_event());
+    size_bytes += std::max(value.size(), record.event().symlink_target().size());
     if (reads_dataset && request.includes_layouts() && request.shares_segments()) {
       size_bytes += (*response.add_layouts() = build_shared_layout(session, builder, record, segment_ids, response))
                         .ByteSizeLong();
       response.mutable_events()->AddAllocated(record.release_event());
-    } else if (pb::Event event = record.event(); reads_dataset || redact_event(principal, event)) {
+    } else if (pb::Event event = record.event();
+               reads_dataset || redact_event(principal, session.get_settings(), request.dataset_path(), event)) {
       *response.add_events() = std::move(event);
       if (request.includes_layouts()) {
         size_bytes += (*response.add_layouts() = build_event_layout(builder, reader, record)).ByteSizeLong();
