@@ -10,6 +10,6 @@
 
 **Cost:** such a program exits up to 2 s later.
 
-**Remaining:** an independent test showed that the call still hangs, or the program crashes, if another thread is disconnecting from silent servers for over 2 s, because not all threads have stopped then.
+**A second cause:** an independent test showed that the call still hung, or the program crashed, if another thread was disconnecting from silent servers. The exit handler cannot pause a client that is being destroyed. It gave up after 2 s, let OpenSSL be freed under the running thread, and never reported that all threads had stopped. A disconnect now stops waiting for the servers within 0.2 s of the exit, which leaves its segments open as a crash would, and callers count the threads anew at each check.
 
-**Tests:** `tests/regressions/test_library_hangs_at_exit_in_call.py`; `test_library_hangs_at_exit_during_disconnect.py` is expected to fail.
+**Tests:** `tests/regressions/test_library_hangs_at_exit_in_call.py` and `test_library_hangs_at_exit_during_disconnect.py`.

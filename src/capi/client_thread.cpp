@@ -8,6 +8,28 @@
 #include "io/memory_release.h"
 
 namespace paldera {
+namespace {
+
+constexpr Duration kExitPollInterval = 200ms;
+
+// The exit handler cannot pause a client that is being destroyed, and waits for it for less time than silent servers
+// can take. Segments that are not released are treated as those of a crashed client.
+Task<void> release_segments_until_exit(Client& client) {
+  Clock& clock = client.get_runtime().clock;
+  bool is_released = false;
+  Condition released;
+  TaskGroup tasks;
+  tasks.spawn_task([&]() -> Task<void> {
+    co_await client.release_segments();
+    is_released = true;
+    released.notify_all();
+  });
+  for (bool is_exiting = false; !is_released && !is_exiting; is_exiting = is_process_exiting()) {
+    co_await clock.wait_for_notification(released, clock.get_deadline(kExitPollInterval));
+  }
+}
+
+}  // namespace
 
 // The library's threads inherit a full mask, so the host program's signals go to its own threads.
 ClientThread::ClientThread() {
@@ -27,7 +49,7 @@ ClientThread::ClientThread() {
 
 ClientThread::~ClientThread() {
   static_cast<void>(run_task([this]() -> Task<Status> {
-    if (client_) co_await client_->release_segments();
+    if (client_) co_await release_segments_until_exit(*client_);
     client_.reset();
     co_return Status{};
   }));

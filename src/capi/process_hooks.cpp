@@ -77,7 +77,7 @@ struct ProcessState {
   std::unique_lock<std::mutex> pool_lock;
   std::atomic<std::size_t> thread_count = 0;  // Includes those that are being destroyed.
   std::atomic<bool> is_exiting = false;
-  std::atomic<bool> has_stopped = false;
+  std::atomic<std::size_t> stopped_thread_count = 0;  // Those that the exit has paused.
 };
 
 // The library is compiled without static destructors.
@@ -119,7 +119,7 @@ void stop_clients() {
   while (state.thread_count > state.pauses.back()->get_client_count() && get_monotonic_time() < deadline) {
     std::this_thread::sleep_for(1ms);
   }
-  state.has_stopped = has_paused && state.thread_count == state.pauses.back()->get_client_count();
+  if (has_paused) state.stopped_thread_count = state.pauses.back()->get_client_count();
 }
 
 // Exit handlers run in reverse order: first those that the host registers after it has loaded the library, which may
@@ -152,6 +152,6 @@ Result<std::shared_ptr<ClientThread>> start_client_thread() {
 
 bool is_process_exiting() { return state.is_exiting; }
 
-bool have_client_threads_stopped() { return state.has_stopped; }
+bool have_client_threads_stopped() { return state.is_exiting && state.thread_count == state.stopped_thread_count; }
 
 }  // namespace paldera

@@ -9,7 +9,7 @@ import time
 
 from client_scenarios import open_cluster
 from local_cluster import PALDERA, REPOSITORY, pause_servers
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 PAUSE_DURATION_S = 4
 EXIT_TIMEOUT_S = 20
@@ -63,7 +63,6 @@ int main(int argument_count, char** arguments) {
 """
 
 
-@intermittent_known_issue
 def test_library_hangs_at_exit_during_disconnect():
     with open_cluster("--sites=1", "--failure-timeout=3s") as (cluster, work_directory):
         program = work_directory / "host"
