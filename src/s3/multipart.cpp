@@ -22,7 +22,11 @@ XmlWriter start_document(const Call& call, std::string_view root_name) {
   return document;
 }
 
-Task<Status> copy_part(Call& call, Part& part, FileReader::Consumer consumer) {
+void extend_entity_tag(EntityTag& tag, const Buffer& data) {
+  tag = {compute_checksum(data, tag.checksum), tag.size + data.size()};
+}
+
+Task<Status> copy_part(Call& call, Part& part, FileWriter& writer) {
   CO_ASSIGN_OR_RETURN(const auto source, co_await open_copy_source(call));
   part.is_self_copy = source->get_entry().path() == call.get_path();
   const std::uint64_t size = source->get_entry().size();
@@ -35,7 +39,8 @@ Task<Status> copy_part(Call& call, Part& part, FileReader::Consumer consumer) {
                          "x-amz-copy-source-range {} is not bytes=first-last within the source's {} bytes", *text,
                          size);
   }
-  co_return co_await stream_copy(call, *source, range.value_or(ByteRange{0, size}), std::move(consumer));
+  co_return co_await stream_copy(call, *source, range.value_or(ByteRange{0, size}), writer,
+                                 [&](const Buffer& data) { extend_entity_tag(part.tag, data); });
 }
 
 // The parts as the client names them, without draft ids.
@@ -195,12 +200,12 @@ Task<Status> upload_part(Call& call) {
   CO_ASSIGN_OR_RETURN(const auto writer, co_await call.get_client().create_file(call.get_path(), {}));
   CO_ASSIGN_OR_RETURN(const std::uint64_t upload_id, co_await check_upload(call));
   const auto append_data = [&](Buffer data) {
-    part.tag = {compute_checksum(data, part.tag.checksum), part.tag.size + data.size()};
+    extend_entity_tag(part.tag, data);
     return writer->append_data(std::move(data));
   };
   const bool is_copy = call.get_fields().has_field("x-amz-copy-source");
   if (is_copy) {
-    CO_RETURN_IF_ERROR(co_await copy_part(call, part, append_data));
+    CO_RETURN_IF_ERROR(co_await copy_part(call, part, *writer));
   } else {
     CO_ASSIGN_OR_RETURN(part.checksums, co_await call.receive_payload(kMaxFileBytes, append_data));
   }

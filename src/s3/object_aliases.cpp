@@ -15,17 +15,26 @@ bool may_delete_with_aliases(const Call& call, std::string_view path) {
 
 bool is_server_error(const Error& error) { return get_error_kind(error.code).status >= 500; }
 
-}  // namespace
-
-Task<Status> record_alias(Call& call, std::string target_path) {
+Task<Status> update_alias(const Call& call, std::string alias_path, std::string target_path, bool removes_alias) {
   if (!may_delete_with_aliases(call, target_path)) co_return Status{};
   CO_ASSIGN_OR_RETURN(const auto session,
                       co_await call.gateway.sessions.open_server_session(call.gateway.server_credentials));
   pb::Mutation mutation;
   mutation.set_dataset_path(std::string(get_entry_dataset(call.get_client().get_settings(), target_path)));
   mutation.mutable_record_alias()->set_path(std::move(target_path));
-  mutation.mutable_record_alias()->set_alias_path(call.get_path());
+  mutation.mutable_record_alias()->set_alias_path(std::move(alias_path));
+  mutation.mutable_record_alias()->set_removes_alias(removes_alias);
   co_return to_status(co_await session->client->apply_mutation(std::move(mutation)));
+}
+
+}  // namespace
+
+Task<Status> record_alias(Call& call, std::string target_path) {
+  return update_alias(call, call.get_path(), std::move(target_path), /*removes_alias=*/false);
+}
+
+Task<Status> remove_alias(const Call& call, std::string alias_path, std::string target_path) {
+  return update_alias(call, std::move(alias_path), std::move(target_path), /*removes_alias=*/true);
 }
 
 Task<Status> check_object_has_no_alias(Call& call) {

@@ -72,13 +72,36 @@ Task<Status> stream_object(GatewayContext& gateway, KeySession& session, FileRea
   });
 }
 
-Task<Status> stream_copy(Call& call, FileReader& reader, ByteRange range, FileReader::Consumer consumer) {
+Task<Status> stream_copy(Call& call, FileReader& reader, ByteRange range, FileWriter& writer,
+                         std::function<void(const Buffer&)> observer) {
   const pb::SiteSettings& settings = call.get_client().get_settings();
   const std::uint64_t row_bytes = get_row_memory_bytes(settings.data_chunk_count() * kMaxCellBytes,
                                                        settings.data_chunk_count(), settings.parity_chunk_count());
   const FairBudget::Permit permit =
       co_await call.gateway.budgets.transfers.copies.acquire_permit(call.session->credentials.access_key, row_bytes);
-  co_return co_await stream_object(call.gateway, *call.session, reader, range, std::move(consumer));
+  std::vector<DataRange> data_ranges;
+  if (range.size > 0) {
+    CO_ASSIGN_OR_RETURN(data_ranges, co_await reader.list_data_ranges(range.offset, range.size));
+  }
+  auto next_range = data_ranges.begin();
+  std::uint64_t end_offset = range.offset;
+  const auto write_piece = [&](Buffer piece) -> Task<Status> {
+    observer(piece);
+    const std::uint64_t piece_offset = std::exchange(end_offset, end_offset + piece.size());
+    // Nothing else suspends while a hole is streamed.
+    if (next_range == data_ranges.end() || next_range->offset >= end_offset) co_await yield_execution();
+    for (; next_range != data_ranges.end() && next_range->offset < end_offset; ++next_range) {
+      const std::uint64_t data_offset = std::max(next_range->offset, piece_offset);
+      const std::uint64_t range_end_offset = next_range->offset + next_range->size;
+      Buffer data = piece.get_slice(data_offset - piece_offset, std::min(range_end_offset, end_offset) - data_offset);
+      CO_RETURN_IF_ERROR(co_await writer.write_data(data_offset - range.offset, std::move(data)));
+      if (range_end_offset > end_offset) break;
+    }
+    co_return Status{};
+  };
+  CO_RETURN_IF_ERROR(co_await stream_object(call.gateway, *call.session, reader, range, write_piece));
+  if (writer.get_size() == range.size) co_return Status{};
+  co_return co_await writer.truncate_file(range.size);
 }
 
 Status check_object_write(const Call& call) {

@@ -20,8 +20,10 @@ Task<bool> may_have_linked_parent(Client& client, std::string path);
 // Reads at the key's share of the gateway's read rate. Ends when the key expires or is revoked.
 Task<Status> stream_object(GatewayContext& gateway, KeySession& session, FileReader& reader, ByteRange range,
                            FileReader::Consumer consumer);
-// As stream_object(), for a `consumer` that appends to a file.
-Task<Status> stream_copy(Call& call, FileReader& reader, ByteRange range, FileReader::Consumer consumer);
+// As stream_object(), into a file.
+// Holes stay holes in the empty `writer`. `observer` gets all bytes of the range in order, those of holes too.
+Task<Status> stream_copy(Call& call, FileReader& reader, ByteRange range, FileWriter& writer,
+                         std::function<void(const Buffer&)> observer);
 
 // Refuses a request that cannot write the call's object, before its body is read.
 Status check_object_write(const Call& call);

@@ -88,9 +88,8 @@ Task<Result<pb::Entry>> copy_file(Call& call, FileReader& source, pb::Attributes
     digests.emplace_back(std::string(kChecksumFieldPrefix) + name, *algorithm);
   }
   CO_ASSIGN_OR_RETURN(const auto writer, co_await create_object(call, metadata));
-  CO_RETURN_IF_ERROR(co_await stream_copy(call, source, {0, entry.size()}, [&](Buffer data) {
+  CO_RETURN_IF_ERROR(co_await stream_copy(call, source, {0, entry.size()}, *writer, [&](const Buffer& data) {
     for (auto& [name, digest] : digests) digest.add_bytes(data);
-    return writer->append_data(std::move(data));
   }));
   for (auto& [name, digest] : digests) store_fields({{name, encode_base64(digest.take_value())}}, metadata);
   writer->set_attributes(metadata);
@@ -149,12 +148,16 @@ Task<Status> copy_object(Call& call) {
 }
 
 // The key is listed, so success would be false. Deleting its file would also delete another key, the link's target.
-Task<Status> refuse_linked_object(Client& client, std::string path) {
+Task<Status> refuse_linked_object(const Call& call, std::string path) {
+  Client& client = call.get_client();
   if (!co_await may_have_linked_parent(client, path)) co_return Status{};
   LinkResolver resolver(client);
   LinkTrail trail;
   const Result<pb::Entry> entry = co_await resolver.resolve_path(path, trail);
   if (!entry.is_ok() || !trail.has_links() || entry->type() != pb::ENTRY_TYPE_FILE) co_return Status{};
+  // A link to a directory is listed only once it dangles, so a recursive deletion must delete its files first.
+  const Status removal = co_await remove_alias(call, path, entry->path());
+  if (!removal.is_ok() && is_transient(removal.get_error().code)) co_return removal;
   co_return make_error(kParentIsLink, "{} lies below a symbolic link; delete the link, or the file {}", path,
                        entry->path());
 }
@@ -163,8 +166,7 @@ Task<Status> refuse_linked_object(Client& client, std::string path) {
 Task<Status> delete_resource(const Call& call, Result<Resource> resource) {
   CO_RETURN_IF_ERROR(resource);
   const Status status = co_await call.remove_entry(resource->path, resource->names_directory);
-  if (status.has_error(ErrorCode::kNotFound))
-    co_return co_await refuse_linked_object(call.get_client(), resource->path);
+  if (status.has_error(ErrorCode::kNotFound)) co_return co_await refuse_linked_object(call, resource->path);
   const bool is_absent = status.has_error(ErrorCode::kIsDirectory) || status.has_error(ErrorCode::kNotDirectory);
   co_return is_absent ? Status{} : status;
 }

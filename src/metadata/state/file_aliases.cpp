@@ -20,8 +20,10 @@ Status record_alias(const MutationContext& context, const pb::Mutation::RecordAl
   if (const auto known = std::ranges::find(alias_paths, request.alias_path()); known != alias_paths.end()) {
     alias_paths.erase(known);
   }
-  if (alias_paths.size() == kMaxAliasCount) alias_paths.erase(alias_paths.begin());
-  *alias_paths.Add() = request.alias_path();
+  if (!request.removes_alias()) {
+    if (alias_paths.size() == kMaxAliasCount) alias_paths.erase(alias_paths.begin());
+    *alias_paths.Add() = request.alias_path();
+  }
   update.put_record(make_key(Table::kEntry, names.dataset_id(), location.directory_id, get_base_name(request.path())),
                     *location.record);
   return {};
