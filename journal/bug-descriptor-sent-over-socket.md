@@ -8,7 +8,9 @@
 
 **Fix, in part:** the search of a writer's descriptors also collects its UNIX domain sockets. `sock_diag` gives their peers, and `SocketPeers` the processes that have those. The close is not the last if a peer's queue has any descriptor, or if such a process holds the file. An earlier analysis said that no search of `/proc` can find a queued descriptor; `fdinfo` has counted them since Linux 5.6.
 
-**Not fixed:** nothing leads to the receiver if the sender has closed the socket or exited, if the socket is unconnected, not yet accepted or in another network namespace, or if the receiver has passed the descriptor on. A descriptor is also invisible for the microseconds in which `recvmsg` moves it.
+The mount also records the creator's peers and their processes before the create, if its descriptor table has at most 256 slots. They stay candidates after it has closed the socket or exited.
+
+**Not fixed:** nothing leads to the receiver if any other socket is closed before the file, such as one that was connected after the create, if the socket is unconnected, not yet accepted or in another network namespace, or if the receiver has passed the descriptor on. A descriptor is also invisible for the microseconds in which `recvmsg` moves it.
 
 | Not built | Why |
 |---|---|
@@ -18,4 +20,4 @@
 
 **Cost:** a system call for each socket of a closing process. With a UNIX domain socket, such as systemd's standard output, its closes take two more thread switches and a search of the peer's descriptors, and the first one a search of all processes. That was not measured. An unrelated descriptor in the peer's queue leaves the publication to RELEASE.
 
-**Tests:** `tests/regressions/test_descriptor_sent_over_socket_publishes_partial_file.py` and `test_close_of_a_writer_with_an_idle_socket_publishes_the_file`. `test_descriptor_sent_over_closed_socket_publishes_partial_file.py` is expected to fail.
+**Tests:** `tests/regressions/test_descriptor_sent_over_socket_publishes_partial_file.py`, `test_descriptor_sent_over_closed_socket_publishes_partial_file.py` and `test_close_of_a_writer_with_an_idle_socket_publishes_the_file`. `test_descriptor_sent_over_later_socket_publishes_partial_file.py` is expected to fail.

@@ -8,8 +8,10 @@
 
 **Fix, in part:** once a mapping has outlasted a descriptor, the mount looks every 50 ms for new descendants of the writers that have the mapping, and keeps a pidfd of each. A signal that ends one counts as for a holder of a descriptor.
 
-**Not fixed:** a child that is killed before the next poll, and before Linux 6.15 one that is reaped before it. Inspecting children at each write-back would miss those without dirty pages. Only the kernel's process connector reports every exit; it needs root in the initial namespaces, and was not built.
+The exit of a child with dirty pages waits for their write-back. So before it replies to one, the mount also looks for a recent child of a mapper that a signal is ending. Its mappings have left `/proc` by then, so it counts if it has started no program since its fork.
 
-**Cost:** the poll, for each such file. A pool that is terminated with the mapping marks the file.
+**Not fixed:** a child that is killed before the next poll and has no dirty pages or several threads, and before Linux 6.15 one that is reaped before it. Without dirty pages, neither its fork nor its exit sends a request. Only the kernel's process connector reports every exit; it needs root in the initial namespaces, and was not built.
 
-**Tests:** `tests/regressions/test_killed_child_with_inherited_mapping_is_not_noticed.py`. `test_short_lived_child_with_inherited_mapping_is_not_noticed.py` is expected to fail.
+**Cost:** the poll, for each such file, and at each of its write-backs a look at the processes of the last 100 ms. A pool that is terminated with the mapping marks the file.
+
+**Tests:** `tests/regressions/test_killed_child_with_inherited_mapping_is_not_noticed.py` and `test_short_lived_child_with_inherited_mapping_is_not_noticed.py`. `test_child_killed_before_writing_its_mapping_is_not_noticed.py` is expected to fail.

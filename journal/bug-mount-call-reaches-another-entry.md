@@ -17,7 +17,7 @@ Found by independent tests of the mount, of partitions and of guards, by models 
 - Every mutation and lookup names the entries that it expects (`expected_entries.h`), and a mismatch is `ESTALE`. Before format 3 the mount looks them up first, which leaves a window of one round trip.
 - `getattr` of a directory that has lost its path is `ESTALE`, and so is its listing: `readdir(3)` takes `ENOENT` for the end. A page without a snapshot is followed by a lookup of its directory. That alone failed `ls` of an absolute path within 1 s of a replacement, because the kernel repeats no read, so `opendir` checks too. That at first also refused a directory that the same mount had removed, which a later independent test found.
 - `PathLocks` orders renames with the calls and closes at or below their two paths. One lock for each dataset was rejected, because a throttled close would then stop the whole dataset behind any rename.
-- A staged file that was renamed elsewhere is found by its id, so `fchmod` and `link` still work. A removal or rename that loses the race for a staged name is repeated with the present file, unless a directory is sticky.
+- A staged file that was renamed elsewhere is found by its id, so `fchmod` and `link` still work. A removal or rename that loses the race for a staged name is repeated with the present file, unless a directory is sticky and that file has another owner.
 
 The close of a new file at first expected nothing, because a refusal would cost the file its name. It now [follows its directory](bug-open-file-published-at-old-path.md).
 

@@ -173,8 +173,11 @@ Task<Status> FileSystem::change_attributes(Worker& worker, const NodeState& node
     *mutation.mutable_set_attributes()->mutable_attributes() = change;
     return apply_expecting(worker.get_client(), std::move(mutation), path, {expect_entry(path, node.attributes)});
   };
-  CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await change_entry(worker, locked_node, store_change));
-  nodes_.refresh_node(node.id, convert_entry(worker, entry), get_monotonic_time());
+  std::optional<pb::Entry> unlinked_entry;
+  const Result<pb::Entry> entry = co_await change_entry(worker, locked_node, store_change, &unlinked_entry);
+  if (unlinked_entry) co_return nodes_.change_unlinked_file(node.id, unlinked_entry->attributes(), change);
+  CO_RETURN_IF_ERROR(entry);
+  nodes_.refresh_node(node.id, convert_entry(worker, *entry), get_monotonic_time());
   co_return Status{};
 }
 
@@ -206,6 +209,7 @@ Task<Result<pb::Attributes>> FileSystem::fetch_extended_attributes(Worker& worke
     co_await refresh_open_file(worker, node);
     co_return node.file->get_extended_attributes();
   }
+  if (node.local_attributes) co_return *node.local_attributes;
   CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await fetch_entry(worker, node));
   co_return entry.attributes();
 }

@@ -8,8 +8,6 @@ namespace {
 
 // On a host that creates processes faster than they are inspected, the decision is left to RELEASE.
 constexpr int kMaxRoundCount = 16;
-// A table of up to this many descriptors is searched within a millisecond, without the cache.
-constexpr int kMaxSmallTableCapacity = 256;
 
 class HolderSearch {
  public:
@@ -47,12 +45,14 @@ class HolderSearch {
 
   // A descriptor that was sent over a socket is in the peer's receive queue, and afterwards in its table.
   bool has_receiving_holder(const Closer& closer) {
-    if (socket_inodes_.empty()) return false;
+    if (socket_inodes_.empty() && !users_.creator_peers) return false;
     if (!may_block()) return true;
-    const std::optional<std::vector<pid_t>> ids = peers_->find_receivers(std::exchange(socket_inodes_, {}));
+    const std::optional<std::set<pid_t>> ids =
+        peers_->find_receivers(std::exchange(socket_inodes_, {}), users_.creator_peers.get());
     return !ids || std::ranges::any_of(*ids, [&](pid_t id) {
-      return id == closer_process_id_ ? closer.status.thread_count != 1 && is_held_by_closer(closer)
-                                      : is_held_by_process(id);
+      return id == closer_process_id_
+                 ? closer.status.has_memory && closer.status.thread_count != 1 && is_held_by_closer(closer)
+                 : is_held_by_process(id);
     });
   }
 

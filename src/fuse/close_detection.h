@@ -9,6 +9,9 @@
 // FLUSH. journal/last-close-detection.md has the reasoning.
 namespace paldera::mount {
 
+// A table of up to this many descriptors is searched within a millisecond, without the cache.
+inline constexpr int kMaxSmallTableCapacity = 256;
+
 // What is known about the processes that use a file which is open for writing.
 struct FileUsers {
   FileIdentity file;
@@ -16,7 +19,8 @@ struct FileUsers {
   bool may_be_mapped = false;   // It was opened for reading and writing.
   std::set<pid_t> writer_ids;   // The processes that opened it for writing, or wrote to it.
   std::set<pid_t> writer_parent_ids;
-  bool has_unknown_ancestors = false;  // Exited processes were removed from `writer_parent_ids`.
+  bool has_unknown_ancestors = false;           // Exited processes were removed from `writer_parent_ids`.
+  std::shared_ptr<PeerSnapshot> creator_peers;  // May be null.
 };
 
 struct CloseVerdict {

@@ -132,12 +132,15 @@ void FileSystem::create_file(Request request, NodeId parent_id, std::string name
       }
       co_return created;
     };
+    const std::shared_ptr<PeerSnapshot> peers =
+        co_await inspect_creator_peers(worker, socket_peers_, request.get_caller().pid);
     const Result<NodeState> node = co_await create_node();
     const bool exists = node.has_error(ErrorCode::kAlreadyExists);
     if (exists && (info.flags & O_EXCL) == 0) co_return request_repeated_open(request);
     repeated_opens_.remove_open(request.get_caller().pid);
     if (exists) co_return request.reply_error_number(EEXIST);
     if (!node.is_ok()) co_return request.reply_status(node.get_error(), get_child_path(parent_id, name));
+    node->file->set_creator_peers(peers);
     create_write_handle(info, *node,
                         node->file->add_handle(request.get_caller().pid, info.flags).value_or(WriteHandle{}));
     const fuse_entry_param entry = make_entry_reply(*node);

@@ -159,14 +159,16 @@ Task<void> FileSystem::refresh_open_file(Worker& worker, const NodeState& node) 
 }
 
 Task<Result<pb::Entry>> FileSystem::change_entry(Worker& worker, const NodeState& node,
-                                                 std::function<Task<Result<pb::Entry>>(std::string path)> change) {
+                                                 std::function<Task<Result<pb::Entry>>(std::string path)> change,
+                                                 std::optional<pb::Entry>* unlinked_entry) {
   Result<pb::Entry> entry = Error{ErrorCode::kExpired, "the entry no longer has this name"};
   if (!node.is_detached) entry = co_await change(node.path);
   if (!is_stale_path(to_status(entry)) || !node.attributes.is_staged_file()) co_return entry;
   const std::unique_ptr<LiveFileReader> reader = open_live_reader(worker, node);
   CO_RETURN_IF_ERROR(co_await reader->refresh_entry());
-  if (reader->get_entry().staged().link_count() == 0) co_return entry;
-  co_return co_await change(reader->get_entry().path());
+  if (reader->get_entry().staged().link_count() > 0) co_return co_await change(reader->get_entry().path());
+  if (unlinked_entry != nullptr) *unlinked_entry = reader->get_entry();
+  co_return entry;
 }
 
 NodeAttributes FileSystem::make_new_attributes(const Request& request, NodeId parent_id, mode_t mode) const {

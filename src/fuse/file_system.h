@@ -24,7 +24,7 @@ struct FileSystemOptions {
 
 // The FUSE operations. They are called on any thread and never block it: each replies at once or from a worker.
 // The definitions are in name_operations.cpp, file_operations.cpp, staged_operations.cpp, staged_appends.cpp,
-// staged_reopening.cpp, truncation_barrier.cpp, lock_operations.cpp, directory_operations.cpp and
+// hard_links.cpp, staged_reopening.cpp, truncation_barrier.cpp, lock_operations.cpp, directory_operations.cpp and
 // attribute_operations.cpp.
 class FileSystem {
  public:
@@ -109,9 +109,10 @@ class FileSystem {
   // Lets a locked, open file take the permissions and extended attributes that other hosts have set.
   Task<void> refresh_open_file(Worker& worker, const NodeState& node);
   // Calls `change` with the node's path, which must be locked. If that of a staged file is stale, calls it again with
-  // another name of the file.
+  // another name of the file. If it has none, the call fails, and `unlinked_entry` gets the site's entry.
   Task<Result<pb::Entry>> change_entry(Worker& worker, const NodeState& node,
-                                       std::function<Task<Result<pb::Entry>>(std::string path)> change);
+                                       std::function<Task<Result<pb::Entry>>(std::string path)> change,
+                                       std::optional<pb::Entry>* unlinked_entry = nullptr);
   Task<Status> change_attributes(Worker& worker, const NodeState& node, pb::Attributes change);
   Task<Result<pb::Attributes>> fetch_extended_attributes(Worker& worker, const NodeState& node);
   Task<Result<std::optional<std::string>>> fetch_extended_value(Worker& worker, const NodeState& node,
@@ -125,9 +126,18 @@ class FileSystem {
                         std::function<void(const NodeState&)> on_binding);
   void make_entry(Request request, NodeId parent_id, std::string name,
                   std::function<pb::Mutation(std::string path)> make_mutation);
+  // These two require the locks of the paths.
+  Task<Result<pb::Entry>> link_entry(Worker& worker, std::string old_path, NodeAttributes attributes,
+                                     NodeId old_parent_id, PathReference target);
+  // Links the file that has replaced `node` at its path. kExpired unless the kernel's checks of `node` hold for it too.
+  Task<Result<pb::Entry>> link_replacement(Worker& worker, const NodeState& node, uid_t user_id, PathReference target);
   // Removes or renames the entry that `node` has at `source`. The paths must be locked.
   Task<Result<pb::Entry>> vacate_name(Worker& worker, pb::Mutation mutation, const NodeState& node,
                                       PathReference source, std::optional<PathReference> target);
+  // Looks the locked name up, and adds its state to `entries`. kExpired unless it is free or a staged leaf of
+  // `owner_id`.
+  Task<Status> expect_entry_of_owner(Worker& worker, PathReference reference, std::optional<uid_t> owner_id,
+                                     ExpectedEntries& entries);
   Task<Status> rename_stored_entry(Worker& worker, const NodeState& node, PathReference source, PathReference target,
                                    bool keeps_target);
   Task<Status> rename_open_file(Worker& worker, const NodeState& node, PathReference source, PathReference target);

@@ -3,6 +3,16 @@
 #include <utility>
 
 namespace paldera::mount {
+namespace {
+
+// The mappings of an exiting process are no longer in /proc. Without execve(), it has those of its parent.
+// A second thread could be in execve(), for which the inspection would block.
+bool is_killed_with_inherited_memory(const ThreadStatus& status) {
+  return !status.has_memory && !status.is_zombie && status.thread_count == 1 &&
+         is_killed_before_exec(status.process_id);
+}
+
+}  // namespace
 
 void InheritedMappings::find_new_mappers(const FileUsers& users) {
   const std::lock_guard lock(mutex_);
@@ -13,6 +23,22 @@ void InheritedMappings::find_new_mappers(const FileUsers& users) {
     if (!users.writer_ids.contains(status->parent_id) && !watches_.contains(status->parent_id)) continue;
     if (find_shared_mapping(id, users.file) == Reference::kPresent) watches_.try_emplace(id, id);
   }
+  const std::lock_guard polled_lock(polled_mutex_);
+  // A process of this poll may have been exiting already, so it stays recent until the next one.
+  recent_epoch_ = std::exchange(polled_epoch_, epoch_);
+  mapper_ids_.clear();
+  for (const auto& [id, watch] : watches_) mapper_ids_.insert(id);
+}
+
+std::optional<pid_t> InheritedMappings::find_exiting_killed_child(const std::function<bool(pid_t)>& is_mapping_writer) {
+  const std::lock_guard lock(polled_mutex_);
+  for (const pid_t id :
+       probe_new_processes(recent_epoch_, ProcessEpoch::get_current()).value_or(std::vector<pid_t>{})) {
+    const std::optional<ThreadStatus> status = read_thread_status(id);
+    const bool is_child = status && (is_mapping_writer(status->parent_id) || mapper_ids_.contains(status->parent_id));
+    if (is_child && is_killed_with_inherited_memory(*status)) return id;
+  }
+  return std::nullopt;
 }
 
 std::optional<pid_t> InheritedMappings::find_killed_mapper(const FileIdentity& file) {

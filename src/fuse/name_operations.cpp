@@ -4,6 +4,11 @@
 #include "fuse/file_system.h"
 
 namespace paldera::mount {
+namespace {
+
+constexpr int kMaxStickyAttemptCount = 256;
+
+}  // namespace
 
 void reply_entry(const Request& request, const NodeState& node) {
   const fuse_entry_param entry = make_entry_reply(node);
@@ -108,40 +113,6 @@ void FileSystem::make_symlink(Request request, NodeId parent_id, std::string nam
   });
 }
 
-void FileSystem::make_hard_link(Request request, NodeId id, NodeId parent_id, std::string name) {
-  if (!nodes_.get_node(id).attributes.is_staged()) {
-    return refuse_name(request, parent_id, name, fmt::format("a file cannot have hard links; {}", kStagingHint));
-  }
-  Worker& worker = get_next_worker();
-  worker.post_task([=, this, &worker]() -> Task<void> {
-    const PathReference target{parent_id, name};
-    const PathLocks::Lock lock = co_await path_locks_.lock_shared(worker.get_loop(), PathReference{id}, target);
-    const NodeState node = nodes_.get_node(id);
-    const NodeState parent = nodes_.get_node(parent_id);
-    const std::string path = join_path(parent.path, name);
-    const auto link_file = [&](std::string old_path) {
-      pb::Mutation mutation;
-      pb::Mutation::MakeHardLink& link = *mutation.mutable_make_hard_link();
-      link.set_old_path(old_path);
-      link.set_new_path(path);
-      // Following the new directory could make the caller the owner of the file.
-      if (node.parent_id != parent_id && worker.get_dataset_path(old_path) == worker.get_dataset_path(path)) {
-        *link.mutable_attributes() = to_inherited_attributes(node.attributes);
-      }
-      return apply_expecting(worker.get_client(), std::move(mutation), old_path,
-                             {expect_entry(old_path, node.attributes), expect_entry(parent.path, parent.attributes)});
-    };
-    const Result<pb::Entry> entry = co_await change_entry(worker, node, link_file);
-    if (entry.has_error(ErrorCode::kAlreadyExists)) co_return request.reply_error_number(EEXIST);
-    if (entry.has_error(ErrorCode::kLimitExceeded))
-      co_return request.refuse_operation(EMLINK, path, entry.get_error().message);
-    if (!entry.is_ok()) co_return request.reply_status(entry.get_error(), path);
-    nodes_.record_content_change(parent_id, entry->change_unix_ns());
-    bind_found_entry(parent_id, name, *entry, convert_entry(worker, *entry), get_monotonic_time(),
-                     std::bind_front(reply_entry, request));
-  });
-}
-
 void FileSystem::read_symlink(Request request, NodeId id) {
   post_node_operation(id, [this, request](Worker& worker, NodeState node) -> Task<void> {
     const Result<pb::Entry> entry = co_await fetch_entry(worker, node);
@@ -162,19 +133,45 @@ Task<Result<pb::Entry>> FileSystem::vacate_name(Worker& worker, pb::Mutation mut
   };
   const std::string path = add_directory(source);
   ExpectedEntries entries{expect_entry(path, node.attributes)};
+  std::optional<uid_t> replaced_owner_id;
   if (target) {
     std::string new_path = add_directory(*target);
     const std::optional<NodeState> replaced = nodes_.find_child(target->node_id, target->name);
+    if (replaced) replaced_owner_id = replaced->attributes.owner.user_id;
     entries.push_back(replaced ? expect_entry(std::move(new_path), replaced->attributes)
                                : expect_free_name(std::move(new_path)));
   }
   entries.insert(entries.end(), directories.begin(), directories.end());
   Result<pb::Entry> entry = co_await apply_expecting(worker.get_client(), mutation, path, std::move(entries));
   // Staged names can change faster than the kernel repeats a call. Its checks hold for any file in these directories,
-  // unless one is sticky.
-  if (!entry.has_error(ErrorCode::kExpired) || !node.attributes.is_staged_leaf() || is_sticky) co_return entry;
+  // and if one is sticky for any file of the same owner.
+  if (!entry.has_error(ErrorCode::kExpired) || !node.attributes.is_staged_leaf()) co_return entry;
   if (mutation.rename().attributes().ByteSizeLong() > 0) co_return entry;
-  co_return co_await apply_expecting(worker.get_client(), std::move(mutation), path, std::move(directories));
+  if (!is_sticky) co_return co_await apply_expecting(worker.get_client(), mutation, path, std::move(directories));
+  for (int attempt = 0; attempt < kMaxStickyAttemptCount && entry.has_error(ErrorCode::kExpired); ++attempt) {
+    ExpectedEntries present_entries = directories;
+    CO_RETURN_IF_ERROR(co_await expect_entry_of_owner(worker, source, node.attributes.owner.user_id, present_entries));
+    if (target) CO_RETURN_IF_ERROR(co_await expect_entry_of_owner(worker, *target, replaced_owner_id, present_entries));
+    entry = co_await apply_expecting(worker.get_client(), mutation, path, std::move(present_entries));
+  }
+  co_return entry;
+}
+
+Task<Status> FileSystem::expect_entry_of_owner(Worker& worker, PathReference reference, std::optional<uid_t> owner_id,
+                                               ExpectedEntries& entries) {
+  CO_ASSIGN_OR_RETURN(const NameState state, co_await look_up_child(worker, reference.node_id, reference.name));
+  const std::string path = get_child_path(reference.node_id, reference.name);
+  if (!state.entry) {
+    entries.push_back(expect_free_name(path));
+    co_return Status{};
+  }
+  const NodeAttributes attributes =
+      nodes_.resolve_child_attributes(reference.node_id, convert_entry(worker, *state.entry));
+  if (!attributes.is_staged_leaf() || attributes.owner.user_id != owner_id) {
+    co_return make_error(ErrorCode::kExpired, "{} now names a directory or an entry of another owner", path);
+  }
+  entries.push_back(expect_entry(path, attributes));
+  co_return Status{};
 }
 
 void FileSystem::remove_file(Request request, NodeId parent_id, std::string name) {

@@ -124,6 +124,22 @@ void apply_attribute_change(NodeAttributes& attributes, const pb::Attributes& ch
   if (change.has_modification_unix_ns()) attributes.modification_unix_ns = change.modification_unix_ns();
 }
 
+Result<pb::Attributes> merge_extended_attributes(pb::Attributes merged, const pb::Attributes& change) {
+  // The site's limit of 32 KiB, less the bytes of owner, mode and times.
+  constexpr std::size_t kMaxExtendedAttributeBytes = 32 * kKiB - 64;
+  auto& extended = *merged.mutable_extended();
+  for (const pb::ExtendedAttribute& attribute : change.extended()) {
+    const auto previous = std::ranges::find(extended, attribute.name(), &pb::ExtendedAttribute::name);
+    if (previous != extended.end()) extended.erase(previous);
+    if (attribute.has_value()) *extended.Add() = attribute;
+  }
+  if (merged.ByteSizeLong() > kMaxExtendedAttributeBytes) {
+    return make_error(ErrorCode::kLimitExceeded, "the extended attributes would have {} bytes; the limit is {}",
+                      merged.ByteSizeLong(), kMaxExtendedAttributeBytes);
+  }
+  return merged;
+}
+
 void copy_permissions(NodeAttributes& attributes, const NodeAttributes& source) {
   attributes.mode = source.mode;
   attributes.owner = source.owner;

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/checksum.h"
+#include "base/result.h"
 #include "base/units.h"
 #include "proto/namespace.pb.h"
 
@@ -75,6 +76,8 @@ pb::Entry make_file_entry(const NodeAttributes& attributes, std::string path);
 // Takes from `directory` what the entry was stored without.
 void inherit_attributes(NodeAttributes& attributes, const NodeAttributes& directory, const InheritanceOptions& options);
 void apply_attribute_change(NodeAttributes& attributes, const pb::Attributes& change);
+// Applies the extended attributes of `change` to `merged`. kLimitExceeded if the site would not store the result.
+Result<pb::Attributes> merge_extended_attributes(pb::Attributes merged, const pb::Attributes& change);
 // Copies mode and owner, and whether they are inherited.
 void copy_permissions(NodeAttributes& attributes, const NodeAttributes& source);
 // The change that makes an entry stop following its directory. Empty if it does not follow it.

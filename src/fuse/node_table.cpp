@@ -19,9 +19,15 @@ NodeTable::NodeTable(const NodeAttributes& root_attributes, std::size_t node_lim
 
 NodeAttributes NodeTable::resolve_attributes(const Node& node) const {
   NodeAttributes attributes = node.attributes;
+  if (node.local_attributes) apply_attribute_change(attributes, *node.local_attributes);
   if (attributes.inherits_any())
     inherit_attributes(attributes, resolve_attributes(nodes_.at(node.parent_id)), inheritance_);
   return attributes;
+}
+
+NodeAttributes NodeTable::resolve_child_attributes(NodeId parent_id, const NodeAttributes& attributes) const {
+  const std::lock_guard lock(mutex_);
+  return resolve_attributes({.parent_id = parent_id, .attributes = attributes});
 }
 
 NodeState NodeTable::make_state(NodeId id) const {
@@ -43,7 +49,8 @@ NodeState NodeTable::make_state(NodeId id) const {
           node.removal_count,
           node.has_staged_children,
           node.is_advanced,
-          node.truncation_count > 0};
+          node.truncation_count > 0,
+          node.local_attributes};
 }
 
 NodeState NodeTable::get_node(NodeId id) const {
@@ -315,6 +322,18 @@ NodeAttributes NodeTable::change_attributes(NodeId id, const std::function<void(
   NodeAttributes& attributes = nodes_.at(id).attributes;
   change(attributes);
   return attributes;
+}
+
+Status NodeTable::change_unlinked_file(NodeId id, const pb::Attributes& stored, pb::Attributes change) {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<const pb::Attributes>& local = nodes_.at(id).local_attributes;
+  pb::Attributes initial;
+  *initial.mutable_extended() = stored.extended();
+  ASSIGN_OR_RETURN(pb::Attributes merged, merge_extended_attributes(local ? *local : initial, change));
+  change.clear_extended();
+  merged.MergeFrom(change);
+  local = std::make_shared<const pb::Attributes>(std::move(merged));
+  return {};
 }
 
 void NodeTable::record_content_change(NodeId id, std::int64_t change_unix_ns) {

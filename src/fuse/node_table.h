@@ -33,6 +33,8 @@ struct NodeState {
   bool has_staged_children = false;
   bool is_advanced = false;    // It has followed an append, so the kernel may have an older size.
   bool is_truncating = false;  // The kernel may have the size before a truncation.
+  // Set by change_unlinked_file(): the changed attributes, and all extended ones.
+  std::shared_ptr<const pb::Attributes> local_attributes;
 
   // By this mount, so that the kernel refuses calls in it by itself.
   bool is_removed_directory() const { return is_detached && S_ISDIR(attributes.mode) && attributes.link_count == 0; }
@@ -56,7 +58,7 @@ struct NodeName {
 class NodeTable {
  public:
   // Each node takes about this much memory.
-  static constexpr std::size_t kNodeBytes = 504;
+  static constexpr std::size_t kNodeBytes = 520;
 
   NodeTable(const NodeAttributes& root_attributes, std::size_t node_limit, const InheritanceOptions& inheritance = {});
 
@@ -67,6 +69,8 @@ class NodeTable {
   // The children that the site does not list because they are not yet published.
   std::vector<NodeState> list_unpublished_children(NodeId parent_id) const;
   std::optional<NodeState> find_child(NodeId parent_id, std::string_view name) const;
+  // Adds what an entry of this directory inherits.
+  NodeAttributes resolve_child_attributes(NodeId parent_id, const NodeAttributes& attributes) const;
   // Whether the name of the node belongs to it, or to another version of its staged file.
   bool has_name_of_its_file(NodeId id) const;
   std::size_t get_node_count() const;
@@ -98,6 +102,8 @@ class NodeTable {
   // With an open version, the node also keeps its closed one.
   void advance_version(NodeId id, const NodeAttributes& previous, const NodeAttributes& attributes, TimePoint time);
   NodeAttributes change_attributes(NodeId id, const std::function<void(NodeAttributes&)>& change);
+  // For a staged file without a name, which the site cannot change. `stored` has its attributes there.
+  Status change_unlinked_file(NodeId id, const pb::Attributes& stored, pb::Attributes change);
   // This mount has changed a name in the directory: at the site's time `change_unix_ns`, or at one that is unknown.
   void record_content_change(NodeId id, std::int64_t change_unix_ns);
   // The node exists, and `is_truncating`, between these two.
@@ -133,6 +139,7 @@ class NodeTable {
     bool is_expired = false;  // The attributes changed at fetch_time.
     bool has_staged_children = false;
     std::shared_ptr<WritableFile> file;
+    std::shared_ptr<const pb::Attributes> local_attributes;
     NodeId displaced_id = 0;  // The newest node of its staged file before attach_file().
     std::uint64_t lookup_count = 0;
     std::uint64_t removal_count = 0;

@@ -30,6 +30,7 @@ constexpr int kFlagsField = 9;
 constexpr int kStartTimeField = 22;
 constexpr int kExitCodeField = 52;
 constexpr std::int64_t kExitingFlag = 0x4;
+constexpr std::int64_t kForkedWithoutExecFlag = 0x40;
 
 // Process ids are reused, so their range identifies the new processes only over a short time.
 constexpr Duration kMaxIdRangeDuration = 2s;
@@ -160,6 +161,12 @@ ExitState read_exit_state(pid_t thread_id) {
   const std::string link_path = fmt::format("/proc/{}/ns/user", thread_id);
   if (readlink(link_path.c_str(), target.data(), target.size()) < 0 && errno == EACCES) return ExitState::kUnknown;
   return classify_exit_code(static_cast<int>(get_stat_field(*stat, kExitCodeField)));
+}
+
+bool is_killed_before_exec(pid_t process_id) {
+  const std::optional<std::string> stat = read_text(fmt::format("/proc/{}/stat", process_id));
+  return stat && (get_stat_field(*stat, kFlagsField) & kForkedWithoutExecFlag) != 0 &&
+         read_exit_state(process_id) == ExitState::kKilled;
 }
 
 // The file has "running", or "NUMBER 0xARGUMENT 0xARGUMENT ...".
@@ -315,6 +322,14 @@ std::vector<SocketDescriptor> list_sockets(pid_t process_id) {
                        static_cast<std::uint64_t>(parse_leading_integer(target.substr(kLinkPrefix.size())))});
   }
   return sockets;
+}
+
+std::vector<std::uint64_t> list_unix_socket_inodes(pid_t thread_id) {
+  std::vector<std::uint64_t> inodes;
+  for (const SocketDescriptor& socket : list_sockets(thread_id)) {
+    if (is_unix_socket(thread_id, socket.number)) inodes.push_back(socket.inode_number);
+  }
+  return inodes;
 }
 
 bool has_queued_descriptors(pid_t process_id, int socket_number) {

@@ -33,6 +33,9 @@ enum class ExitState { kRunning, kExited, kKilled, kUnknown };
 // kUnknown if the thread no longer exists, or is exiting and may not be inspected.
 ExitState read_exit_state(pid_t thread_id);
 
+// Whether a signal is ending a process that has started no program since its fork(). Does not block if it is exiting.
+bool is_killed_before_exec(pid_t process_id);
+
 // The second argument of the system call in which the thread sleeps. Unset while it runs, and 0 if it may not be
 // inspected.
 std::optional<std::uint64_t> read_second_call_argument(pid_t thread_id);
@@ -98,6 +101,7 @@ struct SocketDescriptor {
 };
 // Of any address family. Empty if the process may not be inspected.
 std::vector<SocketDescriptor> list_sockets(pid_t process_id);
+std::vector<std::uint64_t> list_unix_socket_inodes(pid_t thread_id);
 // Whether descriptors of any files wait in the receive queue of a UNIX domain socket. Always false before Linux 5.6.
 bool has_queued_descriptors(pid_t process_id, int socket_number);
 

@@ -1,5 +1,7 @@
 #include "fuse/repeated_opens.h"
 
+#include <utility>
+
 #include "io/monotonic_time.h"
 
 namespace paldera::mount {
@@ -8,6 +10,8 @@ namespace {
 // The kernel checks its cached name with and without the directory's lock, and looks it up again after each change.
 constexpr int kMaxLookupCount = 8;
 constexpr int kMaxAttemptCount = 64;
+// A stale link holds no lease, so it can outlast slow lookups.
+constexpr Duration kLinkLifetime = 10s;
 
 }  // namespace
 
@@ -68,6 +72,21 @@ void RepeatedOpens::remove_open(pid_t thread_id) {
 void RepeatedOpens::remove_expired_opens() {
   const std::lock_guard lock(mutex_);
   std::erase_if(opens_, [now = get_monotonic_time()](const auto& item) { return item.second.expiry_time <= now; });
+}
+
+void RepeatedOpens::record_stale_link(pid_t thread_id, NodeId node_id) {
+  const std::lock_guard lock(mutex_);
+  stale_links_[thread_id % stale_links_.size()] = {thread_id, node_id, get_monotonic_time() + kLinkLifetime};
+  last_names_[thread_id % last_names_.size()] = {};
+}
+
+bool RepeatedOpens::take_repeated_link(pid_t thread_id, NodeId node_id, NodeId parent_id, std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  const StaleLink link = std::exchange(stale_links_[thread_id % stale_links_.size()], {});
+  const Name& last = last_names_[thread_id % last_names_.size()];
+  return thread_id != 0 && link.thread_id == thread_id && link.node_id != node_id &&
+         get_monotonic_time() < link.expiry_time && last.thread_id == thread_id && last.parent_id == parent_id &&
+         last.name == name;
 }
 
 }  // namespace paldera::mount

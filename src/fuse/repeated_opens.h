@@ -31,6 +31,12 @@ class RepeatedOpens {
   void remove_open(pid_t thread_id);
   void remove_expired_opens();
 
+  // A hard link of `node_id` has been answered with ESTALE. Its repetition takes no lease.
+  void record_stale_link(pid_t thread_id, NodeId node_id);
+  // Whether this link repeats that one, and has found its source by this name. A link of a descriptor has the same node
+  // in both attempts.
+  bool take_repeated_link(pid_t thread_id, NodeId node_id, NodeId parent_id, std::string_view name);
+
  private:
   struct Name {
     pid_t thread_id = 0;
@@ -46,10 +52,16 @@ class RepeatedOpens {
     std::shared_ptr<void> lease;
     Status refusal;
   };
+  struct StaleLink {
+    pid_t thread_id = 0;
+    NodeId node_id = 0;
+    Deadline expiry_time;
+  };
 
   std::mutex mutex_;
-  std::map<pid_t, Open> opens_;        // By thread.
-  std::array<Name, 1024> last_names_;  // By the remainder of the thread's id.
+  std::map<pid_t, Open> opens_;              // By thread.
+  std::array<Name, 1024> last_names_;        // By the remainder of the thread's id.
+  std::array<StaleLink, 1024> stale_links_;  // Likewise.
 };
 
 }  // namespace paldera::mount

@@ -49,22 +49,52 @@ std::uint32_t read_peer_inode(const FileDescriptor& diagnostics, std::uint64_t s
   return peer_inode;
 }
 
-}  // namespace
-
-std::optional<std::vector<pid_t>> SocketPeers::find_receivers(const std::vector<std::uint64_t>& socket_inodes) {
-  const FileDescriptor diagnostics(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+std::set<std::uint64_t> read_peer_inodes(const std::vector<std::uint64_t>& socket_inodes) {
   std::set<std::uint64_t> peer_inodes;
+  if (socket_inodes.empty()) return peer_inodes;
+  const FileDescriptor diagnostics(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
   for (const std::uint64_t inode : std::set(socket_inodes.begin(), socket_inodes.end())) {
     if (const std::uint32_t peer_inode = read_peer_inode(diagnostics, inode)) peer_inodes.insert(peer_inode);
   }
-  std::vector<pid_t> receiver_ids;
-  if (peer_inodes.empty()) return receiver_ids;
-  for (const pid_t id : find_owners(peer_inodes)) {
-    for (const SocketDescriptor& socket : list_sockets(id)) {
-      if (peer_inodes.contains(socket.inode_number) && has_queued_descriptors(id, socket.number)) return std::nullopt;
+  return peer_inodes;
+}
+
+std::vector<SocketDescriptor> list_sockets_with_queued_descriptors(pid_t process_id,
+                                                                   const std::set<std::uint64_t>& inodes) {
+  std::vector<SocketDescriptor> sockets = list_sockets(process_id);
+  std::erase_if(sockets, [&](const SocketDescriptor& socket) {
+    return !inodes.contains(socket.inode_number) || !has_queued_descriptors(process_id, socket.number);
+  });
+  return sockets;
+}
+
+}  // namespace
+
+std::shared_ptr<PeerSnapshot> SocketPeers::take_snapshot(pid_t thread_id) {
+  auto snapshot = std::make_shared<PeerSnapshot>();
+  snapshot->peer_inodes = read_peer_inodes(list_unix_socket_inodes(thread_id));
+  if (snapshot->peer_inodes.empty()) return nullptr;
+  snapshot->owner_ids = find_owners(snapshot->peer_inodes);
+  for (const pid_t id : snapshot->owner_ids) {
+    for (const SocketDescriptor& socket : list_sockets_with_queued_descriptors(id, snapshot->peer_inodes)) {
+      snapshot->queues.add_socket(id, socket);
     }
-    receiver_ids.push_back(id);
   }
+  return snapshot;
+}
+
+std::optional<std::set<pid_t>> SocketPeers::find_receivers(const std::vector<std::uint64_t>& socket_inodes,
+                                                           PeerSnapshot* snapshot) {
+  std::set<std::uint64_t> peer_inodes = read_peer_inodes(socket_inodes);
+  if (snapshot != nullptr) peer_inodes.insert(snapshot->peer_inodes.begin(), snapshot->peer_inodes.end());
+  if (peer_inodes.empty()) return std::set<pid_t>{};
+  std::set<pid_t> receiver_ids = find_owners(peer_inodes);
+  for (const pid_t id : receiver_ids) {
+    for (const SocketDescriptor& socket : list_sockets_with_queued_descriptors(id, peer_inodes)) {
+      if (snapshot == nullptr || !snapshot->queues.has_only_earlier_messages(socket.inode_number)) return std::nullopt;
+    }
+  }
+  if (snapshot != nullptr) receiver_ids.insert(snapshot->owner_ids.begin(), snapshot->owner_ids.end());
   return receiver_ids;
 }
 

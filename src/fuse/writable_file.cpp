@@ -21,8 +21,6 @@ constexpr std::uint64_t kSeekOverheadBytes = 256 * kKiB;
 constexpr std::uint64_t kMinStreamBytes = 128 * kMiB;
 constexpr std::size_t kMinStreamWriteBytes = 64 * kKiB;
 constexpr std::size_t kMaxWriterCount = 4096;
-// The site's limit of 32 KiB, less the bytes of owner, mode and times.
-constexpr std::size_t kMaxExtendedAttributeBytes = 32 * kKiB - 64;
 
 Error make_closed_error() { return {ErrorCode::kAlreadyExists, "the last close of the file has been reported"}; }
 
@@ -65,6 +63,23 @@ pid_t WritableFile::add_writer(pid_t thread_id) {
 FileUsers WritableFile::get_users() {
   const std::lock_guard lock(mutex_);
   return shared_.users;
+}
+
+Task<std::shared_ptr<PeerSnapshot>> inspect_creator_peers(Worker& worker, SocketPeers& peers, pid_t thread_id) {
+  const std::optional<ThreadStatus> status = read_thread_status(thread_id);
+  if (!status || status->descriptor_capacity > kMaxSmallTableCapacity) co_return nullptr;
+  const auto inspect = [&peers, thread_id]() -> Result<std::shared_ptr<PeerSnapshot>> {
+    return peers.take_snapshot(thread_id);
+  };
+  Clock& clock = worker.get_clock();
+  const auto snapshot = co_await run_with_deadline(clock, clock.get_deadline(kInspectionTimeout),
+                                                   worker.get_loop().run_blocking(inspect));
+  co_return snapshot.is_ok() ? *snapshot : nullptr;
+}
+
+void WritableFile::set_creator_peers(std::shared_ptr<PeerSnapshot> peers) {
+  const std::lock_guard lock(mutex_);
+  shared_.users.creator_peers = std::move(peers);
 }
 
 bool WritableFile::is_closing() {
@@ -144,6 +159,10 @@ void WritableFile::write_data(Request request, WriteHandle& handle, pid_t thread
   } else {
     const pid_t creator_id = shared_.history.get_creator_id().value_or(0);
     shared_.history.record_write_back(shared_.watched_processes.contains(creator_id) && has_process_ended(creator_id));
+    const auto has_mapping = [this](pid_t id) { return shared_.watched_processes.contains(id); };
+    const std::optional<pid_t> child_id =
+        inherited_mappings_ ? inherited_mappings_->find_exiting_killed_child(has_mapping) : std::nullopt;
+    if (child_id) shared_.history.record_kill({.process_id = *child_id, .can_map = true});
   }
   handle.is_written_by_opener |= process_id == handle.opener_id;
   ++shared_.pending_write_count;
@@ -263,7 +282,10 @@ Task<Status> WritableFile::handle_flush(std::optional<Closer> closer, bool is_ev
   if (!is_open()) co_return final_status_;
   if (closer) record_verdict(*verdict, holder);
   if (verdict->has_mapping && !inherited_mappings_) {
-    inherited_mappings_ = std::make_shared<InheritedMappings>(get_users().creation_epoch);
+    {
+      const std::lock_guard state_lock(mutex_);
+      inherited_mappings_ = std::make_shared<InheritedMappings>(shared_.users.creation_epoch);
+    }
     polling_tasks_.spawn_task(poll_inherited_mappings());
   }
   if (verdict->is_last && begin_closing(change_count)) co_return co_await close_file();
@@ -420,17 +442,7 @@ Task<Status> WritableFile::truncate_file(std::uint64_t size, pid_t thread_id) {
 }
 
 Status WritableFile::change_attributes(const pb::Attributes& change) {
-  pb::Attributes merged = extended_attributes_;
-  auto& extended = *merged.mutable_extended();
-  for (const pb::ExtendedAttribute& attribute : change.extended()) {
-    const auto previous = std::ranges::find(extended, attribute.name(), &pb::ExtendedAttribute::name);
-    if (previous != extended.end()) extended.erase(previous);
-    if (attribute.has_value()) *extended.Add() = attribute;
-  }
-  if (merged.ByteSizeLong() > kMaxExtendedAttributeBytes) {
-    return make_error(ErrorCode::kLimitExceeded, "the extended attributes would have {} bytes; the limit is {}",
-                      merged.ByteSizeLong(), kMaxExtendedAttributeBytes);
-  }
+  ASSIGN_OR_RETURN(pb::Attributes merged, merge_extended_attributes(extended_attributes_, change));
   RETURN_IF_ERROR(store_attributes(change));
   extended_attributes_ = std::move(merged);
   const std::lock_guard lock(mutex_);

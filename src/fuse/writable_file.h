@@ -39,6 +39,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   // These may be called from any thread. Those with a request reply to it.
   Worker& get_worker() const { return worker_; }
   bool is_closing();
+  void set_creator_peers(std::shared_ptr<PeerSnapshot> peers);
   // Declines if the file no longer accepts writes.
   std::optional<WriteHandle> add_handle(pid_t thread_id, int open_flags);
   // The file counts as open until the result is destroyed, on any thread. Null if it no longer accepts writes.
@@ -168,8 +169,13 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
 
   Semaphore operation_mutex_{1};
   bool is_truncated_ = false;
-  std::shared_ptr<InheritedMappings> inherited_mappings_;  // Set once a mapping has outlasted a descriptor.
+  // Set once a mapping has outlasted a descriptor, under mutex_.
+  std::shared_ptr<InheritedMappings> inherited_mappings_;
   TaskGroup polling_tasks_;
 };
+
+// For a thread that is about to create a file, before any lock is taken. Null if it has no connected socket or a large
+// descriptor table.
+Task<std::shared_ptr<PeerSnapshot>> inspect_creator_peers(Worker& worker, SocketPeers& peers, pid_t thread_id);
 
 }  // namespace paldera::mount

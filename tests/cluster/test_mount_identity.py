@@ -4,6 +4,7 @@ given its path to another entry."""
 import contextlib
 import errno
 import os
+import time
 
 import pytest
 
@@ -102,6 +103,44 @@ def test_descriptor_changes_and_links_its_file_after_another_host_has_renamed_it
             os.link(f"/proc/self/fd/{descriptor}", "link", dst_dir_fd=directory, follow_symlinks=True)
     assert [(second / name).stat().st_mode for name in ("rotated", "log")] == [0o100400, mode]
     assert (second / "link").read_bytes() == b"old"
+
+
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDWR])
+@pytest.mark.parametrize("remover_index", [0, 1])
+def test_descriptor_changes_the_attributes_of_its_unlinked_file(shared_cluster, mounts, flags, remover_index):
+    paths = [dataset / "file" for dataset in create_dataset(shared_cluster, mounts)]
+    paths[0].write_bytes(b"old")
+    for name in ("user.kept", "user.removed"):
+        os.setxattr(paths[0], name, b"1")
+    with open_descriptor(paths[0], flags) as descriptor:
+        paths[remover_index].unlink()
+        paths[remover_index].write_bytes(b"new")
+        new_status = paths[1].stat()
+        os.fchown(descriptor, 1001, 1002)
+        os.fchmod(descriptor, 0o400)
+        os.utime(descriptor, (5, 7))
+        os.setxattr(descriptor, "user.added", b"2")
+        os.removexattr(descriptor, "user.removed")
+        time.sleep(1.1)  # Cached attributes expire.
+        status = os.fstat(descriptor)
+        assert (status.st_mode, status.st_uid, status.st_gid, status.st_mtime) == (0o100400, 1001, 1002, 7)
+        assert sorted(os.listxattr(descriptor)) == ["user.added", "user.kept"]
+        assert os.read(descriptor, 9) == b"old"
+    assert paths[1].stat() == new_status and os.listxattr(paths[1]) == []
+
+
+def test_link_of_a_replaced_descriptor_never_links_the_replacement(shared_cluster, mounts):
+    first, second = create_dataset(shared_cluster, mounts)
+    (first / "file").write_bytes(b"old")
+    (second / "next").write_bytes(b"new")
+    with open_descriptor(first) as directory, open_descriptor(first / "file") as descriptor:
+        (second / "next").rename(second / "file")
+        for _ in range(3):
+            with pytest.raises(OSError) as failure:
+                os.link(f"/proc/self/fd/{descriptor}", "link", dst_dir_fd=directory, follow_symlinks=True)
+            assert failure.value.errno in (errno.ESTALE, errno.ENOENT)
+            (first / "file").stat()
+    assert os.listdir(second) == ["file"]
 
 
 def test_rest_of_an_old_listing_does_not_cache_a_deleted_name(shared_cluster, mounts, tmp_path):

@@ -4,6 +4,7 @@ import concurrent.futures
 import errno
 import os
 import socket
+import stat
 import subprocess
 import sys
 import threading
@@ -36,7 +37,8 @@ os.ftruncate(descriptor, size.value)
 address = libc.mmap(None, size, 3, 1, descriptor, ctypes.c_long(0))
 os.close(descriptor)
 if os.fork() == 0:
-    ctypes.memmove(address, b"first half", 10)
+    if sys.argv[4] == "True":
+        ctypes.memmove(address, b"first half", 10)
     time.sleep(float(sys.argv[2]))
     if sys.argv[3] == "True":
         os.kill(os.getpid(), signal.SIGKILL)
@@ -46,9 +48,9 @@ libc.munmap(ctypes.c_void_p(address), size)
 """
 
 
-def write_with_inherited_mapping(path, child_lifetime_s, is_child_killed):
+def write_with_inherited_mapping(path, child_lifetime_s, is_child_killed, is_written=True):
     """Let a child write through a mapping, without a descriptor. Return whether the file is marked incomplete."""
-    command = [sys.executable, "-c", MAPPER_PROGRAM, path, str(child_lifetime_s), str(is_child_killed)]
+    command = [sys.executable, "-c", MAPPER_PROGRAM, path, str(child_lifetime_s), str(is_child_killed), str(is_written)]
     subprocess.run(command, check=True, timeout=60)
     wait_until(lambda: os.getxattr(path, "user.paldera.open") == b"false", "the file is published")
     return os.getxattr(path, "user.paldera.incomplete") == b"true"
@@ -78,10 +80,12 @@ def write_with_sent_descriptor(path, steps):
         receiver.communicate(timeout=60)
 
 
-def replace_repeatedly(path, index, is_done):
+def replace_repeatedly(path, index, is_done, changes_owner):
     while not is_done.is_set():
         temporary_path = path.with_name(f"temporary{index}")
         temporary_path.write_bytes(b"replacement")
+        if changes_owner:
+            os.chown(temporary_path, 1001 + index, -1)
         try:
             temporary_path.rename(path)
         except OSError as error:
@@ -89,7 +93,14 @@ def replace_repeatedly(path, index, is_done):
                 raise
 
 
-def find_error_during_replacements(change_file, is_replaced, is_existing=False):
+def replace_in_sticky_directory(path):
+    if not path.parent.stat().st_mode & stat.S_ISVTX:
+        path.parent.chmod(0o1777)
+    path.with_name("next").write_bytes(b"next")
+    path.with_name("next").rename(path)
+
+
+def find_error_during_replacements(change_file, is_replaced, is_existing=False, changes_owner=False):
     """Call change_file(path) repeatedly while another host replaces that staged name, or else another one.
 
     Return the first error other than EBUSY, or None after REPLACEMENT_DURATION_S.
@@ -103,7 +114,10 @@ def find_error_during_replacements(change_file, is_replaced, is_existing=False):
             replaced_path = other_mount.get_path(f"{dataset}/{'state' if is_replaced else 'other'}")
             is_done, first_error = threading.Event(), None
             with concurrent.futures.ThreadPoolExecutor(REPLACER_COUNT) as pool:
-                futures = [pool.submit(replace_repeatedly, replaced_path, i, is_done) for i in range(REPLACER_COUNT)]
+                futures = [
+                    pool.submit(replace_repeatedly, replaced_path, i, is_done, changes_owner)
+                    for i in range(REPLACER_COUNT)
+                ]
                 deadline = time.monotonic() + REPLACEMENT_DURATION_S
                 while first_error is None and time.monotonic() < deadline:
                     try:

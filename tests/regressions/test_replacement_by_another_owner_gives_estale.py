@@ -1,0 +1,13 @@
+"""A rename() in a sticky directory fails with ESTALE while files of changing owners keep replacing its target.
+
+With --control the other host replaces another name.
+"""
+
+from mount_scenarios import find_error_during_replacements, replace_in_sticky_directory
+from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+
+
+@intermittent_known_issue
+def test_replacement_by_another_owner_gives_estale():
+    error = find_error_during_replacements(replace_in_sticky_directory, is_replaced=not IS_CONTROL, changes_owner=True)
+    require_promise(error is None, "no error except EBUSY", repr(error))
