@@ -35,14 +35,6 @@ bool is_blank_device(const std::string& device_path) {
   return device.is_ok() && ::read(device->get(), block.data(), block.size()) >= 0 && block == decltype(block){};
 }
 
-// A device that is missing proves nothing: its volume may be mounted later.
-bool has_only_blank_devices(const ServerConfig& server) {
-  std::vector<std::string> paths = server.flash_devices;
-  paths.insert(paths.end(), server.capacity_devices.begin(), server.capacity_devices.end());
-  std::erase_if(paths, [](const std::string& device_path) { return !is_existing_path(device_path); });
-  return !paths.empty() && std::ranges::all_of(paths, is_blank_device);
-}
-
 // The rename makes it atomic: a crash never leaves a write-ahead log without its snapshot.
 Status move_directory(const path& directory, const path& target) {
   if (!is_existing_path(directory) && errno == ENOENT) return {};
@@ -119,6 +111,14 @@ std::vector<std::string> make_common_arguments(const SiteConfig& site, const Ser
 }
 
 }  // namespace
+
+// A device that is missing proves nothing: its volume may be mounted later.
+bool has_only_blank_devices(const ServerConfig& server) {
+  std::vector<std::string> paths = server.flash_devices;
+  paths.insert(paths.end(), server.capacity_devices.begin(), server.capacity_devices.end());
+  std::erase_if(paths, [](const std::string& device_path) { return !is_existing_path(device_path); });
+  return !paths.empty() && std::ranges::all_of(paths, is_blank_device);
+}
 
 Result<path> find_etcd_program() {
   ASSIGN_OR_RETURN(const path executable, get_executable_path());

@@ -16,6 +16,8 @@ namespace paldera {
 // The etcd bundled with this program, or else the one on the system.
 Result<std::filesystem::path> find_etcd_program();
 std::string get_etcd_url(const std::string& address);
+// Of the devices that exist; false if none does. Blocks.
+bool has_only_blank_devices(const ServerConfig& server);
 
 // The etcd process of one server and its files under the state directory. The process dies with this object or with
 // the server. File operations run on worker threads.

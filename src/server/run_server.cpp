@@ -122,6 +122,8 @@ Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
   const auto identity = std::make_shared<StateIdentity>(setup.server.state_directory, setup.site.settings);
   const auto claim_directory = std::bind_front(&StateIdentity::claim_directory, identity);
   CO_RETURN_IF_ERROR(identity->claim_all_directories());
+  // Only the devices could show which site an unmarked store belongs to.
+  if (has_only_blank_devices(setup.server)) CO_RETURN_IF_ERROR(identity->set_unmarked_store_aside());
   // Before the store opens. The monitor repeats it after a failure.
   std::ignore = adjust_state_reserve(setup.server.state_directory, setup.site.metadata_memory_bytes);
   FileAuditLog audit_file(loop, setup.server.state_directory / "audit.log");

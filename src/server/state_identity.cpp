@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cstdio>
 #include <optional>
 
 #include "base/buffer.h"
@@ -78,6 +79,15 @@ Status StateIdentity::claim_all_directories() {
 }
 
 bool StateIdentity::is_store_marked() const { return is_existing_path(state_directory_ / "metadata" / kMarkName); }
+
+Status StateIdentity::set_unmarked_store_aside() const {
+  const std::filesystem::path directory = state_directory_ / "metadata";
+  const std::filesystem::path target = state_directory_ / "metadata.set-aside";
+  if (!is_existing_path(directory / "CURRENT") || is_store_marked() || is_existing_path(target)) return {};
+  if (std::rename(directory.c_str(), target.c_str()) != 0) return make_errno_error("rename", directory);
+  log_warning("the metadata store was renamed to {}, because neither it nor a device names its site", target.string());
+  return {};
+}
 
 bool names_only_foreign_devices(std::span<const pb::ShardLogRecord> records, ServerId server_id,
                                 std::span<const pb::DeviceInfo> devices) {

@@ -28,6 +28,9 @@ class StateIdentity {
   Status claim_all_directories();
   // Programs of formats 1 and 2 left no mark.
   bool is_store_marked() const;
+  // Renames an unmarked store to `metadata.set-aside`. If that exists, the store was created after the rename, and
+  // stays.
+  Status set_unmarked_store_aside() const;
 
  private:
   std::filesystem::path state_directory_;

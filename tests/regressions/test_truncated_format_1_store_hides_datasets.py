@@ -6,14 +6,13 @@ With --control no store is damaged.
 from operator_scenarios import OLD_PROGRAM, open_cluster, run_client
 from test_store_damage import SITE
 from test_upgrade_keeps_truncated_format_1_store import upgrade_truncated_store
-from verdict import intermittent_known_issue, require_promise
+from verdict import require_promise
 
 DATASET_COUNT = 400
 DATASET_TABLE = b"D"
 FILL_OPTIONS = ("--files", 4000, "--datasets", DATASET_COUNT, "--writers", 64, "--threads", 1)
 
 
-@intermittent_known_issue
 def test_truncated_format_1_store_hides_datasets():
     with open_cluster(*SITE, program=OLD_PROGRAM) as cluster:
         upgrade_truncated_store(cluster, DATASET_TABLE, FILL_OPTIONS)

@@ -3,11 +3,13 @@
 #include "base/log.h"
 #include "base/scheduler.h"
 #include "metadata/state/dataset_reader.h"
+#include "topology/datasets.h"
 
 namespace paldera::metadata {
 namespace {
 
 constexpr std::size_t kSliceKeyCount = 1024;
+constexpr std::size_t kSampledDatasetCount = 16;
 
 // Since format 2, the first event of each leadership names it. Staged files are counted without having entries.
 bool needs_audit(const KeyValueReader& state, const pb::DatasetRecord& record) {
@@ -83,13 +85,51 @@ std::optional<Status> audit_file_slice(const KeyValueReader& state, const pb::Da
   return make_missing_error(record, fmt::format("it has {} of {} files", audit.file_count, audit.expected_file_count));
 }
 
+// The counters of the beamlines precede the dataset records in key order, and the events follow them. So a store that
+// ended among the records has its counters, and its first datasets lack their events. Other stores are not scanned.
+std::set<std::string, std::less<>> list_truncated_beamlines(const KeyValueReader& state) {
+  std::map<std::string, std::uint64_t> file_counts;
+  std::size_t dataset_count = 0;
+  bool lacks_events = false;
+  scan_prefix(state, make_key(Table::kDataset), {}, [&](std::string_view path, std::string_view value) {
+    const auto record = parse_record<pb::DatasetRecord>(value);
+    file_counts[std::string(get_beamline_name(path))] += record.dataset().file_count();
+    lacks_events = lacks_events || (needs_audit(state, record) &&
+                                    !DatasetReader(state, record).read_event(record.dataset().last_sequence()));
+    return ++dataset_count < kSampledDatasetCount || lacks_events;
+  });
+  std::set<std::string, std::less<>> names;
+  if (dataset_count > 0 && !lacks_events) return names;
+  scan_prefix(state, make_key(Table::kBeamline), {}, [&](std::string_view, std::string_view value) {
+    const auto usage = parse_record<pb::BeamlineUsage>(value);
+    if (file_counts[usage.name()] < usage.file_count()) names.insert(usage.name());
+    return true;
+  });
+  return names;
+}
+
+Status check_dataset_absence(ShardSession& session, std::string_view dataset_path) {
+  if (!session.truncated_beamlines) {
+    auto names = list_truncated_beamlines(session.get_state());
+    RETURN_IF_ERROR(session.check_active());
+    session.truncated_beamlines = std::move(names);
+  }
+  if (session.truncated_beamlines->empty() || !session.truncated_beamlines->contains(get_beamline_name(dataset_path)))
+    return {};
+  return make_error(
+      ErrorCode::kDataLoss,
+      "the shard of dataset '{}' has lost dataset records of its beamline, so this site can neither read nor create it",
+      dataset_path);
+}
+
 }  // namespace
 
 Task<Status> audit_dataset_entries(ShardSession& session, std::string dataset_path, Deadline deadline) {
   const KeyValueReader& state = session.get_state();
   while (true) {
     const std::optional<pb::DatasetRecord> record = session.read_dataset(dataset_path);
-    if (!record || !needs_audit(state, *record)) co_return Status{};
+    if (!record) co_return check_dataset_absence(session, dataset_path);
+    if (!needs_audit(state, *record)) co_return Status{};
     EntryAudit& audit = session.entry_audits[record->dataset_id()];
     if (audit.verdict) co_return *audit.verdict;
     if (!audit.has_checked_events) {

@@ -112,6 +112,8 @@ class ShardSession {
   // By staged id and version. A reader of the newest version has UINT64_MAX.
   std::map<std::pair<std::uint64_t, std::uint64_t>, TimePoint> read_renewal_times;
   std::map<std::uint64_t, EntryAudit> entry_audits;  // By dataset id.
+  // Those that have lost dataset records. Unset until audit_dataset_entries() first needs them.
+  std::optional<std::set<std::string, std::less<>>> truncated_beamlines;
   FollowerPacer follower_pacer;
   ProposalUsageCache proposal_usage;
   DraftUsageCache draft_usage;

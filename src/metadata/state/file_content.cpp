@@ -37,6 +37,13 @@ bool is_assigned_to_client(const pb::SegmentRecord& record, const pb::Extent& ex
   return record.assigned_client_id() == client_id && extent.chunk_offset() >= record.assigned_offset();
 }
 
+// A repair or move verifies only the rows that were committed before it began.
+bool has_begun_repair(const pb::Segment& segment) {
+  return std::ranges::any_of(segment.chunks(), [](const pb::ChunkLocation& chunk) {
+    return chunk.generation() > 0 || chunk.repair_generation() > 0;
+  });
+}
+
 Error make_extent_error(const pb::Extent& extent, std::string_view problem) {
   return make_error(ErrorCode::kInvalidArgument, "the extent with file_offset={} length={} {}", extent.file_offset(),
                     extent.length(), problem);
@@ -128,13 +135,14 @@ Status check_extent_segments(ShardUpdate& update, std::string_view dataset_path,
     } else if (get_chunk_end(extent) > record->chunk_size_bytes()) {
       return make_extent_error(extent, fmt::format("ends past the chunk size {}", record->chunk_size_bytes()));
     } else if ((record->segment().is_sealed() && get_chunk_end(extent) > record->segment().length()) ||
-               (client_id && !is_assigned_to_client(*record, extent, *client_id))) {
+               (client_id && !is_assigned_to_client(*record, extent, *client_id)) ||
+               (update.get_format_version() >= 4 && has_begun_repair(record->segment()))) {
       sealed_segment_ids.insert(extent.segment_id());
     }
   }
   if (sealed_segment_ids.empty()) return {};
   result.mutable_sealed_segment_ids()->Assign(sealed_segment_ids.begin(), sealed_segment_ids.end());
-  return make_error(ErrorCode::kSealed, "an extent lies past the sealed length of segment {}",
+  return make_error(ErrorCode::kSealed, "an extent lies past the sealed length of segment {}, or its repair has begun",
                     SegmentId{*sealed_segment_ids.begin()});
 }
 

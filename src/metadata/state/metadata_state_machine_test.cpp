@@ -24,6 +24,14 @@ TEST_F(StateMachineTest, CommitPastTheSealedLengthIsRefused) {
   EXPECT_TRUE(is_ok(apply_mutation(make_close("/b/p/d/earlier", 300, 1, {make_row(0, 0)}))));
 }
 
+TEST_F(StateMachineTest, RowThatARepairCannotHaveVerifiedIsRefused) {
+  ASSERT_TRUE(is_ok(apply_mutation(make_close("/b/p/d/later", 300, 1, {make_row(0, 100)}))));
+  const std::uint32_t generation = require_value(begin_chunk_repair(0, 99));
+  EXPECT_TRUE(has_error(apply_mutation(make_close("/b/p/d/during", 300, 1, {make_row(0, 0)})), ErrorCode::kSealed));
+  ASSERT_TRUE(is_ok(commit_chunk_repair(0, generation)));
+  EXPECT_TRUE(has_error(apply_mutation(make_close("/b/p/d/after", 300, 1, {make_row(0, 0)})), ErrorCode::kSealed));
+}
+
 TEST_F(StateMachineTest, DraftExtentsAreReplacedAndTruncatedButNeverOverlap) {
   ASSERT_TRUE(is_ok(write_draft(1200, {make_row(0, 0), make_row(300, 100), make_row(900, 200)})));
   for (const std::uint64_t file_offset : {1, 599, 601}) {
