@@ -14,6 +14,6 @@ The first version failed a device with one slow unreadable sector: while the che
 
 **Cost:** one read of 4 KiB for each write, eight at a time. On a disk that is one more seek for each write. It was not measured.
 
-**Not covered:** a write that begins with 32 zero bytes is not compared; the journal's writes that follow it are. By the code, a repair also does not compare rows that were committed after it began with their recorded checksums. Their sources still pass the devices' checksums, and readers verify each cell. No test shows an effect.
+**Not covered:** a write that begins with 32 zero bytes is not compared; the journal's writes that follow it are.
 
 **Tests:** `tests/regressions/test_briefly_rolled_back_device_counts_as_protection.py`, `DeviceSetTest.DetectsRollbackOfOneAppendBetweenOtherWrites`.

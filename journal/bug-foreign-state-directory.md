@@ -19,8 +19,10 @@ The file has no server id: the servers of one site may exchange their directorie
 
 A directory that only releases before these files have used has no mark, and at first got that of any site that opened it. The server now refuses it if its shard records have log chunks on this server, none of them is on one of its devices, and those devices do hold log chunks.
 
-**Not covered:** an unmarked store whose records do not name the server, or beside blank or failed devices, is still accepted. The simulator has no directories, so it does not model a foreign one.
+Beside devices that are all blank, an unmarked store is renamed to `metadata.set-aside`, and the server copies its replicas again. Refusing it would lock out a new server that crashed before it formatted its devices.
+
+**Not covered:** an unmarked store whose records do not name the server, or beside failed devices or replaced flash, is still accepted. The server's own store can look the same at an upgrade, so no local check can refuse it. Left to try: compare its device ids with those of the whole cluster map, before the store is marked or serves as evidence for etcd. The simulator has no directories, so it does not model a foreign one.
 
 **Cost:** each superblock is rewritten once, one copy at a time. A server with a foreign state directory is down until it gets another.
 
-**Tests:** `tests/regressions/test_foreign_state_directory_destroys_shard.py`, `test_flash_of_former_site_replaces_shard_log.py`, `test_unmarked_foreign_state_directory_is_accepted.py`, `test_state_directory_of_another_cluster_is_refused_by_a_running_server`, `StateIdentityTest`, `DeviceSetTest.RefusesDeviceOfAnotherInstallationOfTheSite`, `StaleStateTest.IgnoresLogChunkWithTheSameIdOnAnotherDevice`.
+**Tests:** `tests/regressions/test_foreign_state_directory_destroys_shard.py`, `test_flash_of_former_site_replaces_shard_log.py`, `test_unmarked_foreign_state_directory_is_accepted.py`, `test_unmarked_store_is_used_beside_blank_devices.py`, `test_unmarked_store_of_another_server_is_accepted.py` (expected to fail), `test_state_directory_of_another_cluster_is_refused_by_a_running_server`, `StateIdentityTest`, `DeviceSetTest.RefusesDeviceOfAnotherInstallationOfTheSite`, `StaleStateTest.IgnoresLogChunkWithTheSameIdOnAnotherDevice`.

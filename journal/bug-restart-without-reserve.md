@@ -13,6 +13,6 @@
 
 The first attempt had only the read-only store. The test then passed in one of two runs: etcd exited when its database had to grow. An earlier pass had considered serving reads without a takeover, which cannot prove that the store is current.
 
-**Not covered:** a program that keeps taking all freed space still stops etcd. The read-only store fails as before once its changes reach half of `metadata_memory`, or if a replica must be erased. By the code, a [full file system under the flash devices](full-file-system.md) whose ballast is gone also prevents a takeover; no test shows that.
+**Not covered:** a program that keeps taking all freed space still stops etcd once its database has no free page. No reserve prevents that: etcd can use only space that is free for every program, and a takeover must be stored before a read is safe. The read-only store fails as before once its changes reach half of `metadata_memory`, or if a replica must be erased. By the code, a [full file system under the flash devices](full-file-system.md) whose ballast is gone also prevents a takeover; no test shows that.
 
-**Tests:** `tests/regressions/test_restart_without_reserve_stops_reads.py`.
+**Tests:** `tests/regressions/test_restart_without_reserve_stops_reads.py`, and `test_restart_with_refilled_state_stops_reads.py`, which is expected to fail.
