@@ -60,7 +60,7 @@ Task<Status> DraftFile::save_with_reservation(bool is_reserved) {
 // Before format 4 the name cannot be reserved, so only a conflict that exists already is reported.
 Task<Status> DraftFile::save_for_later_publication() {
   const NodeState node = get_node();
-  if (is_name_reserved_ || node.is_detached) co_return co_await save_changes();
+  if (node.is_detached) co_return co_await save_changes();
   Client& client = get_worker().get_client();
   Status status;
   if (client.get_view().get_format_version() >= 4) {
