@@ -15,6 +15,7 @@ namespace {
 constexpr int kSeedCount = 32;
 constexpr int kOperationsPerKey = 400;
 constexpr Duration kSettleTimeout = 5min;
+constexpr Duration kRecordLostInterval = 1min;
 
 struct KeyProfile {
   std::vector<pb::Permission> permissions;
@@ -136,9 +137,14 @@ class RequestProperty : public ReplicationFixture, public testing::WithParamInte
 
   void expect_equal_histories() {
     const std::unique_ptr<Client> server = connect_as_server(cluster_.get_primary());
-    for (const auto& [path, dataset] : list_datasets(*primary_)) record_unreadable_files(*server, dataset);
     const auto is_replicated = [](const pb::SiteStatus& status) { return status.backlog_event_count() == 0; };
-    EXPECT_TRUE(cluster_.wait_for_status(cluster_.get_primary(), is_replicated, kSettleTimeout));
+    // A finished dataset publishes a recovered draft only after North has caught up, so one pass can miss a file.
+    bool has_backlog = true;
+    for (Duration elapsed{}; has_backlog && elapsed < kSettleTimeout; elapsed += kRecordLostInterval) {
+      for (const auto& [path, dataset] : list_datasets(*primary_)) record_unreadable_files(*server, dataset);
+      has_backlog = !cluster_.wait_for_status(cluster_.get_primary(), is_replicated, kRecordLostInterval);
+    }
+    EXPECT_FALSE(has_backlog);
     std::map<std::string, pb::Dataset> copies = list_datasets(*north_);
     for (const auto& [path, dataset] : list_datasets(*primary_)) {
       EXPECT_EQ(copies[path].last_digest(), dataset.last_digest()) << dataset.ShortDebugString();
