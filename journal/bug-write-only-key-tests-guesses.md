@@ -14,11 +14,12 @@ Known from reading the code, and confirmed by an independent test by a model tha
 |---|---|
 | The checksum of a staged file, in lookups and results | Concealed for every key without a read grant |
 | Opening a staged file, then reading the checksum of the next version or of a refused close; relocating it | Needs a read grant, unless the open truncates. The client library already needed one |
+| A truncating open of a staged file of more than 256 rows takes several steps. A version or a second open between two steps returned the checksum of remaining rows | Both are refused until the truncation is complete, whatever the grants: a mutation can name a readable path with the draft of another |
 | A close with a guessed checksum over a lost or just-deleted file | Only for the key that stored that file |
 | A second mutation with the request id of an earlier one got the stored, unconcealed outcome | The state machine conceals it before it is stored |
 | The list of deleted files, for a delete grant; North's answer for a name that it lacks | Concealed |
 | The digests that an S3 uploader sent, which are extended attributes | Attributes with the prefix `user.s3.` are concealed with the checksum |
 
-The rules in the state machine need format 4. A file's size stays visible to any grant. While the truncation of a staged file of more than 256 rows is between two steps, its writer could still commit a version with some of the old rows and learn their checksum; this was read, not run.
+The rules in the state machine need format 4. A file's size stays visible to any grant.
 
 **Tests.** `tests/regressions/test_write_only_key_tests_guesses_of_file.py`; `src/metadata/service/client_claims_test.cpp`. North's answer and the relocation have no test.

@@ -1,6 +1,6 @@
 # What servers accept from a key without the admin grant
 
-Several bugs came from fields that the servers stored or trusted unchecked, and the [protocol fuzzer](fuzzing.md) had found none of them. A model therefore read the handler of each of the 24 methods that any key may call, field by field. A property test that commits what it generates is not finished. Unless a test is named, a result comes from reading.
+Several bugs came from fields that the servers stored or trusted unchecked, and the [protocol fuzzer](fuzzing.md) had found none of them. A model therefore read the handler of each of the 24 methods that any key may call, field by field. A [property test](#the-property-test) now commits what it generates. Unless a test is named, a result comes from reading.
 
 ## Fixed
 
@@ -41,7 +41,20 @@ Several bugs came from fields that the servers stored or trusted unchecked, and 
 
 | Claim | Consequence | Why it stays |
 |---|---|---|
-| The checksums of a file and of its cells, and that its rows were appended | The file is unreadable, and its segment may never be repaired. It counts in the backlog | The shard never sees the bytes, and reading them back would double the traffic of every close |
-| `identical_file_id`, from a key that may compare the file | Other bytes of equal size and CRC take a lost or just-deleted name before North has acknowledged that | A proof from `ConfirmFileRange` would not cover the rows that the key has stored. It needs a crafted collision, and affects a path that the key may write |
-| The number of entries, drafts and open segments, and the size of appends | A key can use much metadata, a shard's 16,384 open segments, or 4 KiB of flash for each appended byte | Quotas are in bytes of files. Admission measures flash itself, and idle segments are sealed after 5 s |
+| The checksums of a file and of its cells, and that its rows were appended | The file is unreadable, and its segment may never be repaired. Such files can [fill the backlog](bug-unreadable-files-fill-backlog.md) | The shard never sees the bytes, and reading them back would double the traffic of every close |
+| `identical_file_id`, from a key that may compare the file | Other bytes of equal size and CRC take a just-deleted name before North has acknowledged that | [An open bug](bug-identical-file-id-is-trusted.md) |
+| The number of entries, drafts and open segments, and the size of appends | A key can use much metadata, [all open segments](bug-open-segments-stop-ingest.md), or 4 KiB of flash for each appended byte | Quotas are documented in bytes of files, and full state directories refuse writes with an explicit error, so the number of entries breaks no promise. Admission measures flash itself |
 
+
+## The property test
+
+`RequestProperty` in `tests/simulation/request_fuzzing` runs two simulated sites. Five keys each run 400 operations, through one WAN cut and one restart: well-formed sequences, of which many requests get changed fields, and requests generated from the type of any method that they may call. Afterwards:
+
+- No server has exited or set a store aside, and the replicas of each shard are at the same position.
+- Files outside the keys' proposal are stored, replicate without an operator and are readable at both sites.
+- Once the keys' unreadable files are recorded as lost, every dataset has the same digest at both sites.
+- Flash drains, and fsck reports no error except a wrong file checksum or a segment with too few intact chunks.
+
+Those two findings are the correct report of a file whose writer committed what it had not stored. No promise makes such a file readable: a read fails, and it holds back its own dataset. The test writes too little to exhaust the backlog or a device.
+
+The 32 seeds take 2 to 4 s each, one in each process of `simulation_test`. `--gtest_random_seed=N` selects the seeds from 32 N on. The test found [a chunk that never drained](bug-short-unsealed-chunk-stays-on-flash.md), and detects the mutation `unknown-fields-enter-the-log`.
