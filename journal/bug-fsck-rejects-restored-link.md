@@ -4,6 +4,6 @@ Found before a release by the [property test of keys' requests](request-audit.md
 
 **Cause.** A fix for followers added the link's target to the restore event for every key but the servers'. fsck reads events with an admin key, and computes their digests.
 
-**Fix.** Only a key that reads a part of the dataset gets the target. Any other can read the event that created the link.
+**Fix.** A request with `includes_layouts`, as fsck sends it, gets the stored event. A first fix withheld the target from every reader of the whole dataset, and so from the feed.
 
-**Test.** `RequestProperty` in `tests/simulation/request_fuzzing`.
+**Test.** `tests/regressions/test_fsck_rejects_restored_link.py`.

@@ -135,8 +135,9 @@ void read_event_page(const ShardSession& session, const Principal& principal, co
   const auto add_event = [&](std::string_view, std::string_view value) {
     auto record = parse_record<pb::EventRecord>(value);
     response.set_next_sequence(record.event().sequence() + 1);
-    // Servers and fsck verify the digest of the stored event. A reader of the whole dataset can read the creation.
-    if (!reads_dataset) add_restored_link_target(reader, *record.mutable_event());
+    // Servers and fsck verify the digest of the stored event. fsck sets includes_layouts, and no follower does.
+    if (!principal.is_server() && !request.includes_layouts())
+      add_restored_link_target(reader, *record.mutable_event());
     size_bytes += std::max(value.size(), record.event().symlink_target().size());
     if (reads_dataset && request.includes_layouts() && request.shares_segments()) {
       size_bytes += (*response.add_layouts() = build_shared_layout(session, builder, record, segment_ids, response))
