@@ -52,7 +52,6 @@ class SiteConnection {
   Condition& get_refusal_condition() { return refusal_seen_; }
 
  private:
-  Task<Status> wait_for_stored_map();
   void apply_map(pb::ClusterMap map);
   void update_addresses();
   ServerId get_preferred_server();
