@@ -6,6 +6,6 @@
 
 **Cause:** the promotion restores the source at its own path. North had acknowledged the deletion, so the primary was free to reuse the name.
 
-**Left to try:** restore the source below `/reconciled`, and let the merged file keep the path at a rejoin. No attempt was made yet.
+**Left to try:** restore the source below `/reconciled`, and let the merged file keep the path at a rejoin. No attempt was made yet. The restoration stays, because without it a moved remote-safe file is readable at neither path, which needs no reuse of the path.
 
 **Tests:** `tests/regressions/test_restored_move_source_serves_stale_bytes.py`, expected to fail.

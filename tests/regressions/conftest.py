@@ -6,12 +6,14 @@ import tempfile
 import pytest
 
 from client_installation import install_current_clients
-from isolated_run import run_isolated
 from prerequisites import report_missing_prerequisite
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_pyfunc_call(pyfuncitem):
+    # It imports verdict, which reads a variable that pytest_configure() sets after this file is loaded.
+    from isolated_run import run_isolated
+
     if os.geteuid() != 0:
         report_missing_prerequisite("creating namespaces needs root")
     if pyfuncitem.get_closest_marker("needs_current_clients"):

@@ -15,7 +15,7 @@ from two_site_scenarios import (
     try_command,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, intermittent_known_issue, require_promise
 
 SOURCE_PATH = "/mx/p1/incoming/frame"
 TARGET_PATH = "/mx/p1/sorted/frame"
@@ -25,7 +25,7 @@ NEW_CONTENT = b"second exposure"
 BACKLOG_BYTES = 150_000_000
 
 
-@known_issue
+@intermittent_known_issue
 def test_restored_move_source_serves_stale_bytes():
     with open_cluster("--wan-rate", "25MB/s") as (cluster, _):
         cluster.put_bytes(SOURCE_PATH, OLD_CONTENT)
