@@ -94,4 +94,4 @@ Independent tests of real processes found three kinds of bug that no seed could 
 
 A foreign state directory is not modelled, because its mark is a file and the simulator has none. The first version left the dataset of the late requests staged, so a later wait for `/` failed in one seed of 44.
 
-Of seeds 101 to 1400, seed 1347 fails: a directory of the new beamline is taken for a dataset, although the client's map lists the beamline without a pending depth. Whether the workload or the adoption of the depth is at fault is not traced.
+Of seeds 101 to 1400, only 1347 failed; it [now passes](bug-client-uses-configured-map.md).
