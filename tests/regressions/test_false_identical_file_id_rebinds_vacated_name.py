@@ -7,7 +7,7 @@ import contextlib
 
 from guard_scenarios import create_key, open_cluster
 from native_client import NativeClient, RpcError, compute_checksum
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/mx1/p1/scan1"
 PATH = f"{DATASET}/frame"
@@ -15,7 +15,6 @@ OLD_CONTENT = bytes(100)
 NEW_CONTENT = (0x192D8AF2BAF0E1E85).to_bytes(100, "little")  # The generator polynomial of CRC-64/XZ.
 
 
-@known_issue
 def test_false_identical_file_id_rebinds_vacated_name():
     assert compute_checksum(NEW_CONTENT) == compute_checksum(OLD_CONTENT)
     with open_cluster() as cluster:

@@ -84,6 +84,47 @@ TEST_F(ClientClaimsTest, CloseWithoutAReadGrantConfirmsNoGuessOfALostOrDeletedFi
   }
 }
 
+TEST_F(ClientClaimsTest, FileThatClaimsToBeIdenticalSharesTheRowsOfTheDeletedFile) {
+  site_.set_role(pb::SITE_ROLE_PRIMARY);
+  const std::string path = "/b/p/d/f";
+  const std::uint64_t segment_id = admin_.open_segment_id(kDataset);
+  const auto close_file = [&](std::uint64_t chunk_offset, std::uint64_t identical_file_id) {
+    pb::Mutation close = make_close(path, 300, 5, {make_extent(0, segment_id, chunk_offset)});
+    close.mutable_write_file()->set_identical_file_id(identical_file_id);
+    return admin_.apply_mutation(close);
+  };
+  // The first repetition shares inline extents, and the second one a list.
+  std::uint64_t file_id = require_value(close_file(0, 0)).entry().sequence();
+  for (const std::uint64_t chunk_offset : {100, 200}) {
+    admin_.require_mutations({make_delete(path)});
+    file_id = require_value(close_file(chunk_offset, file_id)).entry().sequence();
+  }
+  admin_.require_mutations({make_purge(kDataset)});
+  site_.set_role(pb::SITE_ROLE_STANDALONE);  // Releases the purged files.
+  world_.run_for(30s);
+  const pb::Layout layout = require_value(admin_.get_layout(kDataset, file_id)).layout();
+  ASSERT_EQ(layout.extents_size(), 1);
+  EXPECT_EQ(layout.extents(0).chunk_offset(), 0U);
+
+  admin_.require_mutations({make_delete(path), make_purge(kDataset)});
+  world_.run_for(30s);
+  pb::GetSegments::Request request;
+  request.add_segment_ids(segment_id);
+  EXPECT_EQ(require_value(admin_.call_method<pb::GetSegments>(kDataset, request)).segments_size(), 0);
+}
+
+TEST_F(ClientClaimsTest, ClaimToBeIdenticalToALostFileReleasesNoName) {
+  site_.set_role(pb::SITE_ROLE_PRIMARY);
+  pb::Mutation close = make_close("/b/p/d/f", 1, 5);
+  const pb::Entry lost = require_value(admin_.apply_mutation(close)).entry();
+  pb::Mutation record;
+  record.set_dataset_path(kDataset);
+  record.mutable_record_lost_file()->set_file_id(lost.sequence());
+  admin_.require_mutations({record, make_delete(lost.path())});
+  close.mutable_write_file()->set_identical_file_id(lost.sequence());
+  EXPECT_TRUE(has_error(admin_.apply_mutation(close), ErrorCode::kNameNotReleased));
+}
+
 TEST_F(ClientClaimsTest, KeyWithoutAReadGrantGetsNoChecksumOfAStagedFileAndCanOnlyReplaceIt) {
   pb::Mutation mutation;
   mutation.set_dataset_path(kDataset);

@@ -191,6 +191,19 @@ void remove_list_extent(ShardUpdate& update, std::uint64_t list_id, const pb::Ex
   remove_reference(update, list_id, 0, extent);
 }
 
+pb::FileContent copy_extents_to_list(ShardUpdate& update, const ExtentList& extents, std::uint64_t size) {
+  pb::FileContent content;
+  pb::FileContent::Part& part = *content.add_parts();
+  part.set_list_id(update.allocate_serial());
+  part.set_size(size);
+  part.set_hole_bytes(size);
+  for (const pb::Extent& extent : extents) {
+    add_list_extent(update, part.list_id(), extent);
+    part.set_hole_bytes(update_hole_bytes(part.hole_bytes(), 0, extent.length()));
+  }
+  return content;
+}
+
 std::optional<pb::Extent> find_extent(const KeyValueReader& store, std::uint64_t dataset_id,
                                       const pb::ExtentReference& reference) {
   std::optional<pb::Extent> extent;

@@ -48,6 +48,8 @@ void add_segment_use(ShardUpdate& update, std::uint64_t segment_id, std::uint64_
 void remove_segment_use(ShardUpdate& update, std::uint64_t segment_id, std::uint64_t length);
 void add_list_extent(ShardUpdate& update, std::uint64_t list_id, const pb::Extent& extent);
 void remove_list_extent(ShardUpdate& update, std::uint64_t list_id, const pb::Extent& extent);
+// Returns the content of a file of `size` bytes whose only part is a new list with `extents`.
+pb::FileContent copy_extents_to_list(ShardUpdate& update, const ExtentList& extents, std::uint64_t size);
 // Nothing unless the owner has an extent with this end offset in this segment.
 std::optional<pb::Extent> find_extent(const KeyValueReader& store, std::uint64_t dataset_id,
                                       const pb::ExtentReference& reference);

@@ -247,16 +247,41 @@ class FileWrite {
     pb::Entry entry;
     entry.set_size(size_);
     entry.set_checksum(write_.checksum());
-    if (write_.identical_file_id() != 0) {
-      const std::optional<pb::EntryRecord> deleted = writer.find_vacating_file(write_.path());
-      if (deleted && has_same_checksum(deleted->entry()) && may_learn_digests(context_, deleted->entry())) {
-        entry.set_sequence(write_.identical_file_id());
-      }
-    }
+    std::optional<LocatedFile> deleted = find_identical_file(writer);
+    if (deleted) entry.set_sequence(write_.identical_file_id());
     RETURN_IF_ERROR(context_.check_binding(writer, write_.path(), location, write_.creates_parents(), &entry));
-    RETURN_IF_ERROR(check_extents());
-    context_.set_entry(writer, writer.create_entry(make_close_event(), location, take_content()), write_.path());
+    const bool shares_content = deleted && update_.get_format_version() >= 5;
+    if (!shares_content) RETURN_IF_ERROR(check_extents());
+    pb::FileContent content = shares_content ? share_content(writer, std::move(*deleted)) : take_content();
+    context_.set_entry(writer, writer.create_entry(make_close_event(), location, std::move(content)), write_.path());
     return {};
+  }
+
+  // The deleted file that vacated the path, if identical_file_id may refer to it.
+  std::optional<LocatedFile> find_identical_file(const DatasetWriter& writer) const {
+    if (write_.identical_file_id() == 0) return std::nullopt;
+    const std::optional<pb::EntryRecord> deleted = writer.find_vacating_file(write_.path());
+    if (!deleted || !has_same_checksum(deleted->entry()) || !may_learn_digests(context_, deleted->entry())) {
+      return std::nullopt;
+    }
+    Result<LocatedFile> file = writer.find_file(deleted->entry().sequence());
+    if (!file.is_ok()) return std::nullopt;
+    const bool is_shareable = deleted->entry().sequence() == write_.identical_file_id() &&
+                              !deleted->entry().is_lost() && file->creation.inode().has_content();
+    if (!is_shareable && update_.get_format_version() >= 5) return std::nullopt;
+    return std::move(*file);
+  }
+
+  // The shard cannot verify identical_file_id, so it discards the writer's rows and returns those of `file`. The name
+  // then has the same bytes at both sites even if the claim is false (I10).
+  pb::FileContent share_content(DatasetWriter& writer, LocatedFile file) {
+    discard_drafts();
+    pb::FileContent content = file.creation.inode().content();
+    if (content.inline_extents().empty()) return content;
+    // Only an extent list can have several owners.
+    content = copy_extents_to_list(update_, content.inline_extents(), size_);
+    writer.relocate_file(std::move(file), content);
+    return content;
   }
 
   Status publish_over_entry(DatasetWriter& writer, const pb::Dataset& dataset, const PathLocation& location) {
