@@ -80,7 +80,7 @@ Task<Result<std::optional<DeletionSequences>>> check_moved_files(Client& client,
     }
     if (!target_paths.empty()) {
       co_return make_error(ErrorCode::kConflict,
-                           "{} may have been moved to a path that was lost with the primary site, so a purge would "
+                           "{} may have been moved to a path that was lost with the primary site, so a purge may "
                            "remove its only copy (--force accepts that); nothing was purged",
                            files[target_paths.begin()->first].entry().path());
     }

@@ -2,8 +2,11 @@
 
 #include "base/log.h"
 #include "cli/exit_status.h"
+#include "cli/transfer_pool.h"
 #include "client/deleted_files.h"
 #include "metadata/service/move_targets.h"
+#include "replication/merge_target.h"
+#include "topology/datasets.h"
 
 namespace paldera {
 namespace {
@@ -11,16 +14,16 @@ namespace {
 constexpr std::size_t kFilesPerBatch = 256;
 constexpr Duration kBatchTimeout = 60s;
 
+// A source does not return to its own path: this site has acknowledged the deletion, so the lost primary may have bound
+// that path to other bytes (I10).
 class MoveSourceRestorer {
  public:
-  explicit MoveSourceRestorer(Session& session) : session_(session), client_(session.get_client()) {}
+  explicit MoveSourceRestorer(Session& session)
+      : session_(session), client_(session.get_client()), transfers_(session) {}
 
-  // The files of one path are consecutive, the most recently deleted first.
   Task<Status> add_deleted_file(pb::DeletedFile file) {
-    const bool is_latest = std::exchange(last_path_, file.entry().path()) != file.entry().path();
     if (!file.has_move_target()) co_return Status{};
     files_.push_back(std::move(file));
-    are_latest_.push_back(is_latest);
     co_return files_.size() < kFilesPerBatch ? Status{} : co_await restore_batch();
   }
 
@@ -29,43 +32,54 @@ class MoveSourceRestorer {
     CO_ASSIGN_OR_RETURN(const auto target_paths, co_await metadata::find_missing_move_targets(
                                                      client_.get_view(), client_.get_router(), files_, deadline));
     for (const auto& [index, target_path] : target_paths) {
-      CO_RETURN_IF_ERROR(co_await restore_source(files_[index].entry().path(), target_path, are_latest_[index]));
+      const pb::Entry& source = files_[index].entry();
+      co_await transfers_.start_transfer(source.size(), restore_source(source, target_path));
     }
+    co_await transfers_.join_transfers();
     files_.clear();
-    are_latest_.clear();
     co_return Status{};
   }
 
  private:
-  // A restore applies to the most recently deleted file of a path.
-  Task<Status> restore_source(std::string path, std::string target_path, bool is_latest) {
-    Status status = Error{ErrorCode::kAlreadyExists, "a later file of this path was deleted too"};
-    if (target_path.empty()) {
-      status = Error{ErrorCode::kNotFound, "the primary did not answer whether it has a copy"};
-    } else if (is_latest) {
-      pb::Mutation mutation;
-      mutation.mutable_restore_file()->set_path(path);
-      status = to_status(co_await client_.apply_mutation(std::move(mutation)));
+  // Returns the path of the copy.
+  Task<Result<std::string>> set_source_aside(pb::Entry source) {
+    const std::string dataset_path(get_entry_dataset(client_.get_settings(), source.path()));
+    std::unique_ptr<FileReader> reader;
+    if (source.type() == pb::ENTRY_TYPE_FILE) {
+      CO_ASSIGN_OR_RETURN(reader, co_await client_.open_file_by_id(dataset_path, source.sequence()));
     }
-    if (status.is_ok()) {
+    MergeTarget merge_target(client_, dataset_path, false, nullptr);
+    co_return co_await merge_target.store_entry(std::move(source), reader.get(), false);
+  }
+
+  Task<Status> restore_source(pb::Entry source, std::string target_path) {
+    Result<std::string> stored_path = Error{ErrorCode::kNotFound, "the primary did not answer whether it has a copy"};
+    if (!target_path.empty()) stored_path = co_await set_source_aside(source);
+    if (stored_path.is_ok()) {
+      transfers_.count_file();
+      transfers_.count_bytes(source.size());
       co_await session_.print_result(
-          JsonObject().add_string("type", "restoration").add_string("path", path).add_string("target", target_path),
-          escape_control_characters(fmt::format("Restored {}: its copy {} is not at this site", path, target_path)));
-    } else if (is_transient(status.get_error().code)) {
-      co_return status;
+          JsonObject()
+              .add_string("type", "restoration")
+              .add_string("path", source.path())
+              .add_string("stored_path", *stored_path)
+              .add_string("target", target_path),
+          escape_control_characters(fmt::format("Restored {} as {}: its copy {} is not at this site", source.path(),
+                                                *stored_path, target_path)));
+    } else if (is_transient(stored_path.get_error().code)) {
+      co_return add_path_context(stored_path.get_error(), source.path());
     } else {
       print_notice(escape_control_characters(fmt::format(
           "{} may be the only copy of a moved file, and is not restored: {}; only 'admin purge --force' purges it",
-          path, status.get_error().message)));
+          source.path(), stored_path.get_error().message)));
     }
     co_return Status{};
   }
 
   Session& session_;
   Client& client_;
-  std::string last_path_;
   std::vector<pb::DeletedFile> files_;
-  std::vector<bool> are_latest_;
+  TransferPool transfers_;
 };
 
 }  // namespace

@@ -4,7 +4,8 @@
 
 namespace paldera {
 
-// At a promoted site: restores and prints each deleted file that was moved to a path which this site did not receive.
+// At a promoted site: copies below /reconciled, and prints, each deleted file that was moved to a path which this site
+// did not receive. A repetition writes nothing twice.
 Task<Status> restore_move_sources(Session& session);
 
 }  // namespace paldera

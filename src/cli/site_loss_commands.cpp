@@ -93,8 +93,8 @@ void add_site_loss_commands(Command admin) {
   Command declare = admin.add_command("declare-primary-lost", "At the replica: fence the primary and accept writes");
   declare.add_flag("-y,--yes", "Do not ask for confirmation", options.is_confirmed);
   declare.set_footer(
-      "Prints every replicated dataset and every deleted file, and restores the sources of moves whose targets "
-      "were lost. Repeat it to print them again.");
+      "Prints every replicated dataset and every deleted file, and copies the sources of moves whose targets "
+      "were lost to /reconciled. Repeat it to print them again.");
   declare.set_client_action([&options](Session& session) { return declare_primary_lost(session, options); });
 
   Command resume = admin.add_command("resume-purges", "At a promoted site: let deleted files be purged again");

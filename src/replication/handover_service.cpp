@@ -65,13 +65,17 @@ Task<Status> HandoverService::change_role(MapStore::MapChange change, Deadline d
   CO_ASSIGN_OR_RETURN(const pb::ClusterMap map, co_await change_map(std::move(change), deadline));
   CO_ASSIGN_OR_RETURN(Client* const client, co_await clients_.get_local_client());
   CO_RETURN_IF_ERROR(co_await commit_role_at_shards(*client, map.version()));
+  co_await wait_for_server_maps(map);
+  co_return Status{};
+}
+
+Task<void> HandoverService::wait_for_server_maps(pb::ClusterMap map) {
   TaskGroup waits;
   for (const pb::ServerInfo& server : map.servers()) {
     if (server.state() == pb::SERVER_STATE_DOWN) continue;
     waits.spawn_task(wait_for_server_map(ServerId{server.server_id()}, map.version()));
   }
   co_await waits.join_tasks();
-  co_return Status{};
 }
 
 Task<void> HandoverService::wait_for_server_map(ServerId server_id, std::uint64_t map_version) {

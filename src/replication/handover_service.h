@@ -26,6 +26,9 @@ class HandoverService {
   HandoverService(Runtime runtime, ClusterView& view, RpcServer& rpc_server, RpcClient& rpc_client,
                   ManagerService& manager_service, SiteClients& clients, KeyCopy copy_keys);
 
+  // Waits for at most one failure timeout until every server that is up has the version of `map`.
+  Task<void> wait_for_server_maps(pb::ClusterMap map);
+
  private:
   template <typename Method>
   using Outcome = Task<Result<typename Method::Response>>;

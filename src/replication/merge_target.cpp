@@ -158,7 +158,9 @@ Task<Result<std::string>> MergeTarget::store_entry(pb::Entry entry, FileReader* 
       has_used_own_path_ |= path == entry.path();
       co_return path;
     }
-    if (!is_name_conflict(status.get_error().code)) break;
+    // At a promoted site, a replicated dataset below /reconciled is read-only for all keys but the servers'.
+    const bool is_read_only = path != entry.path() && status.has_error(ErrorCode::kReadOnlySite);
+    if (!is_read_only && !is_name_conflict(status.get_error().code)) break;
   }
   co_return add_context(status.get_error(), fmt::format("cannot copy {} to the primary site", entry.path()));
 }

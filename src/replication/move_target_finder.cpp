@@ -32,7 +32,7 @@ Task<Result<MoveTargetFinder::MoveTargets>> MoveTargetFinder::find_move_targets(
   const std::shared_ptr<Search> search = next_search_;
   const std::size_t first_index = search->files.size();
   for (const pb::Event& event : page.events()) {
-    if (event.type() == pb::EVENT_TYPE_DELETE && event.size() > 0) search->files.push_back(make_deleted_file(event));
+    if (event.type() == pb::EVENT_TYPE_DELETE) search->files.push_back(make_deleted_file(event));
   }
   const std::size_t end_index = search->files.size();
   if (first_index == end_index) co_return targets;

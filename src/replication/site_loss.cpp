@@ -48,7 +48,7 @@ Task<void> run_in_role(ClusterView& view, pb::SiteRole role, std::function<Task<
 }
 
 void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_server, ManagerService& manager_service,
-                                MapBarrier map_barrier) {
+                                MapBarrier map_barrier, const SiteMapBarrier& site_barrier) {
   const auto change_role = [&clock, &view, &manager_service, barrier = std::move(map_barrier)](
                                MapStore::MapChange change, bool is_needed, Deadline deadline) -> Task<Status> {
     const pb::SiteRole old_role = view.get_map().role();
@@ -60,19 +60,23 @@ void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_
   };
   register_audited_method<pb::DeclarePrimaryLost>(
       rpc_server,
-      [&clock, &view, change_role](CallContext& call, auto) -> Task<Result<pb::DeclarePrimaryLost::Response>> {
+      [&clock, &view, change_role, site_barrier](CallContext& call,
+                                                 auto) -> Task<Result<pb::DeclarePrimaryLost::Response>> {
         const auto promote = [&](pb::ClusterMap& map) {
           return promote_site(map, to_unix_nanoseconds(clock.get_wall_time()));
         };
         CO_RETURN_IF_ERROR(
             co_await change_role(promote, view.get_map().role() != pb::SITE_ROLE_PROMOTED, call.deadline));
+        co_await site_barrier();
         pb::DeclarePrimaryLost::Response response;
         response.set_map_version(view.get_map().version());
         co_return response;
       });
   register_audited_method<pb::ResumePurges>(
-      rpc_server, [&manager_service](CallContext& call, auto) -> Task<Result<pb::ResumePurges::Response>> {
+      rpc_server,
+      [&manager_service, site_barrier](CallContext& call, auto) -> Task<Result<pb::ResumePurges::Response>> {
         CO_RETURN_IF_ERROR(co_await manager_service.change_map(resume_purges, call.deadline));
+        co_await site_barrier();
         co_return pb::ResumePurges::Response{};
       });
   rpc_server.register_method<pb::FencePrimary>(

@@ -90,6 +90,7 @@ def test_promoted_north_reports_and_restores_the_source_of_a_lost_move(create_cl
         moved_paths = {f"{PROPOSAL}/source/f", f"{PROPOSAL}/whole/d/f"}
         assert deleted_paths == moved_paths | {f"{PROPOSAL}/deleted/d/f"}
         assert {line["path"] for line in report if line["type"] == "restoration"} == moved_paths
+        files |= {f"/reconciled{path}": files[path] for path in moved_paths}
 
         client = Gateway.create_for_admin(cluster).select_server("north").create_boto3_client()
         client.create_bucket(Bucket="saxs")
@@ -117,7 +118,7 @@ def test_promoted_north_reports_and_restores_the_source_of_a_lost_move(create_cl
 
     assert cluster.get_status("north")["purges_suspended"]
     assert b"resume-purges" in cluster.run_command("admin", "purge", "/", "-y", site="north", expected_status=1).stderr
-    assert json.loads(cluster.run_command("restore", "-r", PROPOSAL, "--json", site="north").stdout)["file_count"] == 1
+    assert json.loads(cluster.run_command("restore", "-r", PROPOSAL, "--json", site="north").stdout)["file_count"] == 3
     assert cluster.run_json_lines_command("ls", "-r", "--deleted", PROPOSAL, site="north") == []
     assert {path: cluster.get_bytes(path, site="north") for path in files} == files
     cluster.run_command("admin", "resume-purges", "--yes", site="north")

@@ -9,7 +9,14 @@ import subprocess
 from local_cluster import wait_until
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS
-from two_site_scenarios import list_entries, lose_primary, open_cluster, try_command, wait_until_remote_safe
+from two_site_scenarios import (
+    format_result,
+    list_entries,
+    lose_primary,
+    open_cluster,
+    try_command,
+    wait_until_remote_safe,
+)
 from verdict import IS_CONTROL, require_promise
 
 SOURCE_PATH = "/mx/p1/incoming/frame"
@@ -31,9 +38,11 @@ def test_moved_file_is_at_neither_path_after_site_loss():
         if IS_CONTROL:
             wait_until_remote_safe(cluster)
         lose_primary(cluster)
-        reads = {path: try_command(cluster, "get", path, "-", site="north") for path in (SOURCE_PATH, TARGET_PATH)}
+        readable_path = TARGET_PATH if IS_CONTROL else f"/reconciled{SOURCE_PATH}"
+        read = try_command(cluster, "get", readable_path, "-", site="north")
+        source_read = try_command(cluster, "get", SOURCE_PATH, "-", site="north")
         require_promise(
-            any(read.stdout == b"frame" for read in reads.values()),
-            "the promoted North returns the file at one of its paths",
-            {path: f"exit status {read.returncode}" for path, read in reads.items()},
+            read.stdout == b"frame" and source_read.returncode == 4,
+            f"the promoted North returns the file at {readable_path}, and exit status 4 for {SOURCE_PATH}",
+            f"{format_result(read)}; {format_result(source_read)}",
         )

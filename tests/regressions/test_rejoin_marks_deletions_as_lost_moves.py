@@ -13,13 +13,12 @@ from two_site_scenarios import (
     update_role_settings,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DELETED_PATH = "/b/p/scan1/deleted"
 UNREPLICATED_PATH = "/b/p/scan2/last" if IS_CONTROL else "/b/p/scan1/last"
 
 
-@known_issue
 def test_rejoin_marks_deletions_as_lost_moves():
     with open_cluster("--wan-rate", "25MB/s") as (cluster, _):
         cluster.put_bytes(DELETED_PATH, b"never copied")

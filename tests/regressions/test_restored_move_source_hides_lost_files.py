@@ -15,7 +15,7 @@ from two_site_scenarios import (
     try_command,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 SOURCE_DATASET = "/mx/p1/incoming"
 LOST_PATH = f"{SOURCE_DATASET}/second"
@@ -23,7 +23,6 @@ LOST_PATH = f"{SOURCE_DATASET}/second"
 BACKLOG_BYTES = 30_000_000
 
 
-@intermittent_known_issue
 def test_restored_move_source_hides_lost_files():
     with open_cluster("--wan-rate", "200kB/s") as (cluster, _):
         cluster.put_bytes(f"{SOURCE_DATASET}/first", b"first")

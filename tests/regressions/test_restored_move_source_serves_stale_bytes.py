@@ -15,7 +15,7 @@ from two_site_scenarios import (
     try_command,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 SOURCE_PATH = "/mx/p1/incoming/frame"
 TARGET_PATH = "/mx/p1/sorted/frame"
@@ -25,7 +25,6 @@ NEW_CONTENT = b"second exposure"
 BACKLOG_BYTES = 150_000_000
 
 
-@intermittent_known_issue
 def test_restored_move_source_serves_stale_bytes():
     with open_cluster("--wan-rate", "25MB/s") as (cluster, _):
         cluster.put_bytes(SOURCE_PATH, OLD_CONTENT)
@@ -40,6 +39,9 @@ def test_restored_move_source_serves_stale_bytes():
         cluster.put_bytes(SOURCE_PATH, NEW_CONTENT)
         print(lose_primary(cluster))
         promoted_read = try_command(cluster, "get", SOURCE_PATH, "-", site="north")
+        assert (
+            cluster.get_bytes(TARGET_PATH if IS_CONTROL else f"/reconciled{SOURCE_PATH}", site="north") == OLD_CONTENT
+        )
         restart_lost_primary(cluster)
         print(cluster.run_command("admin", "rejoin", "--yes", "--timeout", 120).stdout.decode())
         rejoined_read = try_command(cluster, "get", SOURCE_PATH, "-", site="north")

@@ -212,6 +212,21 @@ TEST_F(SiteLossTest, PurgesAreSuspendedUntilTheOperatorResumesThem) {
   EXPECT_THAT(list_deleted_paths_at_north(), testing::IsEmpty());
 }
 
+// A new client takes the map from any server, and refuses writes or purges by it.
+TEST_F(SiteLossTest, EveryServerHasTheMapWhenAPromotionOrAResumptionOfPurgesReturns) {
+  const auto count_servers = [&](const std::function<bool(const pb::ClusterMap&)>& predicate) {
+    std::size_t server_count = 0;
+    for (std::size_t index = 0; index < cluster_.get_north().get_server_count(); ++index) {
+      server_count += predicate(cluster_.get_north().get_server(index).get_node()->get_view().get_map()) ? 1 : 0;
+    }
+    return server_count;
+  };
+  ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::DeclarePrimaryLost>({}))));
+  EXPECT_EQ(count_servers([](const pb::ClusterMap& map) { return map.role() != pb::SITE_ROLE_PROMOTED; }), 0U);
+  ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::ResumePurges>({}))));
+  EXPECT_EQ(count_servers([](const pb::ClusterMap& map) { return !map.has_resumed_purges(); }), 0U);
+}
+
 // An unreadable file holds the target's dataset back.
 TEST_F(SiteLossTest, SourceOfAMoveIsPurgedOnlyWhenNorthHasItsTarget) {
   const auto put_bytes = [&](const std::string& path, std::string_view bytes) {

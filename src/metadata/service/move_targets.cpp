@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/service/move_key.h"
 #include "topology/datasets.h"
 
 namespace paldera::metadata {
@@ -12,7 +13,7 @@ constexpr std::uint32_t kEventsPerPage = 1000;
 // The move targets in one dataset that have not been found in its history yet.
 struct ExpectedTargets {
   std::uint64_t min_sequence = UINT64_MAX;
-  std::multimap<std::pair<std::uint64_t, Checksum>, std::size_t> file_indexes;  // By size and checksum.
+  std::multimap<MoveKey, std::size_t> file_indexes;
 };
 
 // False if the file was published without bytes. A file that was purged since has had them.
@@ -44,11 +45,14 @@ Task<Status> remove_received_targets(ShardRouter& router, pb::ReadEvents::Reques
         return event.sequence() >= files[item.second].move_target().min_sequence();
       };
       if (event.type() == pb::EVENT_TYPE_TRIMMED) std::erase_if(targets.file_indexes, may_be_target);
-      if (event.type() != pb::EVENT_TYPE_FILE && event.type() != pb::EVENT_TYPE_RECOVERED) continue;
-      auto [position, end] = targets.file_indexes.equal_range({event.size(), event.checksum()});
+      const bool is_link = event.type() == pb::EVENT_TYPE_SYMLINK;
+      if (event.type() != pb::EVENT_TYPE_FILE && event.type() != pb::EVENT_TYPE_RECOVERED && !is_link) continue;
+      auto [position, end] = targets.file_indexes.equal_range(make_move_key(event));
       if (std::none_of(position, end, may_be_target)) continue;
-      CO_ASSIGN_OR_RETURN(const bool has_content,
-                          co_await has_received_content(router, request, event.sequence(), deadline));
+      bool has_content = event.size() == 0;
+      if (!has_content) {
+        CO_ASSIGN_OR_RETURN(has_content, co_await has_received_content(router, request, event.sequence(), deadline));
+      }
       while (has_content && position != end) {
         position = may_be_target(*position) ? targets.file_indexes.erase(position) : std::next(position);
       }
@@ -74,7 +78,7 @@ Task<Result<std::map<std::size_t, std::string>>> find_missing_move_targets(const
     }
     ExpectedTargets& targets = datasets[std::string(get_entry_dataset(view.get_settings(), file.move_target().path()))];
     targets.min_sequence = std::min(targets.min_sequence, file.move_target().min_sequence());
-    targets.file_indexes.emplace(std::pair(file.entry().size(), file.entry().checksum()), index);
+    targets.file_indexes.emplace(make_move_key(file.entry()), index);
   }
   for (auto& [dataset_path, targets] : datasets) {
     pb::ReadEvents::Request request;

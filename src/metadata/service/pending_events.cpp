@@ -241,7 +241,11 @@ Task<Result<pb::GetPendingEvents::Response>> PendingEventFinder::serve_request(S
                                                                                const CallContext& call,
                                                                                pb::GetPendingEvents::Request request) {
   CO_RETURN_IF_ERROR(check_pending_event_paths(*call.principal, request.paths()));
-  if (!has_replica_site(session.get_role())) co_return Error{ErrorCode::kInvalidArgument, "this site has no replica"};
+  // A rejoining site replicates deletions while this site still has the promoted role.
+  const bool is_search_for_rejoin = session.get_role() == pb::SITE_ROLE_PROMOTED && request.paths().empty();
+  if (!has_replica_site(session.get_role()) && !is_search_for_rejoin) {
+    co_return Error{ErrorCode::kInvalidArgument, "this site has no replica"};
+  }
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
   Search search(session, request, call.deadline, index_);
   pb::GetPendingEvents::Response response;

@@ -6,6 +6,7 @@
 #include "base/first_error.h"
 #include "base/path.h"
 #include "metadata/service/authorization.h"
+#include "metadata/service/move_key.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/service/sliced_scanner.h"
 #include "metadata/state/staged_reader.h"
@@ -28,27 +29,17 @@ class CopySearch {
         response_(response),
         scanner_(session, call.deadline) {
     for (int index = 0; const pb::MoveSource& source : request.move_sources()) {
-      if (source.size() > 0) source_indexes_.emplace(std::pair(source.size(), source.checksum()), index);
-      ++index;
+      source_indexes_.emplace(MoveKey(source.size(), source.checksum()), index++);
     }
   }
 
   Task<Status> search_staged_files() {
     const std::string prefix = make_key(Table::kStagedNode);
-    co_return co_await scanner_.scan_range(
-        prefix, get_prefix_end(prefix), [&](std::string_view, std::string_view value) {
-          const auto node = parse_record<pb::StagedNode>(value);
-          const bool has_source = source_indexes_.contains({node.entry().size(), node.entry().checksum()});
-          if (has_source && !node.links().empty() && session_.is_staging_dataset(node.dataset_path())) {
-            const pb::DatasetRecord record = session_.read_dataset(node.dataset_path()).value_or(pb::DatasetRecord{});
-            // A finish in progress may have given the file its event already.
-            const std::uint64_t min_sequence = node.has_event() ? 1 : record.dataset().last_sequence() + 1;
-            add_copies(node.entry().size(), node.entry().checksum(),
-                       list_staged_paths(session_.get_state(), node).front(), min_sequence,
-                       [](const pb::MoveSource&) { return true; });
-          }
-          return true;
-        });
+    co_return co_await scanner_.scan_range(prefix, get_prefix_end(prefix),
+                                           [&](std::string_view, std::string_view value) {
+                                             match_staged_node(parse_record<pb::StagedNode>(value));
+                                             return true;
+                                           });
   }
 
   Task<Status> search_backlog() {
@@ -98,8 +89,22 @@ class CopySearch {
   }
 
  private:
+  void match_staged_node(const pb::StagedNode& node) {
+    if (node.entry().type() == pb::ENTRY_TYPE_DIRECTORY) return;
+    for (const pb::StagedNode::Link& link : node.links()) {
+      const MoveKey key = make_move_key(node.entry().size(), node.entry().checksum(), "/" + link.name());
+      if (!source_indexes_.contains(key) || !session_.is_staging_dataset(node.dataset_path())) continue;
+      const pb::DatasetRecord record = session_.read_dataset(node.dataset_path()).value_or(pb::DatasetRecord{});
+      // A finish in progress may have given the file its event already.
+      const std::uint64_t min_sequence = node.has_event() ? 1 : record.dataset().last_sequence() + 1;
+      add_copies(key, list_staged_paths(session_.get_state(), node).front(), min_sequence,
+                 [](const pb::MoveSource&) { return true; });
+    }
+  }
+
   // A deleted copy may have been moved on, and holds its source back until it is purged itself.
   bool may_be_copy(const pb::EventRecord& creation) const {
+    if (creation.event().type() == pb::EVENT_TYPE_MAKE_DIRECTORY) return false;
     if (!creation.inode().has_deletion()) return creation.has_inode();
     const pb::Inode::Deletion& deletion = creation.inode().deletion();
     return !deletion.is_purged() &&
@@ -109,19 +114,19 @@ class CopySearch {
   // Of two deleted files that are both unreplicated, only the newer holds the other back, so there is no cycle.
   void match_sources(const pb::DatasetRecord& record, const pb::EventRecord& creation) {
     const pb::Event& event = creation.event();
-    if (!source_indexes_.contains({event.size(), event.checksum()})) return;
+    const MoveKey key = make_move_key(event);
+    if (!source_indexes_.contains(key)) return;
     const Result<LocatedFile> file = DatasetReader(session_.get_state(), record).locate_file(creation);
-    add_copies(event.size(), event.checksum(), file.is_ok() ? file->path : "/", event.sequence(),
-               [&](const pb::MoveSource& source) {
-                 return source.dataset_path() != record.dataset().path() &&
-                        !(creation.inode().has_deletion() && source.is_unreplicated() &&
-                          event.time_unix_ns() <= source.creation_unix_ns());
-               });
+    add_copies(key, file.is_ok() ? file->path : "/", event.sequence(), [&](const pb::MoveSource& source) {
+      return source.dataset_path() != record.dataset().path() &&
+             !(creation.inode().has_deletion() && source.is_unreplicated() &&
+               event.time_unix_ns() <= source.creation_unix_ns());
+    });
   }
 
-  void add_copies(std::uint64_t size, Checksum checksum, const std::string& path, std::uint64_t min_sequence,
+  void add_copies(const MoveKey& key, const std::string& path, std::uint64_t min_sequence,
                   const std::function<bool(const pb::MoveSource&)>& is_source) {
-    for (auto [position, end] = source_indexes_.equal_range({size, checksum}); position != end;) {
+    for (auto [position, end] = source_indexes_.equal_range(key); position != end;) {
       if (!is_source(request_.move_sources(position->second))) {
         ++position;
         continue;
@@ -139,14 +144,15 @@ class CopySearch {
   const Request& request_;
   Response& response_;
   SlicedScanner scanner_;
-  std::multimap<std::pair<std::uint64_t, Checksum>, int> source_indexes_;  // By size and checksum.
+  std::multimap<MoveKey, int> source_indexes_;
 };
 
 pb::MoveSource make_move_source(const pb::SiteSettings& settings, const pb::DeletedFile& file) {
   pb::MoveSource source;
   source.set_dataset_path(std::string(get_entry_dataset(settings, file.entry().path())));
-  source.set_size(file.entry().size());
-  source.set_checksum(file.entry().checksum());
+  const auto [size, checksum] = make_move_key(file.entry());
+  source.set_size(size);
+  source.set_checksum(checksum);
   source.set_creation_unix_ns(file.entry().creation_unix_ns());
   source.set_deletion_unix_ns(file.deletion_unix_ns());
   source.set_is_unreplicated(file.is_unreplicated());
