@@ -1,11 +1,17 @@
-# A rollback makes a file remote-safe that North has without bytes (open)
+# A rollback made a file remote-safe that North had without bytes
 
 **Found by:** an independent test of the operator's tools, by a model that wrote none of them.
 
 **Symptom:** two unreplicated files are damaged, and the first is recorded as lost. The primary is then restored from a copy in which both are intact. `wait --remote-safe` succeeds for the first, but a promoted North says that it is recorded as lost.
 
-**Cause, from reading the code:** North publishes a lost file without its bytes and does not list it in `missing_file_ids`. The second file holds back the `lost` event, so the histories still agree, and only the primary's flag, which the rollback undoes, said that North lacks the bytes. A rollback directly after the publication is reported as a divergence, which is not explained.
+**Cause:** North published a lost file without its bytes and did not list it in `missing_file_ids`. The second file held back the `lost` event, so the histories still agreed, and only the primary's flag, which the rollback undid, said that North lacks the bytes. A purged file, which North skips if it is unreadable or North is full, had the same fault.
 
-**Left to try:** list such a file as missing until its `lost` event has arrived. No attempt was made yet.
+**Fix:** in format 5 North [lists](bug-removed-dataset-holds-back-others.md) such a file until it publishes the `lost` or `purge` event. After a rollback that event never comes, so North copies the file. It tries listed files only when it has all events, and so copies no purged file into a full site. A file whose bytes the primary never had, after a promotion, is not listed: no event would take it off the list, and no rollback supplies the bytes. The primary ignores a purged file in the list, which would otherwise mark its dataset as having a loss for good.
 
-**Test:** `tests/regressions/test_rollback_makes_skipped_file_remote_safe.py`, expected to fail intermittently.
+**Rejected on paper:** storing the primary's last event with the skipped file, and calling the dataset diverged if the primary loses that event. That has no limit, but needs an operator, and every change of role would have to clear it.
+
+**Cost:** up to 4,096 more ids in a dataset's record and acknowledgements.
+
+**What remains:** North does not list a lost or purged file while the list has 4,096 ids. Waiting would never end, because the events that shorten the list come later.
+
+**Tests:** `tests/regressions/test_rollback_makes_skipped_file_remote_safe.py` and `SkippedFileTest`.

@@ -111,7 +111,8 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
                         co_await resources_.peer_client.get_router().call_leader<pb::ReadEvents>(
                             request, clock_.get_deadline(kRequestTimeout)));
     if (!std::exchange(has_checked_depth, true)) CO_RETURN_IF_ERROR(co_await policy.depth_status.take_value());
-    if (response.events().empty()) break;
+    has_caught_up_ = response.events().empty();
+    if (has_caught_up_) break;
     if (response.layouts_size() != response.events_size()) {
       co_return make_error(ErrorCode::kInternal, "the primary sent {} layouts for {} events", response.layouts_size(),
                            response.events_size());
@@ -143,6 +144,8 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
       const bool skips_content = last_failure_ == ErrorCode::kFull && response.layouts(index).is_purged();
       const bool reuses_content = reusable_sequences.contains(pending.event.sequence());
       pending.copy.publication.set_reuses_content(reuses_content);
+      pending.has_peer_content = response.layouts(index).end_offset() > 0 || response.layouts(index).is_purged();
+      pending.precedes_loss_or_purge = has_content(pending.event) && skips_content && !reuses_content;
       if (has_content(pending.event) && !skips_content && !reuses_content) {
         has_started_copy = true;
         copier_.add_copy(pending.event, std::move(*response.mutable_layouts(index)), segments,
@@ -178,12 +181,15 @@ Task<Result<bool>> DatasetReplicator::may_skip_content(const pb::Event& event, E
   co_return response.layouts(0).is_purged();
 }
 
+bool DatasetReplicator::has_format_at_both_sites(std::uint32_t format_version) const {
+  return resources_.local_client.get_view().get_format_version() >= format_version &&
+         resources_.peer_client.get_view().get_format_version() >= format_version;
+}
+
 // New datasets wait for the events of their parent, and the parent for those of a removed dataset.
 Task<Result<bool>> DatasetReplicator::may_defer_content(const pb::Event& event, ErrorCode code) {
   if (code != ErrorCode::kDataLoss && code != ErrorCode::kChecksumMismatch) co_return false;
-  for (Client* const client : {&resources_.local_client, &resources_.peer_client}) {
-    if (client->get_view().get_format_version() < metadata::kMissingFileFormatVersion) co_return false;
-  }
+  if (!has_format_at_both_sites(metadata::kMissingFileFormatVersion)) co_return false;
   // The later events have the files of the history that is to be discarded.
   if (target_ == Target::kReplacement) co_return true;
   CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(resources_.peer_client, dataset_path_));
@@ -202,6 +208,9 @@ Task<Status> DatasetReplicator::handle_failed_copy(PendingEvent& pending, Error 
   Result<bool> skips_content = current.has_error(ErrorCode::kNotFound) || current.has_error(ErrorCode::kDataLoss) ||
                                (current.is_ok() && (*current)->get_entry().is_lost());
   if (!*skips_content && current.is_ok()) skips_content = co_await may_skip_content(pending.event, error.code);
+  // No event need follow a file whose bytes the peer never had, and no rollback gives the peer those bytes.
+  pending.precedes_loss_or_purge =
+      skips_content.is_ok() && *skips_content && (pending.has_peer_content || current.has_error(ErrorCode::kNotFound));
   if (skips_content.is_ok() && !*skips_content && current.is_ok()) {
     skips_content = co_await may_defer_content(pending.event, error.code);
     pending.copy.publication.set_defers_content(skips_content.is_ok() && *skips_content);
@@ -212,6 +221,15 @@ Task<Status> DatasetReplicator::handle_failed_copy(PendingEvent& pending, Error 
   }
   while (acknowledged_sequence_ + 1 < pending.event.sequence()) co_await changed_.wait();
   co_return error;
+}
+
+// A full list must not hold back a lost or purged file, because the events that shorten the list follow that file.
+void DatasetReplicator::add_missing_file(PendingEvent& pending) {
+  if (pending.precedes_loss_or_purge && std::ssize(missing_file_ids_) < metadata::kMaxMissingFileCount &&
+      has_format_at_both_sites(metadata::kSkippedFileFormatVersion)) {
+    pending.copy.publication.set_defers_content(true);
+  }
+  if (pending.copy.publication.defers_content()) missing_file_ids_.push_back(pending.event.sequence());
 }
 
 // Sends one ordered batch at a time. The shard refuses any event that does not follow its last one.
@@ -229,7 +247,7 @@ Task<Status> DatasetReplicator::publish_events() {
       mutation.set_client_id(client_id);
       mutation.set_request_serial(++request_serial);
       mutation.set_dataset_path(dataset_path_);
-      if (pending.copy.publication.defers_content()) missing_file_ids_.push_back(pending.event.sequence());
+      add_missing_file(pending);
       *mutation.mutable_apply_event() = std::move(pending.copy.publication);
       *mutation.mutable_apply_event()->mutable_event() = pending.event;
       size_bytes += mutation.ByteSizeLong();
@@ -239,8 +257,14 @@ Task<Status> DatasetReplicator::publish_events() {
                             request, clock_.get_deadline(kRequestTimeout)));
     for (const pb::MutationResult& result : response.results()) {
       CO_RETURN_IF_ERROR(from_proto(result.status()));
-      published_sequence_ = pending_events_.front().event.sequence();
-      published_digest_ = pending_events_.front().event.digest();
+      const pb::Event& event = pending_events_.front().event;
+      published_sequence_ = event.sequence();
+      published_digest_ = event.digest();
+      if (event.type() == pb::EVENT_TYPE_LOST || event.type() == pb::EVENT_TYPE_PURGE) {
+        std::erase(missing_file_ids_, event.file_id());
+      } else if (event.type() == pb::EVENT_TYPE_TRIMMED) {
+        std::erase_if(missing_file_ids_, [&](std::uint64_t file_id) { return file_id <= event.sequence(); });
+      }
       pending_events_.pop_front();
       resources_.link_shares.record_success(dataset_path_);
       changed_.notify_all();

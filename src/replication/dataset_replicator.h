@@ -34,6 +34,8 @@ class DatasetReplicator {
   Task<Status> replicate_dataset(SlotPolicy policy);
   const std::optional<Dependency>& get_dependency() const { return dependency_; }
   bool has_unacknowledged_events() const { return acknowledged_sequence_ < published_sequence_; }
+  // Whether the last fetch found no further event.
+  bool has_caught_up() const { return has_caught_up_; }
   const std::vector<std::uint64_t>& get_missing_file_ids() const { return missing_file_ids_; }
   std::uint64_t get_next_sequence() const { return published_sequence_ + 1; }
 
@@ -41,6 +43,8 @@ class DatasetReplicator {
   struct PendingEvent {
     pb::Event event;
     bool is_ready = false;
+    bool has_peer_content = false;        // False if the peer published the file without its bytes, or freed them.
+    bool precedes_loss_or_purge = false;  // A later event is the reason to publish the file without its bytes.
     CopiedFile copy;
   };
 
@@ -54,6 +58,8 @@ class DatasetReplicator {
   Task<Result<bool>> may_skip_content(const pb::Event& event, ErrorCode code);
   // Whether to publish a file that the peer cannot read without its bytes for now, because other datasets wait for it.
   Task<Result<bool>> may_defer_content(const pb::Event& event, ErrorCode code);
+  bool has_format_at_both_sites(std::uint32_t format_version) const;
+  void add_missing_file(PendingEvent& pending);
   Task<Status> publish_events();
   Task<Status> acknowledge_events();
   void spawn_stage(Task<Status> stage);
@@ -73,6 +79,7 @@ class DatasetReplicator {
   std::deque<PendingEvent> pending_events_;      // In sequence. Only a trimmed event follows a gap.
   std::optional<Dependency> dependency_;
   bool has_fetched_all_ = false;
+  bool has_caught_up_ = false;
   Status failure_;
   Condition changed_;
   FileCopier copier_;

@@ -139,7 +139,8 @@ Task<Result<std::optional<Dependency>>> ShardReplicator::attempt_replication(std
       {.should_yield = [&](std::uint64_t sequence) { return !queued_paths_.empty() && sequence >= awaited_sequence; },
        .may_idle = [this] { return active_count_ <= kMaxActiveDatasets / 2; },
        .depth_status = depth_status});
-  if (status.is_ok() && !replicator.get_dependency() && !replicator.get_missing_file_ids().empty()) {
+  // An event that is not published yet may purge a missing file, or record it as lost.
+  if (status.is_ok() && replicator.has_caught_up() && !replicator.get_missing_file_ids().empty()) {
     CO_RETURN_IF_ERROR(co_await copy_missing_files(dataset_path, replicator.get_missing_file_ids()));
   }
   if (status.is_ok()) {

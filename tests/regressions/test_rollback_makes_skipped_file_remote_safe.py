@@ -19,7 +19,7 @@ from two_site_scenarios import (
     try_command,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 FIRST_PATH = "/b/p/scan/frame1"
 SECOND_PATH = "/b/p/scan/frame2"
@@ -27,7 +27,6 @@ SECOND_PATH = "/b/p/scan/frame2"
 ROLLBACK_DELAY_S = 17
 
 
-@intermittent_known_issue
 def test_rollback_makes_skipped_file_remote_safe():
     with open_cluster("--wan-rate", "25MB/s", base_options=CODE_4_3_SITES + SMALL_DEVICES) as (cluster, scratch):
         cluster.put_bytes("/b/p/scan/frame0", b"first")

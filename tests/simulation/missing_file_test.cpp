@@ -95,6 +95,67 @@ TEST_F(MissingFileTest, RollbackOfThePrimaryDoesNotForgetThatNorthLacksTheBytes)
   EXPECT_FALSE(is_remote_safe("/b/p/f"));
 }
 
+// North has published kSkippedPath without its bytes, and a second unreadable file holds back the event that explains
+// it. The snapshot has both files intact.
+class SkippedFileTest : public MissingFileTest {
+ protected:
+  static constexpr const char* kSkippedPath = "/b/p/first/skipped";
+  static constexpr const char* kBlockingPath = "/b/p/first/blocking";
+
+  void SetUp() override {
+    ASSERT_TRUE(is_ok(run_task(primary_->put_file(kSkippedPath, content_))));
+    ASSERT_TRUE(is_ok(run_task(primary_->put_file(kBlockingPath, content_))));
+    roll_back_primary_ = take_snapshot(cluster_.get_primary());
+    destroy_stored_data(cluster_.get_primary());
+  }
+
+  void replicate_skipped_file() {
+    cluster_.set_wan_cut(false);
+    world_.run_for(60s);
+    ASSERT_TRUE(require_value(run_task(north_->look_up_local_entry(kSkippedPath))).is_lost());
+  }
+
+  void record_lost_file(const std::string& path) {
+    pb::Mutation loss;
+    loss.set_dataset_path("/b/p/first");
+    loss.mutable_record_lost_file()->set_file_id(require_value(run_task(primary_->look_up_entry(path))).sequence());
+    ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(loss))));
+  }
+
+  std::function<void()> roll_back_primary_;
+};
+
+TEST_F(SkippedFileTest, FileIsCopiedAfterARollbackUndoesTheRecordOfItsLoss) {
+  record_lost_file(kSkippedPath);
+  replicate_skipped_file();
+  roll_back_primary_();
+  expect_replicated_file(kSkippedPath);
+  wait_until_remote_safe("/");
+}
+
+TEST_F(SkippedFileTest, FileIsCopiedAfterARollbackUndoesItsPurge) {
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file(kSkippedPath))));
+  pb::Mutation purge;
+  purge.mutable_purge_files()->set_path(kSkippedPath);
+  ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(purge))));
+  replicate_skipped_file();
+  EXPECT_FALSE(require_value(run_task(read_dataset(*primary_, "/b/p/first"))).has_unreplicated_loss());
+  roll_back_primary_();
+  expect_replicated_file(kSkippedPath);
+  wait_until_remote_safe("/");
+}
+
+TEST_F(SkippedFileTest, ListsAreEmptyOnceTheLossHasReplicated) {
+  record_lost_file(kSkippedPath);
+  replicate_skipped_file();
+  record_lost_file(kBlockingPath);
+  world_.run_for(30s);
+  EXPECT_EQ(require_value(run_task(read_dataset(*north_, "/b/p/first"))).missing_file_ids_size(), 0);
+  EXPECT_EQ(require_value(run_task(read_dataset(*primary_, "/b/p/first"))).peer_missing_file_ids_size(), 0);
+  EXPECT_EQ(count_held_back_datasets(), 0);
+  EXPECT_FALSE(is_remote_safe(kSkippedPath));
+}
+
 TEST_F(MissingFileTest, NorthThatIsRolledBackToBeforeTheCopyRepeatsIt) {
   put_unreadable_file("/b/p/f");
   replicate_later_dataset();

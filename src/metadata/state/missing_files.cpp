@@ -8,9 +8,6 @@
 namespace paldera::metadata {
 namespace {
 
-// The list is a part of the dataset's record and of every acknowledgement.
-constexpr int kMaxMissingFileCount = 4096;
-
 // Returns false if the file no longer exists.
 bool update_remote_copy_flag(DatasetWriter& writer, std::uint64_t file_id, bool lacks_remote_copy) {
   Result<LocatedFile> file = writer.find_file(file_id);
@@ -20,6 +17,11 @@ bool update_remote_copy_flag(DatasetWriter& writer, std::uint64_t file_id, bool 
   file->record.set_lacks_remote_copy(lacks_remote_copy);
   writer.store_file_entry(*file);
   return true;
+}
+
+bool is_file_purged(const DatasetReader& reader, std::uint64_t file_id) {
+  const std::optional<pb::EventRecord> creation = reader.read_event(file_id);
+  return creation && creation->inode().deletion().is_purged();
 }
 
 }  // namespace
@@ -32,10 +34,11 @@ bool is_file_missing_at_peer(const pb::Dataset& dataset, std::uint64_t file_id) 
   return std::binary_search(dataset.peer_missing_file_ids().begin(), dataset.peer_missing_file_ids().end(), file_id);
 }
 
-Status check_missing_file_limit(const pb::Dataset& dataset) {
-  if (dataset.missing_file_ids_size() < kMaxMissingFileCount) return {};
+Status check_missing_file_limit(const pb::Dataset& dataset, std::uint32_t format_version) {
+  const int limit = (format_version >= kSkippedFileFormatVersion ? 2 : 1) * kMaxMissingFileCount;
+  if (dataset.missing_file_ids_size() < limit) return {};
   return make_error(ErrorCode::kLimitExceeded, "dataset '{}' has more than {} files that the primary cannot read",
-                    dataset.path(), kMaxMissingFileCount);
+                    dataset.path(), limit);
 }
 
 void remove_missing_file(pb::Dataset& dataset, std::uint64_t file_id) {
@@ -59,6 +62,7 @@ void record_peer_missing_files(ShardUpdate& update, pb::DatasetRecord& record,
   }
   for (const std::uint64_t file_id : listed_ids) {
     if (file_id > request.sequence() || file_ids.contains(file_id)) continue;
+    if (update.get_format_version() >= kSkippedFileFormatVersion && is_file_purged(writer, file_id)) continue;
     if (update_remote_copy_flag(writer, file_id, true)) file_ids.insert(file_id);
   }
   dataset.mutable_peer_missing_file_ids()->Assign(file_ids.begin(), file_ids.end());

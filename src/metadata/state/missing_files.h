@@ -7,11 +7,17 @@
 namespace paldera::metadata {
 
 inline constexpr std::uint32_t kMissingFileFormatVersion = 4;
+// From this format on, the list also has files that are lost or purged at the primary, until the replica publishes that
+// event, because a rollback of the primary may undo it.
+inline constexpr std::uint32_t kSkippedFileFormatVersion = 5;
+// For unreadable files, and again for lost or purged ones. The list is a part of the dataset's record and of every
+// acknowledgement.
+inline constexpr int kMaxMissingFileCount = 4096;
 
 bool is_file_missing(const pb::Dataset& dataset, std::uint64_t file_id);
 bool is_file_missing_at_peer(const pb::Dataset& dataset, std::uint64_t file_id);
 // kLimitExceeded if `dataset` has no capacity for another element of missing_file_ids.
-Status check_missing_file_limit(const pb::Dataset& dataset);
+Status check_missing_file_limit(const pb::Dataset& dataset, std::uint32_t format_version);
 // For a file whose bytes have arrived, or never will.
 void remove_missing_file(pb::Dataset& dataset, std::uint64_t file_id);
 // Updates peer_missing_file_ids, and the files' lacks_remote_copy, for the events up to request.sequence.

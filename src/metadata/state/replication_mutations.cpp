@@ -73,7 +73,7 @@ Status publish_file(const MutationContext& context, DatasetWriter& writer, const
   ASSIGN_OR_RETURN(const PathLocation location, find_free_name(context, writer, event.path()));
   std::optional<pb::FileContent> content;
   if (request.defers_content() && context.get_update().get_format_version() >= kMissingFileFormatVersion) {
-    RETURN_IF_ERROR(check_missing_file_limit(writer.get_dataset()));
+    RETURN_IF_ERROR(check_missing_file_limit(writer.get_dataset(), context.get_update().get_format_version()));
     writer.defer_content(event.sequence());
   }
   if (request.reuses_content()) {
