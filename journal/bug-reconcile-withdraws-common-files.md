@@ -16,6 +16,6 @@ A file that is unreadable at the primary is published without its bytes, because
 
 **Cost.** Both sites refuse the dataset until North has all of it, including the primary's backlog, and North needs the space for its own later files twice. A change of leader restarts the fetch.
 
-**What remains.** North gives up its copies early in two cases, in which the primary's copy cannot replicate before the discard: the entry is set aside from a diverged dataset above its new path, such as `/reconciled` itself; or both sites have written the beamline with different depths. The primary then has the files, and does not call them remote-safe. A fix would have to exchange several datasets, of different shards, at once, and was not built. `test_reconcile_withdraws_file_that_is_set_aside_again.py` shows the first case, and is expected to fail.
+**Three cases that this missed.** North still gave up its copies early where the primary's copy cannot replicate before the discard: the entry is set aside from a diverged dataset above its new path, such as `/reconciled` itself; `/reconciled` waits for the removal of a diverged beamline; or the sites have written the beamline with different depths. Exchanging several datasets of different shards at once seemed necessary, but a second copy suffices. In the first two cases it lies in the dataset itself, so the replacement fetches it. In the third every file also goes below `/reconciled`, which has one depth at both sites. Where neither works, the command fails and North keeps its history. The cost is the copy, which the operator deletes, and a second pass over the dataset's files.
 
-**Tests.** `RunningReconciliationTest` promotes North during the fetch and at the exchange, and restarts it. `RollbackTest.FileThatIsLostAtThePrimaryDoesNotBlockAReconciliation`. `tests/regressions/test_reconcile_withdraws_remote_safe_files.py`.
+**Tests.** `RunningReconciliationTest` promotes North during the fetch and at the exchange, and restarts it. `RollbackTest.FileThatIsLostAtThePrimaryDoesNotBlockAReconciliation`. `tests/regressions/test_reconcile_withdraws_remote_safe_files.py`. For the second copies, `SetAsideAncestorTest`, `test_reconcile_withdraws_file_that_is_set_aside_again.py` and `test_reconcile_withdraws_file_of_other_depth.py`.

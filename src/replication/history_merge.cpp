@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/log.h"
+#include "base/path.h"
 #include "base/semaphore.h"
 #include "base/text_format.h"
 #include "replication/dataset_positions.h"
@@ -21,18 +22,20 @@ constexpr int kMaxNoteCount = 256;
 class HistoryMerge {
  public:
   HistoryMerge(Client& local_client, Client& primary_client, std::string dataset_path, bool are_users_refused,
-               pb::ReconcileDataset::Response& progress)
+               pb::ReconcileDataset::Response& progress, std::optional<SecondCopy> second_copy = std::nullopt)
       : local_(local_client),
         primary_(primary_client),
         dataset_path_(std::move(dataset_path)),
         progress_(progress),
+        second_copy_(second_copy),
         target_(primary_client, dataset_path_, are_users_refused, std::bind_front(&HistoryMerge::add_note, this)) {}
 
   // Directories come first, so that they get their own attributes and not those of a missing parent.
   Task<Result<MergeOutcome>> run_merge(std::uint64_t min_common_sequence) {
     CO_RETURN_IF_ERROR(co_await wait_for_offered_depths(local_, primary_, dataset_path_));
     CO_ASSIGN_OR_RETURN(common_sequence_, co_await find_common_sequence(local_, primary_, dataset_path_));
-    common_sequence_ = std::max(common_sequence_, min_common_sequence);
+    common_sequence_ =
+        second_copy_ == SecondCopy::kBelowSetAsideRoot ? 0 : std::max(common_sequence_, min_common_sequence);
     CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(local_, dataset_path_));
     CO_RETURN_IF_ERROR(co_await visit_event_pages(&HistoryMerge::record_deletion_outcomes));
     if (dataset.state() != pb::DATASET_STATE_REMOVED) CO_RETURN_IF_ERROR(co_await merge_directory(dataset_path_));
@@ -102,6 +105,7 @@ class HistoryMerge {
   }
 
   void add_unrepeated_note(const std::string& path, std::string change) {
+    if (second_copy_) return;
     pb::ReconciliationNote note;
     note.set_path(path);
     note.set_unrepeated_change(std::move(change));
@@ -190,19 +194,40 @@ class HistoryMerge {
     co_return current->sequence() == entry.sequence();
   }
 
-  Task<Status> store_entry(pb::Entry entry, FileReader* reader, bool tries_own_path) {
-    CO_ASSIGN_OR_RETURN(std::string path, co_await target_.store_entry(entry, reader, tries_own_path));
-    if (path == entry.path()) {
-      progress_.set_merged_count(progress_.merged_count() + 1);
-      co_return Status{};
+  Task<Status> store_copy_in_dataset(pb::Entry entry, FileReader* reader) {
+    const std::string name = fmt::format("reconciled-{}-{}{}", entry.creation_unix_ns(), entry.sequence(),
+                                         entry.is_incomplete() ? ".recovered" : "");
+    pb::Entry copy = entry;
+    copy.set_path(join_path(dataset_path_, name));
+    CO_ASSIGN_OR_RETURN(std::string path, co_await target_.store_entry(copy, reader, true));
+    if (path != copy.path()) {
+      co_return make_error(ErrorCode::kConflict, "the primary site does not accept a copy of {} at {}", entry.path(),
+                           copy.path());
     }
-    set_aside_datasets_.emplace(get_entry_dataset(primary_.get_settings(), path));
+    add_stored_path_note(entry, std::move(path));
+    co_return Status{};
+  }
+
+  void add_stored_path_note(const pb::Entry& entry, std::string path) {
     pb::ReconciliationNote note;
     note.set_path(entry.path());
     note.set_stored_path(std::move(path));
     note.set_is_incomplete(entry.is_incomplete());
     add_note(std::move(note));
-    progress_.set_set_aside_count(progress_.set_aside_count() + 1);
+  }
+
+  Task<Status> store_entry(pb::Entry entry, FileReader* reader, bool tries_own_path) {
+    if (second_copy_ && entry.type() == pb::ENTRY_TYPE_DIRECTORY) co_return Status{};
+    tries_own_path &= second_copy_ != SecondCopy::kBelowSetAsideRoot;
+    CO_ASSIGN_OR_RETURN(std::string path, co_await target_.store_entry(entry, reader, tries_own_path));
+    if (path == entry.path()) {
+      if (!second_copy_) progress_.set_merged_count(progress_.merged_count() + 1);
+      co_return Status{};
+    }
+    set_aside_datasets_.emplace(get_entry_dataset(primary_.get_settings(), path));
+    if (second_copy_ == SecondCopy::kInDataset) co_return co_await store_copy_in_dataset(std::move(entry), reader);
+    add_stored_path_note(entry, std::move(path));
+    if (!second_copy_) progress_.set_set_aside_count(progress_.set_aside_count() + 1);
     co_return Status{};
   }
 
@@ -210,6 +235,7 @@ class HistoryMerge {
   Client& primary_;
   std::string dataset_path_;
   pb::ReconcileDataset::Response& progress_;
+  std::optional<SecondCopy> second_copy_;
   MergeTarget target_;
   std::uint64_t common_sequence_ = 0;
   std::set<std::uint64_t> purged_ids_;
@@ -225,6 +251,12 @@ Task<Result<MergeOutcome>> merge_history_into_primary(Client& local_client, Clie
                                                       std::string dataset_path,
                                                       pb::ReconcileDataset::Response& progress) {
   HistoryMerge merge(local_client, primary_client, std::move(dataset_path), true, progress);
+  co_return co_await merge.run_merge(0);
+}
+
+Task<Result<MergeOutcome>> store_second_copies(Client& local_client, Client& primary_client, std::string dataset_path,
+                                               SecondCopy second_copy, pb::ReconcileDataset::Response& progress) {
+  HistoryMerge merge(local_client, primary_client, std::move(dataset_path), true, progress, second_copy);
   co_return co_await merge.run_merge(0);
 }
 

@@ -21,6 +21,16 @@ Task<Result<MergeOutcome>> merge_history_into_primary(Client& local_client, Clie
                                                       std::string dataset_path,
                                                       pb::ReconcileDataset::Response& progress);
 
+enum class SecondCopy {
+  kInDataset,          // Of each file and link that was set aside, directly in the merged dataset.
+  kBelowSetAsideRoot,  // Of every entry.
+};
+
+// Follows merge_history_into_primary(), for entries whose first copy cannot replicate before this site discards its
+// history. Adds a note for each copy to `progress`.
+Task<Result<MergeOutcome>> store_second_copies(Client& local_client, Client& primary_client, std::string dataset_path,
+                                               SecondCopy second_copy, pb::ReconcileDataset::Response& progress);
+
 // At a fenced site: merges the dataset into the peer's, and then discards this site's history. The peer's users
 // are not refused meanwhile, so nothing is stored in its staging datasets.
 Task<Status> return_fenced_dataset(Client& local_client, Client& peer_client, std::string dataset_path,

@@ -1,7 +1,6 @@
 #include "replication/replacement_fetch.h"
 
 #include "base/log.h"
-#include "base/path.h"
 #include "replication/dataset_positions.h"
 #include "replication/dataset_replicator.h"
 #include "topology/event_identity.h"
@@ -10,35 +9,7 @@ namespace paldera {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
-constexpr Duration kPollInterval = 100ms;
-constexpr Duration kParentTimeout = 2min;
 constexpr int kMaxFailureCount = 5;  // Of consecutive attempts that publish no event.
-
-Task<Result<bool>> is_in_diverged_tree(Client& client, std::string dataset_path) {
-  for (std::string_view path = dataset_path;; path = get_parent_path(path)) {
-    CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(client, std::string(path)));
-    if (dataset.is_diverged() || path == "/") co_return dataset.is_diverged();
-  }
-}
-
-// Returns false if the dataset cannot replicate before a reconciliation ends. Its ancestors may also wait for the
-// removal of a diverged dataset, which only kParentTimeout detects.
-Task<Result<bool>> wait_for_acknowledgement(const ReplicationResources& resources, std::string dataset_path) {
-  CO_ASSIGN_OR_RETURN(const pb::Dataset target, co_await read_dataset(resources.peer_client, dataset_path));
-  const Dependency last_event{&resources.peer_client, dataset_path, target.last_sequence()};
-  const Dependency creation{&resources.peer_client, std::string(get_parent_path(dataset_path)),
-                            target.parent_sequence()};
-  Clock& clock = resources.clock;
-  for (const Deadline deadline = clock.get_deadline(kParentTimeout);; co_await clock.sleep_for(kPollInterval)) {
-    CO_ASSIGN_OR_RETURN(const bool is_acknowledged, co_await check_dependency(last_event));
-    if (is_acknowledged) co_return true;
-    CO_ASSIGN_OR_RETURN(const bool is_diverged, co_await is_in_diverged_tree(resources.local_client, dataset_path));
-    if (is_diverged) co_return false;
-    if (clock.get_time() < deadline) continue;
-    CO_ASSIGN_OR_RETURN(const bool is_created, co_await check_dependency(creation));
-    if (!is_created) co_return false;
-  }
-}
 
 // Advances `published_sequence` to at least `last_sequence`.
 Task<Status> fill_replacement(ReplicationResources resources, std::string dataset_path, std::uint64_t last_sequence,
@@ -74,10 +45,6 @@ Task<Status> fill_replacement(ReplicationResources resources, std::string datase
 Task<Result<std::optional<std::uint64_t>>> fetch_replacement(ReplicationResources resources, pb::Dataset local,
                                                              MergeOutcome merge) {
   CO_ASSIGN_OR_RETURN(const pb::Dataset primary, co_await read_dataset(resources.peer_client, local.path()));
-  for (const std::string& path : merge.set_aside_datasets) {
-    CO_ASSIGN_OR_RETURN(const bool is_acknowledged, co_await wait_for_acknowledgement(resources, path));
-    if (!is_acknowledged) log_warning("dataset {} replicates only after the reconciliation of {}", path, local.path());
-  }
   pb::Mutation::MarkHistory mark;
   mark.set_is_diverged(true);
   mark.set_catch_up_sequence(local.catch_up_sequence());

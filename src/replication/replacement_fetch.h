@@ -7,8 +7,8 @@
 
 namespace paldera {
 
-// Replicates the primary's history beside the diverged history `local`, which `merge` has added to it, and waits until
-// the entries that were set aside are remote-safe. See metadata/state/history_replacement.h.
+// Replicates the primary's history beside the diverged history `local`, which `merge` has added to it. See
+// metadata/state/history_replacement.h.
 //
 // Returns the replacement's last event. A file that is lost at a primary of format 3 ends it early, because `admin
 // record-lost` is refused while the dataset is diverged. Returns nothing if the replacement then lacks common events.

@@ -4,6 +4,7 @@
 #include "replication/handover_check.h"
 #include "replication/history_merge.h"
 #include "replication/replacement_fetch.h"
+#include "replication/set_aside_replication.h"
 #include "topology/datasets.h"
 
 namespace paldera {
@@ -44,11 +45,18 @@ Task<Status> ReplicaShard::reconcile_dataset(std::string dataset_path, pb::Recon
   // With another depth, the primary's events apply here only after all of the beamline's histories are discarded.
   const bool has_primary_depth = get_dataset_depth(local_client.get_settings(), dataset_path) ==
                                  get_dataset_depth(resources_.peer_client.get_settings(), dataset_path);
-  if (resources_.view.get_format_version() >= 4 && has_primary_depth) {
+  const bool has_format_4 = resources_.view.get_format_version() >= 4;
+  if (has_format_4) {
+    CO_RETURN_IF_ERROR(
+        co_await replicate_set_aside_entries(resources_, dataset_path, merge, has_primary_depth, progress));
+  }
+  if (has_format_4 && has_primary_depth) {
     CO_ASSIGN_OR_RETURN(replacement_sequence, co_await fetch_replacement(resources_, local, merge));
   }
   CO_RETURN_IF_ERROR(co_await comparer_.discard_local_history(local, merge.common_sequence, replacement_sequence));
   resources_.link_shares.record_success(local.path());
+  // Those that this dataset has held back replicate now, unless another diverged dataset holds them back too.
+  if (has_format_4) CO_RETURN_IF_ERROR(co_await wait_for_acknowledgements(resources_, merge.set_aside_datasets));
   co_return Status{};
 }
 

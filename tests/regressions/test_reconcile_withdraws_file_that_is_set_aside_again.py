@@ -6,12 +6,11 @@ The primary is lost next. With --control the file lies in a dataset of a beamlin
 import random
 
 from two_site_scenarios import lose_primary, open_cluster, snapshot_site, try_command, wait_until_remote_safe
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 PATH = "/mx/p1/scan/notes" if IS_CONTROL else "/reconciled/notes"
 
 
-@intermittent_known_issue
 def test_reconcile_withdraws_file_that_is_set_aside_again():
     content = random.randbytes(6_000_000)
     with open_cluster("--wan-rate", "5MB/s") as (cluster, scratch_directory):

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/path.h"
 #include "replication/reconciliation_client.h"
 #include "simulation/replication_fixture.h"
 #include "topology/datasets.h"
@@ -50,6 +51,22 @@ class RollbackTest : public ReplicationFixture {
     ASSERT_TRUE(is_ok(run_task(reconcile_site(*north_))));
     wait_until_remote_safe("/");
     wait_for_diverged_datasets({});
+  }
+
+  // Reconciles the dataset until North has discarded its history.
+  void promote_north_at_discard(const std::string& dataset_path) {
+    pb::ReconcileDataset::Request request;
+    request.set_shard_id(to_integer(get_dataset_shard(north_->get_settings(), dataset_path)));
+    request.set_dataset_path(dataset_path);
+    ASSERT_TRUE(is_ok(run_task(north_->get_router().call_leader<pb::ReconcileDataset>(request, get_deadline()))));
+    const std::unique_ptr<Client> client = connect_as_server(cluster_.get_north());
+    for (const Deadline deadline = get_deadline();
+         require_value(run_task(read_dataset(*client, dataset_path))).is_diverged(); world_.run_for(5ms)) {
+      ASSERT_LT(world_.get_clock().get_time(), deadline);
+    }
+    cluster_.set_wan_cut(true);
+    ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::DeclarePrimaryLost>({}))));
+    world_.run_for(5s);
   }
 
   Status wait_briefly_until_remote_safe(const std::string& path) {
@@ -191,6 +208,36 @@ TEST_F(RunningReconciliationTest, ReconciliationIsRepeatedAfterARestartOfNorth) 
   world_.run_for(3min);
   expect_north_files(*north_);
 }
+
+// The parameter is a dataset that must be reconciled before the new datasets below /reconciled can replicate.
+class SetAsideAncestorTest : public RollbackTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(SetAsideAncestorTest, NorthHasAConflictingFileWhenItsHistoryIsReplaced) {
+  const std::string dataset_path = GetParam();
+  const std::string path = join_path(dataset_path, "notes");
+  const std::string text(1'000'000, 'n');
+  store_text(join_path(dataset_path, "common"), "common");
+  wait_until_remote_safe("/");
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  store_text(path, text);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  roll_back_primary();
+  store_text(path, "other");
+  cluster_.set_wan_cut(false);
+  wait_for_diverged_datasets({dataset_path});
+
+  promote_north_at_discard(dataset_path);
+  std::vector<std::string> copy_paths;
+  ASSERT_TRUE(is_ok(run_task(north_->visit_directory(dataset_path, [&](pb::Entry entry) -> Task<Status> {
+    if (entry.size() == text.size()) copy_paths.push_back(entry.path());
+    co_return Status{};
+  }))));
+  ASSERT_EQ(copy_paths.size(), 1);
+  EXPECT_TRUE(require_value(read_text(*north_, copy_paths[0])) == text);
+}
+
+INSTANTIATE_TEST_SUITE_P(Datasets, SetAsideAncestorTest, testing::Values("/reconciled", "/reconciled/reconciled"));
 
 TEST_F(RollbackTest, FileThatIsLostAtThePrimaryDoesNotBlockAReconciliation) {
   store_text("/b/p/d/common", "common");

@@ -1,0 +1,74 @@
+#include "replication/set_aside_replication.h"
+
+#include "base/path.h"
+#include "replication/dataset_positions.h"
+#include "replication/dependency.h"
+#include "replication/merge_target.h"
+
+namespace paldera {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kParentTimeout = 2min;
+
+Task<Result<bool>> is_in_diverged_tree(Client& client, std::string dataset_path) {
+  for (std::string_view path = dataset_path;; path = get_parent_path(path)) {
+    CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(client, std::string(path)));
+    if (dataset.is_diverged() || path == "/") co_return dataset.is_diverged();
+  }
+}
+
+// Returns false if the dataset cannot replicate before a reconciliation ends. Its ancestors may also wait for the
+// removal of a diverged dataset, which only kParentTimeout detects.
+Task<Result<bool>> wait_for_acknowledgement(const ReplicationResources& resources, std::string dataset_path) {
+  CO_ASSIGN_OR_RETURN(const pb::Dataset target, co_await read_dataset(resources.peer_client, dataset_path));
+  const Dependency last_event{&resources.peer_client, dataset_path, target.last_sequence()};
+  const Dependency creation{&resources.peer_client, std::string(get_parent_path(dataset_path)),
+                            target.parent_sequence()};
+  Clock& clock = resources.clock;
+  for (const Deadline deadline = clock.get_deadline(kParentTimeout);; co_await clock.sleep_for(kPollInterval)) {
+    CO_ASSIGN_OR_RETURN(const bool is_acknowledged, co_await check_dependency(last_event));
+    if (is_acknowledged) co_return true;
+    CO_ASSIGN_OR_RETURN(const bool is_diverged, co_await is_in_diverged_tree(resources.local_client, dataset_path));
+    if (is_diverged) co_return false;
+    if (clock.get_time() < deadline) continue;
+    CO_ASSIGN_OR_RETURN(const bool is_created, co_await check_dependency(creation));
+    if (!is_created) co_return false;
+  }
+}
+
+}  // namespace
+
+Task<Result<bool>> wait_for_acknowledgements(ReplicationResources resources, std::set<std::string> dataset_paths) {
+  for (const std::string& path : dataset_paths) {
+    CO_ASSIGN_OR_RETURN(const bool is_acknowledged, co_await wait_for_acknowledgement(resources, path));
+    if (!is_acknowledged) co_return false;
+  }
+  co_return true;
+}
+
+Task<Status> replicate_set_aside_entries(ReplicationResources resources, std::string dataset_path, MergeOutcome merge,
+                                         bool has_primary_depth, pb::ReconcileDataset::Response& progress) {
+  if (has_primary_depth) {
+    merge.set_aside_datasets.erase(dataset_path);
+  } else {
+    CO_ASSIGN_OR_RETURN(merge, co_await store_second_copies(resources.local_client, resources.peer_client, dataset_path,
+                                                            SecondCopy::kBelowSetAsideRoot, progress));
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_acknowledged,
+                      co_await wait_for_acknowledgements(resources, merge.set_aside_datasets));
+  if (is_acknowledged) co_return Status{};
+  // The datasets below kSetAsideRoot wait for their ancestors, and "/" may wait for the removal of a beamline.
+  const bool may_block_set_aside_root =
+      get_path_depth(dataset_path) <= 1 || is_path_within(dataset_path, kSetAsideRoot);
+  if (!has_primary_depth || !may_block_set_aside_root) {
+    co_return make_error(ErrorCode::kConflict,
+                         "the entries of dataset {} that are stored below {} do not replicate, so this site keeps its "
+                         "history; reconcile the other diverged datasets, and repeat the command",
+                         dataset_path, kSetAsideRoot);
+  }
+  co_return to_status(co_await store_second_copies(resources.local_client, resources.peer_client, dataset_path,
+                                                   SecondCopy::kInDataset, progress));
+}
+
+}  // namespace paldera
