@@ -8,6 +8,8 @@ Found by a further independent test of the clients, by a model that wrote none o
 
 **Cost.** A copy onto itself cannot remove all metadata.
 
-**Open: a move onto itself with new metadata.** No fix is possible in the gateway. A recording of s5cmd 2.3 shows that `mv --metadata` sends the same CopyObject as `cp --metadata`, with the user agent of Amazon's Go library, and then an ordinary deletion. So it is the sequence of `cp` followed by `rm`, of which the first must succeed and the second must delete. Refusing deletions for some seconds after such a copy would break those two. Refusing only a deletion on the connection of the copy was considered and not built: with several objects or a load balancer the two requests use different connections, so the loss would remain, and a program that changes metadata and then deletes would fail. Refusing the copy would break `s5cmd cp --metadata`. Outside staging datasets the file can be restored.
+**A move onto itself with new metadata.** s5cmd 2.3 sends the same requests for `mv --metadata` as for `cp --metadata` and `rm`. It was therefore first left open as impossible to fix, on the wrong premise that this `rm` must succeed. In format 5 the gateway records a self-copy by a client with s5cmd's user agent, that of the AWS SDK for Go v1, in the file's record. Such a client's deletion of only that key is then 409 `ObjectMovedOntoItself` for 10 minutes, and at least once. The duration covers a retry whose first refusal was lost, and the one refusal covers a move that pauses for longer. Refusing only on the connection of the copy was rejected, because the requests can use different gateways.
 
-**Tests.** `tests/regressions/test_s5cmd_move_onto_same_key_deletes_object.py`; `test_s5cmd_move_with_metadata_deletes_object.py` is expected to fail.
+**Cost of that.** A commit for each such copy, and a lookup for each single deletion by such a client. `s5cmd rm` of one key fails after `s5cmd cp --metadata` onto itself; a deletion of several keys and other clients are not refused.
+
+**Tests.** `tests/regressions/test_s5cmd_move_onto_same_key_deletes_object.py` and `test_s5cmd_move_with_metadata_deletes_object.py`.

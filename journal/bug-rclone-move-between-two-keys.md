@@ -1,11 +1,13 @@
-# `rclone move` between two keys deletes the target of a link (open)
+# `rclone move` between two keys deleted the target of a link
 
 **Found by:** an independent test of the S3 gateway, by a model that wrote none of the code.
 
-**Symptom:** the destination is a link to the source, and its remote has another key, which only reads the source. The move exits with 0 and deletes the only copy.
+**Symptom:** the destination was a link to the source, and its remote had another key, which only read the source. The move exited with 0 and deleted the only copy.
 
-**Cause:** [an alias](bug-rclone-move-onto-link.md) is recorded only if the key of the HEAD may delete the target.
+**Cause:** [an alias](bug-rclone-move-onto-link.md) was recorded only if the key of the HEAD could delete the target.
 
-**Left to try:** record it for every key. A reader could then keep the owner's rclone from deleting a file, or displace its four recorded aliases. No attempt was made yet.
+**Fix:** it is recorded for every key. That was avoided at first because a reader could displace the four recorded aliases, but any one that remains refuses the deletion.
 
-**Tests:** `tests/regressions/test_rclone_move_between_two_keys_deletes_link_target.py`, expected to fail.
+**Cost:** a commit for each such HEAD of a reader. After a reader's comparison, the owner's rclone cannot delete the file before the link; other clients can.
+
+**Tests:** `tests/regressions/test_rclone_move_between_two_keys_deletes_link_target.py`.

@@ -8,6 +8,6 @@
 
 **Fix:** a recursive deletion also requests the deletion of `latest/frame.h5`, which a move onto that key never does. That request is still refused, but removes the recorded alias, so rclone's next attempt deletes the file. Letting aliases expire was rejected: a move that pauses for longer would delete the only copy.
 
-**Cost:** a commit for each refused deletion below a link, and one more of rclone's three attempts. A link outside the purged tree still protects its files. As without a comparison, the dangling link can become an object after rclone's last listing, and then takes a second purge.
+**Cost:** a commit for each refused deletion below a link, and one more of rclone's three attempts. A link outside the purged tree still protects its files. It caused [another bug](bug-refused-deletion-removes-alias.md).
 
 **Tests:** `tests/regressions/test_rclone_purge_is_refused_after_comparison.py`.

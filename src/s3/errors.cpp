@@ -52,6 +52,7 @@ ErrorKind get_error_kind(ErrorCode code) {
                                                      {kUnresolvedLink, {409, "UnresolvedLink"}},
                                                      {kParentIsLink, {409, "ParentIsLink"}},
                                                      {kObjectHasAlias, {409, "ObjectHasAlias"}},
+                                                     {kObjectMovedOntoItself, {409, "ObjectMovedOntoItself"}},
                                                      {kSlowDown, {503, "SlowDown"}}};
   const auto found = kKinds.find(code);
   return found == kKinds.end() ? ErrorKind{500, "InternalError"} : found->second;

@@ -35,6 +35,7 @@ inline constexpr ErrorCode kSlowDown{1024};
 inline constexpr ErrorCode kUnresolvedLink{1025};
 inline constexpr ErrorCode kParentIsLink{1026};
 inline constexpr ErrorCode kObjectHasAlias{1027};
+inline constexpr ErrorCode kObjectMovedOntoItself{1028};
 
 // Carry the ErrorCode and the percent-encoded message of an error response, which has no body after HEAD.
 inline constexpr std::string_view kErrorCodeField = "x-paldera-error-code";

@@ -10,8 +10,9 @@ namespace paldera::s3 {
 // The symbolic links that were followed to reach an entry.
 struct LinkTrail {
   std::vector<std::string> link_paths;
-  UnixSeconds last_modified;            // Of the newest link.
-  bool is_remote_safe = true;           // All links are.
+  std::vector<std::string> file_link_paths;  // Those of the links that lead to a file.
+  UnixSeconds last_modified;                 // Of the newest link.
+  bool is_remote_safe = true;                // All links are.
   bool has_unreplicated_entry = false;  // At a replica or promoted site: a name on the way did not come by replication.
 
   bool has_links() const { return !link_paths.empty(); }

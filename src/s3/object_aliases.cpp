@@ -1,61 +1,79 @@
 #include "s3/object_aliases.h"
 
-#include "s3/link_resolver.h"
+#include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+
+#include "s3/md5_cache.h"
 #include "topology/datasets.h"
 
 namespace paldera::s3 {
 namespace {
 
 constexpr Duration kCallTimeout = 45s;
+// Covers the retries of a deletion whose refusal did not reach the client, and concurrent moves.
+constexpr std::chrono::minutes kSelfCopyGuardDuration = 10min;
+
+bool supports_aliases(const Call& call) {
+  return call.get_client().get_view().get_format_version() >= 4 && call.get_site_role() != pb::SITE_ROLE_REPLICA;
+}
+
+bool supports_deletion_guards(const Call& call) {
+  return supports_aliases(call) && call.get_client().get_view().get_format_version() >= 5;
+}
 
 bool may_delete_with_aliases(const Call& call, std::string_view path) {
-  return call.get_client().get_view().get_format_version() >= 4 && call.get_site_role() != pb::SITE_ROLE_REPLICA &&
-         call.session->principal->has_permission(pb::PERMISSION_DELETE, path);
+  return supports_aliases(call) && call.session->principal->has_permission(pb::PERMISSION_DELETE, path);
+}
+
+// s5cmd 2.3 has the user agent of version 1 of the AWS SDK for Go.
+bool may_move_onto_itself(const Call& call) {
+  const std::string_view user_agent = call.get_fields().get_value("user-agent");
+  return supports_deletion_guards(call) &&
+         (boost::icontains(user_agent, "aws-sdk-go/") || boost::icontains(user_agent, "s5cmd"));
 }
 
 bool is_server_error(const Error& error) { return get_error_kind(error.code).status >= 500; }
 
-Task<Status> update_alias(const Call& call, std::string alias_path, std::string target_path, bool removes_alias) {
-  if (!may_delete_with_aliases(call, target_path)) co_return Status{};
+Task<Status> submit_record(const Call& call, std::string path, pb::Mutation::RecordAlias request) {
   CO_ASSIGN_OR_RETURN(const auto session,
                       co_await call.gateway.sessions.open_server_session(call.gateway.server_credentials));
   pb::Mutation mutation;
-  mutation.set_dataset_path(std::string(get_entry_dataset(call.get_client().get_settings(), target_path)));
-  mutation.mutable_record_alias()->set_path(std::move(target_path));
-  mutation.mutable_record_alias()->set_alias_path(std::move(alias_path));
-  mutation.mutable_record_alias()->set_removes_alias(removes_alias);
+  mutation.set_dataset_path(std::string(get_entry_dataset(call.get_client().get_settings(), path)));
+  request.set_path(std::move(path));
+  *mutation.mutable_record_alias() = std::move(request);
   co_return to_status(co_await session->client->apply_mutation(std::move(mutation)));
 }
 
-}  // namespace
-
-Task<Status> record_alias(Call& call, std::string target_path) {
-  return update_alias(call, call.get_path(), std::move(target_path), /*removes_alias=*/false);
+// Updates each other object that `alias_path` depends on: the file, and the links that lead to it.
+Task<Status> update_alias(const Call& call, std::string alias_path, const LinkTrail& trail, std::string target_path,
+                          bool removes_alias) {
+  if (!supports_aliases(call)) co_return Status{};
+  std::set<std::string> paths{std::move(target_path)};
+  if (supports_deletion_guards(call)) paths.insert(trail.file_link_paths.begin(), trail.file_link_paths.end());
+  paths.erase(alias_path);
+  pb::Mutation::RecordAlias request;
+  request.set_alias_path(std::move(alias_path));
+  request.set_removes_alias(removes_alias);
+  for (const std::string& path : paths) {
+    // The key that compares the destination of a move can differ from the key that deletes its source.
+    if (removes_alias && !may_delete_with_aliases(call, path)) continue;
+    CO_RETURN_IF_ERROR(co_await submit_record(call, path, request));
+  }
+  co_return Status{};
 }
 
-Task<Status> remove_alias(const Call& call, std::string alias_path, std::string target_path) {
-  return update_alias(call, std::move(alias_path), std::move(target_path), /*removes_alias=*/true);
-}
-
-Task<Status> check_object_has_no_alias(Call& call) {
-  const std::string& path = call.get_path();
-  if (!may_delete_with_aliases(call, path)) co_return Status{};
-  CO_ASSIGN_OR_RETURN(const auto session,
-                      co_await call.gateway.sessions.open_server_session(call.gateway.server_credentials));
-  Client& client = *session->client;
-  pb::LookUp::Request request;
-  request.set_shard_id(
-      to_integer(get_dataset_shard(client.get_settings(), get_entry_dataset(client.get_settings(), path))));
-  request.set_path(path);
-  const auto file =
-      co_await client.get_router().call_leader<pb::LookUp>(request, call.gateway.clock.get_deadline(kCallTimeout));
-  if (!file.is_ok()) co_return is_server_error(file.get_error()) ? to_status(file) : Status{};
-  for (const std::string& alias_path : file->alias_paths()) {
-    LinkResolver resolver(client);
+Task<Status> check_object_has_no_alias(const Call& call, Client& server_client, const std::string& path,
+                                       const pb::LookUp::Response& object) {
+  const pb::DeletionGuard& guard = object.deletion_guard();
+  for (const std::string& alias_path : object.alias_paths()) {
+    if (guard.has_refused_deletion() && std::ranges::count(guard.released_alias_paths(), alias_path) > 0) continue;
+    LinkResolver resolver(server_client);
     LinkTrail trail;
     const Result<pb::Entry> target = co_await resolver.resolve_path(alias_path, trail);
     if (!target.is_ok() && is_server_error(target.get_error())) co_return target.get_error();
-    if (!target.is_ok() || target->path() != path || !trail.has_links()) continue;
+    // A rename can have moved the entry to its alias.
+    if (!target.is_ok() || !trail.has_links() || alias_path == path) continue;
+    if (target->path() != path && std::ranges::count(trail.file_link_paths, path) == 0) continue;
     const std::string& link_path = trail.link_paths.front();
     const bool shows_link = call.session->principal->has_permission(pb::PERMISSION_READ, link_path);
     co_return make_error(kObjectHasAlias,
@@ -64,6 +82,60 @@ Task<Status> check_object_has_no_alias(Call& call) {
                          shows_link ? link_path : "outside this key's grants", path);
   }
   co_return Status{};
+}
+
+Status check_object_has_no_self_copy(const Call& call, std::string_view path, const pb::DeletionGuard& guard) {
+  if (guard.self_copy_unix_ns() == 0) return {};
+  const Duration age(to_unix_nanoseconds(call.gateway.clock.get_wall_time()) - guard.self_copy_unix_ns());
+  if (guard.has_refused_deletion() && age >= kSelfCopyGuardDuration) return {};
+  return make_error(kObjectMovedOntoItself,
+                    "{} was copied onto itself, so this may be a move that would delete the only copy; repeat the "
+                    "deletion at least {} minutes after the copy, or delete the file with `paldera rm`",
+                    path, kSelfCopyGuardDuration.count());
+}
+
+}  // namespace
+
+Task<Status> record_alias(const Call& call, const LinkTrail& trail, std::string target_path) {
+  return update_alias(call, call.get_path(), trail, std::move(target_path), /*removes_alias=*/false);
+}
+
+Task<Status> remove_alias(const Call& call, std::string alias_path, const LinkTrail& trail, std::string target_path) {
+  return update_alias(call, std::move(alias_path), trail, std::move(target_path), /*removes_alias=*/true);
+}
+
+Task<Status> record_self_copy(const Call& call) {
+  if (!may_move_onto_itself(call)) co_return Status{};
+  pb::Mutation::RecordAlias request;
+  request.set_records_self_copy(true);
+  co_return co_await submit_record(call, call.get_path(), std::move(request));
+}
+
+Task<Status> check_single_deletion(const Call& call, std::string path) {
+  // Other clients than rclone copy an object before they delete it, even if the destination seems equal.
+  const bool checks_aliases = requires_md5(call.get_fields());
+  const bool checks_self_copy = may_move_onto_itself(call);
+  if (!(checks_aliases || checks_self_copy) || !may_delete_with_aliases(call, path)) co_return Status{};
+  CO_ASSIGN_OR_RETURN(const auto session,
+                      co_await call.gateway.sessions.open_server_session(call.gateway.server_credentials));
+  Client& client = *session->client;
+  pb::LookUp::Request request;
+  request.set_shard_id(
+      to_integer(get_dataset_shard(client.get_settings(), get_entry_dataset(client.get_settings(), path))));
+  request.set_path(path);
+  const auto object =
+      co_await client.get_router().call_leader<pb::LookUp>(request, call.gateway.clock.get_deadline(kCallTimeout));
+  if (!object.is_ok()) co_return is_server_error(object.get_error()) ? to_status(object) : Status{};
+  Status status = checks_self_copy ? check_object_has_no_self_copy(call, path, object->deletion_guard()) : Status{};
+  if (status.is_ok() && checks_aliases) status = co_await check_object_has_no_alias(call, client, path, *object);
+  const bool is_refused = status.has_error(kObjectHasAlias) || status.has_error(kObjectMovedOntoItself);
+  if (is_refused && supports_deletion_guards(call) && !object->deletion_guard().has_refused_deletion()) {
+    pb::Mutation::RecordAlias refusal;
+    refusal.set_records_refused_deletion(true);
+    // After a failure the next deletion is refused too.
+    static_cast<void>(co_await submit_record(call, std::move(path), std::move(refusal)));
+  }
+  co_return status;
 }
 
 }  // namespace paldera::s3

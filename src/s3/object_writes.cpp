@@ -131,7 +131,11 @@ Task<Result<pb::Entry>> copy_source_file(Call& call, bool replaces_metadata) {
   CO_ASSIGN_OR_RETURN(
       pb::Attributes metadata,
       parse_metadata(replaces_metadata ? call.get_fields() : load_fields(source->get_entry().attributes())));
-  co_return co_await copy_file(call, *source, std::move(metadata));
+  CO_ASSIGN_OR_RETURN(pb::Entry entry, co_await copy_file(call, *source, std::move(metadata)));
+  // The key is compared, because a staged link that is copied onto itself becomes a file.
+  CO_ASSIGN_OR_RETURN(const Resource source_key, parse_copy_source(call));
+  if (source_key.path == call.get_path()) CO_RETURN_IF_ERROR(co_await record_self_copy(call));
+  co_return entry;
 }
 
 Task<Status> copy_object(Call& call) {
@@ -148,25 +152,35 @@ Task<Status> copy_object(Call& call) {
 }
 
 // The key is listed, so success would be false. Deleting its file would also delete another key, the link's target.
-Task<Status> refuse_linked_object(const Call& call, std::string path) {
+Task<Status> refuse_linked_object(const Call& call, Resource resource) {
+  const std::string& path = resource.path;
   Client& client = call.get_client();
   if (!co_await may_have_linked_parent(client, path)) co_return Status{};
   LinkResolver resolver(client);
   LinkTrail trail;
   const Result<pb::Entry> entry = co_await resolver.resolve_path(path, trail);
-  if (!entry.is_ok() || !trail.has_links() || entry->type() != pb::ENTRY_TYPE_FILE) co_return Status{};
+  if (!trail.has_links()) co_return Status{};
+  // rclone's purge may just have deleted the file. After an error it lists again, and finds a link that now dangles.
+  if (!entry.is_ok() && requires_md5(call.get_fields()) && !resource.names_directory) {
+    co_return make_error(kParentIsLink, "{} lies below the symbolic link {}; delete the link", path,
+                         trail.link_paths.front());
+  }
+  if (!entry.is_ok() || entry->type() != pb::ENTRY_TYPE_FILE) co_return Status{};
   // A link to a directory is listed only once it dangles, so a recursive deletion must delete its files first.
-  const Status removal = co_await remove_alias(call, path, entry->path());
+  const Status removal = co_await remove_alias(call, path, trail, entry->path());
   if (!removal.is_ok() && is_transient(removal.get_error().code)) co_return removal;
   co_return make_error(kParentIsLink, "{} lies below a symbolic link; delete the link, or the file {}", path,
                        entry->path());
 }
 
 // As in S3, deleting a key that names no object succeeds.
-Task<Status> delete_resource(const Call& call, Result<Resource> resource) {
+Task<Status> delete_resource(const Call& call, Result<Resource> resource, bool is_single_deletion) {
   CO_RETURN_IF_ERROR(resource);
+  if (is_single_deletion && !resource->names_directory) {
+    CO_RETURN_IF_ERROR(co_await check_single_deletion(call, resource->path));
+  }
   const Status status = co_await call.remove_entry(resource->path, resource->names_directory);
-  if (status.has_error(ErrorCode::kNotFound)) co_return co_await refuse_linked_object(call, resource->path);
+  if (status.has_error(ErrorCode::kNotFound)) co_return co_await refuse_linked_object(call, *resource);
   const bool is_absent = status.has_error(ErrorCode::kIsDirectory) || status.has_error(ErrorCode::kNotDirectory);
   co_return is_absent ? Status{} : status;
 }
@@ -207,11 +221,7 @@ Task<Status> put_object(Call& call) {
 }
 
 Task<Status> delete_object(Call& call) {
-  // Other clients copy an object before they delete it, even if the destination seems equal.
-  if (requires_md5(call.get_fields()) && !call.resource.names_directory) {
-    CO_RETURN_IF_ERROR(co_await check_object_has_no_alias(call));
-  }
-  CO_RETURN_IF_ERROR(co_await delete_resource(call, call.resource));
+  CO_RETURN_IF_ERROR(co_await delete_resource(call, call.resource, /*is_single_deletion=*/true));
   CO_RETURN_IF_ERROR(co_await remove_implicit_directories(call.get_client(), {call.get_path()}));
   co_return co_await call.exchange.send_response({204});
 }
@@ -223,7 +233,7 @@ Task<Status> delete_objects(Call& call) {
   std::vector<Result<Resource>> resources;
   for (XmlRecord& object : request.records) {
     resources.push_back(parse_deleted_object(call, object));
-    deletions.push_back(delete_resource(call, resources.back()));
+    deletions.push_back(delete_resource(call, resources.back(), request.records.size() == 1));
   }
   const std::vector<Status> outcomes = co_await wait_for_all(std::move(deletions));
   std::vector<std::string> deleted_paths;

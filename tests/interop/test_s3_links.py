@@ -166,3 +166,20 @@ def test_file_that_was_compared_through_a_link_is_deleted_only_after_the_link(ga
     for path in (source + "/other", destination + "/link", source + "/frame"):
         assert other_gateway.send_request("DELETE", path, headers=rclone_fields).status == 204
     assert gateway.send_request("GET", source + "/frame").status == 404
+
+
+def test_refused_deletion_of_an_alias_does_not_permit_a_concurrent_move(gateway):
+    dataset = make_dataset_path()
+    rclone_fields = {"user-agent": "rclone/v1.60.1"}
+    source, alias = dataset + "/raw/frame", dataset + "/latest/frame"
+    gateway.send_request("PUT", source, b"data")
+    create_links(gateway.cluster, dataset, {"latest": "raw"})
+    # Each attempt of a move compares the alias, and then deletes the source once.
+    for _ in range(3):
+        assert gateway.send_request("HEAD", alias, headers=rclone_fields).status == 200
+        assert gateway.send_request("DELETE", alias).get_error() == (409, "ParentIsLink")
+        assert gateway.send_request("DELETE", source, headers=rclone_fields).get_error() == (409, "ObjectHasAlias")
+    # The second attempt of a purge compares nothing.
+    assert gateway.send_request("DELETE", source, headers=rclone_fields).status == 204
+    assert gateway.send_request("DELETE", alias, headers=rclone_fields).get_error() == (409, "ParentIsLink")
+    assert gateway.send_request("DELETE", dataset + "/latest", headers=rclone_fields).status == 204

@@ -1,6 +1,6 @@
 """`rclone move` onto a link to its source deletes the only copy if the destination's remote has another key.
 
-The gateway records an alias only if the key of the HEAD may delete the target. Here only the source's key may.
+The gateway recorded an alias only if the key of the HEAD could delete the target. Here only the source's key may.
 With --control the destination's key also has that delete grant.
 """
 
@@ -11,13 +11,12 @@ import pytest
 
 from guard_scenarios import create_key, open_cluster
 from s3_scenarios import get_admin_key, get_endpoint, run_client, send_request
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 SOURCE = "/mx1/p1/work"
 DESTINATION = "/mx1/p2/selected"
 
 
-@known_issue
 @pytest.mark.needs_current_clients
 def test_rclone_move_between_two_keys_deletes_link_target():
     with open_cluster("--sites=1") as cluster, tempfile.TemporaryDirectory() as tree:

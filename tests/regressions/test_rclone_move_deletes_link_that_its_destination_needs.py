@@ -1,6 +1,6 @@
 """`rclone move` of a link onto a link to that link exits with 0, and neither key is readable afterwards.
 
-The alias is recorded only with the file at the end of the chain, which remains.
+The alias was recorded only with the file at the end of the chain, which remains.
 With --control the destination leads directly to the file.
 """
 
@@ -11,12 +11,11 @@ import pytest
 
 from guard_scenarios import open_cluster
 from s3_scenarios import get_admin_key, get_endpoint, run_client, send_request
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/mx1/p1/work"
 
 
-@known_issue
 @pytest.mark.needs_current_clients
 def test_rclone_move_deletes_link_that_its_destination_needs():
     with open_cluster("--sites=1") as cluster, tempfile.TemporaryDirectory() as tree:

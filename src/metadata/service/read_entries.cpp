@@ -211,7 +211,10 @@ Task<Result<pb::LookUp::Response>> look_up_entry(ShardSession& session, const Ca
   if (is_staged) {
     CO_ASSIGN_OR_RETURN(response, look_up_staged_entry(session, principal, request, *location.record));
   }
-  if (principal.is_server()) *response.mutable_alias_paths() = location.record->alias_paths();
+  if (principal.is_server()) {
+    *response.mutable_alias_paths() = location.record->alias_paths();
+    if (location.record->has_deletion_guard()) *response.mutable_deletion_guard() = location.record->deletion_guard();
+  }
   if (is_staged) co_return response;
   if (includes_layout) {
     const LocatedFile file{path, *location.record, reader.read_event(entry.sequence()).value_or(pb::EventRecord{})};

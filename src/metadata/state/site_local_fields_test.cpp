@@ -66,5 +66,25 @@ TEST_F(SiteLocalFieldsTest, Md5IsNoEventAndEndsWithTheBytes) {
   EXPECT_EQ(require_value(find_entry(kFilePath)).md5(), "");
 }
 
+TEST_F(SiteLocalFieldsTest, DeletionGuardIsStoredOnlyInFormat5) {
+  ASSERT_TRUE(is_ok(apply_mutation(make_close(kFilePath))));
+  for (const std::uint32_t format_version : {4U, 5U}) {
+    command_header_.set_format_version(format_version);
+    for (const bool removes_alias : {false, true}) {
+      pb::Mutation recording;
+      recording.mutable_record_alias()->set_path(kFilePath);
+      recording.mutable_record_alias()->set_alias_path("/b/p/d/link/f");
+      recording.mutable_record_alias()->set_removes_alias(removes_alias);
+      ASSERT_TRUE(is_ok(apply_mutation(recording)));
+    }
+    const pb::DatasetRecord dataset = read_dataset();
+    const PathLocation location = require_value(DatasetReader(store_, dataset).find_entry(kFilePath));
+    const int expected_count = format_version == 5 ? 1 : 0;
+    EXPECT_EQ(location.record->has_deletion_guard(), format_version == 5);
+    EXPECT_EQ(location.record->alias_paths_size(), expected_count);
+    EXPECT_EQ(location.record->deletion_guard().released_alias_paths_size(), expected_count);
+  }
+}
+
 }  // namespace
 }  // namespace paldera::metadata
