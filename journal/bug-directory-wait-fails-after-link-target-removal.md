@@ -1,11 +1,13 @@
-# A gateway's wait for a directory fails if a link's target is deleted (open)
+# A gateway's wait for a directory failed if a link's target was deleted
 
 **Found by:** an independent test of [the wait for link targets](bug-directory-wait-ignores-link-targets.md), which caused it, by a model that wrote none of the code.
 
-**Symptom:** the wait ends with 404 for the target, although the directory exists throughout.
+**Symptom:** the wait ended with 404 for the target, although the directory existed throughout.
 
-**Cause:** `wait_for_pending_paths` returns the target's `kNotFound`, while a link that dangles at the start is ignored.
+**Cause:** the target's `kNotFound` was returned, while a link that dangles at the start is ignored.
 
-**Left to try:** tell a deletion from a rollback that removed the target. Ignoring every `kNotFound` would bring back [a false success](bug-gateway-wait-after-rollback.md). No attempt was made yet.
+**Fix:** a missing path is ignored if only a link inside the directory leads to it. That does not bring back [the false success after a rollback](bug-gateway-wait-after-rollback.md), because the wait still needs the target's events, which are identified by their times. Format 1 lacks those times, and keeps the 404.
 
-**Test:** `tests/regressions/test_directory_wait_fails_after_link_target_removal.py`, expected to fail intermittently.
+**Cost:** none.
+
+**Test:** `tests/regressions/test_directory_wait_fails_after_link_target_removal.py`.

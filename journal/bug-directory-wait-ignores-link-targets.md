@@ -8,6 +8,6 @@
 
 **Fix:** the gateway lists the tree, and also waits for the target of each link that the key can follow, recursively for directories. North lists a directory only after it has arrived. A link that is dangling, cyclic or outside the key's grants has no content at either site, and counts as an entry of its own.
 
-**Cost:** no index of links exists, so each such wait lists the whole tree. For a key other than an admin key that takes at least 1 s for 20,000 files. The listing ends at the timeout, but gets at least 10 s. A link into a staging dataset now makes the wait fail. The command line does not follow links, and has neither cost.
+**Cost:** no index of links exists, so each such wait lists the whole tree. For a key other than an admin key that takes at least 1 s for 20,000 files. The listing [can outlast the timeout](bug-directory-wait-times-out-on-many-links.md). A link into a staging dataset now makes the wait fail. The command line does not follow links, and has neither cost.
 
 **Tests:** `tests/regressions/test_directory_wait_ignores_link_targets.py`.

@@ -44,6 +44,7 @@ struct KeySession {
   Semaphore listings{kMaxListingCount};
   Semaphore link_searches{kMaxLinkSearchCount};  // Of waits for directories.
   Semaphore streams{kMaxStreamCount};            // Feeds and waits.
+  TimePoint link_search_progress_time = TimePoint::min();
   // Only one download of the key at a time queues for the gateway's read rate, so the keys alternate.
   Semaphore pacing_mutex{1};
 

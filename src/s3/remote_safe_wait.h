@@ -23,17 +23,23 @@ class RemoteSafeWait {
   Task<Status> wait_for_request();
 
  private:
+  // Whether each path is required. One that only a listed link leads to is not, and may be deleted during the wait.
+  using PendingPaths = std::map<std::string, bool>;
+
+  // Runs add_request_path(), also past the deadline while it makes progress and finds only remote-safe paths.
+  Task<Status> run_search();
+
   // These record what is not remote-safe yet.
   Task<Status> add_request_path();
-  Task<Status> add_path(std::string path);
-  Task<Status> add_link_target(const LinkTrail& trail, std::string target_path);
+  Task<Status> add_path(std::string path, bool is_required);
+  Task<Status> add_link_target(const LinkTrail& trail, std::string target_path, bool is_required);
   Task<Status> add_tree_links(std::string path);
   Task<Status> add_listed_link(pb::Entry link);
 
   // `directory` must have been added, which covers every path in it.
   void queue_link_search(const std::string& directory);
   bool is_in_queued_directory(std::string_view path) const;
-  Task<Status> wait_for_pending_paths();
+  Task<Status> wait_for_paths(PendingPaths paths);
   // A replica site can resolve and list only what has arrived.
   Task<Status> wait_for_arrival();
 
@@ -41,7 +47,7 @@ class RemoteSafeWait {
   Client& client_;
   Deadline deadline_;
   EventObserver observer_;
-  std::set<std::string> pending_paths_;
+  PendingPaths pending_paths_;
   std::map<std::string, pb::PendingEvents::Target> awaited_events_;  // By dataset path.
   std::set<std::string, std::less<>> queued_directories_;            // Including those that have been searched.
   std::vector<std::string> unsearched_paths_;

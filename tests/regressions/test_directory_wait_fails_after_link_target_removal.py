@@ -9,12 +9,11 @@ import paldera
 from guard_scenarios import open_cluster
 from local_mount import open_mount
 from s3_scenarios import get_admin_key, get_endpoint
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DIRECTORY = "/mx1/p1/links"
 
 
-@intermittent_known_issue
 def test_directory_wait_fails_after_link_target_removal():
     with open_cluster() as cluster, concurrent.futures.ThreadPoolExecutor() as pool:
         connection = paldera.Connection(get_endpoint(cluster), **get_admin_key(cluster))

@@ -9,7 +9,7 @@ import paldera
 from guard_scenarios import create_key, open_cluster
 from local_mount import open_mount
 from s3_scenarios import get_endpoint
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/mx1/p1/scan"
 DIRECTORY_COUNT = 50
@@ -17,7 +17,6 @@ LINKS_PER_DIRECTORY = 2 if IS_CONTROL else 100
 WAIT_COUNT = 8
 
 
-@intermittent_known_issue
 def test_directory_wait_times_out_on_many_links():
     with open_cluster() as cluster, concurrent.futures.ThreadPoolExecutor(DIRECTORY_COUNT) as pool:
         cluster.put_bytes(f"{DATASET}/frame", b"frame")
