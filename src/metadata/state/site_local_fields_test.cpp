@@ -66,7 +66,12 @@ TEST_F(SiteLocalFieldsTest, Md5IsNoEventAndEndsWithTheBytes) {
   EXPECT_EQ(require_value(find_entry(kFilePath)).md5(), "");
 }
 
-TEST_F(SiteLocalFieldsTest, DeletionGuardIsStoredOnlyInFormat5) {
+class DeletionGuardTest : public StateMachineTest {
+ protected:
+  DeletionGuardTest() : StateMachineTest(4) {}
+};
+
+TEST_F(DeletionGuardTest, IsStoredOnlyInFormat5) {
   ASSERT_TRUE(is_ok(apply_mutation(make_close(kFilePath))));
   for (const std::uint32_t format_version : {4U, 5U}) {
     command_header_.set_format_version(format_version);
