@@ -19,7 +19,8 @@ std::uint32_t get_shard_number(const ShardSession& session, std::string_view dat
 }  // namespace
 
 Task<Status> DatasetLifecycle::ensure_dataset(ShardSession& session, const Principal& principal, std::string path,
-                                              bool creates_entry, Deadline deadline, bool restores_file) {
+                                              bool creates_entry, Deadline deadline, bool checks_reservation,
+                                              bool restores_file) {
   while (true) {
     const std::optional<pb::DatasetRecord> record = session.read_dataset(path);
     CO_RETURN_IF_ERROR(session.check_active());
@@ -35,21 +36,23 @@ Task<Status> DatasetLifecycle::ensure_dataset(ShardSession& session, const Princ
       session.datasets_in_creation.erase(path);
       session.notify_dataset_waiters(path);
     });
-    const Status status = co_await create_dataset(session, principal, path, creates_entry, deadline, restores_file);
-    if (!status.is_ok() && !status.has_error(ErrorCode::kConflict)) co_return status;
+    CO_RETURN_IF_ERROR(
+        co_await create_dataset(session, principal, path, creates_entry, deadline, checks_reservation, restores_file));
   }
 }
 
 Task<Status> DatasetLifecycle::create_dataset(ShardSession& session, const Principal& principal, std::string path,
-                                              bool creates_entry, Deadline deadline, bool restores_file) {
+                                              bool creates_entry, Deadline deadline, bool checks_reservation,
+                                              bool restores_file) {
   pb::Operation operation;
   pb::Operation::CreateDataset& creation = *operation.mutable_create_dataset();
   creation.set_path(path);
   creation.set_is_staging(!restores_file && is_staged_by_default(session.get_view(), path));
   if (path != "/") {
     CO_RETURN_IF_ERROR(co_await complete_removal(session, path, deadline));
-    Task<Result<pb::Entry>> request = creates_entry ? make_entry(session, principal, path, deadline, restores_file)
-                                                    : look_up_entry(session, path, deadline);
+    Task<Result<pb::Entry>> request =
+        creates_entry ? make_entry(session, principal, path, deadline, checks_reservation, restores_file)
+                      : look_up_entry(session, path, deadline);
     CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await request);
     if (entry.type() != pb::ENTRY_TYPE_DIRECTORY) {
       co_return make_error(creates_entry ? ErrorCode::kNotDirectory : ErrorCode::kNotFound, "'{}' is not a directory",
@@ -58,7 +61,10 @@ Task<Status> DatasetLifecycle::create_dataset(ShardSession& session, const Princ
     creation.set_parent_sequence(entry.sequence());
     creation.set_is_replicated_from_peer(entry.is_replicated_from_peer());
   }
-  co_return to_status(co_await session.submit_operation(std::move(operation), CommandPriority::kMaintenance, deadline));
+  const Status status =
+      to_status(co_await session.submit_operation(std::move(operation), CommandPriority::kMaintenance, deadline));
+  // After kConflict the dataset is being removed, and the caller's next attempt completes that.
+  co_return status.has_error(ErrorCode::kConflict) ? Status{} : status;
 }
 
 Task<Result<pb::Entry>> DatasetLifecycle::look_up_entry(ShardSession& session, std::string path, Deadline deadline) {
@@ -70,7 +76,8 @@ Task<Result<pb::Entry>> DatasetLifecycle::look_up_entry(ShardSession& session, s
 }
 
 Task<Result<pb::Entry>> DatasetLifecycle::make_entry(ShardSession& session, const Principal& principal,
-                                                     std::string path, Deadline deadline, bool restores_file) {
+                                                     std::string path, Deadline deadline, bool checks_reservation,
+                                                     bool restores_file) {
   // The ancestors are created with the server's key, so the caller's right to create the beamline is checked here.
   const std::string beamline_path(get_path_prefix(path, 1));
   if (!principal.has_permission(pb::PERMISSION_ADMIN, beamline_path)) {
@@ -86,6 +93,7 @@ Task<Result<pb::Entry>> DatasetLifecycle::make_entry(ShardSession& session, cons
   mutation.mutable_make_directory()->set_creates_parents(true);
   mutation.mutable_make_directory()->set_is_implicit(true);
   mutation.mutable_make_directory()->set_restores_access(restores_file);
+  mutation.mutable_make_directory()->set_checks_reservation(checks_reservation);
   const Result<pb::MutationResult> result = co_await mutate_parent(session, path, std::move(mutation), deadline);
   if (result.has_error(ErrorCode::kAlreadyExists)) {
     co_return make_error(ErrorCode::kNotDirectory, "'{}' is not a directory", path);

@@ -286,6 +286,7 @@ class MutateCall {
     if (outcome.blocker() == pb::BLOCKER_DATASET) {
       status = co_await lifecycle_.ensure_dataset(
           session_, principal_, dataset_path, creates_dataset_entry(mutation), deadline_,
+          !principal_.is_server() || mutation.make_directory().checks_reservation(),
           mutation.has_restore_file() || mutation.make_directory().restores_access());
       // A staging prefix may apply to the new dataset.
       if (status.is_ok()) {

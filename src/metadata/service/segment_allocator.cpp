@@ -169,7 +169,8 @@ Task<Status> SegmentAllocator::check_write_access(ShardSession& session, const C
   const bool needs_dataset =
       session.get_role() != pb::SITE_ROLE_REPLICA && !(principal.is_server() && session.read_dataset(dataset_path));
   if (needs_dataset) {
-    CO_RETURN_IF_ERROR(co_await lifecycle_.ensure_dataset(session, principal, dataset_path, true, call.deadline));
+    CO_RETURN_IF_ERROR(co_await lifecycle_.ensure_dataset(session, principal, dataset_path, true, call.deadline,
+                                                          !principal.is_server()));
   }
   const std::optional<pb::DatasetRecord> dataset = session.read_dataset(dataset_path);
   co_return check_site_accepts_data(session.get_role(), dataset ? &*dataset : nullptr, principal.is_server());

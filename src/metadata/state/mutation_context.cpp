@@ -28,7 +28,8 @@ Result<pb::DraftRecord> MutationContext::find_draft(std::uint64_t draft_id) cons
 Status MutationContext::check_binding(const DatasetWriter& writer, std::string_view path, const PathLocation& location,
                                       bool creates_parents, const pb::Entry* entry) const {
   RETURN_IF_ERROR(check_free_name(path, location, creates_parents));
-  if (!operation_.is_server()) {
+  if (!operation_.is_server() ||
+      (operation_.mutation().make_directory().checks_reservation() && update_.get_format_version() >= 5)) {
     const std::uint64_t draft_id = operation_.mutation().write_file().draft_id();
     RETURN_IF_ERROR(check_name_reservation(update_, writer, path, location, draft_id));
   }
