@@ -26,12 +26,11 @@ Task<Status> DraftFile::store_size(std::uint64_t size) {
 
 Status DraftFile::prepare_commit() {
   RETURN_IF_ERROR(final_status_);
-  const NodeState node = get_node();
+  const auto [node, directory] = get_node_and_directory();
   pb::Attributes attributes = to_stored_attributes(node.attributes);
   attributes.MergeFrom(extended_attributes_);
   writer_->set_attributes(std::move(attributes));
   // The root of a dataset keeps its path.
-  const NodeState directory = get_directory(node);
   const bool can_move =
       directory.path != get_worker().get_dataset_path(node.path) && checks_expected_entries(get_worker().get_client());
   writer_->set_directory(can_move ? expect_entry(directory.path, directory.attributes).identity()

@@ -186,10 +186,12 @@ void FileSystem::remove_file(Request request, NodeId parent_id, std::string name
       mutation.mutable_delete_file()->set_path(path);
       status = to_status(co_await vacate_name(worker, std::move(mutation), node, source, std::nullopt));
       nodes_.expire_attributes(parent_id, get_monotonic_time());
+      if (status.is_ok()) nodes_.remove_child(parent_id, name);
+    } else {
+      nodes_.remove_unpublished_file(node.id);
+      // After a failure the name stays reserved until the file's last close.
+      static_cast<void>(co_await node.file->update_name_reservation());
     }
-    if (status.is_ok()) nodes_.remove_child(parent_id, name);
-    // After a failure the name stays reserved until the file's last close.
-    if (node.is_unpublished()) static_cast<void>(co_await node.file->update_name_reservation());
     request.reply_status(status, path);
   });
 }
@@ -267,9 +269,9 @@ Task<Status> FileSystem::rename_open_file(Worker& worker, const NodeState& node,
   }
   CO_RETURN_IF_ERROR(co_await check_creation(worker, target.node_id, target.name));
   CO_RETURN_IF_ERROR(node.file->change_attributes({}));
-  nodes_.move_child(source.node_id, source.name, target.node_id, target.name);
+  nodes_.move_unpublished_file(node.id, target.node_id, target.name);
   const Status status = co_await node.file->update_name_reservation();
-  if (!status.is_ok()) nodes_.move_child(target.node_id, target.name, source.node_id, source.name);
+  if (!status.is_ok()) nodes_.move_unpublished_file(node.id, source.node_id, source.name);
   co_return status;
 }
 

@@ -58,6 +58,11 @@ NodeState NodeTable::get_node(NodeId id) const {
   return make_state(id);
 }
 
+std::pair<NodeState, NodeState> NodeTable::get_node_and_parent(NodeId id) const {
+  const std::lock_guard lock(mutex_);
+  return {make_state(id), make_state(nodes_.at(id).parent_id)};
+}
+
 std::shared_ptr<WritableFile> NodeTable::find_file(NodeId id) const {
   const std::lock_guard lock(mutex_);
   return nodes_.at(id).file;
@@ -131,7 +136,8 @@ void NodeTable::attach_node(NodeId id) {
   node.is_detached = false;
   nodes_.at(node.parent_id).has_staged_children = node.attributes.is_staged();
   if (!node.is_unpublished()) return;
-  ++nodes_.at(node.parent_id).open_child_count;
+  Node& parent = nodes_.at(node.parent_id);
+  if (parent.open_child_count++ == 0) unpublished_parent_ids_.emplace(parent.attributes.inode_number, node.parent_id);
   unpublished_ids_.insert(id);
 }
 
@@ -139,7 +145,9 @@ void NodeTable::detach_node(NodeId id) {
   Node& node = nodes_.at(id);
   if (std::exchange(node.is_detached, true)) return;
   children_.erase({node.parent_id, node.name});
-  if (unpublished_ids_.erase(id) > 0) --nodes_.at(node.parent_id).open_child_count;
+  if (unpublished_ids_.erase(id) == 0) return;
+  Node& parent = nodes_.at(node.parent_id);
+  if (--parent.open_child_count == 0) unpublished_parent_ids_.erase({parent.attributes.inode_number, node.parent_id});
 }
 
 void NodeTable::rename_node(NodeId id, NodeId parent_id, std::string_view name) {
@@ -198,6 +206,31 @@ NodeId NodeTable::bind_staged_leaf(NodeId parent_id, std::string_view name, cons
   return id;
 }
 
+std::vector<NodeId> NodeTable::list_unpublished_file_parents(const NodeAttributes& directory) const {
+  std::vector<NodeId> ids;
+  for (auto parent = unpublished_parent_ids_.lower_bound({directory.inode_number, 0});
+       parent != unpublished_parent_ids_.end() && parent->first == directory.inode_number; ++parent) {
+    if (nodes_.at(parent->second).attributes.is_same_entry(directory)) ids.push_back(parent->second);
+  }
+  return ids;
+}
+
+// Moving the files instead of the directory's node cannot form a cycle. Their commits name the directory by its
+// identity, so one that has locked the old path still succeeds.
+void NodeTable::adopt_unpublished_files(NodeId directory_id, TimePoint time) {
+  const Node& directory = nodes_.at(directory_id);
+  if (directory.is_detached) return;
+  std::vector<NodeId> source_ids = list_unpublished_file_parents(directory.attributes);
+  std::erase_if(source_ids, [&](NodeId id) { return id == directory_id || time < nodes_.at(id).fetch_time; });
+  if (source_ids.empty()) return;
+  for (const NodeId id : std::vector(unpublished_ids_.begin(), unpublished_ids_.end())) {
+    const Node& file = nodes_.at(id);
+    if (std::ranges::find(source_ids, file.parent_id) == source_ids.end()) continue;
+    const NodeId named_id = find_child_id(directory_id, file.name);
+    if (named_id == 0 || !nodes_.at(named_id).is_unpublished()) rename_node(id, directory_id, std::string(file.name));
+  }
+}
+
 NodeState NodeTable::bind_child(NodeId parent_id, std::string_view name, const NodeAttributes& attributes,
                                 TimePoint time) {
   const std::lock_guard lock(mutex_);
@@ -212,6 +245,7 @@ NodeState NodeTable::bind_child(NodeId parent_id, std::string_view name, const N
     if (takes_name) attach_node(id);
   }
   ++nodes_.at(id).lookup_count;
+  if (S_ISDIR(attributes.mode)) adopt_unpublished_files(id, time);
   return make_state(id);
 }
 
@@ -223,6 +257,7 @@ std::optional<NodeState> NodeTable::bind_listed_child(NodeId parent_id, std::str
   if (id != 0 || nodes_.size() >= node_limit_ || nodes_.at(parent_id).removal_count != removal_count) {
     return std::nullopt;
   }
+  if (!list_unpublished_file_parents(attributes).empty()) return std::nullopt;
   id = add_node(parent_id, name, attributes, TimePoint{});
   attach_node(id);
   ++nodes_.at(id).lookup_count;
@@ -424,6 +459,19 @@ void NodeTable::move_child(NodeId parent_id, std::string_view name, NodeId new_p
     forms_cycle |= ancestor_id == id;
   }
   forms_cycle ? detach_node(id) : rename_node(id, new_parent_id, new_name);
+}
+
+void NodeTable::remove_unpublished_file(NodeId id) {
+  const std::lock_guard lock(mutex_);
+  ++nodes_.at(nodes_.at(id).parent_id).removal_count;
+  detach_node(id);
+}
+
+void NodeTable::move_unpublished_file(NodeId id, NodeId new_parent_id, std::string_view new_name) {
+  const std::lock_guard lock(mutex_);
+  ++nodes_.at(nodes_.at(id).parent_id).removal_count;
+  unlink_child(new_parent_id, new_name);
+  rename_node(id, new_parent_id, new_name);
 }
 
 std::vector<NodeName> NodeTable::list_eviction_candidates() {

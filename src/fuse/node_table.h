@@ -54,7 +54,8 @@ struct NodeName {
 //
 // Answers of the site arrive out of order, so each is passed with the time at which it was requested.
 //
-// The hard links of a staged file share one node, which has the name that was looked up last.
+// The hard links of a staged file share one node, which has the name that was looked up last. A directory that another
+// host has renamed gets a new node, which takes the unpublished files of the old one without any lock of theirs.
 class NodeTable {
  public:
   // Each node takes about this much memory.
@@ -63,6 +64,7 @@ class NodeTable {
   NodeTable(const NodeAttributes& root_attributes, std::size_t node_limit, const InheritanceOptions& inheritance = {});
 
   NodeState get_node(NodeId id) const;
+  std::pair<NodeState, NodeState> get_node_and_parent(NodeId id) const;
   std::shared_ptr<WritableFile> find_file(NodeId id) const;
   // The same by the key of a staged entry.
   std::shared_ptr<WritableFile> find_staged_file(std::uint64_t entry_key) const;
@@ -123,6 +125,9 @@ class NodeTable {
   void record_missing_child(NodeId parent_id, std::string_view name, TimePoint time);
   void remove_child(NodeId parent_id, std::string_view name);
   void move_child(NodeId parent_id, std::string_view name, NodeId new_parent_id, std::string_view new_name);
+  // These two find the file by its node, because it may have passed to another node of its directory.
+  void remove_unpublished_file(NodeId id);
+  void move_unpublished_file(NodeId id, NodeId new_parent_id, std::string_view new_name);
 
   // Above three quarters of the limit, returns the oldest quarter, which the kernel should be asked to forget.
   std::vector<NodeName> list_eviction_candidates();
@@ -159,6 +164,10 @@ class NodeTable {
   NodeId add_node(NodeId parent_id, std::string_view name, const NodeAttributes& attributes, TimePoint time);
   NodeId find_staged_id(std::uint64_t entry_key) const;
   NodeId bind_staged_leaf(NodeId parent_id, std::string_view name, const NodeAttributes& attributes, TimePoint time);
+  // The nodes of this directory entry that have unpublished files.
+  std::vector<NodeId> list_unpublished_file_parents(const NodeAttributes& directory) const;
+  // From the other nodes of its entry, unless they were current after `time`.
+  void adopt_unpublished_files(NodeId directory_id, TimePoint time);
   void unregister_staged_node(NodeId id);
   void rename_node(NodeId id, NodeId parent_id, std::string_view name);
   void unlink_child(NodeId parent_id, std::string_view name);
@@ -174,6 +183,7 @@ class NodeTable {
   std::map<NameKey, NodeId> children_;
   std::map<std::uint64_t, NodeId> staged_ids_;  // By entry key: the newest node of each staged leaf.
   std::set<NodeId> unpublished_ids_;
+  std::set<std::pair<std::uint64_t, NodeId>> unpublished_parent_ids_;  // Their directories, by inode number.
   NodeId next_id_ = kRootNodeId + 1;
   NodeId eviction_cursor_ = kRootNodeId;
 };

@@ -98,7 +98,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   virtual Task<void> recover_file(std::string reason) = 0;
 
   NodeState get_node() const { return nodes_.get_node(node_id_); }
-  NodeState get_directory(const NodeState& node) const { return nodes_.get_node(node.parent_id); }
+  std::pair<NodeState, NodeState> get_node_and_directory() const { return nodes_.get_node_and_parent(node_id_); }
   Task<PathLocks::Lock> lock_path() { return path_locks_.lock_shared(worker_.get_loop(), {node_id_}); }
   void adopt_permissions(const pb::Entry& entry);
   // Returns false, and changes nothing, if the file no longer accepts writes.
