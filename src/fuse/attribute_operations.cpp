@@ -181,7 +181,8 @@ Task<Status> FileSystem::change_attributes(Worker& worker, const NodeState& node
   co_return Status{};
 }
 
-void FileSystem::set_attributes(Request request, NodeId id, const struct stat& values, int field_mask) {
+void FileSystem::set_attributes(Request request, NodeId id, const struct stat& values, int field_mask,
+                                FileHandle* handle) {
   if (const std::shared_ptr<WritableFile> file = nodes_.find_file(id);
       file && (field_mask & FUSE_SET_ATTR_SIZE) == 0 &&
       file->change_basic_attributes(make_attribute_change(values, field_mask))) {
@@ -191,6 +192,10 @@ void FileSystem::set_attributes(Request request, NodeId id, const struct stat& v
   NodeOperation operation = [=, this](Worker& worker, NodeState node) -> Task<void> {
     const bool shrinks = changes_size && std::cmp_less(values.st_size, node.attributes.size);
     const pid_t thread_id = request.get_caller().pid;
+    if (changes_size && node.file && !complete_truncating_open(node, handle, thread_id)) {
+      co_return set_attributes(request, id, values, field_mask,
+                               handle);  // After the close that is waiting for the lock.
+    }
     if (changes_size && !co_await resize_file(worker, request, node, values.st_size)) co_return;
     if (shrinks) nodes_.begin_truncation(id);
     Status status = co_await change_attributes(worker, node, make_attribute_change(values, field_mask));
@@ -200,7 +205,8 @@ void FileSystem::set_attributes(Request request, NodeId id, const struct stat& v
     };
     shrinks ? reply_to_truncation(worker, id, thread_id, reply) : reply();
   };
-  changes_size ? post_writing_operation(request, id, std::move(operation))
+  const ReadGrantFallback fallback = values.st_size == 0 ? ReadGrantFallback::kTruncate : ReadGrantFallback::kNone;
+  changes_size ? post_writing_operation(request, id, fallback, std::move(operation))
                : post_node_operation(id, std::move(operation));
 }
 

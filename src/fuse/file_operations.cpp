@@ -162,16 +162,42 @@ void FileSystem::open_file(Request request, NodeId id, fuse_file_info info) {
 }
 
 void FileSystem::open_for_writing(Request request, NodeId id, fuse_file_info info) {
-  post_writing_operation(request, id, [=, this](Worker& worker, NodeState node) mutable -> Task<void> {
-    if (!node.file) {
-      const bool is_current = node.attributes.entry_key != 0 && (co_await fetch_entry(worker, node)).is_ok();
-      co_return is_current ? refuse_change(worker, request, node) : request.reply_error_number(ESTALE);
-    }
-    const std::optional<WriteHandle> write_handle = node.file->add_handle(request.get_caller().pid, info.flags);
-    if (!write_handle) co_return open_for_writing(request, id, info);  // After the close that is waiting for the lock.
-    create_write_handle(info, node, *write_handle);
-    fuse_reply_open(request.get_handle(), &info);
-  });
+  post_writing_operation(
+      request, id, ReadGrantFallback::kSkipLease, [=, this](Worker& worker, NodeState node) mutable -> Task<void> {
+        if (!node.file && node.attributes.is_staged_file()) {
+          // Without cached pages, a mapping fails at its first access instead of its write-back.
+          info.keep_cache = (info.flags & O_ACCMODE) != O_RDWR && !nodes_.take_written_flag(id);
+          FileHandle& handle = create_handle(worker, info, node);
+          handle.deferred_open = std::make_unique<DeferredOpen>(info.flags, request.get_caller().pid);
+          const std::lock_guard lock(deferred_opens_mutex_);
+          deferred_opens_[{id, handle.deferred_open->thread_id}] = &handle;
+          fuse_reply_open(request.get_handle(), &info);
+          co_return;
+        }
+        if (!node.file) {
+          const bool is_current = node.attributes.entry_key != 0 && (co_await fetch_entry(worker, node)).is_ok();
+          co_return is_current ? refuse_change(worker, request, node) : request.reply_error_number(ESTALE);
+        }
+        const std::optional<WriteHandle> write_handle = node.file->add_handle(request.get_caller().pid, info.flags);
+        if (!write_handle)
+          co_return open_for_writing(request, id, info);  // After the close that is waiting for the lock.
+        create_write_handle(info, node, *write_handle);
+        fuse_reply_open(request.get_handle(), &info);
+      });
+}
+
+bool FileSystem::complete_truncating_open(const NodeState& node, FileHandle* handle, pid_t thread_id) {
+  if (handle != nullptr) return handle->complete_deferred_open(node.file, thread_id);
+  const std::lock_guard lock(deferred_opens_mutex_);
+  const auto found = deferred_opens_.find({node.id, thread_id});
+  return found == deferred_opens_.end() || found->second->complete_deferred_open(node.file, thread_id);
+}
+
+void FileSystem::unregister_deferred_open(FileHandle& handle) {
+  if (!handle.deferred_open) return;
+  const std::lock_guard lock(deferred_opens_mutex_);
+  const auto found = deferred_opens_.find({handle.node_id, handle.deferred_open->thread_id});
+  if (found != deferred_opens_.end() && found->second == &handle) deferred_opens_.erase(found);
 }
 
 // For a file that is open here or staged. The kernel has just looked its name up, so the node is current.
@@ -242,10 +268,29 @@ void FileSystem::read_open_file(Request request, NodeId id, FileHandle& handle, 
 
 void FileSystem::write_data(Request request, const fuse_file_info& info, std::uint64_t offset, Buffer data) {
   FileHandle& handle = get_file_handle(info);
-  const std::shared_ptr<WritableFile> file = handle.file;
-  if (!file) return request.reply_error_number(EBADF);
-  file->write_data(request, handle.write_handle, info.writepage ? 0 : request.get_caller().pid, offset,
-                   std::move(data));
+  const pid_t thread_id = info.writepage ? 0 : request.get_caller().pid;
+  if (const std::shared_ptr<WritableFile> file = handle.get_file()) {
+    return file->write_data(request, handle.write_handle, thread_id, offset, std::move(data));
+  }
+  if (!handle.deferred_open) return request.reply_error_number(EBADF);
+  write_without_lease(request, handle, thread_id, offset, std::move(data));
+}
+
+// Another handle may have the lease, and the kernel writes a mapping back through any handle that was mapped.
+void FileSystem::write_without_lease(Request request, FileHandle& handle, pid_t thread_id, std::uint64_t offset,
+                                     Buffer data) {
+  post_node_operation(handle.node_id, [=, this, &handle](Worker& /*worker*/, NodeState node) -> Task<void> {
+    if (node.file && handle.complete_deferred_open(node.file, thread_id)) {
+      co_return handle.get_file()->write_data(request, handle.write_handle, thread_id, offset, data);
+    }
+    if (thread_id == 0) {
+      descriptors_.disable_caching();
+      nodes_.record_failed_write_back(node.id);
+    }
+    handle.deferred_open->has_refused_write = true;
+    request.refuse_operation(EACCES, node.path,
+                             "a key without a read grant must truncate a staged file to size 0 before it writes");
+  });
 }
 
 // Space cannot be reserved, so allocation only extends the file.
@@ -273,21 +318,23 @@ Task<bool> FileSystem::resize_file(Worker& worker, Request request, const NodeSt
 
 void FileSystem::flush_file(Request request, const fuse_file_info& info) {
   FileHandle& handle = get_file_handle(info);
+  unregister_deferred_open(handle);
   const DescriptorTableId table_id{info.lock_owner};
   descriptors_.record_close(table_id, handle.inode_number);
   const pid_t thread_id = request.get_caller().pid;
   handle.pending_reads.record_close(thread_id);
   const auto end_locks = [=, this] { end_locks_at_close(thread_id, info); };
-  if (const std::shared_ptr<WritableFile> file = handle.file) {
+  if (const std::shared_ptr<WritableFile> file = handle.get_file()) {
     return file->flush_file(request, handle.write_handle, table_id, end_locks);
   }
   end_locks();
-  request.reply_error_number(0);
+  request.reply_error_number(handle.deferred_open && handle.deferred_open->has_refused_write ? EACCES : 0);
 }
 
 // The file of a handle that writes may have ended with an error, and the node may have another by now.
 void FileSystem::synchronize_file(Request request, NodeId id, const fuse_file_info& info) {
-  if (const std::shared_ptr<WritableFile> file = get_file_handle(info).file) return file->synchronize_file(request);
+  if (const std::shared_ptr<WritableFile> file = get_file_handle(info).get_file())
+    return file->synchronize_file(request);
   post_node_operation(id, [request](Worker& /*worker*/, NodeState node) -> Task<void> {
     if (node.file) co_return request.reply_status(co_await node.file->save_changes(), node.path);
     if (node.attributes.entry_key == 0) co_return request.refuse_operation(ESTALE, node.path, "it was not published");
@@ -296,6 +343,7 @@ void FileSystem::synchronize_file(Request request, NodeId id, const fuse_file_in
 }
 
 void FileSystem::release_file(Request request, const fuse_file_info& info) {
+  unregister_deferred_open(get_file_handle(info));
   locks_.release_handle(get_file_handle(info).get_locked_file_id(), info.fh);
   get_file_handle(info).pending_reads.run_after_reads([=, this] {
     const std::unique_ptr<FileHandle> handle(&get_file_handle(info));

@@ -68,7 +68,8 @@ class FileSystem {
   void release_directory(Request request, const fuse_file_info& info);
 
   void get_attributes(Request request, NodeId id);
-  void set_attributes(Request request, NodeId id, const struct stat& values, int field_mask);
+  // `handle` is that of an ftruncate(), or null.
+  void set_attributes(Request request, NodeId id, const struct stat& values, int field_mask, FileHandle* handle);
   void get_extended_attribute(Request request, NodeId id, std::string name, std::size_t size);
   void list_extended_attributes(Request request, NodeId id, std::size_t size);
   // Without a value, removes the attribute.
@@ -82,6 +83,13 @@ class FileSystem {
 
   // kExpired: the node is outdated. `successor_id` is then 0, or the node that has got the lease of its name instead.
   using LeaseFailureHandler = std::function<void(Status status, NodeId successor_id)>;
+
+  // What a call does if the site refuses the lease of a staged file because the key has no read grant.
+  enum class ReadGrantFallback {
+    kNone,
+    kTruncate,   // Takes a lease that empties the file.
+    kSkipLease,  // Runs the operation without `node.file`.
+  };
 
   // A name that a lookup has just found free and creatable. The kernel looks a name up before it creates it.
   struct FreeName {
@@ -167,6 +175,11 @@ class FileSystem {
   // Fills in `info` for the reply.
   FileHandle& create_handle(Worker& worker, fuse_file_info& info, const NodeState& node);
   void create_write_handle(fuse_file_info& info, const NodeState& node, const WriteHandle& write_handle);
+  // For a truncation, which completes `handle` or else the thread's last deferred open of the node. Returns as
+  // FileHandle::complete_deferred_open().
+  bool complete_truncating_open(const NodeState& node, FileHandle* handle, pid_t thread_id);
+  void unregister_deferred_open(FileHandle& handle);
+  void write_without_lease(Request request, FileHandle& handle, pid_t thread_id, std::uint64_t offset, Buffer data);
   void open_for_reading(Worker& worker, Request request, const NodeState& node, fuse_file_info info);
   Task<void> open_closed_file(Worker& worker, Request request, NodeState node, fuse_file_info info);
   void read_open_file(Request request, NodeId id, FileHandle& handle, std::uint64_t offset, std::size_t size);
@@ -180,9 +193,10 @@ class FileSystem {
 
   // As post_node_operation(), but first opens a closed staged file for writing, and replies if that fails. The
   // operation must add a handle or call close_unused_file().
-  void post_writing_operation(Request request, NodeId id, NodeOperation operation);
-  void post_leased_operation(NodeId id, NodeOperation operation, LeaseFailureHandler on_failure);
-  Task<void> reopen_staged_file(Worker& worker, NodeState node, NodeOperation operation,
+  void post_writing_operation(Request request, NodeId id, ReadGrantFallback fallback, NodeOperation operation);
+  void post_leased_operation(NodeId id, ReadGrantFallback fallback, NodeOperation operation,
+                             LeaseFailureHandler on_failure);
+  Task<void> reopen_staged_file(Worker& worker, NodeState node, ReadGrantFallback fallback, NodeOperation operation,
                                 LeaseFailureHandler on_failure);
   // Replies ESTALE to an open for writing, and prepares for the kernel's repetition of it.
   void request_repeated_open(Request request);
@@ -218,6 +232,9 @@ class FileSystem {
   LockTable locks_;
   std::mutex staged_readers_mutex_;
   std::set<std::pair<NodeId, FileHandle*>> staged_readers_;  // The handles of staged files that only read.
+  std::mutex deferred_opens_mutex_;
+  // By node and opening thread, until the first FLUSH. The SETATTR of O_TRUNC names no handle.
+  std::map<std::pair<NodeId, pid_t>, FileHandle*> deferred_opens_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::atomic<std::size_t> next_worker_index_ = 0;
   ReadPath read_path_;
@@ -237,6 +254,8 @@ void reply_entry(const Request& request, const NodeState& node);
 NodeAttributes convert_entry(const Worker& worker, const pb::Entry& entry);
 std::shared_ptr<const StoredFile> make_stored_file(const Worker& worker, const NodeState& node);
 std::unique_ptr<LiveFileReader> open_live_reader(Worker& worker, const NodeState& node);
+// Whether the site has refused a lease that it would grant with a truncation.
+bool lacks_read_grant(const Status& status);
 bool is_dataset_root(Worker& worker, const pb::Entry& entry);
 // The entry of a dataset's root lies in the parent dataset, which does not know when the root's names have changed.
 Task<Status> fetch_content_change_time(Worker& worker, pb::Entry& entry);

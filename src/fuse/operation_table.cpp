@@ -127,8 +127,10 @@ void add_attribute_operations(fuse_lowlevel_ops& table) {
   table.getattr = [](fuse_req_t request, fuse_ino_t id, fuse_file_info* /*info*/) {
     get_file_system(request).get_attributes({request, "stat"}, id);
   };
-  table.setattr = [](fuse_req_t request, fuse_ino_t id, struct stat* values, int field_mask, fuse_file_info* /*info*/) {
-    get_file_system(request).set_attributes({request, "setattr"}, id, *values, field_mask);
+  table.setattr = [](fuse_req_t request, fuse_ino_t id, struct stat* values, int field_mask, fuse_file_info* info) {
+    const bool has_file_handle = info != nullptr && (field_mask & FUSE_SET_ATTR_SIZE) != 0;
+    get_file_system(request).set_attributes({request, "setattr"}, id, *values, field_mask,
+                                            has_file_handle ? &get_file_handle(*info) : nullptr);
   };
   table.getxattr = [](fuse_req_t request, fuse_ino_t id, const char* name, std::size_t size) {
     get_file_system(request).get_extended_attribute({request, "getxattr"}, id, name, size);

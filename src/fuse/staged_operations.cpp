@@ -50,6 +50,11 @@ bool is_evidently_permitted(uid_t user_id, const NodeAttributes& file, const Nod
 
 }  // namespace
 
+bool lacks_read_grant(const Status& status) {
+  return status.has_error(ErrorCode::kPermissionDenied) &&
+         status.get_error().message.ends_with("without truncating it needs a read grant");
+}
+
 NodeState FileSystem::add_leased_file(Worker& worker, NodeId parent_id, std::string_view name,
                                       std::unique_ptr<StagedFileWriter> writer) {
   const NodeAttributes attributes = convert_own_entry(worker, *writer);
@@ -107,17 +112,18 @@ Task<Result<std::optional<NodeState>>> FileSystem::open_existing_file(Worker& wo
   co_return add_leased_file(worker, parent_id, name, *std::move(writer));
 }
 
-void FileSystem::post_leased_operation(NodeId id, NodeOperation operation, LeaseFailureHandler on_failure) {
+void FileSystem::post_leased_operation(NodeId id, ReadGrantFallback fallback, NodeOperation operation,
+                                       LeaseFailureHandler on_failure) {
   post_node_operation(id, [=, this](Worker& worker, NodeState node) -> Task<void> {
     if (node.file || !node.attributes.is_staged_file()) co_return co_await operation(worker, std::move(node));
     // Its client may remember the file from the last close.
     Worker& owner = *workers_[node.attributes.entry_key % workers_.size()];
-    owner.post_task([=, this, &owner] { return reopen_staged_file(owner, node, operation, on_failure); });
+    owner.post_task([=, this, &owner] { return reopen_staged_file(owner, node, fallback, operation, on_failure); });
   });
 }
 
-Task<void> FileSystem::reopen_staged_file(Worker& worker, NodeState node, NodeOperation operation,
-                                          LeaseFailureHandler on_failure) {
+Task<void> FileSystem::reopen_staged_file(Worker& worker, NodeState node, ReadGrantFallback fallback,
+                                          NodeOperation operation, LeaseFailureHandler on_failure) {
   const Error outdated_error{ErrorCode::kExpired, "the name has another file or version"};
   const auto file = std::make_shared<LeasedFile>(make_file_dependencies(worker), node.id,
                                                  FileIdentity{device_, node.attributes.inode_number});
@@ -127,17 +133,27 @@ Task<void> FileSystem::reopen_staged_file(Worker& worker, NodeState node, NodeOp
   if (!nodes_.attach_file(node.id, file)) {
     const std::shared_ptr<WritableFile> other = nodes_.find_staged_file(node.attributes.entry_key);
     if (other && other != nodes_.find_file(node.id)) co_return on_failure(outdated_error, 0);
-    co_return post_leased_operation(node.id, std::move(operation), std::move(on_failure));
+    co_return post_leased_operation(node.id, fallback, std::move(operation), std::move(on_failure));
   }
   PathLocks::Lock path_lock = co_await lock_path(worker, node.id);
   // A lookup of another hard link can move the node, and so release its directory.
   node = nodes_.retain_parent(node.id);
   const NodeState parent = nodes_.get_node(node.parent_id);
   const ScopeExit release_parent([&] { nodes_.forget_node(parent.id, 1); });
-  const StagedOpenOptions options{.writer_name = get_writer_name(),
-                                  .expected_entries = list_expected_directory(parent)};
+  StagedOpenOptions options{.writer_name = get_writer_name(), .expected_entries = list_expected_directory(parent)};
   auto writer = co_await worker.get_client().open_staged_file(node.path, options);
-  if (writer.is_ok() && !node.is_advanced && convert_own_entry(worker, **writer).is_same_entry(node.attributes)) {
+  if (fallback == ReadGrantFallback::kTruncate && lacks_read_grant(to_status(writer))) {
+    options.truncates = true;
+    options.expected_entries.push_back(expect_entry(node.path, node.attributes));
+    writer = co_await worker.get_client().open_staged_file(node.path, options);
+  }
+  // A truncation ends the kernel's size and pages, whichever version they are from.
+  if (writer.is_ok() && (options.truncates ||
+                         (!node.is_advanced && convert_own_entry(worker, **writer).is_same_entry(node.attributes)))) {
+    nodes_.change_attributes(node.id, [](NodeAttributes& attributes) {
+      attributes.is_live = false;
+      attributes.appended_size = 0;
+    });
     path_lock.reset();
     file->set_writer(*std::move(writer));
     worker.add_open_file(file);
@@ -155,6 +171,10 @@ Task<void> FileSystem::reopen_staged_file(Worker& worker, NodeState node, NodeOp
   lease_closed_version(node.id);
   path_lock.reset();
   lock.reset();
+  if (fallback == ReadGrantFallback::kSkipLease && lacks_read_grant(status)) {
+    node.file = nullptr;
+    co_return co_await operation(worker, node);
+  }
   // The name has passed to a file that this mount writes, which the retry can share.
   if (!successor && !is_leased_by_this_mount(status) && !status.has_error(ErrorCode::kNotFound)) {
     co_return on_failure(status, 0);

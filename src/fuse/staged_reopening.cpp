@@ -6,9 +6,11 @@
 
 namespace paldera::mount {
 
-void FileSystem::post_writing_operation(Request request, NodeId id, NodeOperation operation) {
+void FileSystem::post_writing_operation(Request request, NodeId id, ReadGrantFallback fallback,
+                                        NodeOperation operation) {
   const pid_t thread_id = request.get_caller().pid;
-  if (const Status refusal = repeated_opens_.get_refusal(thread_id, id); !refusal.is_ok()) {
+  if (const Status refusal = repeated_opens_.get_refusal(thread_id, id);
+      !refusal.is_ok() && !lacks_read_grant(refusal)) {
     repeated_opens_.remove_open(thread_id);
     return request.reply_status(refusal, nodes_.get_node(id).path);
   }
@@ -16,7 +18,7 @@ void FileSystem::post_writing_operation(Request request, NodeId id, NodeOperatio
     repeated_opens_.remove_open(thread_id);
     return owned(worker, std::move(node));
   };
-  post_leased_operation(id, run_operation, [=, this](const Status& status, NodeId /*successor_id*/) {
+  post_leased_operation(id, fallback, run_operation, [=, this](const Status& status, NodeId /*successor_id*/) {
     if (status.has_error(ErrorCode::kExpired)) return request_repeated_open(request);
     repeated_opens_.remove_open(thread_id);
     request.reply_status(status, nodes_.get_node(id).path);
@@ -44,7 +46,7 @@ void FileSystem::reply_leased_entry(Request request, NodeId parent_id, std::stri
     lease ? reply_node(std::move(lease), {}) : repeat_lookup();
     co_return;
   };
-  post_leased_operation(id, hold_lease, [=, this](const Status& status, NodeId successor_id) {
+  post_leased_operation(id, ReadGrantFallback::kNone, hold_lease, [=, this](const Status& status, NodeId successor_id) {
     if (!status.has_error(ErrorCode::kExpired)) return reply_node(nullptr, status);
     if (successor_id == 0) return repeat_lookup();
     nodes_.retain_node(successor_id);
