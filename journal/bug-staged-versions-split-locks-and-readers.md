@@ -12,6 +12,6 @@
 
 The kernel does not wait for the RELEASE that ends a `flock`, so a non-blocking request just after `close` could find the lock still held. If the holder's handle has had a FLUSH, the request therefore waits for up to 1 s.
 
-**Cost:** each lock call is a request to the mount, a refusal can take that second, and `/proc/locks` is empty. A RELEASE that is later still causes a needless `EAGAIN`.
+**Cost:** each lock call is a request to the mount, a refusal can take that second, and `/proc/locks` is empty. A later RELEASE was [another bug](bug-lock-outlives-close-behind-stalled-reads.md).
 
 **Tests:** `test_staged_reader_stops_following_after_large_append.py` and `test_flock_does_not_exclude_opener_of_changed_staged_file.py` in `tests/regressions`, `LockTableTest`, `test_lock_excludes_openers_of_later_versions_and_a_waiter_can_be_killed` and `test_close_releases_flock_before_the_next_attempt`.

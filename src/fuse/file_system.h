@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "fuse/background_requests.h"
 #include "fuse/expected_entries.h"
 #include "fuse/file_handle.h"
 #include "fuse/repeated_opens.h"
@@ -34,6 +35,7 @@ class FileSystem {
   ~FileSystem();
 
   NodeTable& get_nodes() { return nodes_; }
+  BackgroundRequests& get_background_requests() { return background_requests_; }
   // The st_dev of the mount. It must be set before the first operation.
   void set_device(dev_t device) { device_ = device; }
   void set_coherent_direct_io(bool is_coherent) { has_coherent_direct_io_ = is_coherent; }
@@ -184,7 +186,9 @@ class FileSystem {
   Task<void> open_closed_file(Worker& worker, Request request, NodeState node, fuse_file_info info);
   void read_open_file(Request request, NodeId id, FileHandle& handle, std::uint64_t offset, std::size_t size);
 
-  void cancel_lock_request(LockTable::WaiterId id, int error_number, Duration delay);
+  // Polls `is_complete` for as long as the RELEASE of a closed handle can take to arrive. Calls `on_timeout` otherwise.
+  void start_release_wait(std::function<bool()> is_complete, std::function<void()> on_timeout);
+  void interrupt_lock_request(LockTable::WaiterId id);
   // For a blocking request of a record lock that has begun to wait.
   void start_deadlock_detection(LockTable::WaiterId id, pid_t thread_id);
   void end_locks_at_close(pid_t thread_id, const fuse_file_info& info);
@@ -225,6 +229,7 @@ class FileSystem {
   std::atomic<std::uint64_t> next_staged_readers_key_ = 0;
   dev_t device_ = 0;
   std::atomic<bool> has_coherent_direct_io_ = false;
+  BackgroundRequests background_requests_;  // Outlives the members whose destructors reply.
   NodeTable nodes_;
   PathLocks path_locks_{nodes_};
   DescriptorCache descriptors_;

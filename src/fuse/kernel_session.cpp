@@ -40,7 +40,9 @@ constexpr std::uint32_t kDirectIoMappingFlag = 1U << (36 - 32);
 // Whether this thread is processing FUSE_INIT.
 thread_local bool is_negotiating = false;
 
-ssize_t write_library_message(int descriptor, iovec* pieces, int count, void* /*user_data*/) {
+ssize_t write_library_message(int descriptor, iovec* pieces, int count, void* user_data) {
+  static_cast<FileSystem*>(user_data)->get_background_requests().record_reply(
+      static_cast<const fuse_out_header*>(pieces[0].iov_base)->unique);
   if (is_negotiating && count == 2 && pieces[1].iov_len == sizeof(fuse_init_out)) {
     auto& reply = *static_cast<fuse_init_out*>(pieces[1].iov_base);
     reply.flags |= FUSE_INIT_EXT;
@@ -142,6 +144,7 @@ void KernelSession::receive_requests() {
     if (const std::span<std::uint8_t> bytes = receiver.receive_request(); !bytes.empty()) {
       const fuse_buf request{.size = bytes.size(), .mem = bytes.data()};
       is_negotiating = static_cast<const fuse_in_header*>(request.mem)->opcode == FUSE_INIT;
+      file_system_->get_background_requests().record_request(bytes);
       fuse_session_process_buf(session_, &request);
     } else if (errno != EINTR && errno != EAGAIN && errno != ENOENT) {
       if (errno != ENODEV) log_error("cannot read from /dev/fuse: {}", std::strerror(errno));

@@ -49,13 +49,23 @@ void FileSystem::test_lock(Request request, const fuse_file_info& info, struct f
   };
   if (reply_if_certain()) return;
   start_read_ahead_cancellation(file, /*requires_waiter=*/false);
+  start_release_wait(reply_if_certain, [=, this] { reply_conflict(request, range, locks_.find_conflict(file, lock)); });
+}
+
+// The kernel sends no RELEASE while its background requests are at their limit. That time does not count, until as many
+// have ended as were in flight, which bounds the wait under a sustained load.
+void FileSystem::start_release_wait(std::function<bool()> is_complete, std::function<void()> on_timeout) {
   Worker& worker = get_next_worker();
-  worker.post_task([=, this, &clock = worker.get_clock()]() -> Task<void> {
-    for (const Deadline deadline = clock.get_deadline(kReleaseTimeout); clock.get_time() < deadline;) {
+  worker.post_task([=, &requests = background_requests_, &clock = worker.get_clock()]() -> Task<void> {
+    const std::uint64_t max_reply_count = requests.get_reply_count() + BackgroundRequests::kMaxCount;
+    for (Deadline deadline = clock.get_deadline(kReleaseTimeout); clock.get_time() < deadline;) {
       co_await clock.sleep_for(kPollInterval);
-      if (reply_if_certain()) co_return;
+      if (is_complete()) co_return;
+      if (requests.is_saturated() && requests.get_reply_count() < max_reply_count) {
+        deadline = clock.get_deadline(kReleaseTimeout);
+      }
     }
-    reply_conflict(request, range, locks_.find_conflict(file, lock));
+    on_timeout();
   });
 }
 
@@ -69,11 +79,14 @@ void FileSystem::change_lock(Request request, const fuse_file_info& info, const 
   }
   const auto prepare_cancellation = [&](LockTable::WaiterId id) {
     start_read_ahead_cancellation(file);
-    if (!may_block) return cancel_lock_request(id, EAGAIN, kReleaseTimeout);
+    if (!may_block) {
+      return start_release_wait([this, id] { return !locks_.is_waiting(id); },
+                                [this, id] { locks_.cancel_request(id, EAGAIN); });
+    }
     if (!is_flock) start_deadlock_detection(id, request.get_caller().pid);
     const auto handle_signal = [](fuse_req_t handle, void* waiter_id) {
       static_cast<FileSystem*>(fuse_req_userdata(handle))
-          ->cancel_lock_request(reinterpret_cast<LockTable::WaiterId>(waiter_id), EINTR, {});
+          ->interrupt_lock_request(reinterpret_cast<LockTable::WaiterId>(waiter_id));
     };
     fuse_req_interrupt_func(request.get_handle(), handle_signal, reinterpret_cast<void*>(id));
   };
@@ -83,11 +96,10 @@ void FileSystem::change_lock(Request request, const fuse_file_info& info, const 
 }
 
 // On a worker, because libfuse can report a signal while the table's mutex is held.
-void FileSystem::cancel_lock_request(LockTable::WaiterId id, int error_number, Duration delay) {
-  Worker& worker = get_next_worker();
-  worker.post_task([=, this, &worker]() -> Task<void> {
-    co_await worker.get_clock().sleep_for(delay);
-    locks_.cancel_request(id, error_number);
+void FileSystem::interrupt_lock_request(LockTable::WaiterId id) {
+  get_next_worker().post_task([this, id]() -> Task<void> {
+    locks_.cancel_request(id, EINTR);
+    co_return;
   });
 }
 

@@ -9,8 +9,6 @@
 namespace paldera::mount {
 namespace {
 
-// Bounds the kernel's read-ahead and write-back requests in flight.
-constexpr unsigned kMaxBackgroundCount = 64;
 // Linux 6.6. Before it, a descriptor that bypasses the page cache cannot be mapped.
 constexpr unsigned kCoherentProtocolVersion = 39;
 
@@ -25,8 +23,8 @@ void negotiate_features(void* user_data, fuse_conn_info* connection) {
                             FUSE_CAP_POSIX_LOCKS;
   connection->want = connection->capable & features;
   connection->max_write = kMaxWriteBytes;
-  connection->max_background = kMaxBackgroundCount;
-  connection->congestion_threshold = kMaxBackgroundCount;
+  connection->max_background = BackgroundRequests::kMaxCount;
+  connection->congestion_threshold = BackgroundRequests::kMaxCount;
 }
 
 void add_name_operations(fuse_lowlevel_ops& table) {
