@@ -42,14 +42,21 @@ std::optional<FileLock> LockTable::find_conflict(const LockedFileId& file, const
 
 bool LockTable::causes_deadlock(const LockedFileId& file, const FileLock& lock) const {
   std::set<std::uint64_t> visited_ids;
-  for (std::vector<FileLock> blockers = list_conflicts(file, lock); !blockers.empty();) {
+  std::vector<FileLock> blockers;
+  // Of two owners in one process, at least one is an open file description, whatever the inspection of its call found.
+  const auto add_blockers = [&](const LockedFileId& awaited_file, const FileLock& request) {
+    std::ranges::copy_if(
+        list_conflicts(awaited_file, request), std::back_inserter(blockers),
+        [&](const FileLock& held) { return held.process_id == 0 || held.process_id != request.process_id; });
+  };
+  for (add_blockers(file, lock); !blockers.empty();) {
     const std::uint64_t owner_id = blockers.back().owner_id;
     blockers.pop_back();
     if (owner_id == lock.owner_id) return true;
     if (!visited_ids.insert(owner_id).second) continue;
     for (const Waiter& waiter : waiters_) {
       if (!waiter.is_process_owned || waiter.lock.owner_id != owner_id) continue;
-      std::ranges::copy(list_conflicts(waiter.file, waiter.lock), std::back_inserter(blockers));
+      add_blockers(waiter.file, waiter.lock);
     }
   }
   return false;
