@@ -21,8 +21,12 @@ A directory that only releases before these files have used has no mark, and at 
 
 Beside devices that are all blank, an unmarked store is renamed to `metadata.set-aside`, and the server copies its replicas again. Refusing it would lock out a new server that crashed before it formatted its devices.
 
-**Not covered:** an unmarked store whose records do not name the server, or beside failed devices or replaced flash, is still accepted. The server's own store can look the same at an upgrade, so no local check can refuse it. Left to try: compare its device ids with those of the whole cluster map, before the store is marked or serves as evidence for etcd. The simulator has no directories, so it does not model a foreign one.
+Missing devices first counted as blank, so a server set its own store aside beside one replaced disk and volumes that were not mounted yet. All devices must now exist.
 
-**Cost:** each superblock is rewritten once, one copy at a time. A server with a foreign state directory is down until it gets another.
+An unmarked store whose records do not name the server, or beside failed devices or replaced flash, was still accepted, because the server's own store can look the same. It is now refused if none of its log chunks is on any device of the cluster map: at the start by the saved map, and otherwise by etcd's, before a replica uses the store and before it is marked. Until then its records are no evidence against etcd, if the devices have a site id. At a site that has never run 0.3.0 or later they are, and can delay etcd's start until every server runs.
 
-**Tests:** `tests/regressions/test_foreign_state_directory_destroys_shard.py`, `test_flash_of_former_site_replaces_shard_log.py`, `test_unmarked_foreign_state_directory_is_accepted.py`, `test_unmarked_store_is_used_beside_blank_devices.py`, `test_unmarked_store_of_another_server_is_accepted.py` (expected to fail), `test_state_directory_of_another_cluster_is_refused_by_a_running_server`, `StateIdentityTest`, `DeviceSetTest.RefusesDeviceOfAnotherInstallationOfTheSite`, `StaleStateTest.IgnoresLogChunkWithTheSameIdOnAnotherDevice`.
+**Not covered:** the simulator has no directories, so it does not model a foreign one.
+
+**Cost:** each superblock is rewritten once, one copy at a time. A server with a foreign state directory is down until it gets another. So is one whose own unmarked store is so old that all devices of its logs were replaced since.
+
+**Tests:** `tests/regressions/test_foreign_state_directory_destroys_shard.py`, `test_flash_of_former_site_replaces_shard_log.py`, `test_unmarked_foreign_state_directory_is_accepted.py`, `test_unmarked_store_is_used_beside_blank_devices.py`, `test_unmarked_store_of_another_server_is_accepted.py`, `test_unmarked_store_without_saved_map_is_accepted.py`, `test_own_store_is_set_aside_beside_unmounted_volumes.py`, `test_state_directory_of_another_cluster_is_refused_by_a_running_server`, `StateIdentityTest`, `DeviceSetTest.RefusesDeviceOfAnotherInstallationOfTheSite`, `StaleStateTest.IgnoresLogChunkWithTheSameIdOnAnotherDevice`.

@@ -142,7 +142,11 @@ EtcdRecovery::EtcdRecovery(Components components) : components_(components), nod
 }
 
 Task<Result<pb::EtcdEvidence>> EtcdRecovery::collect_own_evidence(bool includes_records) {
-  CO_ASSIGN_OR_RETURN(const std::vector<pb::ShardLogRecord> records, co_await node_.read_shard_records());
+  CO_ASSIGN_OR_RETURN(std::vector<pb::ShardLogRecord> records, co_await node_.read_shard_records());
+  // The server's own store got its mark together with the devices, so this one may have another site's revisions.
+  if (!components_.identity.is_store_verified() && node_.get_chunk_store().get_site_id() != 0) {
+    std::ranges::fill(records, pb::ShardLogRecord());
+  }
   pb::EtcdEvidence evidence;
   *evidence.mutable_state() = components_.supervisor.get_host_state();
   evidence.set_is_recovering(is_checking_ || node_.get_runtime().clock.get_time() < recovery_end_time_);

@@ -6,6 +6,7 @@
 #include "server/node.h"
 #include "server/saved_records.h"
 #include "server/server_inputs.h"
+#include "server/state_identity.h"
 
 namespace paldera {
 
@@ -20,6 +21,7 @@ class EtcdRecovery {
     EtcdSupervisor& supervisor;
     const SavedRecords& saved_records;
     const ServerInputs& inputs;
+    const StateIdentity& identity;
   };
 
   enum class Cause {

@@ -84,7 +84,7 @@ class NodeImpl final : public Node {
          .complete_load = [this](pb::ServerLoad& load) { complete_load(load); },
          .refresh_sources = [this] { return metadata_host_->refresh_report(); },
          .observe_loads = std::bind_front(&MetadataHost::publish_loads, &*metadata_host_)});
-    tasks_.spawn_task(start_replicas());
+    tasks_.spawn_task(start_replicas(std::move(options.verify_store)));
     co_return Status{};
   }
 
@@ -158,8 +158,9 @@ class NodeImpl final : public Node {
   }
 
   // A shard must not answer before the site's role and fixed settings are known.
-  Task<void> start_replicas() {
-    const Status status = co_await manager_service_->wait_for_stored_map();
+  Task<void> start_replicas(std::function<Task<Status>(Node&)> verify_store) {
+    Status status = co_await manager_service_->wait_for_stored_map();
+    if (status.is_ok() && verify_store) status = co_await verify_store(*this);
     if (status.is_ok()) {
       metadata_host_->start_replicas();
     } else {

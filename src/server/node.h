@@ -22,6 +22,8 @@ namespace paldera {
 
 class ManagerService;
 
+class Node;
+
 struct NodeOptions {
   ServerId server_id{};
   // Version 0, from the configuration: settings, initial role, servers (id, name, address, s3_endpoint) and peer.
@@ -35,6 +37,8 @@ struct NodeOptions {
   RpcLimits rpc_limits;
   ChunkStoreOptions chunk_store;
   bool supervises_etcd = false;  // The process also serves the methods of etcd_supervisor.proto.
+  // If set, it runs once the view has the stored map, and before any replica uses the store. Its error is fatal.
+  std::function<Task<Status>(Node&)> verify_store;
 };
 
 // The loop of everything that uses the store, so that a blocked store delays neither appends nor heartbeats.

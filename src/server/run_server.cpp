@@ -87,19 +87,48 @@ Task<Result<std::unique_ptr<Node>>> start_node(NodeEnvironment environment, Node
   }
 }
 
-// A store that cannot be read is replaced, and proves nothing.
-Task<Status> check_unmarked_store(Node& node, const ServerConfig& server) {
+Error make_foreign_store_error(const ServerConfig& server) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the metadata store in {} belongs to another site: its shard logs name other devices than those of "
+                    "server {} and its site; give the server its own or an empty state_directory",
+                    server.state_directory.string(), server.name);
+}
+
+// Refuses what this server alone can tell from its own store. A store that cannot be read is replaced, and proves
+// nothing.
+Task<Status> check_unmarked_store(Node& node, const ServerConfig& server, StateIdentity& identity) {
   const Result<std::vector<pb::ShardLogRecord>> records = co_await node.read_shard_records();
-  const ChunkStore& chunk_store = node.get_chunk_store();
-  const bool has_log_chunks = !chunk_store.list_chunks(ChunkId{make_log_segment_id(ShardId{0}, 0)}, 1).empty();
-  if (!records.is_ok() || !has_log_chunks ||
-      !names_only_foreign_devices(*records, server.id, chunk_store.get_devices())) {
+  if (!records.is_ok() || std::ranges::all_of(*records, [](const auto& record) { return record.chain().empty(); })) {
+    identity.set_store_verified(true);
     co_return Status{};
   }
-  co_return make_error(ErrorCode::kInvalidArgument,
-                       "the metadata store in {} belongs to another site: its shard logs name none of the devices of "
-                       "server {}; give the server its own or an empty state_directory",
-                       server.state_directory.string(), server.name);
+  const ChunkStore& chunk_store = node.get_chunk_store();
+  const bool has_log_chunks = !chunk_store.list_chunks(ChunkId{make_log_segment_id(ShardId{0}, 0)}, 1).empty();
+  const pb::ClusterMap saved_map = read_saved_map(server.state_directory, node.get_view().get_settings());
+  const bool is_foreign =
+      (has_log_chunks && names_only_foreign_devices(*records, server.id, chunk_store.get_devices())) ||
+      (saved_map.version() != 0 && names_no_device_of_map(*records, saved_map));
+  co_return is_foreign ? make_foreign_store_error(server) : Status{};
+}
+
+// Compares an unmarked store with the map from etcd, and marks it.
+Task<Status> verify_store(EventLoop& loop, const ServerConfig& server, std::shared_ptr<StateIdentity> identity,
+                          Node& node) {
+  if (identity->is_store_verified()) co_return Status{};
+  const Result<std::vector<pb::ShardLogRecord>> records = co_await node.read_shard_records();
+  if (records.is_ok() && names_no_device_of_map(*records, node.get_view().get_map())) {
+    co_return make_foreign_store_error(server);
+  }
+  identity->set_store_verified(true);
+  auto mark_store = [identity, directory = server.state_directory / "metadata"] {
+    return identity->claim_directory(directory);
+  };
+  co_return co_await loop.run_blocking(std::move(mark_store));
+}
+
+bool has_all_devices(const ServerConfig& server) {
+  return std::ranges::all_of(server.flash_devices, is_existing_path) &&
+         std::ranges::all_of(server.capacity_devices, is_existing_path);
 }
 
 // A server with neither a device nor a store would create its state under the mount point of a late volume.
@@ -122,8 +151,11 @@ Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
   const auto identity = std::make_shared<StateIdentity>(setup.server.state_directory, setup.site.settings);
   const auto claim_directory = std::bind_front(&StateIdentity::claim_directory, identity);
   CO_RETURN_IF_ERROR(identity->claim_all_directories());
-  // Only the devices could show which site an unmarked store belongs to.
-  if (has_only_blank_devices(setup.server)) CO_RETURN_IF_ERROR(identity->set_unmarked_store_aside());
+  // A new server has no store of its own. One whose other volumes are not mounted yet has.
+  if (has_all_devices(setup.server) && has_only_blank_devices(setup.server)) {
+    CO_RETURN_IF_ERROR(identity->set_unmarked_store_aside());
+  }
+  identity->set_store_verified(identity->is_store_marked());
   // Before the store opens. The monitor repeats it after a failure.
   std::ignore = adjust_state_reserve(setup.server.state_directory, setup.site.metadata_memory_bytes);
   FileAuditLog audit_file(loop, setup.server.state_directory / "audit.log");
@@ -144,8 +176,9 @@ Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
   }
   NodeOptions options = make_node_options(setup.inputs);
   options.chunk_store.presumed_site_id = identity->get_site_id();
+  options.verify_store = std::bind_front(verify_store, std::ref(loop), std::cref(setup.server), identity);
   CO_ASSIGN_OR_RETURN(const auto node, co_await start_node(environment, std::move(options)));
-  if (!identity->is_store_marked()) CO_RETURN_IF_ERROR(co_await check_unmarked_store(*node, setup.server));
+  if (!identity->is_store_verified()) CO_RETURN_IF_ERROR(co_await check_unmarked_store(*node, setup.server, *identity));
   if (const std::uint64_t site_id = node->get_chunk_store().get_site_id(); site_id != 0) {
     identity->confirm_site_id(site_id);
     CO_RETURN_IF_ERROR(identity->claim_all_directories());
@@ -158,7 +191,7 @@ Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
   EtcdSupervisor etcd_supervisor(node->get_runtime().clock, node->get_view(), node->get_rpc_server(),
                                  node->get_rpc_client(), coordinator, *etcd_client, *etcd_member, setup.site,
                                  setup.server);
-  EtcdRecovery etcd_recovery({loop, *node, *etcd_member, etcd_supervisor, saved_records, setup.inputs});
+  EtcdRecovery etcd_recovery({loop, *node, *etcd_member, etcd_supervisor, saved_records, setup.inputs, *identity});
   EtcdQuorumGuard etcd_guard({loop, *node, *etcd_client, *etcd_member, etcd_supervisor, etcd_recovery, gate, identity});
   coordinator.get_agreement().set_outlier_handler(std::bind_front(&EtcdSupervisor::report_outlier, &etcd_supervisor));
   node->set_etcd_health_source([&](pb::ServerLoad& load) {

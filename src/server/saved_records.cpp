@@ -52,14 +52,20 @@ std::vector<pb::AccessKey> read_revocations(const path& directory) {
 
 }  // namespace
 
-SavedRecords::SavedRecords(EventLoop& loop, Node& node, path state_directory)
-    : loop_(loop), node_(node), state_directory_(std::move(state_directory)) {
-  const pb::SiteSettings& settings = node_.get_view().get_settings();
-  std::optional<pb::ClusterMap> map = read_message<pb::ClusterMap>(state_directory_ / kMapName);
+pb::ClusterMap read_saved_map(const path& state_directory, const pb::SiteSettings& settings) {
+  std::optional<pb::ClusterMap> map = read_message<pb::ClusterMap>(state_directory / kMapName);
   if (map && map->settings().cluster_id() == settings.cluster_id() &&
       map->settings().site_name() == settings.site_name()) {
-    map_ = *std::move(map);
+    return *std::move(map);
   }
+  return {};
+}
+
+SavedRecords::SavedRecords(EventLoop& loop, Node& node, path state_directory)
+    : loop_(loop),
+      node_(node),
+      state_directory_(std::move(state_directory)),
+      map_(read_saved_map(state_directory_, node.get_view().get_settings())) {
   std::vector<pb::AccessKey> keys = read_revocations(state_directory_ / kRevocationDirectoryName);
   for (const pb::AccessKey& key : keys) node_.get_key_ring().update_key(key);
   ManagerService& manager_service = node_.get_manager_service();

@@ -8,6 +8,9 @@
 
 namespace paldera {
 
+// Version 0 if the state directory has no map of the site with `settings`. Blocks.
+pb::ClusterMap read_saved_map(const std::filesystem::path& state_directory, const pb::SiteSettings& settings);
+
 // Keeps the revoked keys and the newest cluster map in the state directory, because a recovery of etcd from a minority
 // of its directories can lack them. A file that cannot be written or read is skipped: every server has a copy.
 class SavedRecords {

@@ -65,7 +65,7 @@ Status StateIdentity::claim_directory(const std::filesystem::path& directory) {
                       "server its own or an empty state_directory",
                       directory.string(), owner_, stored->site_id, site_id);
   }
-  if (!is_confirmed_) return {};
+  if (!is_confirmed_ || (!is_store_verified_ && directory.filename() == "metadata")) return {};
   // The users of the directory report that it is full or has failed.
   const Status status =
       replace_host_file(directory / kMarkName, encode_mark({owner_, site_id}), FileAccess::kOwnerOnly);
@@ -98,6 +98,25 @@ bool names_only_foreign_devices(std::span<const pb::ShardLogRecord> records, Ser
       for (const pb::LogChunk& chunk : segment.chunks()) {
         if (ServerId{chunk.server_id()} != server_id) continue;
         if (std::ranges::count(devices, chunk.device_id(), &pb::DeviceInfo::device_id) > 0) return false;
+        has_foreign_device = true;
+      }
+    }
+  }
+  return has_foreign_device;
+}
+
+bool names_no_device_of_map(std::span<const pb::ShardLogRecord> records, const pb::ClusterMap& map) {
+  bool has_foreign_device = false;
+  for (const pb::ShardLogRecord& record : records) {
+    for (const pb::LogSegment& segment : record.chain()) {
+      for (const pb::LogChunk& chunk : segment.chunks()) {
+        const auto server = std::ranges::find(map.servers(), chunk.server_id(), &pb::ServerInfo::server_id);
+        // A shard of a new site can start before the manager has stored the devices.
+        if (server != map.servers().end() &&
+            (server->devices().empty() ||
+             std::ranges::count(server->devices(), chunk.device_id(), &pb::DeviceInfo::device_id) > 0)) {
+          return false;
+        }
         has_foreign_device = true;
       }
     }

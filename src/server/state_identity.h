@@ -23,6 +23,11 @@ class StateIdentity {
   // Call it once the devices or etcd name `site_id`. Before that the configuration may be wrong, so nothing is marked.
   void confirm_site_id(std::uint64_t site_id);
 
+  // While this is false, the store gets no mark. It is false for an unmarked store until its shard records have been
+  // compared with a cluster map.
+  bool is_store_verified() const { return is_store_verified_; }
+  void set_store_verified(bool is_verified) { is_store_verified_ = is_verified; }
+
   // kInvalidArgument if `directory` belongs to another site. Otherwise marks it, if it exists and can be written.
   Status claim_directory(const std::filesystem::path& directory);
   Status claim_all_directories();
@@ -37,11 +42,15 @@ class StateIdentity {
   std::string owner_;
   std::atomic<std::uint64_t> site_id_ = 0;
   std::atomic<bool> is_confirmed_ = false;
+  std::atomic<bool> is_store_verified_ = true;
 };
 
 // True if `records` have log chunks on `server_id`, and none of them is on one of its `devices`, all of which are
 // known.
 bool names_only_foreign_devices(std::span<const pb::ShardLogRecord> records, ServerId server_id,
                                 std::span<const pb::DeviceInfo> devices);
+// True if `records` have log chunks, none of them is on a device of `map`, and `map` lists devices for each of their
+// servers that it has.
+bool names_no_device_of_map(std::span<const pb::ShardLogRecord> records, const pb::ClusterMap& map);
 
 }  // namespace paldera

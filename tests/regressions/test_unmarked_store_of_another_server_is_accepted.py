@@ -11,7 +11,7 @@ from core_scenarios import open_cluster
 from fault_helpers import get_only_shard
 from local_cluster import copy_sparse
 from test_unmarked_foreign_state_directory_is_accepted import start_without_marks
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 SITE = ("--sites", 1, "--servers", 5, "--code", "2+3", "--shards", 1, "--flash-size", "32MiB", "--disk-size", "128MiB")
 
@@ -20,7 +20,6 @@ def list_replica_names(cluster):
     return {row["server"] for row in get_only_shard(cluster)["replicas"]}
 
 
-@intermittent_known_issue
 def test_unmarked_store_of_another_server_is_accepted():
     with tempfile.TemporaryDirectory(prefix="paldera-") as directory:
         foreign_store = Path(directory, "metadata")
