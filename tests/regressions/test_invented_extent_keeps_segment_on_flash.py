@@ -13,21 +13,43 @@ from verdict import IS_CONTROL, require_promise
 DATASET = "/bl/p1/scan1"
 ROW_BYTES = 4000
 DRAIN_TIMEOUT_S = 30
+# The shard's log is on flash too, and grows by about 0.001. The segment with the padding takes 0.008.
+MAX_LOG_FRACTION = 0.0025
+PADDING_CELL_BYTES = 65_536
+PADDING_ROW_COUNT = 7
+
+
+def measure_flash(cluster, empty_status):
+    """Return undrained_bytes, and the increase of flash_used_fraction since `empty_status`."""
+    status = cluster.get_status()
+    return status["undrained_bytes"], status["flash_used_fraction"] - empty_status["flash_used_fraction"]
+
+
+def is_drained(undrained_bytes, added_fraction):
+    return undrained_bytes == 0 and added_fraction <= MAX_LOG_FRACTION
 
 
 def test_invented_extent_keeps_segment_on_flash():
     with open_cluster("--sites=1", "--flash-size=32MiB") as cluster:
         cluster.run_command("mkdir", "-p", DATASET)
         client = NativeClient(cluster, create_key(cluster, "--write", "/bl/p1"))
-        empty_fraction = cluster.get_status()["capacity_used_fraction"]
-        location = client.open_segment(DATASET)
+        empty_status = cluster.get_status()
+        empty_fraction = empty_status["capacity_used_fraction"]
+        location = client.open_segment(DATASET, minimum_length=(PADDING_ROW_COUNT + 1) * PADDING_CELL_BYTES)
+        padding_row = os.urandom(client.data_count * PADDING_CELL_BYTES)
+        padding_extents = [client.append_row(location, padding_row) for _ in range(PADDING_ROW_COUNT)]
         first_extent = client.append_row(location, os.urandom(ROW_BYTES))
         if IS_CONTROL:
             second_extent = client.append_row(location, os.urandom(ROW_BYTES))
         else:
-            second_extent = {**first_extent, "chunk_offset": first_extent["cell_size"]}
-        for name, extent in (("first", first_extent), ("second", second_extent)):
-            write = {"path": f"{DATASET}/{name}", "extents": [extent], "size": ROW_BYTES, "publishes": True}
+            second_extent = {**first_extent, "chunk_offset": first_extent["chunk_offset"] + first_extent["cell_size"]}
+        for index, extent in enumerate([*padding_extents, first_extent, second_extent]):
+            write = {
+                "path": f"{DATASET}/frame{index}",
+                "extents": [extent],
+                "size": extent["length"],
+                "publishes": True,
+            }
             client.apply_mutation(DATASET, write_file={**write, "checksum": extent["data_checksum"]})
         # The segment may drain between two samples.
         cluster.wait_for_status(
@@ -35,7 +57,7 @@ def test_invented_extent_keeps_segment_on_flash():
             "the segment is counted",
         )
         deadline = time.monotonic() + DRAIN_TIMEOUT_S
-        while (undrained_bytes := cluster.get_status()["undrained_bytes"]) != 0 and time.monotonic() < deadline:
+        while not is_drained(*(usage := measure_flash(cluster, empty_status))) and time.monotonic() < deadline:
             time.sleep(0.5)
-        expected = f"undrained_bytes=0 within {DRAIN_TIMEOUT_S} s"
-        require_promise(undrained_bytes == 0, expected, f"undrained_bytes={undrained_bytes}")
+        expected = f"undrained_bytes=0 and the flash_used_fraction of the empty site within {DRAIN_TIMEOUT_S} s"
+        require_promise(is_drained(*usage), expected, f"undrained_bytes={usage[0]} added_fraction={usage[1]}")
