@@ -41,8 +41,8 @@ Several bugs came from fields that the servers stored or trusted unchecked, and 
 
 | Claim | Consequence | Why it stays |
 |---|---|---|
-| The checksums of a file and of its cells, and that its rows were appended | The file is unreadable, and its segment may never be repaired. Such files can [fill the backlog](bug-unreadable-files-fill-backlog.md) | The shard never sees the bytes, and reading them back would double the traffic of every close |
-| The number of entries, drafts and open segments, and the size of appends | A key can use much metadata, [all open segments](bug-open-segments-stop-ingest.md), or 4 KiB of flash for each appended byte | Quotas are documented in bytes of files, and full state directories refuse writes with an explicit error, so the number of entries breaks no promise. Admission measures flash itself |
+| The checksums of a file and of its cells, and that its rows were appended | The file is unreadable, and its segment may never be repaired. Such files can [stop their own beamline](bug-unreadable-files-fill-backlog.md) | The shard never sees the bytes, and reading them back would double the traffic of every close |
+| The number of entries, drafts and open segments, and the size of appends | A key can use much metadata, [most open segments](bug-open-segments-stop-ingest.md), or 4 KiB of flash for each appended byte | Quotas are documented in bytes of files, and full state directories refuse writes with an explicit error, so the number of entries breaks no promise. Admission measures flash itself |
 
 
 ## The property test

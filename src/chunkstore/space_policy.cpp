@@ -123,10 +123,12 @@ bool SpacePolicy::has_repair_space(const Volume& disk, const CapacityUsage& usag
 pb::ServerLoad SpacePolicy::get_load() const {
   std::uint64_t flash_total_bytes = 0;
   std::uint64_t flash_used_bytes = 0;
+  std::uint64_t flash_chunk_limit = 0;
   for (const VolumePointer& volume : devices_.get_volumes(pb::TIER_FLASH)) {
     if (volume->is_evacuating()) continue;
     const std::uint64_t limit_bytes = get_limit_bytes(*volume, SpaceClass::kIngest);
     flash_total_bytes += limit_bytes;
+    flash_chunk_limit += limit_bytes / volume->get_unit_size();
     flash_used_bytes += std::min(volume->get_used_bytes(), limit_bytes);
   }
   const CapacityUsage usage = get_capacity_usage();
@@ -134,6 +136,7 @@ pb::ServerLoad SpacePolicy::get_load() const {
   load.set_server_id(to_integer(server_id_));
   load.set_flash_total_bytes(flash_total_bytes);
   load.set_flash_used_bytes(flash_used_bytes);
+  load.set_flash_chunk_limit(flash_chunk_limit);
   load.set_capacity_total_bytes(usage.limit_bytes);
   load.set_capacity_used_bytes(std::min(usage.used_bytes, usage.limit_bytes));
   load.set_open_chunk_count(table_.get_open_count());

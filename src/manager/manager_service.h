@@ -30,6 +30,8 @@ class ActiveManager {
   // Zero for a server that is not down.
   virtual Duration get_down_duration(ServerId server_id) const = 0;
   virtual void record_peer_contact(const pb::PeerContact& contact) = 0;
+  // Replaces the previous sizes. See SiteUsage::unreadable_backlog_bytes.
+  virtual void record_unreadable_backlogs(std::map<std::string, std::uint64_t> sizes) = 0;
   // `function` fills in its part of every status reply while this manager is active.
   virtual void add_status_source(std::function<void(pb::SiteStatus&)> function) = 0;
   // The same for `fill_status(*source, status)`, for as long as `source` lives.

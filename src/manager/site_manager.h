@@ -28,6 +28,9 @@ class SiteManager final : public ActiveManager {
   const std::map<DeviceId, DeviceStatistics>& get_device_statistics() const override;
   Duration get_down_duration(ServerId server_id) const override;
   void record_peer_contact(const pb::PeerContact& contact) override { recorder_.record_peer_contact(contact); }
+  void record_unreadable_backlogs(std::map<std::string, std::uint64_t> sizes) override {
+    state_.record_unreadable_backlogs(std::move(sizes));
+  }
   void add_status_source(std::function<void(pb::SiteStatus&)> function) override;
 
   std::int64_t get_term() const { return term_; }

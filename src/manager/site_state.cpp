@@ -264,6 +264,7 @@ SiteUsage SiteState::compute_usage() const {
   }
   const pb::SiteSettings& settings = view_.get_settings();
   SiteUsage usage{compute_site_usage(flash_spaces, settings), compute_site_usage(capacity_spaces, settings)};
+  usage.unreadable_backlog_bytes = unreadable_backlog_bytes_;
   usage.writable_server_count =
       std::ranges::count_if(flash_spaces, [](const TierSpace& space) { return space.total_bytes > 0; });
   usage.has_too_many_full_state_directories = has_too_many_full_state_directories(view_);

@@ -21,6 +21,9 @@ class SiteState {
   // kUnavailable if the map does not list the server yet, or if the request does not build on the previous one.
   Status record_heartbeat(const pb::SendHeartbeat::Request& request, TimePoint now);
   void record_shard_summary(const pb::ShardSummary& summary, TimePoint now);
+  void record_unreadable_backlogs(std::map<std::string, std::uint64_t> sizes) {
+    unreadable_backlog_bytes_ = std::move(sizes);
+  }
   // Adds the map, the loads and the shares.
   void fill_response(const pb::SendHeartbeat::Request& request, pb::SendHeartbeat::Response& response, TimePoint now);
 
@@ -101,6 +104,7 @@ class SiteState {
   std::map<ServerId, ServerReport> reports_;
   std::uint64_t load_serial_ = 0;
   std::map<ShardId, pb::ShardSummary> shard_summaries_;
+  std::map<std::string, std::uint64_t> unreadable_backlog_bytes_;
   std::map<DeviceId, DeviceStatistics> device_statistics_;
   std::map<ServerId, MapEntry> map_entries_;
   std::uint64_t tracked_map_version_ = 0;

@@ -67,6 +67,25 @@ void LinkShares::record_missing_file(const std::string& dataset_path, std::uint6
   failure.dataset.set_cause(error.message + "; the later events replicate without this file");
 }
 
+void LinkShares::record_backlog(const std::string& dataset_path, std::uint64_t backlog_bytes) {
+  if (const auto found = failures_.find(dataset_path); found != failures_.end()) {
+    found->second.backlog_bytes = backlog_bytes;
+  }
+}
+
+void LinkShares::add_unreadable_backlogs(pb::ReportReplication::Request& request) const {
+  std::map<std::string, std::uint64_t> sizes;  // By beamline.
+  for (const auto& [dataset_path, failure] : failures_) {
+    if (failure.code != ErrorCode::kDataLoss && failure.code != ErrorCode::kChecksumMismatch) continue;
+    sizes[std::string(get_beamline_name(dataset_path))] += failure.backlog_bytes;
+  }
+  for (const auto& [beamline_name, size_bytes] : sizes) {
+    pb::UnreadableBacklog& backlog = *request.add_unreadable_backlogs();
+    backlog.set_beamline_name(beamline_name);
+    backlog.set_size_bytes(size_bytes);
+  }
+}
+
 std::optional<ErrorCode> LinkShares::find_failure_code(const std::string& dataset_path) const {
   const auto found = failures_.find(dataset_path);
   return found == failures_.end() ? std::nullopt : found->second.code;
@@ -102,6 +121,7 @@ Task<void> LinkShares::report_replication() {
       failure.dataset.set_seconds(to_seconds(clock_.get_time() - failure.first_time));
       if (request.held_back_datasets_size() < kMaxReportedFailures) *request.add_held_back_datasets() = failure.dataset;
     }
+    add_unreadable_backlogs(request);
     // Without a reply the last shares hold.
     auto response = co_await router_.call_leader<pb::ReportReplication>(request, clock_.get_deadline(kReportTimeout));
     if (response.is_ok()) status_service_ = *std::move(response);

@@ -31,6 +31,8 @@ class LinkShares {
   bool record_failure(const std::string& dataset_path, std::uint64_t next_sequence, const Error& error);
   // The dataset replicates, except for the bytes of `file_id`. It is reported like one that is held back.
   void record_missing_file(const std::string& dataset_path, std::uint64_t file_id, const Error& error);
+  // Call it whenever the primary lists the dataset's backlog. It is ignored unless the dataset is held back.
+  void record_backlog(const std::string& dataset_path, std::uint64_t backlog_bytes);
   // Unset unless the dataset is held back.
   std::optional<ErrorCode> find_failure_code(const std::string& dataset_path) const;
   void record_success(const std::string& dataset_path) { failures_.erase(dataset_path); }
@@ -39,11 +41,13 @@ class LinkShares {
   struct Failure {
     pb::HeldBackDataset dataset;
     std::optional<ErrorCode> code;  // Unset for a missing file.
+    std::uint64_t backlog_bytes = 0;
     TimePoint first_time;
     TimePoint last_time;
   };
 
   Task<void> report_replication();
+  void add_unreadable_backlogs(pb::ReportReplication::Request& request) const;
   void forget_old_entries();
   double get_weight(const std::string& dataset_path) const;
 

@@ -64,6 +64,11 @@ Task<void> PeerSiteService::report_held_back_datasets(ActiveManager& manager) {
     co_await runtime_.clock.sleep_for(kAlertInterval);
     const Result<pb::GetReplicationStatus::Response> replication = co_await read_replication_status(manager);
     if (!replication.is_ok()) continue;
+    std::map<std::string, std::uint64_t> unreadable_sizes;
+    for (const pb::UnreadableBacklog& backlog : replication->unreadable_backlogs()) {
+      unreadable_sizes[backlog.beamline_name()] += backlog.size_bytes();
+    }
+    manager.record_unreadable_backlogs(std::move(unreadable_sizes));
     alerts->clear();
     for (const pb::HeldBackDataset& dataset : replication->held_back_datasets()) {
       if (dataset.seconds() >= kMinAlertSeconds && alerts->size() < kMaxAlertCount) alerts->push_back(dataset);

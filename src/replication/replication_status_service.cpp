@@ -62,6 +62,7 @@ Task<Result<pb::GetReplicationStatus::Response>> ReplicationStatusService::get_s
   pb::GetReplicationStatus::Response response;
   for (const auto& [server_id, report] : reports_) {
     response.mutable_held_back_datasets()->MergeFrom(report.request.held_back_datasets());
+    response.mutable_unreadable_backlogs()->MergeFrom(report.request.unreadable_backlogs());
   }
   *response.mutable_priority() = priority_;
   co_return response;

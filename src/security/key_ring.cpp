@@ -3,6 +3,7 @@
 #include <array>
 #include <boost/endian/arithmetic.hpp>
 
+#include "base/checksum.h"
 #include "base/ids.h"
 #include "base/semaphore.h"
 #include "proto/admin.pb.h"
@@ -30,11 +31,15 @@ std::string compute_capability_signature(const Hmac& hmac, const pb::Capability&
 
 }  // namespace
 
+std::uint64_t compute_key_id(std::string_view access_key) { return compute_checksum(as_byte_span(access_key)); }
+
 struct KeyRing::State {
   Clock& clock;
   ClusterSecrets secrets;
   std::map<std::uint32_t, Hmac> capability_hmacs;  // By generation.
   std::map<std::string, std::shared_ptr<const Principal>, std::less<>> principals;
+  std::map<std::uint64_t, std::string> access_keys;  // By key id, without the built-in keys.
+  std::function<void(const pb::AccessKey&)> update_observer;
   std::function<Task<Status>()> refresh_keys;
   Semaphore refresh_mutex{1};
   std::uint64_t started_refresh_count = 0;
@@ -103,8 +108,15 @@ Task<Result<Credentials>> KeyRing::authenticate_key(std::string access_key, Cred
 
 void KeyRing::update_key(const pb::AccessKey& key) {
   if (is_built_in_key(key.access_key())) return;
+  state_->access_keys.try_emplace(compute_key_id(key.access_key()), key.access_key());
   std::shared_ptr<const Principal>& principal = state_->principals[key.access_key()];
-  if (!principal || !principal->get_key().is_revoked()) principal = std::make_shared<Principal>(key);
+  if (principal && principal->get_key().is_revoked()) return;
+  principal = std::make_shared<Principal>(key);
+  if (state_->update_observer) state_->update_observer(key);
+}
+
+void KeyRing::set_update_observer(std::function<void(const pb::AccessKey&)> observer) {
+  state_->update_observer = std::move(observer);
 }
 
 Result<std::shared_ptr<const Principal>> KeyRing::find_principal(std::string_view access_key) const {
@@ -118,6 +130,11 @@ Result<std::shared_ptr<const Principal>> KeyRing::find_principal(std::string_vie
     return make_error(ErrorCode::kUnauthenticated, "access key {} has expired", access_key);
   }
   return found->second;
+}
+
+bool KeyRing::is_key_inactive(std::uint64_t key_id) const {
+  const auto found = state_->access_keys.find(key_id);
+  return found != state_->access_keys.end() && !find_principal(found->second).is_ok();
 }
 
 void KeyRing::set_refresh_function(std::function<Task<Status>()> refresh_keys) {

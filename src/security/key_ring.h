@@ -15,6 +15,9 @@ namespace pb {
 class SecretStatus;
 }
 
+// Identifies an access key in the shards' records.
+std::uint64_t compute_key_id(std::string_view access_key);
+
 // A server's cluster secrets and its copy of the access key records.
 class KeyRing {
  public:
@@ -34,8 +37,12 @@ class KeyRing {
 
   // Adds or replaces a record. A revocation is never undone.
   void update_key(const pb::AccessKey& key);
+  // `observer` is called with each record that update_key() stores from now on. It may be empty.
+  void set_update_observer(std::function<void(const pb::AccessKey&)> observer);
   // kUnauthenticated if the key is unknown, revoked or expired.
   Result<std::shared_ptr<const Principal>> find_principal(std::string_view access_key) const;
+  // True if the key with this id is revoked or expired; false if it is unknown.
+  bool is_key_inactive(std::uint64_t key_id) const;
   // Sets a function that fetches the current records, so that a key works as soon as it has been created.
   void set_refresh_function(std::function<Task<Status>()> refresh_keys);
   // As find_principal(), but calls the refresh function first if the key is unknown. kUnavailable if that fails.

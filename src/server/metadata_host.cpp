@@ -58,7 +58,7 @@ struct MetadataHost::LoopContext {
   }
 
   ClusterView view;
-  KeyRing key_ring;  // Only its secrets are used. The main loop looks up the access key of each call.
+  KeyRing key_ring;  // Its records have no grants. The main loop looks up the access key of each call.
   CoordinatorProxy coordinator;
   AdmissionGateProxy admission_gate;
   AuditLogProxy audit_log;
@@ -70,6 +70,7 @@ struct MetadataHost::LoopContext {
 MetadataHost::MetadataHost(const Dependencies& dependencies)
     : clock_(dependencies.environment.runtime.clock),
       view_(dependencies.view),
+      key_ring_(dependencies.key_ring),
       store_(dependencies.environment.store),
       metadata_loop_(dependencies.environment.metadata_loop),
       published_map_state_(view_.get_map().version(), view_.get_refusal_digest()) {
@@ -97,6 +98,10 @@ MetadataHost::MetadataHost(const Dependencies& dependencies)
     services_ = std::make_unique<Services>(of_metadata_loop, dependencies.chunk_store, to_main_loop_, store_,
                                            *own.router, own.admission_gate);
   });
+  key_ring_.set_update_observer([this](pb::AccessKey key) {
+    key.clear_grants();
+    to_metadata_loop_.post_function([this, owned = std::move(key)] { loop_context_->key_ring.update_key(owned); });
+  });
 }
 
 MetadataHost::~MetadataHost() { stop_services(); }
@@ -109,6 +114,7 @@ void MetadataHost::start_replicas() {
 void MetadataHost::stop_services() {
   if (!services_) return;
   tasks_.cancel_tasks();
+  key_ring_.set_update_observer({});
   to_main_loop_.close_channel();
   const auto destroy_services = [this] {
     to_metadata_loop_.close_channel();

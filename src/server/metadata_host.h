@@ -61,6 +61,7 @@ class MetadataHost {
 
   Clock& clock_;
   const ClusterView& view_;
+  KeyRing& key_ring_;
   KeyValueStore& store_;
   std::optional<MetadataLoop> metadata_loop_;
   LoopChannel to_metadata_loop_;

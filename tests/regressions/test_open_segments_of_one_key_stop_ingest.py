@@ -9,7 +9,7 @@ import time
 
 from guard_scenarios import create_key, open_cluster
 from native_client import NativeClient, RpcError
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/mx1/p1/scan1"
 OTHER_DATASET = "/mx2/p2/scan1"
@@ -37,7 +37,6 @@ def hold_open_segments(cluster, key):
                 client.call_leader(DATASET, "ExtendSegment", {"capability": capability, "requested_length": 1})
 
 
-@intermittent_known_issue
 def test_open_segments_of_one_key_stop_ingest():
     with open_cluster("--sites=1") as cluster:
         cluster.run_command("mkdir", "-p", DATASET)

@@ -7,12 +7,11 @@ import time
 
 from guard_scenarios import create_key, open_cluster
 from s3_scenarios import create_s3_client, get_http_status
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 ENFORCEMENT_DELAY_S = 5
 
 
-@known_issue
 def test_parts_of_revoked_key_hold_quota():
     with open_cluster("--sites=1") as cluster:
         cluster.put_bytes("/mx1/p1/scan/first", b"first")

@@ -8,7 +8,7 @@ import time
 
 from guard_scenarios import create_key, open_cluster
 from native_client import NativeClient, RpcError
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/mx1/p1/scan1"
 CELL_BYTES = 65_536
@@ -30,7 +30,6 @@ def commit_and_delete_unappended_file(client, path):
     client.apply_mutation(DATASET, delete_file={"path": path})
 
 
-@known_issue
 def test_unreadable_files_of_one_key_fill_backlog():
     with open_cluster("--backlog-limit=50MB") as cluster:
         cluster.run_command("mkdir", "-p", DATASET)

@@ -44,6 +44,13 @@ std::string describe_refusal(const TierGovernor& governor) {
                      cause == kFlashPolicy.cause ? " and is not draining" : "; delete data or add disks");
 }
 
+// The peer's report may be older than the shards' summaries.
+std::uint64_t sum_unreadable_backlogs(const SiteUsage& usage) {
+  std::uint64_t total_bytes = 0;
+  for (const auto& [beamline_name, size_bytes] : usage.unreadable_backlog_bytes) total_bytes += size_bytes;
+  return std::min(total_bytes, usage.backlog_bytes);
+}
+
 void set_refusing(pb::SiteStatus& status, std::string_view cause, std::string message) {
   status.set_admission(pb::ADMISSION_STATE_REFUSING);
   status.set_admission_cause(std::string(cause));
@@ -96,7 +103,9 @@ void AdmissionController::record_published_bytes(double size_bytes, TimePoint no
 
 void AdmissionController::update_decisions(const SiteUsage& usage, const pb::ClusterMap& map, TimePoint now) {
   has_decided_ = true;
-  const auto backlog_bytes = static_cast<double>(usage.backlog_bytes);
+  // Delaying writers does not clear what an unreadable file holds back, so that has a limit of its own.
+  const std::uint64_t readable_backlog_bytes = usage.backlog_bytes - sum_unreadable_backlogs(usage);
+  const auto backlog_bytes = static_cast<double>(readable_backlog_bytes);
   const auto backlog_limit = static_cast<double>(get_backlog_limit(map));
   const double in_flight_bytes = unpublished_rate_.get_bytes_per_second(now) * to_seconds(kInFlightTimeConstant);
   flash_.update_usage(usage.flash, in_flight_bytes, now);
@@ -121,7 +130,7 @@ void AdmissionController::update_decisions(const SiteUsage& usage, const pb::Clu
     const TierUsage& tier = governor->get_usage();
     if (governor->is_refusing()) {
       add_refusal("", describe_refusal(*governor),
-                  governor == &backlog_ ? exceeds_hard_limit(usage.backlog_bytes, get_backlog_limit(map))
+                  governor == &backlog_ ? exceeds_hard_limit(readable_backlog_bytes, get_backlog_limit(map))
                                         : tier.level >= kHardLevel);
       common_shares_.mutable_refusals()->rbegin()->mutable_refusal()->set_is_for_backlog(governor == &backlog_);
     }
@@ -130,6 +139,7 @@ void AdmissionController::update_decisions(const SiteUsage& usage, const pb::Clu
     window_bytes = std::min(window_bytes, governor->get_headroom_bytes() / kWindowsPerHeadroom +
                                               governor->get_freeing_rate(now) * kWindowSeconds);
   }
+  add_unreadable_backlog_refusals(usage, get_backlog_limit(map));
   // The primary has enforced the quotas for the data that a replica receives.
   const double quota_headroom_bytes =
       map.role() == pb::SITE_ROLE_REPLICA ? kUnlimitedRate : add_quota_refusals(usage, map.settings());
@@ -147,6 +157,21 @@ void AdmissionController::update_decisions(const SiteUsage& usage, const pb::Clu
   common_shares_.mutable_freeing_rates()->set_replication_bytes_per_second(backlog_.get_freeing_rate(now));
   common_shares_.set_flash_level(usage.flash.level);
   common_shares_.set_capacity_level(usage.capacity.level);
+}
+
+// Once the sum reaches the limit, at least one beamline has an equal share of it.
+void AdmissionController::add_unreadable_backlog_refusals(const SiteUsage& usage, std::uint64_t limit_bytes) {
+  const std::uint64_t total_bytes = sum_unreadable_backlogs(usage);
+  if (limit_bytes == 0 || total_bytes < limit_bytes) return;
+  for (const auto& [beamline_name, size_bytes] : usage.unreadable_backlog_bytes) {
+    if (size_bytes < limit_bytes / usage.unreadable_backlog_bytes.size()) continue;
+    add_refusal(beamline_name,
+                fmt::format("the replication backlog is full (limit {}), and unreadable files of beamline {} hold back "
+                            "{} of it; see `paldera status`",
+                            format_size(limit_bytes), beamline_name, format_size(size_bytes)),
+                exceeds_hard_limit(total_bytes, limit_bytes));
+    common_shares_.mutable_refusals()->rbegin()->mutable_refusal()->set_is_for_backlog(true);
+  }
 }
 
 double AdmissionController::add_quota_refusals(const SiteUsage& usage, const pb::SiteSettings& settings) {

@@ -21,6 +21,9 @@ struct SiteUsage {
   std::map<std::string, std::uint64_t> quota_draft_bytes;  // Their open files, which count only at the hard limit.
   bool has_too_many_full_state_directories = false;
   std::optional<std::size_t> writable_server_count;  // Those that are up and have working flash.
+  // By beamline, as the peer last reported it: the part of backlog_bytes in datasets that an unreadable file holds
+  // back.
+  std::map<std::string, std::uint64_t> unreadable_backlog_bytes;
 };
 
 // 0: none. Only a primary has a backlog limit.
@@ -68,6 +71,7 @@ class AdmissionController {
   std::array<const TierGovernor*, 3> list_governors() const { return {&capacity_, &backlog_, &flash_}; }
   const TierGovernor& find_limiting_governor() const;
   void add_refusal(std::string beamline_name, std::string message, bool includes_files_in_progress);
+  void add_unreadable_backlog_refusals(const SiteUsage& usage, std::uint64_t limit_bytes);
   // Returns the smallest distance to a quota.
   double add_quota_refusals(const SiteUsage& usage, const pb::SiteSettings& settings);
   void fill_tier_forecast(pb::SiteStatus& status, const TierGovernor& governor, double fill_bytes_per_second) const;

@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "base/path.h"
 #include "metadata/state/mutations.h"
+#include "security/key_ring.h"
 #include "topology/datasets.h"
 
 namespace paldera::metadata {
@@ -29,9 +30,7 @@ Status authorize_rename(const Principal& principal, const Rename& rename) {
 
 }  // namespace
 
-std::uint64_t get_key_id(const Principal& principal) {
-  return compute_checksum(as_byte_span(principal.get_access_key()));
-}
+std::uint64_t get_key_id(const Principal& principal) { return compute_key_id(principal.get_access_key()); }
 
 Status check_dataset_grant(const Principal& principal, const pb::SiteSettings& settings, std::string_view dataset_path,
                            std::optional<pb::Permission> permission) {

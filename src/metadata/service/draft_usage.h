@@ -6,6 +6,7 @@
 
 #include "io/key_value_store.h"
 #include "proto/segments.pb.h"
+#include "security/key_ring.h"
 #include "topology/proposal_table.h"
 
 namespace paldera::metadata {
@@ -15,17 +16,23 @@ class DraftUsageCache {
  public:
   void record_draft_change(std::uint64_t draft_id) { changed_ids_.insert(draft_id); }
   // For the beamlines and proposals that have a quota: adds the parts of multipart uploads to size_bytes, and the rows
-  // of open files to draft_bytes.
+  // of open files to draft_bytes. The drafts of revoked and expired keys do not count: they cannot grow or be aborted.
   void add_to_summary(const KeyValueReader& state, const pb::SiteSettings& settings, const ProposalTable& table,
-                      pb::ShardSummary& summary);
+                      const KeyRing& key_ring, pb::ShardSummary& summary);
 
  private:
   struct Usage {
     std::uint64_t part_bytes = 0;
     std::uint64_t open_bytes = 0;
   };
+  struct Account {
+    std::string prefix;  // The path of a proposal, or of a beamline for the drafts that lie in no proposal.
+    std::uint64_t key_id = 0;
+
+    auto operator<=>(const Account&) const = default;
+  };
   struct Draft {
-    std::string prefix;  // The path of its proposal, or of its beamline if it lies in no proposal.
+    Account account;
     Usage usage;
   };
 
@@ -33,7 +40,7 @@ class DraftUsageCache {
 
   std::set<std::uint64_t> changed_ids_;
   std::map<std::uint64_t, Draft> drafts_;  // Without the empty ones.
-  std::map<std::string, Usage> usages_;    // By Draft::prefix.
+  std::map<Account, Usage> usages_;
 };
 
 }  // namespace paldera::metadata

@@ -7,6 +7,7 @@
 #include "erasure/row_layout.h"
 #include "metadata/service/authorization.h"
 #include "metadata/service/crowded_segments.h"
+#include "metadata/service/open_segment_limits.h"
 #include "metadata/service/proposal_checks.h"
 #include "metadata/service/segment_placement.h"
 #include "metadata/state/limits.h"
@@ -26,7 +27,6 @@ constexpr Duration kMaxPartialRowAge = 30s;
 // Then the writer gets kTimeout, which tells it that the site is throttling and not down.
 constexpr Duration kMaxAdmissionWait = 2s;
 constexpr Duration kInitialRetryDelay = 5ms;
-constexpr std::size_t kMaxOpenSegmentsPerShard = 16384;
 constexpr int kMaxExcludedServerCount = 4096;
 
 Duration get_idle_timeout(const ShardSession& session) {
@@ -218,9 +218,8 @@ Task<Result<pb::Segment>> SegmentAllocator::assign_segment(ShardSession& session
   if (idle_id) {
     session.open_segments[*idle_id].is_claimed = true;
     assignment.set_segment_id(*idle_id);
-  } else if (session.open_segments.size() >= kMaxOpenSegmentsPerShard) {
-    co_return make_error(ErrorCode::kUnavailable, "the shard has {} open segments", session.open_segments.size());
   } else {
+    CO_RETURN_IF_ERROR(check_open_segment_limits(session, key_id));
     CO_ASSIGN_OR_RETURN(const std::vector<ServerId> server_ids,
                         co_await choose_segment_servers(session, chunk_servers_, request));
     for (const ServerId server_id : server_ids) assignment.add_server_ids(to_integer(server_id));

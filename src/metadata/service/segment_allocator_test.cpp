@@ -34,6 +34,44 @@ TEST_F(SegmentAllocatorTest, ReleasedSegmentPassesToOneWriterAtItsLength) {
   EXPECT_NE(admin_.open_segment_id(kDataset), segment_id);
 }
 
+TEST_F(SegmentAllocatorTest, KeyIsLimitedToItsShareOnlyWhileOpenChunksTakeMostOfFlash) {
+  constexpr std::uint64_t kShareCount = 16;
+  const auto report_open_chunks = [&](std::uint32_t percent) {
+    pb::ServerLoad load;
+    load.set_flash_total_bytes(64 * kMiB);
+    load.set_flash_chunk_limit(100);
+    load.set_open_chunk_count(percent);
+    for (const pb::ServerInfo& reporter : site_.map.servers()) {
+      load.set_server_id(reporter.server_id());
+      for (auto& [id, server] : site_.servers) server.fixture.get_view().update_load(load);
+    }
+  };
+  MetadataCaller holder(site_, "holder", {{pb::PERMISSION_WRITE, "/b"}});
+  admin_.require_mutations({make_mkdir(kDataset)});
+  report_open_chunks(59);
+  for (std::uint64_t index = 0; index < 2 * kShareCount; ++index) ASSERT_TRUE(is_ok(holder.open_segment(kDataset)));
+  report_open_chunks(60);
+  std::optional<Status> outcome;
+  TaskGroup tasks;
+  tasks.spawn_task([&]() -> Task<void> {
+    pb::OpenSegment::Request request;
+    request.set_dataset_path(kDataset);
+    request.set_client_id(1);
+    outcome = to_status(co_await holder.start_call<pb::OpenSegment>(kDataset, request));
+  });
+  world_.run_for(1s);
+  EXPECT_FALSE(outcome);
+  EXPECT_TRUE(is_ok(admin_.open_segment(kDataset)));
+  EXPECT_EQ(admin_.get_summary(kDataset).open_segment_count(), 2 * kShareCount + 1);
+
+  report_open_chunks(80);
+  world_.run_for(500ms);
+  EXPECT_EQ(admin_.get_summary(kDataset).open_segment_count(), kShareCount + 1);
+  report_open_chunks(10);
+  ASSERT_TRUE(world_.run_until([&] { return outcome.has_value(); }, 2s));
+  EXPECT_TRUE(is_ok(*outcome));
+}
+
 TEST_F(SegmentAllocatorTest, CapabilityGrowsThroughAdmissionUpToTheChunkSize) {
   pb::Capability capability = require_value(admin_.open_segment(kDataset)).capability();
   EXPECT_LT(capability.end_offset(), kMiB);

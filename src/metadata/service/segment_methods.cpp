@@ -80,7 +80,7 @@ pb::ShardSummary read_shard_summary(ShardSession& session) {
   });
   session.proposal_usage.fill_summary(session.get_state(), session.get_proposal_table(), summary);
   session.draft_usage.add_to_summary(session.get_state(), session.get_settings(), session.get_proposal_table(),
-                                     summary);
+                                     session.get_key_ring(), summary);
   return summary;
 }
 

@@ -4,6 +4,7 @@
 #include "metadata/service/draft_leases.h"
 #include "metadata/service/list_deleted_files.h"
 #include "metadata/service/move_targets.h"
+#include "metadata/service/open_segment_limits.h"
 #include "metadata/service/open_segment_pressure.h"
 #include "metadata/service/removable_segments.h"
 #include "metadata/service/removal_backfill.h"
@@ -88,10 +89,10 @@ class ShardMaintenance {
   Task<Status> seal_segments() { return allocator_.seal_expired_segments(session_, get_deadline()); }
 
   Task<Status> relieve_flash_pressure() {
+    std::vector<std::uint64_t> segment_ids = list_excess_segments(session_);
+    if (segment_ids.empty()) segment_ids = list_segments_to_seal_early(session_);
     std::vector<pb::Operation> operations;
-    for (const std::uint64_t segment_id : list_segments_to_seal_early(session_)) {
-      operations.emplace_back().set_seal_segment_id(segment_id);
-    }
+    for (const std::uint64_t segment_id : segment_ids) operations.emplace_back().set_seal_segment_id(segment_id);
     co_return co_await submit_operations(std::move(operations));
   }
 

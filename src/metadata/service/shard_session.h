@@ -34,6 +34,7 @@ struct OpenSegmentState {
   bool is_claimed = false;                    // An OpenSegment call is taking it over.
   // They do not seal the segment: it was placed on them because the map was outdated or no others were available.
   std::set<ServerId> servers_unusable_at_creation;
+  std::optional<std::uint64_t> key_id;  // Of the record, once the limit for one key has needed it.
 };
 
 // The progress of audit_dataset_entries() in one dataset.
