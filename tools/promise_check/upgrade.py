@@ -27,6 +27,8 @@ class Installation:
 
     def __init__(self, cluster: LocalCluster, old_program: Path, directory: Path) -> None:
         self._cluster = cluster
+        # A program that can migrate a store creates none that needs it.
+        self._needs_migration = MIGRATION_MESSAGE.encode() not in old_program.read_bytes()
         self._server_program = directory / "servers/paldera"
         self.client_programs = {site: directory / f"{site}-clients/paldera" for site in SITES}
         for installed_path in (self._server_program, *self.client_programs.values()):
@@ -51,7 +53,7 @@ class Installation:
                 f"admin restart --if-changed restarted {restart_count} servers of {site}, not {old_count}"
             )
         install_program(PALDERA, self.client_programs[site])
-        for server in self._cluster.get_servers(site):
+        for server in self._cluster.get_servers(site) if self._needs_migration else []:
             wait_until(lambda: MIGRATION_MESSAGE in server.read_log(), f"{server.name} has migrated its store")
         if ended_names := [server.name for server in servers if not is_process_running(server.pid)]:
             raise RuntimeError(f"the servers {ended_names} have ended during the upgrade of {site}")

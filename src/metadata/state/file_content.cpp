@@ -142,8 +142,9 @@ Status check_extent_segments(ShardUpdate& update, std::string_view dataset_path,
   }
   if (sealed_segment_ids.empty()) return {};
   result.mutable_sealed_segment_ids()->Assign(sealed_segment_ids.begin(), sealed_segment_ids.end());
-  return make_error(ErrorCode::kSealed, "an extent lies past the sealed length of segment {}, or its repair has begun",
-                    SegmentId{*sealed_segment_ids.begin()});
+  return make_error(ErrorCode::kSealed, "an extent lies past the sealed length of segment {}{}",
+                    SegmentId{*sealed_segment_ids.begin()},
+                    update.get_format_version() >= 4 ? ", or its repair has begun" : "");
 }
 
 Result<ExtentRemovals> plan_extent_removals(const KeyValueReader& store, const pb::DraftRecord& draft,
