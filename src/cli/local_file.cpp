@@ -1,7 +1,9 @@
 #include "cli/local_file.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <poll.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -22,6 +24,13 @@ bool wait_for_retry(int descriptor, short events) {
   pollfd request{.fd = descriptor, .events = events};
   poll(&request, 1, -1);
   return true;
+}
+
+// A file system in memory changes no time when a mapping is first written.
+bool records_mapped_writes(int descriptor) {
+  struct statfs status{};
+  return fstatfs(descriptor, &status) == 0 && status.f_type != TMPFS_MAGIC && status.f_type != RAMFS_MAGIC &&
+         status.f_type != HUGETLBFS_MAGIC;
 }
 
 }  // namespace
@@ -74,10 +83,12 @@ void LocalSourceFile::detect_mapped_writes() {
   // A read lease is refused while the file is open or mapped for writing. Unlike SIGIO, SIGURG is ignored by default.
   needs_second_read_ = fcntl(file, F_SETSIG, SIGURG) != 0 || fcntl(file, F_SETLEASE, F_RDLCK) != 0;
   if (!needs_second_read_) fcntl(file, F_SETLEASE, F_UNLCK);
+  needs_second_read_ |= !records_mapped_writes(file);
+  records_blocks_ = true;
 }
 
 void LocalSourceFile::record_block(std::uint64_t offset, const Buffer& block) {
-  if (!needs_second_read_) return;
+  if (!records_blocks_) return;
   const ReadBlock read_block{offset, {block.size(), compute_checksum(block)}};
   const std::lock_guard lock(read_blocks_mutex_);
   read_blocks_.push_back(read_block);
@@ -89,7 +100,7 @@ Result<Buffer> LocalSourceFile::read_block() {
   const bool is_size_known = S_ISREG(status_.st_mode) && read_size_ <= expected_size;
   const Buffer block =
       Buffer::allocate(is_size_known ? std::min(expected_size - read_size_ + 1, kReadBlockBytes) : kReadBlockBytes);
-  const off_t offset = needs_second_read_ ? lseek(descriptor_.get(), 0, SEEK_CUR) : 0;
+  const off_t offset = records_blocks_ ? lseek(descriptor_.get(), 0, SEEK_CUR) : 0;
   std::size_t filled_size = 0;
   while (filled_size < block.size() && !is_at_end()) {
     const ssize_t count = read(descriptor_.get(), block.data() + filled_size, block.size() - filled_size);
@@ -145,12 +156,17 @@ Result<ContentSummary> LocalSourceFile::summarize_content() {
 
 Status LocalSourceFile::check_unchanged() const {
   if (!S_ISREG(status_.st_mode)) return {};
-  for (const auto& [offset, content] : read_blocks_) {
-    ASSIGN_OR_RETURN(const Buffer block, read_range(offset, content.size));
-    if (compute_checksum(block) != content.checksum) return make_change_error();
-  }
   struct stat current{};
   if (fstat(descriptor_.get(), &current) != 0) return make_system_error(errno, name_);
+  // A writer can restore the modification time, but not the change time. A rename or a chmod changes that too.
+  if (needs_second_read_ || current.st_ctim.tv_sec != status_.st_ctim.tv_sec ||
+      current.st_ctim.tv_nsec != status_.st_ctim.tv_nsec) {
+    for (const auto& [offset, content] : read_blocks_) {
+      ASSIGN_OR_RETURN(const Buffer block, read_range(offset, content.size));
+      if (compute_checksum(block) != content.checksum) return make_change_error();
+    }
+    if (fstat(descriptor_.get(), &current) != 0) return make_system_error(errno, name_);
+  }
   if (current.st_size == status_.st_size && get_modification_unix_ns(current) == get_modification_unix_ns(status_)) {
     return {};
   }

@@ -38,7 +38,7 @@ class LocalSourceFile {
   static Result<std::shared_ptr<LocalSourceFile>> open_path(const std::string& path);
 
   // Call it before the first read. A store through a shared mapping may leave the size and the times unchanged, so
-  // unless the kernel confirms that the file has no writer, the last read_block() reads it again and compares.
+  // unless the file has no writer and the change time rules out a later one, the last read_block() reads it again.
   void detect_mapped_writes();
 
   const struct stat& get_status() const { return status_; }
@@ -66,7 +66,8 @@ class LocalSourceFile {
   std::string name_;
   struct stat status_{};
   std::uint64_t read_size_ = 0;
-  bool needs_second_read_ = false;
+  bool records_blocks_ = false;
+  bool needs_second_read_ = false;  // Whatever the change time is.
   std::mutex read_blocks_mutex_;
   std::vector<ReadBlock> read_blocks_;  // Only for the second read.
 };

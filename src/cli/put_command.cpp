@@ -1,7 +1,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <map>
 
 #include "base/path.h"
 #include "cli/commands.h"
@@ -57,18 +56,9 @@ Task<Status> run_put(Session& session, const PutOptions& options) {
   CO_RETURN_IF_ERROR(normalize_path(options.arguments.back()));
   CO_RETURN_IF_ERROR(co_await session.connect_client());
   const std::size_t source_count = options.arguments.size() - 1;
-  Uploader uploader(session);
-  std::map<std::string, std::string> sources_by_store_path;
+  Uploader uploader(session, source_count > 1);
   for (const std::string& local_path : std::span(options.arguments).first(source_count)) {
     Result<UploadItem> item = co_await resolve_argument(session.get_client(), options, local_path);
-    // In a staging dataset the second file would replace the first.
-    if (item.is_ok() && !S_ISDIR(item->status.st_mode)) {
-      const std::string& first_path = sources_by_store_path.emplace(item->store_path, local_path).first->second;
-      if (first_path != local_path) {
-        item = make_error(ErrorCode::kAlreadyExists, "{} and {} would both be stored as {}", first_path, local_path,
-                          item->store_path);
-      }
-    }
     session.report_status(to_status(item));
     if (item.is_ok()) co_await uploader.start_upload(*std::move(item), source_count <= kMaxOrderedFileCount);
   }

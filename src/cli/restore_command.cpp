@@ -23,7 +23,7 @@ Task<Status> restore_file(Client& client, std::string path) {
 
 Task<Status> restore_and_count(Client& client, TransferPool& pool, pb::Entry entry) {
   const Status status = co_await restore_file(client, entry.path());
-  if (status.has_error(ErrorCode::kAlreadyExists)) {
+  if (status.has_error(ErrorCode::kAlreadyExists) || status.has_error(ErrorCode::kNotDirectory)) {
     pool.count_skipped_file();
     co_return Status{};
   }

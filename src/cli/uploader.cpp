@@ -114,7 +114,17 @@ class BlockReader {
 
 }  // namespace
 
+// In a staging dataset a second file would replace the first.
+Status Uploader::reserve_store_path(const UploadItem& item) {
+  if (!has_several_sources_ || S_ISDIR(item.status.st_mode)) return {};
+  const std::string& first_path = sources_by_store_path_.emplace(item.store_path, item.local_path).first->second;
+  if (first_path == item.local_path) return {};
+  return make_error(ErrorCode::kAlreadyExists, "{} and {} would both be stored as {}", first_path, item.local_path,
+                    item.store_path);
+}
+
 Task<void> Uploader::start_upload(UploadItem item, bool is_ordered) {
+  if (const Status status = reserve_store_path(item); !status.is_ok()) co_return session_.report_status(status);
   if (S_ISDIR(item.status.st_mode)) {
     Semaphore::Permit permit = directory_slots_.try_acquire_permit();
     if (permit) {

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -21,7 +22,8 @@ struct UploadItem {
 // Copies local files and trees into the store. Errors are reported to the session and do not stop other items.
 class Uploader {
  public:
-  explicit Uploader(Session& session) : session_(session), client_(session.get_client()), pool_(session) {}
+  Uploader(Session& session, bool has_several_sources)
+      : session_(session), client_(session.get_client()), has_several_sources_(has_several_sources), pool_(session) {}
 
   // With `is_ordered`, a file is closed after the ordered files that were started before it.
   Task<void> start_upload(UploadItem item, bool is_ordered);
@@ -35,6 +37,7 @@ class Uploader {
     Promise<bool> done;
   };
 
+  Status reserve_store_path(const UploadItem& item);
   Task<std::optional<pb::Entry>> find_existing_entry(const UploadItem& item);
   Task<void> upload_directory(UploadItem item, Semaphore::Permit permit);
   Task<Status> upload_children(const UploadItem& item);
@@ -45,6 +48,8 @@ class Uploader {
 
   Session& session_;
   Client& client_;
+  const bool has_several_sources_;
+  std::map<std::string, std::string> sources_by_store_path_;  // Without directories, which are merged.
   std::optional<Promise<bool>> last_ordered_file_done_;
   Semaphore directory_slots_{32};
   TransferPool pool_;

@@ -45,10 +45,9 @@ std::optional<Blocker::Cause> find_listed_cause(const DatasetPair& pair, bool is
   // This site was rolled back, or the peer has trimmed the history as a promoted site of format 1.
   const bool may_differ_in_trimmed_events =
       local.last_sequence() < peer.trimmed_sequence() && local.remote_safe_sequence() < local.last_sequence();
-  // A record without an event may refer to an event of the parent that only this site has.
-  const bool has_other_parent = local.state() != pb::DATASET_STATE_REMOVED &&
-                                local.last_sequence() == peer.last_sequence() &&
-                                local.parent_sequence() != peer.parent_sequence();
+  // A dataset that was created without an event may refer to an event of the parent that only this site has.
+  const bool has_other_parent =
+      local.state() != pb::DATASET_STATE_REMOVED && local.parent_sequence() != peer.parent_sequence();
   // The peer published these files without their bytes, which only this site may have.
   const bool has_missing_file = std::ranges::any_of(
       peer.missing_file_ids(), [&](std::uint64_t file_id) { return file_id <= local.last_sequence(); });

@@ -44,6 +44,8 @@ bool is_dataset_trimmable(const KeyValueReader& store, const pb::DatasetRecord& 
   const pb::Dataset& dataset = record.dataset();
   if (is_live_dataset(record) || dataset.trimmed_sequence() == dataset.last_sequence()) return false;
   if (has_replica_site(role) && dataset.remote_safe_sequence() < dataset.last_sequence()) return false;
+  // Before format 5, a replica could publish entries in a dataset that it took for removed.
+  if (now.format_version >= 5 && has_key_with_prefix(store, make_key(Table::kEntry, record.dataset_id()))) return false;
   const std::optional<pb::EventRecord> last = DatasetReader(store, record).read_event(dataset.last_sequence());
   return last && get_idle_duration(record, last->event(), now) >= history_retention &&
          !has_key_with_prefix(store, make_key(Table::kDeletedFile, record.dataset_id())) &&

@@ -75,7 +75,10 @@ std::int64_t DatasetWriter::append_event(pb::Event event, std::optional<pb::Inod
   // Holes are not copied to the peer.
   if (inode && update_.get_format_version() >= 3) new_bytes = count_stored_bytes(inode->content());
   record_dataset_time(update_, record_, event.time_unix_ns());
-  record_.set_has_unpublished_parent_sequence(false);
+  // A peer to which the dataset is still removed can purge its files while it is the primary.
+  if (event.parent_sequence() != 0 || update_.get_format_version() < 5) {
+    record_.set_has_unpublished_parent_sequence(false);
+  }
   record_.set_published_bytes(record_.published_bytes() + new_bytes);
   dataset.set_backlog_bytes(dataset.backlog_bytes() + new_bytes);
   dataset.set_last_sequence(event.sequence());
