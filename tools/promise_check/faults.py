@@ -24,7 +24,7 @@ from local_cluster import (
 )
 
 from .history import NORTH, PRIMARY, SITES, WAN, Fault, History, get_time
-from .protection import wait_until_protected
+from .protection import RECOVERY_TIMEOUT_S, is_protected, wait_until_protected
 from .upgrade import Installation
 
 SNAPSHOT_AGE_S = 2
@@ -93,7 +93,9 @@ class FaultInjector:
         self._describe_fault(f"kill {third.name}")
         kill_servers([third])
         self._hold_fault()
-        self._recover_cluster()
+        # The new `verify` needs methods that an old server may lack, so the end of the round replaces the devices.
+        self._cluster.start_cluster()
+        self._cluster.wait_for_status(is_protected, f"{site} is protected", site, RECOVERY_TIMEOUT_S)
 
     def _run_round(self, inject_fault: Callable[[str], None], site: str) -> bool:
         fault = self._fault = Fault(site, [], get_time())

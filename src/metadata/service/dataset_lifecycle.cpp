@@ -60,6 +60,7 @@ Task<Status> DatasetLifecycle::create_dataset(ShardSession& session, const Princ
     }
     creation.set_parent_sequence(entry.sequence());
     creation.set_is_replicated_from_peer(entry.is_replicated_from_peer());
+    creation.set_is_restored(restores_file && entry.is_implicit());
   }
   const Status status =
       to_status(co_await session.submit_operation(std::move(operation), CommandPriority::kMaintenance, deadline));

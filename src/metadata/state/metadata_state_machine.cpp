@@ -39,6 +39,7 @@ Status create_dataset(ShardUpdate& update, const pb::Operation::CreateDataset& o
   dataset.clear_is_known_complete();
   record->set_has_unpublished_parent_sequence(true);
   record->clear_pending_removal_sequence();
+  if (update.get_format_version() >= 5 && !operation.is_restored()) record->clear_was_aborted_at_removal();
   return operation.is_staging() && !operation.is_replicated_from_peer() ? stage_dataset(update, *record) : Status{};
 }
 
