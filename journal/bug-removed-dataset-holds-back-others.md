@@ -12,6 +12,8 @@ Found by three independent tests, by models that wrote none of the code.
 
 **Rejected.** Publishing a child dataset before its parent's entry breaks I13, and a promoted site would have datasets that no listing shows. Recording the file as lost destroys one whose devices may return.
 
-**Cost and limits.** Reading the file at North is an error instead of a redirect until North has copied it, and `wait --remote-safe` for it or an ancestor fails instead of waiting. A dataset lists at most 4,096 files; further ones hold it back as before. So does a file that is unreadable only because more than m servers are down.
+**Cost and limits.** Reading the file at North is an error instead of a redirect until North has copied it, and `wait --remote-safe` for it or an ancestor fails instead of waiting. A dataset lists at most 8,192 files, or 4,096 in format 4; further ones hold it back as before.
+
+**Servers that are down.** The first version still waited for a file with more than m chunks on servers that are down, because that error is also the one of a WAN fault. North now lists the file at the second failed attempt, if the primary's map and the file's layout show a negative margin.
 
 **Tests.** `test_unreadable_file_in_proposal_holds_back_new_datasets.py`, `test_unreadable_file_holds_back_other_datasets.py`, `test_removed_dataset_holds_back_new_datasets.py`, `test_rollback_forgets_waived_copy.py` and `tests/simulation/missing_file_test.cpp`.
