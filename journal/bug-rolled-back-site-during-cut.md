@@ -9,7 +9,7 @@ Known from the developers' notes. North served a reused name's old bytes after 5
 A rollback ends every process. So each site's servers keep the set of compared shards in memory, and pass it to each other. Recording the processes in etcd was the first plan, and is not needed.
 
 - **North** serves only such a shard when it cannot reach the primary. The refusal at first kept `fsck` from reporting such a North, so `fsck` now compares the sites' listings of datasets.
-- **The primary** was first left as it was, because gating it like North would stop ingest after a power failure during a cut. That holds only for writes. North now reports each finished comparison, and until then a shard answers a reader's miss with an error. This also closes the seconds between a rollback and the comparison when the WAN is up. The lookups that precede a write keep their answer: those of the mount, of `put`, and S3's HEAD and listings. A primary that has never reached a replica of format 4 is not gated.
+- **The primary** was first left as it was, because gating it like North would stop ingest after a power failure during a cut. That holds only for writes. North now reports each finished comparison, and until then a shard answers a reader's miss with an error. This also closes the seconds between a rollback and the comparison when the WAN is up. The lookups that precede a write keep their answer: those of the mount, of `put`, and S3's HEAD and listings. A primary that had never reached a replica of format 4 was not gated. [Both exceptions are narrower now](bug-rolled-back-primary-denies-file-to-head-request.md).
 
 **Cost.** After all of North's servers have stopped during a cut, it answers no reads until contact or promotion. Four tests that read at such a site now expect the refusal, read as a server, or keep one server running. After the same at the primary, a read of a missing name is retried for up to 30 s after the start, and then has exit status 4, until contact.
 

@@ -49,7 +49,7 @@ class MetadataServiceImpl final : public MetadataService {
 
   void set_read_observer(ReadObserver observer) override { read_observer_ = std::move(observer); }
   void set_read_gate(ReadGate gate) override { read_gate_ = std::move(gate); }
-  void set_miss_gate(ReadGate gate) override { miss_gate_ = std::move(gate); }
+  void set_miss_gate(MissGate gate) override { miss_gate_ = std::move(gate); }
   void set_comparison_observer(std::function<void(ShardId)> observer) override {
     comparison_observer_ = std::move(observer);
   }
@@ -190,7 +190,7 @@ class MetadataServiceImpl final : public MetadataService {
   Dependencies dependencies_;
   ReadObserver read_observer_;
   ReadGate read_gate_;
-  ReadGate miss_gate_;
+  MissGate miss_gate_;
   std::function<void(ShardId)> comparison_observer_ = [](ShardId) {};
   ProposalTable proposal_table_;
   DatasetLifecycle lifecycle_;

@@ -47,8 +47,9 @@ class MetadataService {
   virtual void set_read_observer(std::function<void(std::string_view dataset_path)> observer) = 0;
   // At a replica site, each such read first awaits `gate`, and fails with its error.
   virtual void set_read_gate(std::function<Task<Status>(ShardId, Deadline)> gate) = 0;
-  // At a primary site, the same for a lookup that has found no entry and requires a final answer.
-  virtual void set_miss_gate(std::function<Task<Status>(ShardId, Deadline)> gate) = 0;
+  // At a primary site, a user's lookup that has found no entry fails with the error of `gate`. `is_provisional` is set
+  // if the lookup may precede a write of the name.
+  virtual void set_miss_gate(std::function<Status(ShardId, bool is_provisional)> gate) = 0;
   // `observer` is called when the replica site has compared all datasets of a shard that this server leads.
   virtual void set_comparison_observer(std::function<void(ShardId)> observer) = 0;
 };

@@ -41,9 +41,11 @@ void ComparedShards::apply_role() {
     if (has_switched || (had_stored_map && is_primary_site(role_))) add_all_shards();
     changed_.notify_all();
   }
-  // No replica has ever answered, or only one that does not report its comparisons.
-  if (has_stored_map_ && is_primary_site(role_) && view_.get_map().role_state().peer_instance_id() == 0)
-    add_all_shards();
+  // A primary has no instance_id until just after its creation or its upgrade to format 4. A replica of an earlier
+  // format has none either, and does not report its comparisons.
+  const pb::RoleState& state = view_.get_map().role_state();
+  const bool is_exempt = state.peer_instance_id() == 0 && (state.instance_id() == 0 || state.contact_serial() != 0);
+  if (has_stored_map_ && is_primary_site(role_) && is_exempt) add_all_shards();
 }
 
 void ComparedShards::add_all_shards() {

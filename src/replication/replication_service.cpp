@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kConnectRetryDelay = 500ms;
 constexpr Duration kFirstContactTimeout = 5s;
 constexpr Duration kPrimaryStartTimeout = 30s;
+constexpr Duration kProvisionalMissDelay = 15s;
 constexpr Duration kMismatchLogInterval = 10min;
 constexpr Duration kRestoreInterval = 10s;
 
@@ -102,14 +103,16 @@ Task<Status> ReplicationService::wait_for_first_comparison(ShardId shard_id, Dea
   co_return read_statuses_.at(shard_id);
 }
 
-Task<Status> ReplicationService::check_primary_comparison(ShardId shard_id, Deadline /*deadline*/) {
-  if (compared_shards_.has_shard(shard_id)) co_return Status{};
+Status ReplicationService::check_primary_comparison(ShardId shard_id, bool is_provisional) {
+  if (compared_shards_.has_shard(shard_id)) return {};
+  const Duration uptime = dependencies_.runtime.clock.get_time() - start_time_;
+  if (is_provisional && uptime >= kProvisionalMissDelay) return {};
   // Clients repeat the lookup while the replica site may still be connecting.
-  const bool is_starting = dependencies_.runtime.clock.get_time() < start_time_ + kPrimaryStartTimeout;
-  co_return make_error(is_starting ? ErrorCode::kUnavailable : ErrorCode::kPrimaryUnreachable,
-                       "the name is not at this site, but may be at site {}, which has not compared shard {} since all "
-                       "servers of this site were restarted",
-                       dependencies_.view.get_map().peer().site_name(), shard_id);
+  const bool is_starting = uptime < kPrimaryStartTimeout;
+  return make_error(is_starting ? ErrorCode::kUnavailable : ErrorCode::kPrimaryUnreachable,
+                    "the name is not at this site, but may be at site {}, which has not compared shard {} since all "
+                    "servers of this site were restarted",
+                    dependencies_.view.get_map().peer().site_name(), shard_id);
 }
 
 void ReplicationService::set_read_status(ShardId shard_id, Status status) {

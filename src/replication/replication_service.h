@@ -46,8 +46,9 @@ class ReplicationService {
   // primary's or has found the primary unreachable. In that case it refuses them unless the shard is in
   // compared_shards_.
   Task<Status> wait_for_first_comparison(ShardId shard_id, Deadline deadline);
-  // A primary that may have been rolled back calls no name absent until the replica has compared the shard.
-  Task<Status> check_primary_comparison(ShardId shard_id, Deadline deadline);
+  // A primary that may have been rolled back calls no name absent until the replica has compared the shard. Ingest
+  // must continue without the replica, so a provisional miss waits for that only just after the start.
+  Status check_primary_comparison(ShardId shard_id, bool is_provisional);
   void set_read_status(ShardId shard_id, Status status);
   // For a shard whose comparison has failed or cannot start.
   void update_read_status(ShardId shard_id);

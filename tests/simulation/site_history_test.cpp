@@ -180,6 +180,22 @@ TEST_F(SiteHistoryTest, RolledBackPrimaryCallsNoNameAbsentUntilNorthHasComparedI
   EXPECT_TRUE(has_error(run_task(primary_->look_up_entry("/b/q")), ErrorCode::kNotFound));
 }
 
+TEST_F(SiteHistoryTest, WritersLookupAtARolledBackPrimaryWaitsForAReachableNorth) {
+  put_bytes("/b/p/d/a", "common");
+  world_.run_for(10s);
+  const std::function<void()> roll_back_primary = take_snapshot(cluster_.get_primary());
+  put_bytes("/b/p/d/b", "later");
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  roll_back_primary();
+  TaskGroup tasks;
+  tasks.spawn_task([this]() -> Task<void> {
+    co_await world_.get_clock().sleep_for(2s);
+    cluster_.set_wan_cut(false);
+  });
+  EXPECT_TRUE(has_error(run_task(primary_->look_up_name("/b/p/d/b")), ErrorCode::kPrimaryUnreachable));
+}
+
 TEST_F(SiteHistoryTest, PrimaryCallsNamesAbsentThroughARollingRestartDuringACut) {
   put_file("/b/p/d/f", 10);
   world_.run_for(10s);

@@ -1,5 +1,8 @@
 #include "metadata/service/history_checks.h"
 
+#include <algorithm>
+
+#include "base/path.h"
 #include "metadata/service/entry_audit.h"
 #include "metadata/state/dataset_completeness.h"
 #include "metadata/state/site_role_checks.h"
@@ -52,6 +55,14 @@ Status check_miss_is_final(const ShardSession& session, const ReadTarget& target
   if (!is_superseded && !(expects_primary && (role == pb::SITE_ROLE_REPLICA || role == pb::SITE_ROLE_PROMOTED)))
     return {};
   return make_error(ErrorCode::kNotReplicated, "'{}' is not at this site, which is no longer the primary", target.path);
+}
+
+bool may_write_within(const Principal& principal, std::string_view path) {
+  return principal.has_permission(pb::PERMISSION_WRITE, path) ||
+         std::ranges::any_of(principal.get_key().grants(), [&](const pb::Grant& grant) {
+           return is_path_within(grant.path_prefix(), path) &&
+                  principal.has_permission(pb::PERMISSION_WRITE, grant.path_prefix());
+         });
 }
 
 Status check_fenced_site_read(const ShardSession& session, const Principal& principal, const ReadTarget& target) {

@@ -11,6 +11,8 @@ namespace paldera::metadata {
 
 // Returns once a replica may answer users' reads of the shard.
 using ReadGate = std::function<Task<Status>(ShardId, Deadline)>;
+// Fails if a primary may not call a name of the shard absent. A provisional miss may precede a write of the name.
+using MissGate = std::function<Status(ShardId, bool is_provisional)>;
 
 // What a request reads. Which entry a name has can be outdated; an event or a file id cannot.
 struct ReadTarget {
@@ -31,6 +33,8 @@ ReadTarget get_read_target(const Request& request) {
 
 // Fails if the caller would take a name that this site lacks for absent, although the roles have changed.
 Status check_miss_is_final(const ShardSession& session, const ReadTarget& target, bool expects_primary);
+// Whether `principal` may write `path` or a name below it.
+bool may_write_within(const Principal& principal, std::string_view path);
 // A program of format 1 takes every entry for an immutable file, so it must not use a staging dataset.
 Status check_client_supports_dataset(const ShardSession& session, const CallContext& call,
                                      std::string_view dataset_path);
@@ -47,7 +51,7 @@ Status check_history_marks(const ShardSession& session, const ReadTarget& target
 
 // Returns a handler that applies the gates, which must outlive it, and check_history_marks() to the reads of `handler`.
 template <typename Method, typename Handler>
-auto add_history_checks(const ReadGate& gate, const ReadGate& miss_gate, Handler handler) {
+auto add_history_checks(const ReadGate& gate, const MissGate& miss_gate, Handler handler) {
   using Response = Result<typename Method::Response>;
   return [&gate, &miss_gate, handler](ShardSession& session, const CallContext& call,
                                       typename Method::Request request) -> Task<Response> {
@@ -70,8 +74,9 @@ auto add_history_checks(const ReadGate& gate, const ReadGate& miss_gate, Handler
     if (is_miss || (response.is_ok() && target.kind == ReadTarget::Kind::kDirectory)) {
       CO_RETURN_IF_ERROR(co_await audit_target_entries(session, target, call.deadline));
     }
-    if (is_miss && requires_final_miss && miss_gate && is_primary_site(session.get_role())) {
-      CO_RETURN_IF_ERROR(co_await miss_gate(session.get_shard_id(), call.deadline));
+    if (is_miss && miss_gate && target.kind == ReadTarget::Kind::kEntry && is_primary_site(session.get_role())) {
+      const bool is_provisional = !requires_final_miss && may_write_within(*call.principal, target.path);
+      CO_RETURN_IF_ERROR(miss_gate(session.get_shard_id(), is_provisional));
     }
     if constexpr (std::is_same_v<Method, pb::LookUp>) {
       // The datasets below a directory may be unaffected.
