@@ -115,6 +115,7 @@ Task<Result<NodeState>> FileSystem::create_new_file(Worker& worker, NodeId paren
 void FileSystem::create_file(Request request, NodeId parent_id, std::string name, mode_t mode, fuse_file_info info) {
   if (request.get_caller().pid == 0) return refuse_foreign_writer(request, get_child_path(parent_id, name));
   repeated_opens_.record_name(request.get_caller().pid, parent_id, name);
+  repeated_opens_.remove_stale_link(request.get_caller().pid);
   // The kernel does not repeat a create twice.
   const bool may_open = (info.flags & O_EXCL) == 0 && repeated_opens_.has_open(request.get_caller().pid);
   Worker& worker = choose_writing_worker(parent_id);
@@ -150,6 +151,7 @@ void FileSystem::create_file(Request request, NodeId parent_id, std::string name
 
 void FileSystem::open_file(Request request, NodeId id, fuse_file_info info) {
   const NodeState node = nodes_.get_node(id);
+  if (node.attributes.is_staged()) repeated_opens_.remove_stale_link(request.get_caller().pid);
   if (is_writing_open(info.flags)) {
     return request.get_caller().pid == 0 ? refuse_foreign_writer(request, node.path)
                                          : open_for_writing(request, id, info);

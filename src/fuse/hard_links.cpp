@@ -32,16 +32,16 @@ void FileSystem::make_hard_link(Request request, NodeId id, NodeId parent_id, st
     const ScopeExit release_parent([&] { nodes_.forget_node(node.parent_id, 1); });
     const std::string path = get_child_path(parent_id, name);
     const fuse_ctx caller = request.get_caller();
-    const bool is_repetition =
-        repeated_opens_.take_repeated_link(caller.pid, id, node.parent_id, get_base_name(node.path));
+    const LinkAttempt attempt = repeated_opens_.take_link_attempt(
+        caller.pid, id, {node.parent_id, std::string(get_base_name(node.path))}, name);
     const auto link_file = [&](std::string old_path) {
       return link_entry(worker, std::move(old_path), node.attributes, node.parent_id, target);
     };
     Result<pb::Entry> entry = co_await change_entry(worker, node, link_file);
-    if (entry.has_error(ErrorCode::kExpired) && is_repetition) {
+    if (entry.has_error(ErrorCode::kExpired) && attempt == LinkAttempt::kRepeatedByName) {
       entry = co_await link_replacement(worker, node, caller.uid, target);
-    } else if (entry.has_error(ErrorCode::kExpired)) {
-      repeated_opens_.record_stale_link(caller.pid, id);
+    } else if (entry.has_error(ErrorCode::kExpired) && attempt == LinkAttempt::kFirst) {
+      repeated_opens_.record_stale_link(caller.pid, id, name);
     }
     if (entry.has_error(ErrorCode::kAlreadyExists)) co_return request.reply_error_number(EEXIST);
     if (entry.has_error(ErrorCode::kLimitExceeded))

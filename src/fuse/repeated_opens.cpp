@@ -74,19 +74,30 @@ void RepeatedOpens::remove_expired_opens() {
   std::erase_if(opens_, [now = get_monotonic_time()](const auto& item) { return item.second.expiry_time <= now; });
 }
 
-void RepeatedOpens::record_stale_link(pid_t thread_id, NodeId node_id) {
+void RepeatedOpens::record_stale_link(pid_t thread_id, NodeId node_id, std::string_view target_name) {
   const std::lock_guard lock(mutex_);
-  stale_links_[thread_id % stale_links_.size()] = {thread_id, node_id, get_monotonic_time() + kLinkLifetime};
+  stale_links_[thread_id % stale_links_.size()] = {thread_id, node_id, std::string(target_name),
+                                                   get_monotonic_time() + kLinkLifetime};
   last_names_[thread_id % last_names_.size()] = {};
 }
 
-bool RepeatedOpens::take_repeated_link(pid_t thread_id, NodeId node_id, NodeId parent_id, std::string_view name) {
+void RepeatedOpens::remove_stale_link(pid_t thread_id) {
+  const std::lock_guard lock(mutex_);
+  if (StaleLink& link = stale_links_[thread_id % stale_links_.size()]; link.thread_id == thread_id) link = {};
+}
+
+LinkAttempt RepeatedOpens::take_link_attempt(pid_t thread_id, NodeId node_id, const PathReference& source,
+                                             std::string_view target_name) {
   const std::lock_guard lock(mutex_);
   const StaleLink link = std::exchange(stale_links_[thread_id % stale_links_.size()], {});
+  if (thread_id == 0 || link.thread_id != thread_id || get_monotonic_time() >= link.expiry_time ||
+      link.target_name != target_name) {
+    return LinkAttempt::kFirst;
+  }
   const Name& last = last_names_[thread_id % last_names_.size()];
-  return thread_id != 0 && link.thread_id == thread_id && link.node_id != node_id &&
-         get_monotonic_time() < link.expiry_time && last.thread_id == thread_id && last.parent_id == parent_id &&
-         last.name == name;
+  const bool is_by_name = link.node_id != node_id && last.thread_id == thread_id && last.parent_id == source.node_id &&
+                          last.name == source.name;
+  return is_by_name ? LinkAttempt::kRepeatedByName : LinkAttempt::kRepeated;
 }
 
 }  // namespace paldera::mount

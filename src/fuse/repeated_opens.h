@@ -6,9 +6,15 @@
 #include <mutex>
 
 #include "base/result.h"
-#include "fuse/node_table.h"
+#include "fuse/path_locks.h"
 
 namespace paldera::mount {
+
+enum class LinkAttempt {
+  kFirst,
+  kRepeated,        // With the same node, as for a link of a descriptor.
+  kRepeatedByName,  // A lookup of the source has found another node.
+};
 
 // The threads whose open of a staged name for writing has been answered with ESTALE. The kernel repeats it only once,
 // so the lookups of that repetition take the write lease of the file that they return. Thread-safe.
@@ -31,11 +37,13 @@ class RepeatedOpens {
   void remove_open(pid_t thread_id);
   void remove_expired_opens();
 
-  // A hard link of `node_id` has been answered with ESTALE. Its repetition takes no lease.
-  void record_stale_link(pid_t thread_id, NodeId node_id);
-  // Whether this link repeats that one, and has found its source by this name. A link of a descriptor has the same node
-  // in both attempts.
-  bool take_repeated_link(pid_t thread_id, NodeId node_id, NodeId parent_id, std::string_view name);
+  // The first attempt of a hard link of `node_id` has been answered with ESTALE. Its repetition takes no lease.
+  void record_stale_link(pid_t thread_id, NodeId node_id, std::string_view target_name);
+  // The thread has begun another call, so no repetition follows.
+  void remove_stale_link(pid_t thread_id);
+  // `source` is the name of `node_id`.
+  LinkAttempt take_link_attempt(pid_t thread_id, NodeId node_id, const PathReference& source,
+                                std::string_view target_name);
 
  private:
   struct Name {
@@ -55,6 +63,7 @@ class RepeatedOpens {
   struct StaleLink {
     pid_t thread_id = 0;
     NodeId node_id = 0;
+    std::string target_name;
     Deadline expiry_time;
   };
 

@@ -1,0 +1,13 @@
+# `linkat` of a descriptor linked another file
+
+**Found by:** an independent test of the clients, by a model that wrote none of them.
+
+**Symptom:** a thread repeated `open` and `linkat("/proc/self/fd/N")` while another client replaced the staged name in between. After one `ESTALE`, about 30 of 100 calls linked the replacement and returned 0.
+
+**Cause:** [an earlier fix](bug-estale-for-replaced-staged-name.md) lets the kernel's repetition of a link take the file that has the name by then. The failure of a repetition was recorded as that of a first attempt, so the thread's next call passed for a repetition.
+
+**Fix:** only a first attempt is recorded. The kernel's repetition can also end in a lookup, without a request to link, so the record applies only to the same target name, and an open or create by that thread ends it.
+
+**Cost:** none.
+
+**Tests:** `tests/regressions/test_link_by_descriptor_links_replacement.py`.
