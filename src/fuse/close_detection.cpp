@@ -125,7 +125,10 @@ class HolderSearch {
   bool has_reference(pid_t thread_id, const ThreadStatus& status, Reference descriptor) {
     // Another user's process can have the descriptor only from a writer that started a set-user-ID program.
     if (descriptor == Reference::kInaccessible) return is_writer(status.process_id) || is_writer(status.parent_id);
-    if (descriptor == Reference::kPresent) return true;
+    if (descriptor == Reference::kPresent) {
+      verdict_.is_held_by_closer = status.process_id == closer_process_id_;
+      return true;
+    }
     if (!users_.may_be_mapped || find_shared_mapping(thread_id, users_.file) == Reference::kAbsent) return false;
     verdict_.has_mapping = true;
     if (is_writer(status.process_id)) verdict_.watched_ids.push_back(status.process_id);

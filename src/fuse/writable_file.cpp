@@ -290,10 +290,10 @@ Task<Status> WritableFile::handle_flush(std::optional<Closer> closer, bool is_ev
   }
   if (verdict->is_last && begin_closing(change_count)) co_return co_await close_file();
   if (!can_inspect) co_return co_await save_changes();
-  // A shell closes a duplicate before the first write, when there is nothing to save.
-  if (!has_content()) co_return Status{};
   // A child that only drops an inherited descriptor takes nothing for acknowledged.
   const bool is_writer = get_users().writer_ids.contains(holder.process_id);
+  // A shell closes a duplicate before the first write, when there is nothing to save, and has another close to come.
+  if (!has_content() && (verdict->is_held_by_closer || !is_writer)) co_return Status{};
   co_return co_await (is_writer ? save_for_later_publication() : save_changes());
 }
 

@@ -89,7 +89,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   virtual TimePoint find_oldest_unsaved_time() { return kNoDeadline; }
   // As save_changes(), for a writer's close that is not the last. No later call may report a failed publication.
   virtual Task<Status> save_for_later_publication() { return save_changes(); }
-  // Whether a close that is not the last must save the file.
+  // Whether every close that is not the last must save the file.
   virtual bool has_content() const { return true; }
   // Prepares the publication of a file that may be incomplete. Returns false if it must be recovered instead.
   virtual bool prepare_doubtful_publication(WriterOutcome /*outcome*/) { return false; }
