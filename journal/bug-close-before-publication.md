@@ -10,7 +10,7 @@
 
 The first version reserved at every such close. A child drops its inherited descriptors when it starts, so running any program reserved the names of all open files.
 
-**Remains:** `munmap` cannot report an error. If the site cannot publish then, because of an outage, `finish --aborted` or a role switch, the draft goes to `.recovered/`. A client that removes the directory and makes it again is not excluded.
+**Remains:** `munmap` cannot report an error. If the site cannot publish then, because of an outage, `finish --aborted` or a role switch, the draft goes to `.recovered/`. The removal of the directory was [another bug](bug-removed-directory-ends-reservation.md).
 
 **Cost:** one more key lookup for each new name. After a mount is killed, its reserved names are refused for up to 65 s.
 

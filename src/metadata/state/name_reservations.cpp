@@ -31,9 +31,21 @@ Status check_name_reservation(const ShardUpdate& update, const DatasetReader& na
                     get_first_missing_path(path, location), to_seconds(kDraftLease));
 }
 
+Status check_no_reserved_names(const ShardUpdate& update, const DatasetReader& names, std::string_view path,
+                               std::uint64_t directory_id) {
+  if (update.get_format_version() < 5 ||
+      !has_key_with_prefix(update.get_store(), make_key(Table::kReservedName, names.get_id(), directory_id))) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kNotEmpty,
+      "directory '{}' has a file that another client is writing; if that client has failed, its lease ends within {} s",
+      path, to_seconds(kDraftLease));
+}
+
 void reserve_name(ShardUpdate& update, const DatasetReader& names, std::string_view path, const PathLocation& location,
                   std::uint64_t draft_id, pb::DraftRecord& draft) {
-  // Other files may need the same missing directory.
+  // Only before format 5. Other files may need the same missing directory.
   if (location.missing_directory_count > 0) return;
   draft.set_reserved_name_key(make_reservation_key(names, path, location));
   google::protobuf::UInt64Value owner;

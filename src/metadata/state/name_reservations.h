@@ -10,6 +10,9 @@ namespace paldera::metadata {
 // kConflict if a draft other than `draft_id` has reserved the first missing component of `path`.
 Status check_name_reservation(const ShardUpdate& update, const DatasetReader& names, std::string_view path,
                               const PathLocation& location, std::uint64_t draft_id);
+// In format 5, kNotEmpty if a draft has reserved a name in the directory `path`.
+Status check_no_reserved_names(const ShardUpdate& update, const DatasetReader& names, std::string_view path,
+                               std::uint64_t directory_id);
 // `draft` has no reservation, and the caller stores it.
 void reserve_name(ShardUpdate& update, const DatasetReader& names, std::string_view path, const PathLocation& location,
                   std::uint64_t draft_id, pb::DraftRecord& draft);

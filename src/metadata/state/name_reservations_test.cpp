@@ -54,5 +54,20 @@ TEST_F(NameReservationTest, EndsWithAnotherReservationAReleaseOrTheDraft) {
   EXPECT_TRUE(is_ok(apply_mutation(make_close("/b/p/d/second"))));
 }
 
+TEST_F(NameReservationTest, CreatesItsDirectoryAndPreventsItsRemoval) {
+  const std::string path = "/b/p/d/outer/inner/f";
+  ASSERT_TRUE(is_ok(apply_mutation(make_close("/b/p/d/other"))));
+  pb::Mutation reservation = make_draft_write(path, 1, pb::DRAFT_KIND_ACKNOWLEDGED, 0, {});
+  reservation.mutable_write_file()->set_reserves_path(true);
+  reservation.mutable_write_file()->set_creates_parents(true);
+  ASSERT_TRUE(is_ok(apply_mutation(reservation)));
+  EXPECT_TRUE(has_error(apply_mutation(make_close(path)), ErrorCode::kConflict));
+  pb::Mutation removal;
+  removal.mutable_remove_directory()->set_path("/b/p/d/outer/inner");
+  EXPECT_TRUE(has_error(apply_mutation(removal), ErrorCode::kNotEmpty));
+  ASSERT_TRUE(is_ok(save_draft(path, false)));
+  EXPECT_TRUE(is_ok(apply_mutation(removal)));
+}
+
 }  // namespace
 }  // namespace paldera::metadata

@@ -2,6 +2,7 @@
 
 #include "base/path.h"
 #include "metadata/state/limits.h"
+#include "metadata/state/name_reservations.h"
 #include "metadata/state/removed_directories.h"
 #include "metadata/state/staged_mutations.h"
 #include "metadata/state/staging_lifecycle.h"
@@ -145,10 +146,15 @@ Status remove_dataset(ShardUpdate& update, DatasetWriter& writer, pb::DatasetRec
   return {};
 }
 
-Status remove_directory(ShardUpdate& update, DatasetWriter& writer, const std::string& path, bool requires_implicit) {
+Status remove_directory(const MutationContext& context, DatasetWriter& writer, const std::string& path,
+                        bool requires_implicit) {
+  ShardUpdate& update = context.get_update();
   ASSIGN_OR_RETURN(const PathLocation location, writer.find_entry(path));
   const pb::Entry& entry = location.record->entry();
   RETURN_IF_ERROR(check_directory_removal(writer, entry.sequence(), entry, path, requires_implicit));
+  if (!context.get_operation().is_server()) {
+    RETURN_IF_ERROR(check_no_reserved_names(update, writer, path, entry.sequence()));
+  }
   record_removed_directory(update, writer.get_id(), path, entry);
   writer.remove_directory(make_event(pb::EVENT_TYPE_REMOVE_DIRECTORY, path), location);
   return {};
@@ -254,7 +260,7 @@ Status change_live_dataset(const MutationContext& context, const Mutation& mutat
       const bool requires_implicit = removal.requires_implicit() && context.get_update().get_format_version() >= 2;
       if (removal.path() == writer.get_path())
         return remove_dataset(context.get_update(), writer, *dataset, requires_implicit);
-      return remove_directory(context.get_update(), writer, removal.path(), requires_implicit);
+      return remove_directory(context, writer, removal.path(), requires_implicit);
     }
     case Mutation::kDeleteFile:
       return delete_file(writer, mutation.delete_file().path());

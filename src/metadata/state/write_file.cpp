@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/path.h"
 #include "metadata/state/digest_concealment.h"
 #include "metadata/state/drafts.h"
 #include "metadata/state/file_content.h"
@@ -140,7 +141,7 @@ class FileWrite {
 
   Status save_draft_with_reservation() {
     ASSIGN_OR_RETURN(pb::DatasetRecord* const dataset, context_.find_live_dataset());
-    const DatasetWriter writer(update_, *dataset);
+    DatasetWriter writer(update_, *dataset);
     std::optional<PathLocation> location;
     if (write_.reserves_path() && !dataset->dataset().has_staging()) {
       ASSIGN_OR_RETURN(location, writer.resolve_path(write_.path()));
@@ -150,6 +151,12 @@ class FileWrite {
     RETURN_IF_ERROR(save_draft());
     release_name(update_, draft_);
     draft_.clear_reserved_name_key();
+    if (location && location->missing_directory_count > 0 && update_.get_format_version() >= 5) {
+      --location->missing_directory_count;
+      const pb::Event event = make_event(pb::EVENT_TYPE_MAKE_DIRECTORY, get_parent_path(write_.path()));
+      location =
+          PathLocation{.directory_id = writer.create_entry(event, *location, std::nullopt, true).entry().sequence()};
+    }
     if (location) reserve_name(update_, writer, write_.path(), *location, write_.draft_id(), draft_);
     update_.put_draft(write_.draft_id(), draft_);
     return {};
