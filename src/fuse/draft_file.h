@@ -16,6 +16,7 @@ class DraftFile final : public WritableFile {
     return writer_->read_data(offset, size);
   }
   Task<Status> save_changes() override;
+  Task<Status> save_for_later_publication() override;
   Task<Status> update_name_reservation() override;
 
  private:
@@ -25,7 +26,6 @@ class DraftFile final : public WritableFile {
   // Each commit takes all attributes from the node.
   Status store_attributes(const pb::Attributes& /*change*/) override { return {}; }
   TimePoint find_oldest_unsaved_time() override { return writer_->find_oldest_unsaved_time(); }
-  Task<Status> save_for_later_publication() override;
   bool has_content() const override { return is_written_ || !extended_attributes_.extended().empty(); }
   bool prepare_doubtful_publication(WriterOutcome outcome) override;
   Task<Status> publish_file() override;

@@ -13,6 +13,8 @@ constexpr int kNameWaitFactor = 3;
 constexpr Duration kNamePollInterval = 10ms;
 constexpr int kMaxOpenAttemptCount = 32;
 constexpr Duration kFreeNameLifetime = 100ms;
+// How long a write-once file of mknod() waits for its first open for writing.
+constexpr Duration kFirstOpenTimeout = 10s;
 // A smaller read is cheaper through the page cache, so it counts as this many bytes.
 constexpr std::uint64_t kMinDirectReadBytes = 128 * kKiB;
 
@@ -146,6 +148,40 @@ void FileSystem::create_file(Request request, NodeId parent_id, std::string name
                         node->file->add_handle(request.get_caller().pid, info.flags).value_or(WriteHandle{}));
     const fuse_entry_param entry = make_entry_reply(*node);
     fuse_reply_create(request.get_handle(), &entry, &info);
+  });
+}
+
+// GNU tar creates a file with mknod() to set its extended attributes, and then opens it for writing.
+void FileSystem::make_empty_file(Request request, NodeId parent_id, std::string name, mode_t mode) {
+  Worker& worker = choose_writing_worker(parent_id);
+  worker.post_task([=, this, &worker]() -> Task<void> {
+    const std::shared_ptr<PeerSnapshot> peers =
+        co_await inspect_creator_peers(worker, socket_peers_, request.get_caller().pid);
+    PathLocks::Lock path_lock = co_await lock_path(worker, parent_id, name);
+    const Result<NodeState> node =
+        co_await create_new_file(worker, parent_id, name, make_new_attributes(request, parent_id, mode));
+    path_lock.reset();
+    if (node.has_error(ErrorCode::kAlreadyExists)) co_return request.reply_error_number(EEXIST);
+    if (!node.is_ok()) co_return request.reply_status(node.get_error(), get_child_path(parent_id, name));
+    const std::shared_ptr<WritableFile> file = node->file;
+    file->set_creator_peers(peers);
+    Semaphore::Permit lock = co_await file->lock_file();
+    Status status = Error{ErrorCode::kUnavailable, "the mount is stopping"};
+    if (file->is_open())
+      status = co_await (node->is_unpublished() ? file->save_for_later_publication() : file->close_unused_file());
+    if (!status.is_ok()) {
+      if (node->is_unpublished()) nodes_.remove_unpublished_file(node->id);
+      if (file->is_open()) static_cast<void>(co_await file->close_unused_file());
+      nodes_.forget_node(node->id, 1);
+      co_return status.has_error(ErrorCode::kAlreadyExists) ? request.reply_error_number(EEXIST)
+                                                            : request.reply_status(status, node->path);
+    }
+    reply_entry(request, nodes_.get_node(node->id));
+    if (!file->is_open()) co_return;
+    lock.reset();
+    co_await worker.get_clock().sleep_for(kFirstOpenTimeout);
+    lock = co_await file->lock_file();
+    if (file->is_open()) static_cast<void>(co_await file->close_unused_file());
   });
 }
 

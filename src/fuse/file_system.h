@@ -52,6 +52,7 @@ class FileSystem {
   void refuse_name(Request request, NodeId parent_id, std::string_view name, std::string_view reason);
 
   void create_file(Request request, NodeId parent_id, std::string name, mode_t mode, fuse_file_info info);
+  void make_empty_file(Request request, NodeId parent_id, std::string name, mode_t mode);
   void open_file(Request request, NodeId id, fuse_file_info info);
   void read_data(Request request, NodeId id, const fuse_file_info& info, std::uint64_t offset, std::size_t size);
   void write_data(Request request, const fuse_file_info& info, std::uint64_t offset, Buffer data);

@@ -57,7 +57,8 @@ void add_name_operations(fuse_lowlevel_ops& table) {
   table.link = [](fuse_req_t request, fuse_ino_t id, fuse_ino_t parent_id, const char* name) {
     get_file_system(request).make_hard_link({request, "link"}, id, parent_id, name);
   };
-  table.mknod = [](fuse_req_t request, fuse_ino_t parent_id, const char* name, mode_t /*mode*/, dev_t /*device*/) {
+  table.mknod = [](fuse_req_t request, fuse_ino_t parent_id, const char* name, mode_t mode, dev_t /*device*/) {
+    if (S_ISREG(mode)) return get_file_system(request).make_empty_file({request, "mknod"}, parent_id, name, mode);
     get_file_system(request).refuse_name({request, "mknod"}, parent_id, name, "special files are not supported");
   };
 }

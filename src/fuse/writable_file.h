@@ -68,6 +68,8 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   Task<Status> truncate_file(std::uint64_t size, pid_t thread_id);
   // Makes every change durable.
   virtual Task<Status> save_changes() = 0;
+  // As save_changes(), for a writer's close that is not the last. No later call may report a failed publication.
+  virtual Task<Status> save_for_later_publication() { return save_changes(); }
   Status change_attributes(const pb::Attributes& change);
   const pb::Attributes& get_extended_attributes() const { return extended_attributes_; }
   // After a rename or an unlink of an unpublished file on this mount. The path must be locked.
@@ -87,8 +89,6 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   // When the oldest write was stored that a background save has yet to make durable, or kNoDeadline. A file whose
   // store_data() waits for such saves need not report them.
   virtual TimePoint find_oldest_unsaved_time() { return kNoDeadline; }
-  // As save_changes(), for a writer's close that is not the last. No later call may report a failed publication.
-  virtual Task<Status> save_for_later_publication() { return save_changes(); }
   // Whether every close that is not the last must save the file.
   virtual bool has_content() const { return true; }
   // Prepares the publication of a file that may be incomplete. Returns false if it must be recovered instead.
