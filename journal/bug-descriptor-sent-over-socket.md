@@ -12,6 +12,8 @@ The mount also records the creator's peers and their processes before the create
 
 **Not fixed:** nothing leads to the receiver if any other socket is closed before the file, such as one that was connected after the create, if the socket is unconnected, not yet accepted or in another network namespace, or if the receiver has passed the descriptor on. A descriptor is also invisible for the microseconds in which `recvmsg` moves it.
 
+No exact fix exists within FUSE. The kernel drops the closer's reference only after the reply to FLUSH, so nothing that follows from the last reference, such as RELEASE or the end of a lock or an `epoll` registration, can precede that reply. The reply must therefore come from a search, and a descriptor in a queue that the mount cannot read looks like any other. Assuming that it is the file's [delays the publication](bug-queued-descriptor-delays-publication.md); assuming that it is not publishes a partial file.
+
 | Not built | Why |
 |---|---|
 | Inspect every process at every close | At 4 µs for each descriptor of the host, a close would take tens of milliseconds, and any unrelated queued descriptor would defer it |

@@ -18,10 +18,10 @@ Six processes that only wrote and renamed two names on two mounts got `ESTALE` i
 | The name is that of the thread's lookup, not the node's | 5 of 3,081 |
 | More than two lookups take a lease. The guess that the kernel makes two was wrong | 0 of 2,972 |
 
-A repeated hard link that loses the race again links the file that has the name by then, if the caller owns it or it has the owner, group and mode that the kernel has checked. A link of a descriptor has the same node in both attempts, and never does that. A rename or removal in a sticky directory is repeated with the present files if they have the same owners.
+A repeated hard link that loses the race again links the file that has the name by then, if the caller owns it or it has the owner, group and mode that the kernel has checked. A link of a descriptor has the same node in both attempts, and never does that. A rename or removal in a sticky directory is repeated with the present files if they have the same owners, and for the directory's owner, whom the sticky bit does not restrict, with any files. The tests of the other cases therefore give the directory to another user.
 
 **Remains:** `ESTALE`, without any change, for these calls and for a create if they meet another user's file, for a create that meets one that this mount keeps writing, and for a repeated open that is delayed by over 1 s. The kernel has not checked that user's file, and a request has neither the caller's other groups nor its capabilities, so proceeding could bypass a permission.
 
 **Cost:** a lease that the kernel does not use lasts 1 s, and other hosts get `EBUSY` meanwhile.
 
-**Tests:** `tests/regressions/test_replaced_staged_name_gives_estale.py`, `test_link_of_replaced_staged_name_gives_estale.py`, `test_rename_in_sticky_directory_gives_estale.py` and `test_link_of_a_replaced_descriptor_never_links_the_replacement`. `test_replacement_by_another_owner_gives_estale.py` is expected to fail. `test_opens_for_writing_do_not_fail_while_both_hosts_replace_the_name` may still fail in the remaining cases, and keeps its mark.
+**Tests:** `tests/regressions/test_replaced_staged_name_gives_estale.py`, `test_link_of_replaced_staged_name_gives_estale.py`, `test_rename_in_sticky_directory_gives_estale.py` and `test_link_of_a_replaced_descriptor_never_links_the_replacement`. In `test_replacement_by_another_owner_gives_estale.py`, the test of the caller's own directory passes, and the other is expected to fail. `test_opens_for_writing_do_not_fail_while_both_hosts_replace_the_name` may still fail in the remaining cases, and keeps its mark.

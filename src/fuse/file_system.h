@@ -143,14 +143,14 @@ class FileSystem {
   // Links the file that has replaced `node` at its path. kExpired unless the kernel's checks of `node` hold for it too.
   Task<Result<pb::Entry>> link_replacement(Worker& worker, const NodeState& node, uid_t user_id, PathReference target);
   // Removes or renames the entry that `node` has at `source`. The paths must be locked.
-  Task<Result<pb::Entry>> vacate_name(Worker& worker, pb::Mutation mutation, const NodeState& node,
+  Task<Result<pb::Entry>> vacate_name(Worker& worker, uid_t user_id, pb::Mutation mutation, const NodeState& node,
                                       PathReference source, std::optional<PathReference> target);
   // Looks the locked name up, and adds its state to `entries`. kExpired unless it is free or a staged leaf of
   // `owner_id`.
   Task<Status> expect_entry_of_owner(Worker& worker, PathReference reference, std::optional<uid_t> owner_id,
                                      ExpectedEntries& entries);
-  Task<Status> rename_stored_entry(Worker& worker, const NodeState& node, PathReference source, PathReference target,
-                                   bool keeps_target);
+  Task<Status> rename_stored_entry(Worker& worker, uid_t user_id, const NodeState& node, PathReference source,
+                                   PathReference target, bool keeps_target);
   Task<Status> rename_open_file(Worker& worker, const NodeState& node, PathReference source, PathReference target);
 
   void record_free_name(FreeName name);

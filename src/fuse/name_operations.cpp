@@ -121,14 +121,16 @@ void FileSystem::read_symlink(Request request, NodeId id) {
   });
 }
 
-Task<Result<pb::Entry>> FileSystem::vacate_name(Worker& worker, pb::Mutation mutation, const NodeState& node,
-                                                PathReference source, std::optional<PathReference> target) {
+Task<Result<pb::Entry>> FileSystem::vacate_name(Worker& worker, uid_t user_id, pb::Mutation mutation,
+                                                const NodeState& node, PathReference source,
+                                                std::optional<PathReference> target) {
   ExpectedEntries directories;
   bool is_sticky = false;
   const auto add_directory = [&](const PathReference& reference) {
     const NodeState directory = nodes_.get_node(reference.node_id);
     directories.push_back(expect_entry(directory.path, directory.attributes));
-    is_sticky |= (directory.attributes.mode & S_ISVTX) != 0;
+    // The sticky bit does not restrict the directory's owner.
+    is_sticky |= (directory.attributes.mode & S_ISVTX) != 0 && directory.attributes.owner.user_id != user_id;
     return join_path(directory.path, reference.name);
   };
   const std::string path = add_directory(source);
@@ -184,7 +186,8 @@ void FileSystem::remove_file(Request request, NodeId parent_id, std::string name
     if (!node.is_unpublished()) {
       pb::Mutation mutation;
       mutation.mutable_delete_file()->set_path(path);
-      status = to_status(co_await vacate_name(worker, std::move(mutation), node, source, std::nullopt));
+      status = to_status(
+          co_await vacate_name(worker, request.get_caller().uid, std::move(mutation), node, source, std::nullopt));
       nodes_.expire_attributes(parent_id, get_monotonic_time());
       if (status.is_ok()) nodes_.remove_child(parent_id, name);
     } else {
@@ -204,7 +207,8 @@ void FileSystem::remove_directory(Request request, NodeId parent_id, std::string
     if (node.open_child_count > 0) co_return request.refuse_operation(ENOTEMPTY, path, "it has open files");
     pb::Mutation mutation;
     mutation.mutable_remove_directory()->set_path(path);
-    const Status status = to_status(co_await vacate_name(worker, std::move(mutation), node, source, std::nullopt));
+    const Status status = to_status(
+        co_await vacate_name(worker, request.get_caller().uid, std::move(mutation), node, source, std::nullopt));
     nodes_.expire_attributes(parent_id, get_monotonic_time());
     if (status.is_ok()) nodes_.remove_child(parent_id, name);
     request.reply_status(status, path);
@@ -228,7 +232,8 @@ void FileSystem::rename_entry(Request request, NodeId parent_id, std::string nam
     const std::string path = get_child_path(parent_id, name);
     const Status status = node.is_unpublished()
                               ? co_await rename_open_file(worker, node, source, target)
-                              : co_await rename_stored_entry(worker, node, source, target, flags == RENAME_NOREPLACE);
+                              : co_await rename_stored_entry(worker, request.get_caller().uid, node, source, target,
+                                                             flags == RENAME_NOREPLACE);
     if (status.has_error(ErrorCode::kAlreadyExists)) {
       if (flags == RENAME_NOREPLACE) co_return request.reply_error_number(EEXIST);
       co_return request.refuse_operation(
@@ -240,7 +245,7 @@ void FileSystem::rename_entry(Request request, NodeId parent_id, std::string nam
   });
 }
 
-Task<Status> FileSystem::rename_stored_entry(Worker& worker, const NodeState& node, PathReference source,
+Task<Status> FileSystem::rename_stored_entry(Worker& worker, uid_t user_id, const NodeState& node, PathReference source,
                                              PathReference target, bool keeps_target) {
   pb::Mutation mutation;
   pb::Mutation::Rename& rename = *mutation.mutable_rename();
@@ -252,7 +257,8 @@ Task<Status> FileSystem::rename_stored_entry(Worker& worker, const NodeState& no
   const bool is_refused = !node.attributes.is_staged() && nodes_.find_child(target.node_id, target.name);
   // Following the new directory could give the caller an entry that it may not read.
   if (changes_directory && !is_refused) *rename.mutable_attributes() = to_inherited_attributes(node.attributes);
-  CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await vacate_name(worker, std::move(mutation), node, source, target));
+  CO_ASSIGN_OR_RETURN(const pb::Entry entry,
+                      co_await vacate_name(worker, user_id, std::move(mutation), node, source, target));
   const NodeAttributes attributes = convert_entry(worker, entry);
   nodes_.refresh_node(node.id, attributes, get_monotonic_time());
   if (node.file && attributes.entry_key == node.attributes.entry_key) co_await node.file->adopt_site_attributes(entry);

@@ -93,8 +93,9 @@ def replace_repeatedly(path, index, is_done, changes_owner):
                 raise
 
 
-def replace_in_sticky_directory(path):
+def replace_in_sticky_directory(path, directory_owner_id=1000):
     if not path.parent.stat().st_mode & stat.S_ISVTX:
+        os.chown(path.parent, directory_owner_id, -1)
         path.parent.chmod(0o1777)
     path.with_name("next").write_bytes(b"next")
     path.with_name("next").rename(path)
