@@ -4,6 +4,7 @@
 #include "cli/download.h"
 #include "cli/held_back_dataset.h"
 #include "cli/session.h"
+#include "metadata/state/missing_files.h"
 #include "proto/replication.pb.h"
 #include "replication/dataset_positions.h"
 #include "replication/link_shares.h"
@@ -62,9 +63,26 @@ Task<Status> export_directory(Session& session, TransferPool& pool, OutputDirect
   co_return Status{};
 }
 
-// An unreplicated file that was deleted, and not purged, is saved under its last name unless that is in use again.
+// A file that was deleted, and not purged, is saved under its last name unless that is in use again.
+Task<void> export_file_if_deleted(Session& session, TransferPool& pool, OutputDirectory directory,
+                                  std::string dataset_path, std::uint64_t file_id) {
+  const auto reader = co_await session.get_client().open_file_by_id(dataset_path, file_id);
+  // A symbolic link is an invalid argument.
+  if (!reader.has_error(ErrorCode::kNotFound) && !reader.has_error(ErrorCode::kInvalidArgument))
+    session.report_status(to_status(reader));
+  if (!reader.is_ok()) co_return;
+  const pb::Entry& entry = (*reader)->get_entry();
+  const Result<pb::Entry> current = co_await session.get_client().look_up_local_entry(entry.path());
+  if (!current.is_ok()) co_await start_export(session, pool, directory, std::move(dataset_path), entry);
+}
+
+// The deleted files that the peer has not acknowledged, or has acknowledged without their bytes.
 Task<Status> export_deleted_files(Session& session, TransferPool& pool, OutputDirectory directory,
                                   pb::Dataset dataset) {
+  for (const std::uint64_t file_id : dataset.peer_missing_file_ids()) {
+    if (file_id > dataset.remote_safe_sequence()) break;
+    co_await export_file_if_deleted(session, pool, directory, dataset.path(), file_id);
+  }
   pb::ReadEvents::Request request;
   request.set_dataset_path(dataset.path());
   request.set_from_sequence(dataset.remote_safe_sequence() + 1);
@@ -74,14 +92,7 @@ Task<Status> export_deleted_files(Session& session, TransferPool& pool, OutputDi
     for (const pb::Event& event : page.events()) {
       const bool is_unreplicated = event.file_id() > dataset.remote_safe_sequence();
       if (event.type() != pb::EVENT_TYPE_DELETE || !is_unreplicated) continue;
-      const auto reader = co_await session.get_client().open_file_by_id(dataset.path(), event.file_id());
-      // A symbolic link is an invalid argument.
-      if (!reader.has_error(ErrorCode::kNotFound) && !reader.has_error(ErrorCode::kInvalidArgument))
-        session.report_status(to_status(reader));
-      if (!reader.is_ok()) continue;
-      const pb::Entry& entry = (*reader)->get_entry();
-      const Result<pb::Entry> current = co_await session.get_client().look_up_local_entry(entry.path());
-      if (!current.is_ok()) co_await start_export(session, pool, directory, dataset.path(), entry);
+      co_await export_file_if_deleted(session, pool, directory, dataset.path(), event.file_id());
     }
     request.set_from_sequence(page.next_sequence());
   }
@@ -95,7 +106,7 @@ Task<Status> export_dataset(Session& session, TransferPool& pool, OutputDirector
                                      ".recovered/ a minute after their writers have ended, so repeat this command then",
                                      dataset.path(), dataset.open_file_count()));
   }
-  if (dataset.remote_safe_sequence() == dataset.last_sequence() && !dataset.has_unreplicated_loss() &&
+  if (dataset.remote_safe_sequence() == dataset.last_sequence() && !metadata::may_have_unreplicated_loss(dataset) &&
       !dataset.has_staging()) {
     co_return Status{};
   }

@@ -75,7 +75,7 @@ class PendingEventFinder::Search {
     std::vector<pb::DatasetRecord> lossy_datasets;
     const auto add_dataset = [&](const pb::DatasetRecord& record) {
       add_target(session_.get_state(), record, record.dataset().last_sequence(), pending);
-      if (record.dataset().has_unreplicated_loss()) lossy_datasets.push_back(record);
+      if (may_have_unreplicated_loss(record.dataset())) lossy_datasets.push_back(record);
       if (record.dataset().has_staging()) pending.set_staging_path(record.dataset().path());
     };
     if (path != "/") add_dataset(session_.read_dataset(path).value_or(pb::DatasetRecord{}));
@@ -116,7 +116,7 @@ class PendingEventFinder::Search {
     if (location->record->entry().type() == pb::ENTRY_TYPE_DIRECTORY && !is_dataset) {
       CO_ASSIGN_OR_RETURN(const std::uint64_t last_change, co_await find_last_change(record, path));
       sequence = std::max(sequence, last_change);
-      if (record.dataset().has_unreplicated_loss()) {
+      if (may_have_unreplicated_loss(record.dataset())) {
         CO_RETURN_IF_ERROR(co_await search_lost_files(record, path, pending));
       }
     }

@@ -50,6 +50,7 @@ class DatasetWriter : public DatasetReader {
   void store_file_entry(LocatedFile& file);
   // Adds the file of the next event to missing_file_ids.
   void defer_content(std::uint64_t file_id) { record_.mutable_dataset()->add_missing_file_ids(file_id); }
+  void mark_unreplicated_loss() { record_.mutable_dataset()->set_has_unreplicated_loss(true); }
   const pb::Dataset& get_dataset() const { return record_.dataset(); }
   // Forgets vacated names and frees purged files up to the acknowledged sequence number, one step's worth.
   void release_acknowledged_events();

@@ -16,6 +16,10 @@ inline constexpr int kMaxMissingFileCount = 4096;
 
 bool is_file_missing(const pb::Dataset& dataset, std::uint64_t file_id);
 bool is_file_missing_at_peer(const pb::Dataset& dataset, std::uint64_t file_id);
+// False if no file of `dataset` lacks its bytes at the replica site for another reason than the backlog.
+inline bool may_have_unreplicated_loss(const pb::Dataset& dataset) {
+  return dataset.has_unreplicated_loss() || !dataset.missing_file_ids().empty();
+}
 // kLimitExceeded if `dataset` has no capacity for another element of missing_file_ids.
 Status check_missing_file_limit(const pb::Dataset& dataset, std::uint32_t format_version);
 // For a file whose bytes have arrived, or never will.

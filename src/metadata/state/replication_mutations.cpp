@@ -86,6 +86,10 @@ Status publish_file(const MutationContext& context, DatasetWriter& writer, const
   } else if (event.size() == 0) {
     content.emplace();
   }
+  // A file whose bytes the peer never had is not in missing_file_ids, and no EVENT_TYPE_LOST follows it.
+  if (!content && !request.defers_content() && context.get_update().get_format_version() >= kSkippedFileFormatVersion) {
+    writer.mark_unreplicated_loss();
+  }
   writer.create_entry(event, location, std::move(content));
   return {};
 }
