@@ -40,6 +40,12 @@ bool is_vacating_event(const pb::Event& event) {
          event.type() == pb::EVENT_TYPE_REMOVE_DIRECTORY || event.type() == pb::EVENT_TYPE_TRIMMED;
 }
 
+// The shard clears the digest for a key that reads only a part of the dataset. The rename of a directory, which has no
+// size, can then move entries into or out of the key's grants.
+bool keeps_readable_entries(const pb::Event& rename) {
+  return rename.digest() != 0 || rename.size() != 0 || rename.is_old_path_readable();
+}
+
 }  // namespace
 
 Task<Result<pb::DatasetState>> DatasetMirror::mirror_events(EventSource source, std::uint64_t from_sequence,
@@ -78,7 +84,7 @@ Task<Status> DatasetMirror::load_checkpoint() {
     CO_RETURN_IF_ERROR(page);
     for (const pb::Event& event : page->events()) {
       if (event.type() == pb::EVENT_TYPE_RENAME) {
-        renames.add_rename(event.sequence(), event.old_path(), event.path());
+        renames.add_rename(event.sequence(), event.old_path(), keeps_readable_entries(event) ? event.path() : "");
       } else if (is_vacating_event(event) && event.path() != dataset_path_) {
         renames.add_rename(event.sequence(), event.path(), "");
       }
@@ -186,10 +192,7 @@ Task<Status> DatasetMirror::fetch_renamed_entries(pb::Event rename) {
   if (rename.path().empty()) co_return Status{};
   CO_ASSIGN_OR_RETURN(const std::optional<std::string> old_path, find_local_path(rename.old_path()));
   CO_ASSIGN_OR_RETURN(const std::optional<std::string> new_path, find_local_path(rename.path()));
-  // The shard clears the digest for a key that reads only a part of the dataset. It may have seen only a part of a
-  // directory, which has no size.
-  if (old_path && new_path && (rename.digest() != 0 || rename.size() != 0 || rename.is_old_path_readable()))
-    co_return Status{};
+  if (old_path && new_path && keeps_readable_entries(rename)) co_return Status{};
   std::deque<Promise<Status>> outcomes;
   const auto fetch_entry = [&](pb::Entry entry) -> Task<Status> {
     for (; !outcomes.empty() && outcomes.front().is_set(); outcomes.pop_front()) {
@@ -287,7 +290,8 @@ Task<Status> DatasetMirror::apply_vacating_event(pb::Event event) {
                                  has_earlier_events = has_earlier_events_]() -> Status {
     if (event.type() == pb::EVENT_TYPE_RENAME) {
       if (!old_path) return {};
-      return path ? apply_rename(directory, *old_path, *path) : directory.set_aside(*old_path);
+      return path && keeps_readable_entries(event) ? apply_rename(directory, *old_path, *path)
+                                                   : directory.set_aside(*old_path);
     }
     if (!path) return {};
     if (!path->empty()) return directory.remove_empty_directory(*path) ? Status{} : directory.set_aside(*path);

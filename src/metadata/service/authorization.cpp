@@ -125,7 +125,8 @@ bool redact_event(const Principal& principal, const pb::SiteSettings& settings, 
             std::ranges::any_of(principal.get_key().grants(), is_below_path));
   };
   event.set_is_old_path_readable(event.type() == pb::EVENT_TYPE_RENAME &&
-                                 principal.has_permission(pb::PERMISSION_READ, event.old_path()));
+                                 principal.has_permission(pb::PERMISSION_READ, event.old_path()) &&
+                                 principal.has_permission(pb::PERMISSION_READ, event.path()));
   if (!is_visible(event.path())) event.clear_path();
   if (!is_visible(event.old_path())) event.clear_old_path();
   return !event.path().empty() || (event.type() == pb::EVENT_TYPE_RENAME && !event.old_path().empty());
