@@ -12,6 +12,13 @@ The first version never passed the turn to the next directory while a server was
 
 **Not fixed:** the site still waits for a dead member, for two dead servers, and if every other directory lacks the last commit. Continuing with the stale members was rejected for that case: the silent server may have the only current directory, which would then be set aside.
 
+Two further options were examined and not built. The test passed in 15 of 15 runs then, so neither could have been verified.
+
+| Option | Obstacle |
+|---|---|
+| Mark the last entries of the copy's log as committed before forcing it | An entry that a later leader replaced can have the revision and epoch of the real update. The evidence compares only those, so the site could continue with a wrong log chain |
+| Update the copy from the saved shard records, as `recover-etcd` does | A site that is killed just after an update has often not flushed that record either |
+
 **Cost:** in that case the last directory is copied and tried again every eight failure timeouts.
 
 **Tests:** `tests/regressions/test_stale_quorum_waits_for_server_without_member.py`, `EtcdRecoveryPolicy.OmitsOnlyASilentServerThatCannotFormASecondCluster`, and `test_dead_server_blocks_replacing_stale_quorum.py`, which stops the site at once and is expected to fail at times.

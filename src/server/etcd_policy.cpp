@@ -15,14 +15,17 @@ std::size_t get_etcd_member_count(std::uint32_t parity_chunk_count, std::size_t 
 
 std::optional<ServerId> find_surplus_etcd_voter(const ClusterView& view, const std::vector<ServerId>& voters) {
   const auto is_evacuating = [&](ServerId server_id) { return view.is_server_evacuating(server_id); };
+  const auto has_failed_directory = [&](ServerId server_id) {
+    const pb::ServerLoad* const load = view.find_load(server_id);
+    return load != nullptr && load->is_state_directory_failed();
+  };
   const bool has_replacement = std::ranges::any_of(view.get_map().servers(), [&](const pb::ServerInfo& server) {
     const ServerId server_id{server.server_id()};
-    const pb::ServerLoad* const load = view.find_load(server_id);
-    if (load != nullptr && load->is_state_directory_failed()) return false;
-    return view.is_server_active(server_id) && !view.is_server_down(server_id) &&
+    return !has_failed_directory(server_id) && view.is_server_active(server_id) && !view.is_server_down(server_id) &&
            std::ranges::count(voters, server_id) == 0;
   });
-  const auto voter = std::ranges::find_if(voters, is_evacuating);
+  auto voter = std::ranges::find_if(voters, is_evacuating);
+  if (voter == voters.end()) voter = std::ranges::find_if(voters, has_failed_directory);
   if (voter == voters.end() || has_replacement ||
       voters.size() <= get_min_etcd_member_count(view.get_settings().parity_chunk_count())) {
     return std::nullopt;

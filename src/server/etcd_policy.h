@@ -20,7 +20,8 @@ using EtcdHostStates = std::map<ServerId, pb::EtcdHostState>;
 // three failures.
 std::size_t get_etcd_member_count(std::uint32_t parity_chunk_count, std::size_t server_count);
 
-// A voter whose server is being evacuated, if no server can replace it now and at least 2m-1 voters would remain.
+// A voter whose server is being evacuated or reports a failed state directory, if no server can replace it now and at
+// least 2m-1 voters would remain. Without a failed voter, the others survive more failures.
 std::optional<ServerId> find_surplus_etcd_voter(const ClusterView& view, const std::vector<ServerId>& voters);
 
 // The first servers of the configuration that are spread over its hosts and racks, in the order of their ids.

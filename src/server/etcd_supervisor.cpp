@@ -262,7 +262,8 @@ Task<Duration> EtcdSupervisor::supervise_with_quorum(EtcdMemberList list) {
       }
       if (find_surplus_etcd_voter(view_, list.list_voters())) {
         status = co_await remove_surplus_voter();
-        if (!status.is_ok()) log_info("cannot remove the evacuated etcd member: {}", status.get_error().message);
+        if (!status.is_ok())
+          log_info("cannot remove an evacuated or failed etcd member: {}", status.get_error().message);
       }
       co_await watch_healthy_member();
       co_return 0s;
@@ -281,11 +282,13 @@ Task<Duration> EtcdSupervisor::supervise_with_quorum(EtcdMemberList list) {
   co_return failure_timeout_* kRetryDelay;
 }
 
-// Uses local checks only, which cost far less than calls to etcd. Returns at a fault or after one poll period.
+// Uses local checks only, which cost far less than calls to etcd. Returns at a fault, for a surplus voter, or after one
+// poll period.
 Task<void> EtcdSupervisor::watch_healthy_member() {
   for (int step = 0; step < kMembershipPollPeriod && is_healthy_voter_ && view_.is_server_active(server_.id); ++step) {
     co_await wait_for_next_step(failure_timeout_);
     if (!member_.is_running() || !co_await check_directory()) is_healthy_voter_ = false;
+    if (step + 1 >= kRetryDelay && find_surplus_etcd_voter(view_, last_list_.list_voters())) co_return;
   }
 }
 
@@ -359,6 +362,12 @@ Task<Status> EtcdSupervisor::remove_surplus_voter_under_lock() {
   const std::vector<ServerId> voters = list.list_voters();
   const std::optional<ServerId> leaving_id = find_surplus_etcd_voter(view_, voters);
   if (!leaving_id) co_return Status{};
+  if (!view_.is_server_evacuating(*leaving_id)) {
+    // The server's report of a failed state directory may be outdated.
+    const EtcdHostStates host_states = co_await collect_host_states({*leaving_id});
+    const auto state = host_states.find(*leaving_id);
+    if (state != host_states.end() && state->second.is_healthy_voter()) co_return Status{};
+  }
   CO_RETURN_IF_ERROR(co_await check_quorum_without(voters, *leaving_id));
   co_return co_await membership_.remove_member(server_.etcd_client_address, list.find_member(*leaving_id)->member_id);
 }

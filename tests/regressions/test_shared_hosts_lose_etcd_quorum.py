@@ -1,6 +1,7 @@
 """Seven servers on six hosts at m = 3: one host has two of the seven etcd members.
 
-Its crash and two failed state directories stop the site, which keeps its data with "any host and 2 disks".
+Its crash and two simultaneous failures of state directories stop the site, which keeps its data with "any host and
+2 disks".
 With --control a host with one server crashes.
 """
 
@@ -27,8 +28,7 @@ def assign_hosts(cluster):
     cluster.run_command("admin", "reload")
 
 
-@intermittent_known_issue
-def test_shared_hosts_lose_etcd_quorum():
+def check_host_crash_after_directory_failures(wait_before_crash):
     with open_cluster(*SITE_OPTIONS, *DEVICE_OPTIONS) as cluster, contextlib.ExitStack() as stack:
         assign_hosts(cluster)
         cluster.stop_cluster()
@@ -41,10 +41,15 @@ def test_shared_hosts_lose_etcd_quorum():
         servers = cluster.get_servers()
         for server in servers[1:3]:
             fail_file_system(server.state_directory)
-        time.sleep(10)
+        wait_before_crash(cluster)
         crashed_host = "d" if IS_CONTROL else "a"
         kill_servers([server for server, host in zip(servers, HOST_NAMES) if host == crashed_host])
         results = [run_client(cluster, "get", FILE_PATH, "-", timeout_s=20)]
         results.append(run_client(cluster, "put", "-", "/mx/p1/next/frame", stdin=b"next", timeout_s=20))
         is_available = all(result.returncode == 0 for result in results)
         require_promise(is_available, "get and put succeed", list(map(describe_result, results)))
+
+
+@intermittent_known_issue
+def test_shared_hosts_lose_etcd_quorum():
+    check_host_crash_after_directory_failures(lambda cluster: None)
