@@ -33,7 +33,7 @@ void FileSystem::make_hard_link(Request request, NodeId id, NodeId parent_id, st
     const std::string path = get_child_path(parent_id, name);
     const fuse_ctx caller = request.get_caller();
     const LinkAttempt attempt = repeated_opens_.take_link_attempt(
-        caller.pid, id, {node.parent_id, std::string(get_base_name(node.path))}, name);
+        caller.pid, id, {node.parent_id, std::string(get_base_name(node.path))}, target);
     const auto link_file = [&](std::string old_path) {
       return link_entry(worker, std::move(old_path), node.attributes, node.parent_id, target);
     };
@@ -41,7 +41,7 @@ void FileSystem::make_hard_link(Request request, NodeId id, NodeId parent_id, st
     if (entry.has_error(ErrorCode::kExpired) && attempt == LinkAttempt::kRepeatedByName) {
       entry = co_await link_replacement(worker, node, caller.uid, target);
     } else if (entry.has_error(ErrorCode::kExpired) && attempt == LinkAttempt::kFirst) {
-      repeated_opens_.record_stale_link(caller.pid, id, name);
+      repeated_opens_.record_stale_link(caller.pid, id, target);
     }
     if (entry.has_error(ErrorCode::kAlreadyExists)) co_return request.reply_error_number(EEXIST);
     if (entry.has_error(ErrorCode::kLimitExceeded))

@@ -57,6 +57,7 @@ Task<void> FileSystem::look_up_at_site(Worker& worker, Request request, NodeId p
   const std::string path = get_child_path(parent_id, name);
   const TimePoint time = get_monotonic_time();
   Result<NameState> state = co_await look_up_child(worker, parent_id, name);
+  repeated_opens_.record_link_lookup(request.get_caller().pid, {parent_id, name}, state.is_ok() && state->entry);
   if (!state.is_ok()) co_return request.reply_status(state.get_error(), path);
   if (state->entry) {
     const Status status = co_await fetch_content_change_time(worker, *state->entry);

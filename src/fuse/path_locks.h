@@ -13,6 +13,8 @@ namespace paldera::mount {
 struct PathReference {
   NodeId node_id = 0;
   std::string name;
+
+  bool operator==(const PathReference&) const = default;
 };
 
 // Requests to the site carry paths, which a rename changes at the site before it does in the node table. These locks

@@ -74,9 +74,9 @@ void RepeatedOpens::remove_expired_opens() {
   std::erase_if(opens_, [now = get_monotonic_time()](const auto& item) { return item.second.expiry_time <= now; });
 }
 
-void RepeatedOpens::record_stale_link(pid_t thread_id, NodeId node_id, std::string_view target_name) {
+void RepeatedOpens::record_stale_link(pid_t thread_id, NodeId node_id, PathReference target) {
   const std::lock_guard lock(mutex_);
-  stale_links_[thread_id % stale_links_.size()] = {thread_id, node_id, std::string(target_name),
+  stale_links_[thread_id % stale_links_.size()] = {thread_id, node_id, std::move(target),
                                                    get_monotonic_time() + kLinkLifetime};
   last_names_[thread_id % last_names_.size()] = {};
 }
@@ -86,12 +86,23 @@ void RepeatedOpens::remove_stale_link(pid_t thread_id) {
   if (StaleLink& link = stale_links_[thread_id % stale_links_.size()]; link.thread_id == thread_id) link = {};
 }
 
+void RepeatedOpens::record_link_lookup(pid_t thread_id, const PathReference& name, bool is_found) {
+  const std::lock_guard lock(mutex_);
+  StaleLink& link = stale_links_[thread_id % stale_links_.size()];
+  if (link.thread_id != thread_id) return;
+  if (name == link.target) {
+    link.has_target_lookup = true;
+  } else if (link.has_target_lookup || !is_found) {
+    link = {};
+  }
+}
+
 LinkAttempt RepeatedOpens::take_link_attempt(pid_t thread_id, NodeId node_id, const PathReference& source,
-                                             std::string_view target_name) {
+                                             const PathReference& target) {
   const std::lock_guard lock(mutex_);
   const StaleLink link = std::exchange(stale_links_[thread_id % stale_links_.size()], {});
   if (thread_id == 0 || link.thread_id != thread_id || get_monotonic_time() >= link.expiry_time ||
-      link.target_name != target_name) {
+      link.target != target) {
     return LinkAttempt::kFirst;
   }
   const Name& last = last_names_[thread_id % last_names_.size()];

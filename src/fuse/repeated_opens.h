@@ -38,12 +38,14 @@ class RepeatedOpens {
   void remove_expired_opens();
 
   // The first attempt of a hard link of `node_id` has been answered with ESTALE. Its repetition takes no lease.
-  void record_stale_link(pid_t thread_id, NodeId node_id, std::string_view target_name);
+  void record_stale_link(pid_t thread_id, NodeId node_id, PathReference target);
   // The thread has begun another call, so no repetition follows.
   void remove_stale_link(pid_t thread_id);
+  // For each lookup at the site. A repetition looks its target up last, and can then fail without a request to link.
+  void record_link_lookup(pid_t thread_id, const PathReference& name, bool is_found);
   // `source` is the name of `node_id`.
   LinkAttempt take_link_attempt(pid_t thread_id, NodeId node_id, const PathReference& source,
-                                std::string_view target_name);
+                                const PathReference& target);
 
  private:
   struct Name {
@@ -63,8 +65,9 @@ class RepeatedOpens {
   struct StaleLink {
     pid_t thread_id = 0;
     NodeId node_id = 0;
-    std::string target_name;
+    PathReference target;
     Deadline expiry_time;
+    bool has_target_lookup = false;
   };
 
   std::mutex mutex_;
