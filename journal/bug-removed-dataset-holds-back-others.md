@@ -12,7 +12,7 @@ Found by three independent tests, by models that wrote none of the code.
 
 **Rejected.** Publishing a child dataset before its parent's entry breaks I13, and a promoted site would have datasets that no listing shows. Recording the file as lost destroys one whose devices may return.
 
-**Cost and limits.** Reading the file at North is an error instead of a redirect until North has copied it, and `wait --remote-safe` for it or an ancestor fails instead of waiting. A dataset lists at most 8,192 files, or 4,096 in format 4; further ones hold it back as before.
+**Cost and limits.** Reading the file at North is an error instead of a redirect until North has copied it, and `wait --remote-safe` for it or an ancestor fails instead of waiting. A dataset lists at most 8,192 files, or 4,096 in format 4; further ones hold it back as before, which `test_missing_file_limit.py` shows as an expected failure. The list is a part of every write of the dataset's record, so lifting the limit needs a table of its own and acknowledgements in pages.
 
 **Servers that are down.** The first version still waited for a file with more than m chunks on servers that are down, because that error is also the one of a WAN fault. North now lists the file at the second failed attempt, if the primary's map and the file's layout show a negative margin.
 

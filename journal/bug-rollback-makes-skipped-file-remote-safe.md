@@ -12,6 +12,6 @@
 
 **Cost:** up to 4,096 more ids in a dataset's record and acknowledgements.
 
-**What remains:** North does not list a lost or purged file while the list has 4,096 ids. Waiting would never end, because the events that shorten the list come later.
+**What remains:** North does not list a lost or purged file while the list has 4,096 ids. Waiting would never end, because the events that shorten the list come later. `test_missing_file_limit.py` shows this, and is expected to fail. It also showed that copying 4,096 listed files one at a time takes minutes, so North copies up to 16 at once.
 
 **Tests:** `tests/regressions/test_rollback_makes_skipped_file_remote_safe.py` and `SkippedFileTest`.

@@ -169,7 +169,11 @@ Task<Result<std::string>> MergeTarget::store_entry(pb::Entry entry, FileReader* 
 Task<Status> MergeTarget::finish_staging(bool is_aborted) {
   if (!are_users_refused_ || !has_used_own_path_) co_return Status{};
   CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(primary_, dataset_path_));
-  if (!dataset.has_staging() || dataset.staging().final_state() != pb::DATASET_STATE_OPEN) co_return Status{};
+  if (!dataset.has_staging()) co_return Status{};
+  // A finish that is in progress keeps its outcome. The files that it has not reached have no event to replicate.
+  if (const pb::DatasetState state = dataset.staging().final_state(); state != pb::DATASET_STATE_OPEN) {
+    is_aborted = state == pb::DATASET_STATE_ABORTED;
+  }
   co_return co_await primary_.finish_dataset(dataset_path_, is_aborted);
 }
 

@@ -14,6 +14,7 @@ constexpr std::size_t kMaxActiveDatasets = 64;
 // Datasets that wait for a dependency or for a retry. Further ones are found again in the next rotation.
 constexpr std::size_t kMaxSuspendedDatasets = 256;
 constexpr std::size_t kMaxQueuedDatasets = 1024;
+constexpr std::size_t kMaxConcurrentCopyCount = 16;  // Of one dataset's missing files.
 constexpr std::uint32_t kDatasetsPerPage = 256;
 constexpr Duration kDiscoveryWait = 20s;
 constexpr Duration kRetryDelay = 1s;
@@ -163,12 +164,19 @@ Task<Status> ShardReplicator::copy_missing_files(std::string dataset_path, std::
   // A file that stays unreadable must not keep the others from being tried.
   const std::uint64_t start_index = resources_.local_client.get_runtime().random.generate_below(file_ids.size());
   std::ranges::rotate(file_ids, file_ids.begin() + static_cast<std::ptrdiff_t>(start_index));
-  for (const std::uint64_t file_id : file_ids) {
-    const Status status =
-        co_await restore_file_from_peer(resources_.local_client, resources_.peer_client, dataset_path, file_id);
-    if (status.is_ok()) continue;
-    resources_.link_shares.record_missing_file(dataset_path, first_file_id, status.get_error());
-    co_return status;
+  // The batches start with one file, because most attempts fail.
+  for (std::size_t index = 0; index < file_ids.size();) {
+    const std::size_t end_index = std::min(file_ids.size(), index + std::min(index + 1, kMaxConcurrentCopyCount));
+    std::vector<Task<Status>> copies;
+    for (; index < end_index; ++index) {
+      copies.push_back(
+          restore_file_from_peer(resources_.local_client, resources_.peer_client, dataset_path, file_ids[index]));
+    }
+    for (const Status& status : co_await wait_for_all(std::move(copies))) {
+      if (status.is_ok()) continue;
+      resources_.link_shares.record_missing_file(dataset_path, first_file_id, status.get_error());
+      co_return status;
+    }
   }
   co_return Status{};
 }

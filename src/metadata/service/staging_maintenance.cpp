@@ -64,7 +64,8 @@ Task<Status> force_finish(ShardSession& session, std::string dataset_path, std::
 Status check_finish_backlog(const ShardSession& session, std::string_view dataset_path) {
   const pb::Dataset dataset = session.read_dataset(dataset_path).value_or(pb::DatasetRecord{}).dataset();
   const std::uint64_t limit_bytes = session.get_settings().backlog_limit_bytes() / kFinishBacklogDivisor;
-  if (!dataset.has_staging() || !has_replica_site(session.get_role()) || limit_bytes == 0 ||
+  // The backlog of a diverged dataset cannot fall before its reconciliation, which waits for the finish.
+  if (!dataset.has_staging() || dataset.is_diverged() || !has_replica_site(session.get_role()) || limit_bytes == 0 ||
       dataset.backlog_bytes() < limit_bytes) {
     return {};
   }

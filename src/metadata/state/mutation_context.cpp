@@ -34,8 +34,13 @@ Status MutationContext::check_binding(const DatasetWriter& writer, std::string_v
     RETURN_IF_ERROR(check_name_reservation(update_, writer, path, location, draft_id));
   }
   const std::uint64_t sequence = entry == nullptr ? 0 : writer.get_blocking_sequence(path, *entry);
-  if (sequence == 0) return {};
+  if (sequence == 0 || is_reconciliation(writer.get_dataset())) return {};
   return request_acknowledgement(sequence, make_unreleased_name_error(path, sequence));
+}
+
+bool MutationContext::is_reconciliation(const pb::Dataset& dataset) const {
+  return update_.get_format_version() >= 5 && operation_.is_server() && dataset.is_diverged() &&
+         is_primary_site(update_.get_role());
 }
 
 Error MutationContext::request_acknowledgement(std::uint64_t sequence, Error error) const {

@@ -25,6 +25,9 @@ class MutationContext {
   // entry, and does not wait for a vacated name.
   Status check_binding(const DatasetWriter& writer, std::string_view path, const PathLocation& location,
                        bool creates_parents, const pb::Entry* entry) const;
+  // A server's write into a diverged dataset. It waits for no vacated name: the replica site acknowledges nothing, and
+  // answers no read until it has the primary's history.
+  bool is_reconciliation(const pb::Dataset& dataset) const;
   // Blocks the mutation until the replica site has acknowledged `sequence`. Returns `error`.
   Error request_acknowledgement(std::uint64_t sequence, Error error) const;
   Error request_next_step(std::string resume_path = {}) const;

@@ -192,7 +192,7 @@ Status check_staged_creation(const MutationContext& context, const StagedWriter&
                              const PathLocation& location, bool creates_parents) {
   RETURN_IF_ERROR(check_free_name(path, location, creates_parents));
   const std::uint64_t sequence = find_staging_blocker(writer.get_record(), context.get_update().get_role());
-  if (sequence == 0) return {};
+  if (sequence == 0 || context.is_reconciliation(writer.get_record().dataset())) return {};
   return context.request_acknowledgement(sequence, make_unreleased_name_error(path, sequence));
 }
 
