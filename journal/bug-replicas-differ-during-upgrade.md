@@ -10,6 +10,6 @@
 
 **Fix:** the earlier text before format 4. A site that has 0.4.0 on only some servers, and changes to this version from there, can still log the difference.
 
-**Search for others:** each released program's simulator and metadata tests were patched to hand every command to the new state machine in a second process, which read the old one's state through a socket. The writes of both were compared. This found the same text and no other stored difference; the counts are below.
+**Search for others:** each released program's simulator and metadata tests were patched to hand every command to the new state machine in a second process, which read the old one's state through a socket. The writes of both were compared. This found the same text. With the fix, 139,000 commands of format 1, 223,000 of format 2, 236,000 of format 3 and 200,000 of format 4 showed no stored difference. In format 1, responses that are not stored differ.
 
 **Tests:** `ReleasedFormatTest.StoredRefusalOfASealedSegmentKeepsItsText`. The promise check no longer waits for a migration that only a store of 0.1.0 needs.

@@ -70,6 +70,25 @@ struct OpenedSource {
 };
 
 // One call, so that a small file takes one trip to a worker thread and holds no descriptor afterwards.
+Result<bool> have_equal_content(const UploadItem& left, const UploadItem& right) {
+  if (S_ISLNK(left.status.st_mode) && S_ISLNK(right.status.st_mode)) {
+    std::error_code error;
+    const std::string target = std::filesystem::read_symlink(left.local_path, error);
+    return !error && target == std::filesystem::read_symlink(right.local_path, error).string();
+  }
+  // The upload of `left` may be reading a pipe or standard input.
+  const auto can_reread = [](const UploadItem& item) { return S_ISREG(item.status.st_mode) && item.local_path != "-"; };
+  if (!can_reread(left) || !can_reread(right) || left.status.st_size != right.status.st_size) return false;
+  ASSIGN_OR_RETURN(const auto left_file, LocalSourceFile::open_path(left.local_path));
+  ASSIGN_OR_RETURN(const auto right_file, LocalSourceFile::open_path(right.local_path));
+  while (!left_file->is_at_end() && !right_file->is_at_end()) {
+    ASSIGN_OR_RETURN(const Buffer left_block, left_file->read_block());
+    ASSIGN_OR_RETURN(const Buffer right_block, right_file->read_block());
+    if (left_block.as_string_view() != right_block.as_string_view()) return false;
+  }
+  return left_file->is_at_end() && right_file->is_at_end();
+}
+
 Result<OpenedSource> open_source(const std::string& path) {
   OpenedSource source;
   ASSIGN_OR_RETURN(source.file, LocalSourceFile::open_path(path));
@@ -114,17 +133,24 @@ class BlockReader {
 
 }  // namespace
 
-// In a staging dataset a second file would replace the first.
-Status Uploader::reserve_store_path(const UploadItem& item) {
-  if (!has_several_sources_ || S_ISDIR(item.status.st_mode)) return {};
-  const std::string& first_path = sources_by_store_path_.emplace(item.store_path, item.local_path).first->second;
-  if (first_path == item.local_path) return {};
-  return make_error(ErrorCode::kAlreadyExists, "{} and {} would both be stored as {}", first_path, item.local_path,
-                    item.store_path);
+// In a staging dataset a second file would replace the first, so it must be equal to it.
+Task<Status> Uploader::skip_duplicate(UploadItem item, UploadItem first) {
+  CO_ASSIGN_OR_RETURN(const bool is_equal,
+                      co_await session_.get_loop().run_blocking([=] { return have_equal_content(first, item); }));
+  if (!is_equal) {
+    co_return make_error(ErrorCode::kAlreadyExists, "{} and {} would both be stored as {}", first.local_path,
+                         item.local_path, item.store_path);
+  }
+  pool_.count_skipped_file();
+  co_return Status{};
 }
 
 Task<void> Uploader::start_upload(UploadItem item, bool is_ordered) {
-  if (const Status status = reserve_store_path(item); !status.is_ok()) co_return session_.report_status(status);
+  if (has_several_sources_ && !S_ISDIR(item.status.st_mode)) {
+    if (const auto [first, is_new] = sources_by_store_path_.emplace(item.store_path, item); !is_new) {
+      co_return session_.report_status(co_await skip_duplicate(std::move(item), first->second));
+    }
+  }
   if (S_ISDIR(item.status.st_mode)) {
     Semaphore::Permit permit = directory_slots_.try_acquire_permit();
     if (permit) {

@@ -37,7 +37,7 @@ class Uploader {
     Promise<bool> done;
   };
 
-  Status reserve_store_path(const UploadItem& item);
+  Task<Status> skip_duplicate(UploadItem item, UploadItem first);
   Task<std::optional<pb::Entry>> find_existing_entry(const UploadItem& item);
   Task<void> upload_directory(UploadItem item, Semaphore::Permit permit);
   Task<Status> upload_children(const UploadItem& item);
@@ -49,7 +49,7 @@ class Uploader {
   Session& session_;
   Client& client_;
   const bool has_several_sources_;
-  std::map<std::string, std::string> sources_by_store_path_;  // Without directories, which are merged.
+  std::map<std::string, UploadItem> sources_by_store_path_;  // Without directories, which are merged.
   std::optional<Promise<bool>> last_ordered_file_done_;
   Semaphore directory_slots_{32};
   TransferPool pool_;

@@ -297,7 +297,6 @@ TEST_F(StateMachineTest, CommandSetsTheHistoryRetention) {
 }
 
 TEST_F(StateMachineTest, RestoreBringsARemovedDatasetBackAsAborted) {
-  command_header_.set_format_version(4);
   ASSERT_TRUE(is_ok(apply_mutation(make_close(kFilePath))));
   pb::Mutation abort = make_finish(std::string(kDatasetPath));
   abort.mutable_finish_dataset()->set_is_aborted(true);
@@ -307,6 +306,7 @@ TEST_F(StateMachineTest, RestoreBringsARemovedDatasetBackAsAborted) {
   pb::Operation creation;
   creation.mutable_create_dataset()->set_path(std::string(kDatasetPath));
   creation.mutable_create_dataset()->set_parent_sequence(2);
+  creation.mutable_create_dataset()->set_is_restored(true);
   ASSERT_TRUE(is_ok(get_operation_status(creation)));
   ASSERT_TRUE(is_ok(apply_mutation(make_restore(kFilePath))));
   EXPECT_EQ(read_dataset().dataset().state(), pb::DATASET_STATE_ABORTED);
