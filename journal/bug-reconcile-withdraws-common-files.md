@@ -16,6 +16,10 @@ A file that is unreadable at the primary is published without its bytes, because
 
 **Cost.** Both sites refuse the dataset until North has all of it, including the primary's backlog, and North needs the space for its own later files twice. A change of leader restarts the fetch.
 
-**Three cases that this missed.** North still gave up its copies early where the primary's copy cannot replicate before the discard: the entry is set aside from a diverged dataset above its new path, such as `/reconciled` itself; `/reconciled` waits for the removal of a diverged beamline; or the sites have written the beamline with different depths. Exchanging several datasets of different shards at once seemed necessary, but a second copy suffices. In the first two cases it lies in the dataset itself, so the replacement fetches it. In the third every file also goes below `/reconciled`, which has one depth at both sites. Where neither works, the command fails and North keeps its history. The cost is the copy, which the operator deletes, and a second pass over the dataset's files.
+**Three cases that this missed.** North still gave up its copies early where the primary's copy cannot replicate before the discard: the entry is set aside from a diverged dataset above its new path, such as `/reconciled` itself; `/reconciled` waits for the removal of a diverged beamline; or the sites have written the beamline with different depths. Exchanging several datasets of different shards at once seemed necessary, but a second copy suffices. In the first two cases it lies in the dataset itself, so the replacement fetches it. In the third every file also goes below `/reconciled`, which has one depth at both sites. The cost is the copy, which the operator deletes, and a second pass over the dataset's files.
+
+**Regressions of that fix,** found by an independent test of it, by a model. The first version failed the command where it stored no second copy. That never ended if a deep dataset held back the removal of its beamline, or if the dataset was finished (`test_reconcile_fails_after_beamline_removal.py`, `test_reconcile_fails_without_writable_second_copy.py`). Any open dataset now takes the copy. Deferring a file whose servers are down also applied to the replacement, so North discarded the only readable copy; the fetch now fails instead (`test_reconcile_discards_file_whose_primary_servers_are_down.py`).
+
+**What remains,** with an expected failure each. A finished dataset takes no second copy, because its names are sealed, so North discards early there (`test_reconcile_withdraws_file_of_finished_dataset.py`). With different depths, North discards the beamline's entries before the datasets below them have second copies, and a promotion then omits those from listings (`test_partial_reconcile_of_other_depth_hides_datasets.py`). Storing the second copies of the whole beamline before its first discard is left to try.
 
 **Tests.** `RunningReconciliationTest` promotes North during the fetch and at the exchange, and restarts it. `RollbackTest.FileThatIsLostAtThePrimaryDoesNotBlockAReconciliation`. `tests/regressions/test_reconcile_withdraws_remote_safe_files.py`. For the second copies, `SetAsideAncestorTest`, `test_reconcile_withdraws_file_that_is_set_aside_again.py` and `test_reconcile_withdraws_file_of_other_depth.py`.

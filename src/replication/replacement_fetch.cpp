@@ -34,7 +34,9 @@ Task<Status> fill_replacement(ReplicationResources resources, std::string datase
     last_failure.reset();
     if (status.is_ok()) continue;
     if (++failure_count == kMaxFailureCount) co_return status;
-    last_failure = status.get_error().code;
+    // After a transient failure the replicator would publish a file whose servers are down without its bytes, although
+    // the history that is to be discarded may have them.
+    if (!is_transient(status.get_error().code)) last_failure = status.get_error().code;
     co_await resources.clock.sleep_for(kRetryDelay);
   }
   co_return Status{};

@@ -1,5 +1,6 @@
 #include "replication/set_aside_replication.h"
 
+#include "base/log.h"
 #include "base/path.h"
 #include "replication/dataset_positions.h"
 #include "replication/dependency.h"
@@ -58,14 +59,13 @@ Task<Status> replicate_set_aside_entries(ReplicationResources resources, std::st
   CO_ASSIGN_OR_RETURN(const bool is_acknowledged,
                       co_await wait_for_acknowledgements(resources, merge.set_aside_datasets));
   if (is_acknowledged) co_return Status{};
-  // The datasets below kSetAsideRoot wait for their ancestors, and "/" may wait for the removal of a beamline.
-  const bool may_block_set_aside_root =
-      get_path_depth(dataset_path) <= 1 || is_path_within(dataset_path, kSetAsideRoot);
-  if (!has_primary_depth || !may_block_set_aside_root) {
-    co_return make_error(ErrorCode::kConflict,
-                         "the entries of dataset {} that are stored below {} do not replicate, so this site keeps its "
-                         "history; reconcile the other diverged datasets, and repeat the command",
-                         dataset_path, kSetAsideRoot);
+  // They wait for this dataset, so an error would never end. A finished dataset accepts no second copy.
+  CO_ASSIGN_OR_RETURN(const pb::Dataset primary, co_await read_dataset(resources.peer_client, dataset_path));
+  if (!has_primary_depth || primary.state() == pb::DATASET_STATE_FINISHED ||
+      primary.state() == pb::DATASET_STATE_ABORTED) {
+    log_warning("the entries of dataset {} below {} replicate only after this site has discarded its own copies",
+                dataset_path, kSetAsideRoot);
+    co_return Status{};
   }
   co_return to_status(co_await store_second_copies(resources.local_client, resources.peer_client, dataset_path,
                                                    SecondCopy::kInDataset, progress));
