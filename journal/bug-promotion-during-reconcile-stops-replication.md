@@ -6,6 +6,8 @@
 
 **Cause:** the dataset's first event refers to a sequence number of the proposal's discarded history.
 
-**Left to try:** treat that dependency as met once the replica has all events of the parent and the dataset's entry. No attempt was made yet.
+**Left to try:** the replicator treats the dependency as met if the primary's event of that number is not the creation of the dataset, and the replica has the dataset's entry or all events of the parent. The entry alone does not suffice, because a dataset that was removed has none. The shard repeats the check by number in `wait_for_dependencies`, so `ApplyEvent` needs a field that waives it. A parent's `child_sequence` can be of another history too.
+
+By the code, the promoted site also compares the stale `parent_sequence` with the entry's sequence number when it removes or re-creates the dataset, and in the mount's expected entries. That was not tested.
 
 **Tests:** `tests/regressions/test_promotion_during_reconcile_stops_replication.py`, expected to fail.
