@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "replication/dataset_positions.h"
+#include "replication/permanent_losses.h"
 #include "replication/site_identity.h"
 
 namespace paldera {
@@ -138,6 +139,8 @@ Task<Status> HistoryComparer::compare_dataset(std::string dataset_path) {
     std::vector<std::uint64_t> file_ids(local.missing_file_ids().begin(), local.missing_file_ids().end());
     CO_RETURN_IF_ERROR(co_await acknowledge_with_missing_files(
         local_client_, primary_client_, dataset_path, local.last_sequence(), local.last_digest(), std::move(file_ids)));
+    // The dataset is now in the primary's backlog, so the next attempt acknowledges the shorter list.
+    CO_RETURN_IF_ERROR(co_await record_permanent_losses(local_client_, primary_client_, local));
   }
   if (primary.remote_safe_sequence() <= (is_prefix ? local.last_sequence() : 0)) co_return Status{};
   const pb::Dataset& held = is_prefix ? local : pb::Dataset::default_instance();

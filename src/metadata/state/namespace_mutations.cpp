@@ -2,6 +2,7 @@
 
 #include "base/path.h"
 #include "metadata/state/limits.h"
+#include "metadata/state/missing_files.h"
 #include "metadata/state/name_reservations.h"
 #include "metadata/state/removed_directories.h"
 #include "metadata/state/staged_mutations.h"
@@ -357,6 +358,12 @@ Status record_lost_file(const MutationContext& context, std::uint64_t file_id) {
   ASSIGN_OR_RETURN(LocatedFile file, writer.find_file(file_id));
   if (file.record.entry().type() != pb::ENTRY_TYPE_FILE) {
     return make_error(ErrorCode::kInvalidArgument, "'{}' is not a regular file", file.path);
+  }
+  // A replica appends no event. Its server reports a missing file whose bytes the primary never had.
+  if (context.get_update().get_role() == pb::SITE_ROLE_REPLICA) {
+    if (is_file_missing(dataset->dataset(), file_id)) writer.mark_unreplicated_loss();
+    remove_missing_file(*dataset->mutable_dataset(), file_id);
+    return {};
   }
   if (file.record.entry().is_lost()) return {};
   // After a purge event the replica no longer knows the file, and could not publish an event about it.

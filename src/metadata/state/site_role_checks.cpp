@@ -1,6 +1,7 @@
 #include "metadata/state/site_role_checks.h"
 
 #include "metadata/state/dataset_origin.h"
+#include "metadata/state/missing_files.h"
 
 namespace paldera::metadata {
 namespace {
@@ -112,6 +113,10 @@ Status check_site_role(const MutationContext& context, const Mutation& mutation)
       break;
     case Mutation::kRecordLostFile:  // An unreadable file holds back a rejoin until it is recorded.
       if (role == pb::SITE_ROLE_FENCED && update.get_format_version() >= 2) return {};
+      if (role == pb::SITE_ROLE_REPLICA && context.get_operation().is_server() &&
+          update.get_format_version() >= kSkippedFileFormatVersion) {
+        return {};
+      }
       [[fallthrough]];
     case Mutation::kFinishDataset:
     case Mutation::kPurgeFiles:
