@@ -5,6 +5,10 @@
 namespace paldera {
 namespace {
 
+// Datasets that start together do not know each other's weights yet, and neither does a new ReplicationStatusService.
+// Each would queue the whole site's allowance.
+constexpr double kInitialAllowanceBytes = 2 * kMiB;
+
 pb::Entry make_file_entry(const pb::Event& event) {
   pb::Entry entry;
   entry.set_path(event.path());
@@ -23,7 +27,8 @@ TransferScheduler::Options make_scheduler_options(const ReplicationResources& re
           .segment_bytes = settings.data_chunk_count() * settings.chunk_size_bytes(),
           .peer_server_count = static_cast<std::size_t>(resources.peer_client.get_view().get_map().servers_size()),
           .claim_allowance_bytes = [&shares, dataset_path] { return shares.claim_allowance_bytes(dataset_path); },
-          .has_priority = [&shares, dataset_path] { return shares.has_priority(dataset_path); }};
+          .has_priority = [&shares, dataset_path] { return shares.has_priority(dataset_path); },
+          .initial_allowance_bytes = kInitialAllowanceBytes};
 }
 
 }  // namespace

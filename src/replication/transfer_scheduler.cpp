@@ -81,7 +81,8 @@ Task<void> TransferScheduler::update_permits() {
 
 void TransferScheduler::update_share() {
   const double allowance_bytes = options_.claim_allowance_bytes();
-  window_.set_allowance(allowance_bytes);
+  max_allowance_bytes_ = std::clamp(allowance_bytes, options_.initial_allowance_bytes, max_allowance_bytes_);
+  window_.set_allowance(std::min(allowance_bytes, max_allowance_bytes_));
   const auto site_permit_count = static_cast<double>(kDiskPermitCount * options_.peer_server_count);
   const auto permit_count = static_cast<std::size_t>(site_permit_count * allowance_bytes / kSiteAllowanceBytes);
   max_permit_count_ = std::clamp<std::size_t>(permit_count, 1, kMaxDatasetPermitCount);
@@ -172,6 +173,7 @@ void TransferScheduler::end_transfer(const Transfer& transfer, std::optional<Dur
   window_.end_transfer(transfer.size, transfer.start_time, disk_wait, clock_.get_time());
   Segment& segment = segments_.at(transfer.segment_id);
   segment.in_flight_bytes -= transfer.size;
+  max_allowance_bytes_ += static_cast<double>(transfer.size);
   erase_if_unused(segment);
   work_changed_.notify_all();
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <limits>
 #include <map>
 #include <vector>
 
@@ -47,6 +48,8 @@ class TransferScheduler {
     std::size_t peer_server_count = 0;
     std::function<double()> claim_allowance_bytes;
     std::function<bool()> has_priority;  // Then the dataset reads one segment without a permit.
+    // Slow start: beyond this, the allowance grows only by the bytes of the transfers that end.
+    double initial_allowance_bytes = std::numeric_limits<double>::infinity();
   };
   struct Transfer {
     std::uint64_t segment_id = 0;
@@ -109,6 +112,7 @@ class TransferScheduler {
   std::vector<Segment*> active_segments_;    // Those of them that are being read from disk, in order of activation.
   std::uint64_t next_serial_ = 0;
   std::uint64_t queued_bytes_ = 0;
+  double max_allowance_bytes_ = options_.initial_allowance_bytes;
   std::vector<Semaphore::Permit> permits_;
   std::uint64_t permit_bytes_ = 0;  // Started since the first of permits_ was acquired.
   std::size_t max_permit_count_ = 1;

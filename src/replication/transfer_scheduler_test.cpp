@@ -65,6 +65,33 @@ TEST_F(TransferSchedulerTest, FilesOnFlashStartInEventOrderWithoutAPermit) {
   EXPECT_EQ(limits_.disk_permits.get_available_count(), kDiskPermitCount);
 }
 
+TEST_F(TransferSchedulerTest, AllowanceGrowsOnlyByTheBytesOfEndedTransfers) {
+  double allowance_bytes = 12 * kMiB;
+  TransferScheduler scheduler(
+      world_.get_clock(), world_.get_random(), limits_,
+      {kMiB, kSegmentBytes, 1, [&] { return allowance_bytes; }, [] { return false; }, 2 * kMiB});
+  std::vector<Transfer> transfers;
+  for (int index = 0; index < 20; ++index) {
+    scheduler.add_file(0, kMiB, [&](const Transfer& transfer, Semaphore::Permit /*memory*/) {
+      transfers.push_back(transfer);
+      return true;
+    });
+  }
+  world_.run_for(1s);
+  ASSERT_EQ(transfers.size(), 2U);
+  scheduler.end_transfer(transfers[0], std::nullopt);
+  world_.run_for(1s);
+  EXPECT_EQ(transfers.size(), 4U);
+  // After a decrease, the earlier growth does not count.
+  for (const double new_allowance_bytes : {kMiB, 12 * kMiB}) {
+    allowance_bytes = new_allowance_bytes;
+    world_.run_for(1s);
+  }
+  scheduler.end_transfer(transfers[1], std::nullopt);
+  world_.run_for(1s);
+  EXPECT_EQ(transfers.size(), 5U);
+}
+
 TEST_F(TransferSchedulerTest, InterleavedFilesOnDiskStartSegmentBySegment) {
   TestDataset dataset(world_, limits_, kMiB, 5ms);
   dataset.add_files(7, 2);
