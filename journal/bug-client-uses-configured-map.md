@@ -1,4 +1,4 @@
-# A client takes a starting server's configuration for the cluster map (partly open)
+# A client took a starting server's configuration for the cluster map
 
 **Found by:** simulator seed 1347, the only failure of seeds 101 to 1400.
 
@@ -10,13 +10,10 @@
 
 **Fix, for running clients:** a map of version 0 never replaces another. Seed 1347 passes.
 
-**Tried, for new clients:** commit 7987a15 asks the other seeds and waits up to `operation_timeout` for a stored map, except in `admin` commands. Refusing the request in the server was rejected, because `admin recover-etcd` finds the servers through that map. The test below passed, but the extra calls changed the random choices of every simulated start, and two simulation tests then failed for causes of their own:
+**Fix, for new clients:** a client asks the other seeds, and waits up to `operation_timeout` for a stored map, except in `admin` commands. Refusing the request in the server was rejected, because `admin recover-etcd` finds the servers through that map.
 
-- `RedirectTest.FirstRedirectOfAClientSucceedsOverFullLinks`: North's own question to the primary [timed out](bug-first-redirect-over-full-wan.md). The log shows that a North server without a connection to the primary could not make one over links with a queue of seconds, and so could not copy keys either.
-- `BacklogTest.DatasetsShareFullLinksEquallyWhateverTheirFileSizes`: one of three datasets got 0.47 of the links, against a limit of 0.43. This is not traced.
+**Failed attempt:** the same change was undone once, because its extra calls changed the random choices of every simulated start, and two simulation tests then failed. Both had causes of their own: [redirects](bug-first-redirect-over-full-wan.md) and [shares](bug-allowance-jumps-on-full-links.md) on full links.
 
-The commit was undone, and those tests are unchanged.
+**Cost:** while no server has read the map from etcd, other commands wait and then fail.
 
-**Left to try:** fix both causes, and apply the commit again.
-
-**Test:** `tests/regressions/test_client_takes_role_from_starting_server.py`, expected to fail.
+**Test:** `tests/regressions/test_client_takes_role_from_starting_server.py`.

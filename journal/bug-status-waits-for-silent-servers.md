@@ -8,6 +8,8 @@
 
 **Fix:** after a timeout, the client asks the following servers for the map, 0.2 s apart, and repeats the call at the first that answers. A command therefore waits for at most one silent server. The call itself is not raced, because some methods, such as the creation of a key, are not idempotent.
 
-**Remaining:** that one wait is 4 s. The slowest command took 4.7 s, and 5.1 s at a load average of 200, against the test's limit of 5 s. Left to try: prefer the server that answered when the client connected.
+**Second fix:** that one wait is 4 s, and a new client chose its first server at random, so the slowest command still took up to 5.1 s. Before its first such call, a client now selects a server of its own site in the same way. Preferring the seed that had answered was rejected, because a seed's address need not be that of the map.
 
-**Tests:** `tests/regressions/test_status_stalls_after_servers_fall_silent.py`, which is still expected to fail at times.
+**Cost:** one round trip for each client. A server that falls silent after it has answered still costs one timeout.
+
+**Tests:** `tests/regressions/test_status_stalls_after_servers_fall_silent.py`.

@@ -171,6 +171,10 @@ void Command::set_client_action(std::function<Task<Status>(Session&)> action) {
   });
 }
 
+void Command::accept_configured_map() {
+  app_->preparse_callback([state = state_](std::size_t) { state->global_options.accepts_configured_map = true; });
+}
+
 void Command::set_reader_action(std::function<Task<Status>(Session&)> action, bool waits_for_site) {
   add_option("--endpoint", "URL",
              "Use this gateway and the key in $PALDERA_ACCESS_KEY and $PALDERA_SECRET_KEY (default without a "

@@ -27,6 +27,7 @@ struct GlobalOptions {
   std::string endpoint;  // The URL of a gateway, instead of a configuration file.
   std::string ca_file;
   bool prints_json = false;
+  bool accepts_configured_map = false;  // As in ClientOptions. The command decides it.
 };
 
 // Receives the text of an option or argument. An error is a usage error.
@@ -89,6 +90,8 @@ class Command {
   void set_client_action(std::function<Task<Status>(Session&)> action);
   // As set_client_action(), for a command that only reads and therefore also works with --endpoint.
   void set_reader_action(std::function<Task<Status>(Session&)> action, bool waits_for_site = false);
+  // Lets this command and its subcommands connect to servers that cannot read the cluster map from etcd.
+  void accept_configured_map();
   // Adds --ca-file.
   void add_ca_file_option();
 

@@ -48,6 +48,7 @@ Result<ClientOptions> load_client_options(const std::string& config_path) {
 
 Task<Status> Session::connect_client() {
   CO_ASSIGN_OR_RETURN(ClientOptions client_options, load_client_options(options_.config_path));
+  client_options.accepts_configured_map = options_.accepts_configured_map;
   CO_ASSIGN_OR_RETURN(client_, co_await Client::connect(loop_.get_runtime(), std::move(client_options)));
   co_return Status{};
 }

@@ -41,6 +41,9 @@ struct ClientOptions {
   // look_up_entry() returns kNotFound also at a primary that may have been rolled back. It is for clients whose users
   // look a name up before they write it.
   bool accepts_provisional_misses = false;
+  // connect() also succeeds while no server has read the cluster map from etcd. The role, format and settings are then
+  // those of a server's configuration file.
+  bool accepts_configured_map = false;
 };
 
 // Returns an error if nobody waits for a mutation any more. The mutation is then not sent.

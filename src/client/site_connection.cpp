@@ -9,9 +9,10 @@ namespace paldera {
 namespace {
 
 constexpr Duration kConnectTimeout = 15s;
-// A seed that has not answered by then is raced against the next one.
 constexpr int kOlderMapCountOfRollback = 5;
+// A seed that has not answered by then is raced against the next one.
 constexpr Duration kSeedDelay = 200ms;
+constexpr Duration kStoredMapPollInterval = 50ms;
 
 std::vector<ServerId> register_seeds(RpcClient& rpc_client, const ClientOptions& options) {
   std::vector<ServerId> seeds;
@@ -29,23 +30,29 @@ std::vector<ServerId> register_seeds(RpcClient& rpc_client, const ClientOptions&
   return seeds;
 }
 
+// Until a server has joined its site, it answers with a map of version 0 that it derives from its configuration.
+bool is_stored_map(const pb::ClusterMap& map) { return map.version() != 0; }
+
+// Returns a configured map only after it has asked every seed.
 Task<Result<pb::GetClusterMap::Response>> fetch_first_map(Clock& clock, RpcClient& rpc_client,
                                                           std::vector<ServerId> seeds, Deadline deadline) {
   Result<pb::GetClusterMap::Response> result = Error{ErrorCode::kUnavailable, ""};
-  const auto is_decided = [&] { return result.is_ok() || !is_transient(result.get_error().code); };
+  const auto is_decided = [&] {
+    return result.is_ok() ? is_stored_map(result->map()) : !is_transient(result.get_error().code);
+  };
   Condition answered;
   TaskGroup calls;
   for (const ServerId seed : seeds) {
     calls.spawn_task([&, seed]() -> Task<void> {
       auto response = co_await rpc_client.call_method<pb::GetClusterMap>(seed, {}, deadline);
-      if (!is_decided()) result = std::move(response);
+      if (!is_decided() && (response.is_ok() || !result.is_ok())) result = std::move(response);
       answered.notify_all();
     });
     co_await clock.wait_for_notification(answered, clock.get_deadline(kSeedDelay));
     if (is_decided()) break;
   }
-  while (!is_decided() && calls.get_task_count() > 0) co_await answered.wait();
-  if (is_decided()) co_return result;
+  while (!result.is_ok() && !is_decided() && calls.get_task_count() > 0) co_await answered.wait();
+  if (result.is_ok() || is_decided()) co_return result;
   co_return make_error(ErrorCode::kUnavailable, "none of the {} configured servers answered; last error: {}",
                        seeds.size(), result.get_error().message);
 }
@@ -80,7 +87,20 @@ Task<Result<std::unique_ptr<SiteConnection>>> SiteConnection::connect(Runtime ru
   const Deadline deadline = runtime.clock.get_deadline(std::min(options.operation_timeout, connect_timeout));
   CO_ASSIGN_OR_RETURN(auto response, co_await fetch_first_map(runtime.clock, *rpc_client, seeds, deadline));
   CO_RETURN_IF_ERROR(validate_map(response.map()));
-  co_return std::make_unique<SiteConnection>(runtime, std::move(options), std::move(rpc_client), std::move(response));
+  auto site = std::make_unique<SiteConnection>(runtime, std::move(options), std::move(rpc_client), std::move(response));
+  if (!site->options_.accepts_configured_map) CO_RETURN_IF_ERROR(co_await site->wait_for_stored_map());
+  co_return site;
+}
+
+Task<Status> SiteConnection::wait_for_stored_map() {
+  for (const Deadline deadline = get_operation_deadline(); !is_stored_map(view_.get_map()); co_await refresh_map()) {
+    if (get_clock().get_time() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "the servers of site {} are waiting for the cluster map from etcd",
+                           get_settings().site_name());
+    }
+    co_await get_clock().sleep_for(kStoredMapPollInterval);
+  }
+  co_return Status{};
 }
 
 SiteConnection::SiteConnection(Runtime runtime, ClientOptions options, std::unique_ptr<RpcClient> rpc_client,
@@ -135,6 +155,7 @@ Task<Result<Reply<Buffer>>> SiteConnection::call_preferred_server(MethodId metho
   const ServerId server_id = get_preferred_server();
   const std::uint64_t server_index = preferred_server_index_;
   auto reply = co_await rpc_client_->call_serialized(server_id, method_id, std::move(request), std::move(options));
+  if (reply.is_ok()) has_called_server_ = true;
   if (!reply.is_ok() && is_transient(reply.get_error().code) && preferred_server_index_ == server_index) {
     ++preferred_server_index_;
   }
@@ -165,6 +186,10 @@ Task<Result<Reply<Buffer>>> SiteConnection::call_any_server(MethodId method_id, 
   const Lane lane = payload.empty() ? Lane::kControl : Lane::kBulk;
   const Deadline deadline = get_operation_deadline();
   Duration attempt_timeout = 8 * view_.get_failure_timeout();
+  // The first preferred server is random, and may be silent. A congested WAN would delay every answer past kSeedDelay.
+  if (!has_called_server_ && !options_.remote_site) {
+    co_await select_responsive_server(std::min(deadline, get_clock().get_deadline(attempt_timeout)));
+  }
   for (std::uint32_t failure_count = 1;; ++failure_count) {
     auto reply = co_await call_preferred_server(
         method_id, request, {std::min(deadline, get_clock().get_deadline(attempt_timeout)), lane, payload});
@@ -181,7 +206,7 @@ Task<Result<Reply<Buffer>>> SiteConnection::call_any_server(MethodId method_id, 
 
 Task<void> SiteConnection::refresh_map() {
   pb::GetClusterMap::Request request;
-  request.set_known_version(view_.get_map().version());
+  if (is_stored_map(view_.get_map())) request.set_known_version(view_.get_map().version());
   request.set_known_refusal_digest(refusal_digest_);
   const Deadline deadline = get_clock().get_deadline((options_.remote_site ? 20 : 2) * view_.get_failure_timeout());
   auto response = co_await RpcClient::parse_response<pb::GetClusterMap::Response>(
@@ -199,8 +224,7 @@ Task<void> SiteConnection::refresh_map() {
 
 // One server with an older map is stale. If the following servers have one too, the site was rolled back or emptied.
 void SiteConnection::apply_map(pb::ClusterMap map) {
-  // Until a server has joined its site, it answers with a map of version 0 that it derives from its configuration.
-  if (map.version() == 0 ||
+  if (!is_stored_map(map) ||
       (map.version() < view_.get_map().version() && ++older_map_count_ < kOlderMapCountOfRollback)) {
     ++preferred_server_index_;
     return;

@@ -52,6 +52,7 @@ class SiteConnection {
   Condition& get_refusal_condition() { return refusal_seen_; }
 
  private:
+  Task<Status> wait_for_stored_map();
   void apply_map(pb::ClusterMap map);
   void update_addresses();
   ServerId get_preferred_server();
@@ -72,7 +73,8 @@ class SiteConnection {
   std::uint64_t client_id_;
   std::uint64_t last_request_serial_ = 0;
   std::uint64_t preferred_server_index_;
-  int older_map_count_ = 0;  // Consecutive replies with a lower version than that of view_.
+  bool has_called_server_ = false;  // A preferred server has answered a call.
+  int older_map_count_ = 0;         // Consecutive replies with a lower version than that of view_.
   std::map<ServerId, std::string> addresses_;
   TaskGroup tasks_;
 };

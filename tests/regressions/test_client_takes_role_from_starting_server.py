@@ -14,12 +14,11 @@ from partition_scenarios import (
 )
 from server_faults import apply_filter_rules, get_group_id
 from two_site_scenarios import format_result, wait_until_remote_safe
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/mx1/p1/scan1"
 
 
-@known_issue
 def test_client_takes_role_from_starting_server():
     with open_cluster(*get_cluster_options(site_count=2)) as cluster:
         restart_with_connection_marks(cluster)
