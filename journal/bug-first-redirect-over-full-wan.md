@@ -6,10 +6,14 @@
 
 **Cause:** replication keeps 12 MiB queued, which is seconds on a slow link with one queue. A new connection needs several round trips, and a client that has had no reply takes a link for cut after 3 s.
 
-**Fix:** North's server has just asked the primary about the name, over the same links. The client measures that call, and allows six times as long before it calls an address of the primary silent. If its first connection fails all the same, it measures and tries once more. Other clients and the servers keep their timeouts.
+**Fix:** North's server has just asked the primary about the name, over the same links. The client measures that call, and allows six times as long before it calls an address of the primary silent. If its first connection fails all the same, it measures and tries once more.
 
 **Cost:** a client that cannot reach the primary, while North's servers can, takes twice as long to fail.
 
-**Limit:** North's own question to the primary still ends after six failure timeouts. The WAN emulator queues each connection separately, and twelve redirects behind a backlog at 1 MB/s and 100 kB/s all succeeded without the fix, so only the simulation shows the bug.
+**Second fix, for North's servers:** the test still failed for 8 of 40 seeds. A server that replicated nothing took the full links for cut and could not reconnect, and its question to the primary ended after about one round trip. The replicating servers now report the lowest latency of their recent transfers, and every server of North reads the highest report once a second. It allows six times that, at most 30 s, for the question, for a connection, and, unless it replicates itself, for a ping. Fixing only the pings and connections left 8 of 30 seeds failing. Doubling a ping's timeout after each failure was rejected, because it would delay the recovery from a real cut.
+
+**Cost of that:** up to three small calls per server and second. If slow, full links are cut, North takes up to 30 s instead of 3 s to report the primary as unreachable, during the first 8 s.
+
+**Limit:** the WAN emulator queues each connection separately, and twelve redirects behind a backlog at 1 MB/s and 100 kB/s all succeeded without the fix, so only the simulation shows the bug.
 
 **Tests:** `RedirectTest.FirstRedirectOfAClientSucceedsOverFullLinks`. `tests/cluster/test_site_rollback.py` expects the bytes again.

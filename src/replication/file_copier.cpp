@@ -28,7 +28,8 @@ TransferScheduler::Options make_scheduler_options(const ReplicationResources& re
           .peer_server_count = static_cast<std::size_t>(resources.peer_client.get_view().get_map().servers_size()),
           .claim_allowance_bytes = [&shares, dataset_path] { return shares.claim_allowance_bytes(dataset_path); },
           .has_priority = [&shares, dataset_path] { return shares.has_priority(dataset_path); },
-          .initial_allowance_bytes = kInitialAllowanceBytes};
+          .initial_allowance_bytes = kInitialAllowanceBytes,
+          .record_latency = std::bind_front(&LinkShares::record_transfer_latency, &shares)};
 }
 
 }  // namespace

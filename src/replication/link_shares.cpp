@@ -13,6 +13,7 @@ constexpr double kOperatorWeight = 500;
 constexpr Duration kReportInterval = 500ms;
 constexpr Duration kReportTimeout = 2s;
 constexpr Duration kClaimLifetime = 2s;
+constexpr Duration kLatencyLifetime = 8s;
 constexpr Duration kReadLifetime = 60s;
 // Longer than a failing attempt takes; it removes the datasets of a shard that this server no longer leads.
 constexpr Duration kFailureLifetime = 90s;
@@ -33,6 +34,21 @@ double LinkShares::claim_allowance_bytes(const std::string& dataset_path) {
     became_active_.notify_all();
   }
   return kSiteAllowanceBytes * weight / (std::max(own_weight_, weight) + status_service_.other_weight());
+}
+
+void LinkShares::record_transfer_latency(Duration latency) {
+  const TimePoint now = clock_.get_time();
+  min_latencies_.erase(min_latencies_.begin(), min_latencies_.lower_bound(now - kLatencyLifetime));
+  Duration& min_latency =
+      min_latencies_.try_emplace(std::chrono::floor<std::chrono::seconds>(now), latency).first->second;
+  min_latency = std::min(min_latency, latency);
+}
+
+Duration LinkShares::get_transfer_latency() const {
+  const auto first = min_latencies_.lower_bound(clock_.get_time() - kLatencyLifetime);
+  const auto lowest =
+      std::ranges::min_element(first, min_latencies_.end(), {}, [](const auto& entry) { return entry.second; });
+  return lowest == min_latencies_.end() ? Duration::zero() : lowest->second;
 }
 
 void LinkShares::record_read(std::string_view dataset_path) {
@@ -117,6 +133,7 @@ Task<void> LinkShares::report_replication() {
     request.set_shard_id(to_integer(kReplicationStatusShardId));
     request.set_server_id(to_integer(server_id_));
     request.set_weight(own_weight_);
+    request.set_transfer_latency_ns(get_transfer_latency().count());
     for (auto& [dataset_path, failure] : failures_) {
       failure.dataset.set_seconds(to_seconds(clock_.get_time() - failure.first_time));
       if (request.held_back_datasets_size() < kMaxReportedFailures) *request.add_held_back_datasets() = failure.dataset;

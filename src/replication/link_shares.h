@@ -25,6 +25,9 @@ class LinkShares {
   // Call it whenever the dataset has bytes to transfer.
   double claim_allowance_bytes(const std::string& dataset_path);
   bool has_priority(const std::string& dataset_path) const { return get_weight(dataset_path) > 1; }
+  void record_transfer_latency(Duration latency);
+  // The lowest latency of this server's recent transfers, or zero without any. Those that a cut link delays are higher.
+  Duration get_transfer_latency() const;
   // A user reads the dataset at this site.
   void record_read(std::string_view dataset_path);
   // Returns true if the dataset was not already held back at this sequence number.
@@ -58,6 +61,7 @@ class LinkShares {
   std::map<std::string, TimePoint> claim_times_;
   std::map<std::string, TimePoint, std::less<>> read_times_;
   std::map<std::string, Failure> failures_;
+  std::map<TimePoint, Duration> min_latencies_;  // By the second in which the transfers ended.
   double own_weight_ = 0;
   pb::ReportReplication::Response status_service_;
   Condition became_active_;

@@ -37,6 +37,7 @@ ReplicationService::ReplicationService(Dependencies dependencies, ShardRouter& r
                        dependencies.rpc_client) {
   register_copy_check_method(dependencies.runtime.clock, dependencies.view, dependencies.rpc_server, clients_);
   register_shard_methods();
+  clients_.set_transfer_check([this] { return link_shares_.get_transfer_latency() > Duration::zero(); });
   metadata_service.set_read_gate(std::bind_front(&ReplicationService::wait_for_first_comparison, this));
   metadata_service.set_miss_gate(std::bind_front(&ReplicationService::check_primary_comparison, this));
   metadata_service.set_comparison_observer([this](ShardId shard_id) {

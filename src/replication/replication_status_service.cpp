@@ -22,6 +22,8 @@ ReplicationStatusService::ReplicationStatusService(Clock& clock, ClusterView& vi
   RpcServer& server = rpc_server;
   server.register_method<pb::ReportReplication>(Access::kServer,
                                                 std::bind_front(&ReplicationStatusService::accept_report, this));
+  server.register_method<pb::GetLinkLatency>(Access::kServer,
+                                             [this](CallContext& call, const auto&) { return get_link_latency(call); });
   server.register_method<pb::GetReplicationStatus>(Access::kAdmin,
                                                    [this](CallContext& call, const auto&) { return get_status(call); });
   register_audited_method<pb::SetReplicationPriority>(server,
@@ -54,6 +56,15 @@ Task<Result<pb::ReportReplication::Response>> ReplicationStatusService::accept_r
     if (server_id != reporter_id) response.set_other_weight(response.other_weight() + report.request.weight());
   }
   *response.mutable_priority() = priority_;
+  co_return response;
+}
+
+Task<Result<pb::GetLinkLatency::Response>> ReplicationStatusService::get_link_latency(CallContext& call) {
+  CO_RETURN_IF_ERROR(co_await refresh_replication_status(call.deadline));
+  pb::GetLinkLatency::Response response;
+  for (const auto& [server_id, report] : reports_) {
+    response.set_latency_ns(std::max(response.latency_ns(), report.request.transfer_latency_ns()));
+  }
   co_return response;
 }
 

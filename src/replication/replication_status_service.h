@@ -11,7 +11,7 @@
 
 namespace paldera {
 
-// Serves ReportReplication, GetReplicationStatus and SetReplicationPriority while this server leads
+// Serves ReportReplication, GetLinkLatency, GetReplicationStatus and SetReplicationPriority while this server leads
 // kReplicationStatusShardId.
 class ReplicationStatusService {
  public:
@@ -28,6 +28,7 @@ class ReplicationStatusService {
   Task<Status> refresh_replication_status(Deadline deadline);
   Task<Result<pb::ReportReplication::Response>> accept_report(CallContext& call,
                                                               pb::ReportReplication::Request request);
+  Task<Result<pb::GetLinkLatency::Response>> get_link_latency(CallContext& call);
   Task<Result<pb::GetReplicationStatus::Response>> get_status(CallContext& call);
   Task<Result<pb::SetReplicationPriority::Response>> set_priority(CallContext& call,
                                                                   pb::SetReplicationPriority::Request request);

@@ -5,6 +5,7 @@
 #include "base/semaphore.h"
 #include "client/client.h"
 #include "io/runtime.h"
+#include "proto/replication.pb.h"
 #include "security/key_ring.h"
 #include "topology/cluster_view.h"
 
@@ -24,6 +25,10 @@ class SiteClients {
   // The returned clients live as long as this object.
   Task<Result<Client*>> get_local_client();
   Task<Result<Client*>> get_peer_client();
+  // At a replica site: the round-trip time of the links with replication's queue, or zero without a backlog.
+  Duration get_link_latency() const { return link_latency_; }
+  // While `has_transfers` returns true, replies show the peer client which links work, so it keeps its short timeouts.
+  void set_transfer_check(std::function<bool()> has_transfers) { has_transfers_ = std::move(has_transfers); }
 
  private:
   struct LazyClient {
@@ -35,6 +40,8 @@ class SiteClients {
   };
 
   Task<Result<Client*>> connect_once(LazyClient& lazy_client, ClientOptions options);
+  Task<Result<pb::GetLinkLatency::Response>> fetch_link_latency();
+  Task<void> poll_link_latency();
 
   Runtime runtime_;
   ServerId server_id_;
@@ -44,6 +51,9 @@ class SiteClients {
   LazyClient local_;
   LazyClient peer_;
   std::vector<std::unique_ptr<Client>> replaced_peer_clients_;
+  Duration link_latency_{};
+  std::function<bool()> has_transfers_;
+  TaskGroup latency_task_;
 };
 
 }  // namespace paldera

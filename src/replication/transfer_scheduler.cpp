@@ -171,6 +171,7 @@ Task<void> TransferScheduler::start_transfer(Segment& segment, std::uint64_t siz
 
 void TransferScheduler::end_transfer(const Transfer& transfer, std::optional<Duration> disk_wait) {
   window_.end_transfer(transfer.size, transfer.start_time, disk_wait, clock_.get_time());
+  if (options_.record_latency) options_.record_latency(window_.get_last_latency());
   Segment& segment = segments_.at(transfer.segment_id);
   segment.in_flight_bytes -= transfer.size;
   max_allowance_bytes_ += static_cast<double>(transfer.size);

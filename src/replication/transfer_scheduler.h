@@ -50,6 +50,7 @@ class TransferScheduler {
     std::function<bool()> has_priority;  // Then the dataset reads one segment without a permit.
     // Slow start: beyond this, the allowance grows only by the bytes of the transfers that end.
     double initial_allowance_bytes = std::numeric_limits<double>::infinity();
+    std::function<void(Duration)> record_latency;  // If set: gets that of each transfer, without its disk wait.
   };
   struct Transfer {
     std::uint64_t segment_id = 0;

@@ -31,6 +31,7 @@ class TransferWindow {
   void end_transfer(std::uint64_t size_bytes, TimePoint start_time, std::optional<Duration> disk_wait, TimePoint now);
   // Whole rows, so that no cell is read twice, and about a quarter of the window.
   std::uint64_t get_piece_bytes(std::uint64_t row_bytes, std::uint64_t max_bytes, TimePoint now) const;
+  Duration get_last_latency() const { return from_seconds(last_latency_seconds_); }
   bool is_reading_from_disk() const { return disk_fraction_ > 0.5; }
 
  private:
