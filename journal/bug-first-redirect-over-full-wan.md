@@ -10,10 +10,10 @@
 
 **Cost:** a client that cannot reach the primary, while North's servers can, takes twice as long to fail.
 
-**Second fix, for North's servers:** the test still failed for 8 of 40 seeds. A server that replicated nothing took the full links for cut and could not reconnect, and its question to the primary ended after about one round trip. The replicating servers now report the lowest latency of their recent transfers, and every server of North reads the highest report once a second. It allows six times that, at most 30 s, for the question, for a connection, and, unless it replicates itself, for a ping. Fixing only the pings and connections left 8 of 30 seeds failing. Doubling a ping's timeout after each failure was rejected, because it would delay the recovery from a real cut.
+**Second fix, for North's servers:** the test still failed for 8 of 40 seeds. A server that replicated nothing took the full links for cut and could not reconnect, and its question to the primary ended after about one round trip. The replicating servers now report the lowest latency of their recent transfers, and every server of North reads the highest report once a second. It allows six times that, at most 30 s, for a connection and, unless it replicates itself, for a ping. Doubling a ping's timeout after each failure was rejected, because it would delay the recovery from a real cut.
 
-**Cost of that:** up to three small calls per server and second. If slow, full links are cut, North takes up to 30 s instead of 3 s to report the primary as unreachable, during the first 8 s.
+**Cost of that:** up to three small calls per server and second.
 
-**Limit:** the WAN emulator queues each connection separately, and twelve redirects behind a backlog at 1 MB/s and 100 kB/s all succeeded without the fix, so only the simulation shows the bug.
+**Remaining:** North's question to the primary still ends after six failure timeouts, so the test fails for 8 of 30 seeds. Left to try: allow six times `SiteClients::get_link_latency()` in `MissResolver::ask_primary`. The WAN emulator queues each connection separately, and twelve redirects behind a backlog at 1 MB/s and 100 kB/s all succeeded without the fix, so only the simulation shows the bug.
 
 **Tests:** `RedirectTest.FirstRedirectOfAClientSucceedsOverFullLinks`. `tests/cluster/test_site_rollback.py` expects the bytes again.

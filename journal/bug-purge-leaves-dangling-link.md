@@ -1,4 +1,4 @@
-# `rclone purge` left a dangling link
+# `rclone purge` left a dangling link (partly open)
 
 **Found by:** an independent test of the S3 gateway, by a model that wrote none of the code.
 
@@ -10,4 +10,6 @@
 
 **Cost:** such a purge always takes a second attempt. Clients that do not list again get the same answers as before.
 
-**Tests:** `tests/regressions/test_rclone_purge_leaves_dangling_link.py`.
+**Remaining:** if the directory is explicit, rclone deletes it in its last attempt, and only then does the link dangle. Left to try: list a link to an empty directory as an object.
+
+**Tests:** `test_rclone_purge_leaves_link_to_explicit_directory.py`, expected to fail; `tests/regressions/test_rclone_purge_leaves_dangling_link.py`.

@@ -6,7 +6,7 @@
 
 **Cause:** [an alias](bug-rclone-move-onto-link.md) was recorded only if the key of the HEAD could delete the target.
 
-**Fix:** it is recorded for every key. That was avoided at first because a reader could displace the four recorded aliases, but any one that remains refuses the deletion.
+**Fix:** it is recorded for every key. That was avoided at first because a reader could displace the four recorded aliases, which is [guarded separately](bug-rclone-move-with-many-links.md).
 
 **Cost:** a commit for each such HEAD of a reader. After a reader's comparison, the owner's rclone cannot delete the file before the link; other clients can.
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "metadata/state/file_aliases.h"
 #include "s3/md5_cache.h"
 #include "topology/datasets.h"
 
@@ -44,6 +45,12 @@ Task<Status> submit_record(const Call& call, std::string path, pb::Mutation::Rec
   co_return to_status(co_await session->client->apply_mutation(std::move(mutation)));
 }
 
+Task<Status> record_refused_deletion(const Call& call, std::string path) {
+  pb::Mutation::RecordAlias request;
+  request.set_records_refused_deletion(true);
+  return submit_record(call, std::move(path), std::move(request));
+}
+
 // Updates each other object that `alias_path` depends on: the file, and the links that lead to it.
 Task<Status> update_alias(const Call& call, std::string alias_path, const LinkTrail& trail, std::string target_path,
                           bool removes_alias) {
@@ -58,6 +65,10 @@ Task<Status> update_alias(const Call& call, std::string alias_path, const LinkTr
     // The key that compares the destination of a move can differ from the key that deletes its source.
     if (removes_alias && !may_delete_with_aliases(call, path)) continue;
     CO_RETURN_IF_ERROR(co_await submit_record(call, path, request));
+    // rclone's move out of a tree with both keys compares the alias in every attempt, so its release acts at once.
+    if (removes_alias && supports_deletion_guards(call) && requires_md5(call.get_fields())) {
+      CO_RETURN_IF_ERROR(co_await record_refused_deletion(call, path));
+    }
   }
   co_return Status{};
 }
@@ -80,6 +91,12 @@ Task<Status> check_object_has_no_alias(const Call& call, Client& server_client, 
                          "the symbolic link {} leads to {} and is not a copy of it; delete the link first, or delete "
                          "the file with `paldera rm`",
                          shows_link ? link_path : "outside this key's grants", path);
+  }
+  // The destination of a move may have been displaced. Its next attempt compares that again.
+  if (supports_deletion_guards(call) && object.alias_paths_size() == metadata::kMaxAliasCount &&
+      !guard.has_refused_deletion()) {
+    co_return make_error(kObjectHasAlias, "{} was compared through at least {} symbolic links; repeat the command",
+                         path, metadata::kMaxAliasCount);
   }
   co_return Status{};
 }
@@ -130,10 +147,8 @@ Task<Status> check_single_deletion(const Call& call, std::string path) {
   if (status.is_ok() && checks_aliases) status = co_await check_object_has_no_alias(call, client, path, *object);
   const bool is_refused = status.has_error(kObjectHasAlias) || status.has_error(kObjectMovedOntoItself);
   if (is_refused && supports_deletion_guards(call) && !object->deletion_guard().has_refused_deletion()) {
-    pb::Mutation::RecordAlias refusal;
-    refusal.set_records_refused_deletion(true);
     // After a failure the next deletion is refused too.
-    static_cast<void>(co_await submit_record(call, std::move(path), std::move(refusal)));
+    static_cast<void>(co_await record_refused_deletion(call, std::move(path)));
   }
   co_return status;
 }

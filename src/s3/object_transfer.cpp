@@ -133,6 +133,11 @@ Status check_copy_conditions(const Call& call, const pb::Entry& source, UnixSeco
 
 Task<Result<std::shared_ptr<FileReader>>> open_copy_source(Call& call) {
   CO_ASSIGN_OR_RETURN(const Resource source, parse_copy_source(call));
+  // The aws cli names its command in the user agent, and deletes the source next, also after a copy in parts.
+  if (source.path == call.get_path() &&
+      call.get_fields().get_value("user-agent").find("s3.mv") != std::string_view::npos) {
+    co_return make_error(kInvalidRequest, "a move of {} onto itself would delete it", source.path);
+  }
   CO_ASSIGN_OR_RETURN(OpenObject object, co_await open_object(call, source.path));
   CO_RETURN_IF_ERROR(check_copy_conditions(call, object.reader->get_entry(), object.get_last_modified()));
   co_return std::move(object.reader);

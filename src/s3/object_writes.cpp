@@ -122,8 +122,12 @@ bool has_own_metadata(const http::Fields& fields) {
 Task<Result<pb::Entry>> copy_source_file(Call& call, bool replaces_metadata) {
   CO_RETURN_IF_ERROR(check_object_write(call));
   CO_ASSIGN_OR_RETURN(const auto source, co_await open_copy_source(call));
+  // For a link, the key differs from the path of the source's entry.
+  CO_ASSIGN_OR_RETURN(const Resource source_key, parse_copy_source(call));
+  const bool has_same_key = source_key.path == call.get_path();
   // After a success, a client that moves the object would delete it.
-  if (source->get_entry().path() == call.get_path() && !(replaces_metadata && has_own_metadata(call.get_fields()))) {
+  if ((has_same_key || source->get_entry().path() == call.get_path()) &&
+      !(replaces_metadata && has_own_metadata(call.get_fields()))) {
     co_return make_error(kInvalidRequest,
                          "a copy of {} onto itself needs x-amz-metadata-directive: REPLACE and new metadata",
                          call.get_path());
@@ -132,9 +136,7 @@ Task<Result<pb::Entry>> copy_source_file(Call& call, bool replaces_metadata) {
       pb::Attributes metadata,
       parse_metadata(replaces_metadata ? call.get_fields() : load_fields(source->get_entry().attributes())));
   CO_ASSIGN_OR_RETURN(pb::Entry entry, co_await copy_file(call, *source, std::move(metadata)));
-  // The key is compared, because a staged link that is copied onto itself becomes a file.
-  CO_ASSIGN_OR_RETURN(const Resource source_key, parse_copy_source(call));
-  if (source_key.path == call.get_path()) CO_RETURN_IF_ERROR(co_await record_self_copy(call));
+  if (has_same_key) CO_RETURN_IF_ERROR(co_await record_self_copy(call));
   co_return entry;
 }
 

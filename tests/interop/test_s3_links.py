@@ -177,7 +177,10 @@ def test_refused_deletion_of_an_alias_does_not_permit_a_concurrent_move(gateway)
     # Each attempt of a move compares the alias, and then deletes the source once.
     for _ in range(3):
         assert gateway.send_request("HEAD", alias, headers=rclone_fields).status == 200
-        assert gateway.send_request("DELETE", alias).get_error() == (409, "ParentIsLink")
+        assert gateway.send_request("DELETE", alias, headers={"user-agent": "aws-cli/2"}).get_error() == (
+            409,
+            "ParentIsLink",
+        )
         assert gateway.send_request("DELETE", source, headers=rclone_fields).get_error() == (409, "ObjectHasAlias")
     # The second attempt of a purge compares nothing.
     assert gateway.send_request("DELETE", source, headers=rclone_fields).status == 204
