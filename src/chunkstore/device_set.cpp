@@ -281,6 +281,7 @@ Task<Status> DeviceSet::attach_device(Slot& slot) {
   slot.info.set_device_id(slot.superblock->device_id());
   slot.info.set_tier(slot.superblock->tier());
   slot.info.set_size_bytes(slot.superblock->size_bytes());
+  slot.info.set_was_attached_with_chunks(!copies.empty());
   if (!std::exchange(slot.failure_message, {}).empty()) {
     log_info("attached device {} ({}) with {} chunks", slot.info.path(), volume->get_device_id(), copies.size());
   }

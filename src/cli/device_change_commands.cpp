@@ -7,12 +7,19 @@
 namespace paldera {
 namespace {
 
+// In failure timeouts. A device can appear later than its server, and a failed one is attached again when it works.
+constexpr int kReattachmentTimeoutFactor = 60;
+
 struct DeviceOptions {
   std::string server_name;
   std::string device_name;  // A path or an id.
   bool waits = false;
   std::optional<Duration> timeout;
 };
+
+constexpr std::string_view kFailureAdvice =
+    "is failed or absent, and may still hold chunks; pull it only while it is failed and `paldera status` shows no "
+    "degraded segment";
 
 // One command on one device.
 class DeviceChange {
@@ -38,7 +45,13 @@ class DeviceChange {
 
   Task<Status> evacuate_device() {
     CO_RETURN_IF_ERROR(co_await set_evacuation(true));
-    if (options_.waits) co_return co_await wait_until_evacuated();
+    if (options_.waits) {
+      const std::uint64_t device_id = device_->info().device_id();
+      CO_ASSIGN_OR_RETURN(const bool is_empty, co_await wait_until_evacuated());
+      if (is_empty) co_return Status{};
+      if (!device_->info().is_failed()) co_return make_device_changed_error(device_id);
+      co_return make_error(ErrorCode::kConflict, "{} {}", describe_device(), kFailureAdvice);
+    }
     co_await print_outcome("evacuating", "is being evacuated; `paldera status` shows the progress");
     co_return Status{};
   }
@@ -59,17 +72,29 @@ class DeviceChange {
 
   Task<Status> replace_device() {
     CO_RETURN_IF_ERROR(co_await find_device());
-    const std::uint64_t old_id = device_->info().device_id();
-    if (!device_->info().is_failed()) CO_RETURN_IF_ERROR(co_await set_evacuation(true));
-    CO_RETURN_IF_ERROR(co_await wait_until_evacuated());
-    CO_RETURN_IF_ERROR(co_await reload_server(device_name_));
-    CO_RETURN_IF_ERROR(
-        co_await site_.wait_until(describe_device() + " is replaced", [&]() -> Task<Result<std::string>> {
-          CO_RETURN_IF_ERROR(co_await find_device());
-          const bool is_replaced = !device_->info().is_failed() && device_->info().device_id() != old_id;
-          co_return std::string(
-              is_replaced ? "" : "put a blank device at that path; repeat this command if the server restarts");
-        }));
+    // A device that returns with chunks is no replacement, and must be evacuated before it is pulled.
+    for (bool is_replaced = false; !is_replaced;) {
+      const std::uint64_t old_id = device_->info().device_id();
+      bool is_empty = false;
+      if (!device_->info().is_failed()) {
+        CO_RETURN_IF_ERROR(co_await set_evacuation(true));
+        CO_ASSIGN_OR_RETURN(is_empty, co_await wait_until_evacuated());
+      }
+      if (device_->info().is_failed()) co_await print_outcome("failed", std::string(kFailureAdvice));
+      CO_RETURN_IF_ERROR(co_await reload_server(device_name_));
+      CO_RETURN_IF_ERROR(
+          co_await site_.wait_until(describe_device() + " is replaced", [&]() -> Task<Result<std::string>> {
+            CO_RETURN_IF_ERROR(co_await find_device());
+            const pb::DeviceInfo& info = device_->info();
+            const bool is_awaited = info.is_failed() || (is_empty && info.device_id() == old_id);
+            co_return std::string(
+                is_awaited ? "put a blank device at that path; repeat this command if the server restarts" : "");
+          }));
+      if (old_id != 0 && device_->info().device_id() != old_id && device_->info().was_attached_with_chunks()) {
+        co_return make_device_changed_error(old_id);
+      }
+      is_replaced = device_->info().device_id() != old_id && !device_->info().was_attached_with_chunks();
+    }
     co_await print_outcome("replaced", "was replaced");
     co_return Status{};
   }
@@ -142,25 +167,45 @@ class DeviceChange {
 
   Task<Status> set_evacuation(bool is_evacuating) {
     CO_RETURN_IF_ERROR(co_await find_device());
+    if (device_->info().device_id() == 0) {
+      co_return make_error(ErrorCode::kConflict, "{} has no id until its server attaches it. It {}", describe_device(),
+                           kFailureAdvice);
+    }
     pb::SetDeviceEvacuation::Request request;
     request.set_device_id(device_->info().device_id());
     request.set_is_evacuating(is_evacuating);
     co_return to_status(co_await site_.call_for_server<pb::SetDeviceEvacuation>(server_, request));
   }
 
-  Task<Status> wait_until_evacuated() {
+  Error make_device_changed_error(std::uint64_t expected_id) const {
+    return make_error(ErrorCode::kConflict, "{} now has device_id={}, expected {}; see `paldera status --devices`",
+                      describe_device(), DeviceId{device_->info().device_id()}, DeviceId{expected_id});
+  }
+
+  // Returns false if the device's chunk count is unknown, because it stays failed or its path has another device.
+  Task<Result<bool>> wait_until_evacuated() {
     const std::uint64_t device_id = device_->info().device_id();
+    Clock& clock = site_.get_session().get_clock();
+    const Duration reattachment_timeout =
+        kReattachmentTimeoutFactor * site_.get_session().get_client().get_view().get_failure_timeout();
+    std::optional<Deadline> reattachment_deadline;
     CO_RETURN_IF_ERROR(co_await site_.wait_until(describe_device() + " is empty", [&]() -> Task<Result<std::string>> {
       CO_RETURN_IF_ERROR(co_await find_device());
-      if (device_->info().is_failed() || device_->info().device_id() != device_id) co_return std::string();
+      if (device_->info().is_failed()) {
+        if (!reattachment_deadline) reattachment_deadline = clock.get_deadline(reattachment_timeout);
+        co_return std::string(clock.get_time() < *reattachment_deadline ? "it is failed or absent" : "");
+      }
+      reattachment_deadline.reset();
+      if (device_->info().device_id() != device_id) co_return std::string();
       if (server_.state() == pb::SERVER_STATE_DOWN) co_return std::string("the server is down");
       if (!device_->counters().is_evacuating()) co_return std::string("the server has not started the evacuation");
       const pb::DeviceCounters& counters = device_->counters();
       if (counters.chunk_count() == 0) co_return std::string();
       co_return fmt::format("{} in {} chunks remain", format_size(counters.used_bytes()), counters.chunk_count());
     }));
+    if (device_->info().is_failed() || device_->info().device_id() != device_id) co_return false;
     co_await print_outcome("evacuated", "holds no chunks, and can be pulled");
-    co_return Status{};
+    co_return true;
   }
 
   SiteOperator& site_;

@@ -30,7 +30,9 @@ Result<pb::DeclareDevicesDead::Request> make_declaration(const pb::ClusterMap& m
     }
   }
   if (unmatched_ids.empty()) return request;
-  return make_error(ErrorCode::kNotFound, "server {} has no device '{}'", server->name(), *unmatched_ids.begin());
+  return make_error(ErrorCode::kNotFound,
+                    "server {} has no device '{}'; omit --device if it was absent at the server's last start",
+                    server->name(), *unmatched_ids.begin());
 }
 
 Task<Status> declare_devices_dead(Session& session, const RecoveryOptions& options) {

@@ -32,6 +32,7 @@ double compute_increase(std::uint64_t previous, std::uint64_t present) {
 // Paths would be most of the map's size, so it has them only where an operator needs them.
 pb::DeviceInfo make_map_device(pb::DeviceInfo device) {
   if (!device.is_failed() && !device.is_slow()) device.clear_path();
+  device.clear_was_attached_with_chunks();
   return device;
 }
 
@@ -324,6 +325,8 @@ void SiteState::apply_server_changes(pb::ClusterMap& map) const {
       device = make_map_device(std::move(device));
     }
     server.mutable_devices()->Swap(device_list.mutable_devices());
+    // A device that has been absent since its server started has device_id=0, and may be one of the marked devices.
+    if (std::ranges::count(server.devices(), 0, &pb::DeviceInfo::device_id) > 0) continue;
     const auto is_gone = [&](std::uint64_t device_id) {
       return std::ranges::count(server.devices(), device_id, &pb::DeviceInfo::device_id) == 0;
     };

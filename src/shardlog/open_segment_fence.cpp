@@ -21,10 +21,13 @@ bool is_continuous(const std::optional<FenceReply>& reply) {
 // The cluster map answers for a device whose server cannot.
 bool is_declared_dead(const ClusterView& view, const pb::LogChunk& chunk) {
   const pb::ServerInfo* server = view.find_server(ServerId{chunk.server_id()});
-  return server != nullptr && server->state() == pb::SERVER_STATE_DOWN &&
-         std::ranges::any_of(server->devices(), [&](const pb::DeviceInfo& device) {
-           return device.device_id() == chunk.device_id() && device.is_failed();
-         });
+  if (server == nullptr || server->state() != pb::SERVER_STATE_DOWN || server->devices().empty()) return false;
+  const auto device = std::ranges::find(server->devices(), chunk.device_id(), &pb::DeviceInfo::device_id);
+  if (device != server->devices().end()) return device->is_failed();
+  // The map loses the id of a device that is absent when its server starts, or that was replaced.
+  return std::ranges::all_of(server->devices(), [](const pb::DeviceInfo& other) {
+    return other.tier() != pb::TIER_FLASH || other.is_failed();
+  });
 }
 
 FenceReply make_dead_device_reply() {

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import subprocess
+import time
 
 import pytest
 
@@ -115,3 +116,35 @@ def test_cold_start_without_two_log_chunks_waits_for_the_operator(cluster, files
 
     cluster.start_cluster()
     assert_recovered(cluster, files)
+
+
+def test_flash_device_that_was_absent_at_the_last_start_can_be_declared_dead(cluster, files):
+    chunks = get_only_shard(cluster)["log_segments"][-1]["chunks"]
+    holder_names = [chunk["server"] for chunk in chunks]
+    for server in cluster.run_json_command("status", "--devices")["servers"]:
+        if server["name"] == holder_names[0]:
+            flash_path = next(device["path"] for device in server["devices"] if device["id"] == chunks[0]["device"])
+    kill_servers(cluster.get_servers())
+    os.unlink(flash_path)
+
+    def start_servers_except(absent_names, failed_device_count):
+        for server in cluster.get_servers():
+            if server.name not in absent_names:
+                server.start_process()
+        expected_counts = (SERVER_COUNT - 2, failed_device_count)
+        status = cluster.wait_for_status(
+            lambda status: (status["servers_up"], status["failed_device_count"]) == expected_counts, "the others are up"
+        )
+        assert status["shards_available"] == 0
+
+    start_servers_except(holder_names[1:3], 1)
+    time.sleep(2)  # The manager stores the device list.
+    kill_servers(cluster.get_servers())
+    start_servers_except(holder_names[:2], 1)
+    declaration = ("admin", "declare-dead", holder_names[0], "--yes")
+    assert (
+        b"omit --device" in cluster.run_command(*declaration, "--device", chunks[0]["device"], expected_status=3).stderr
+    )
+    cluster.run_command(*declaration)
+    cluster.wait_for_status(lambda status: status["shards_available"] == 1, "the shard has recovered")
+    assert_files_intact(cluster, files)
