@@ -2,11 +2,13 @@
 
 #include "base/path.h"
 #include "base/scope_exit.h"
+#include "manager/admission/tier_levels.h"
 #include "metadata/state/missing_files.h"
 #include "metadata/state/site_role_checks.h"
 #include "replication/dataset_positions.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
+#include "topology/server_loads.h"
 
 namespace paldera {
 namespace {
@@ -25,6 +27,16 @@ constexpr Duration kRequestTimeout = 30s;
 
 bool has_content(const pb::Event& event) {
   return (event.type() == pb::EVENT_TYPE_FILE || event.type() == pb::EVENT_TYPE_RECOVERED) && event.size() > 0;
+}
+
+// Purged files keep their space here until their purge events, which a file that no longer fits would hold back. So
+// they are copied only if the dataset's whole backlog takes at most half of the free capacity.
+bool has_capacity_for_purged_files(const ClusterView& view, std::uint64_t backlog_bytes) {
+  std::vector<TierSpace> spaces;
+  for (const pb::ServerLoad* load : list_live_server_loads(view)) spaces.push_back(get_capacity_space(*load));
+  const TierUsage usage = compute_site_usage(spaces, view.get_settings());
+  return usage.size_bytes == 0 ||
+         2 * static_cast<double>(backlog_bytes) <= (kCapacityPolicy.refusal_level - usage.level) * usage.size_bytes;
 }
 
 }  // namespace
@@ -123,6 +135,10 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
                                                                            request.from_sequence(), request.limit()));
     }
     CO_ASSIGN_OR_RETURN(const auto move_targets, co_await move_target_finder_.find_move_targets(response));
+    const bool skips_purged_files =
+        last_failure_ == ErrorCode::kFull ||
+        (std::ranges::any_of(response.layouts(), &pb::Layout::is_purged) &&
+         !has_capacity_for_purged_files(resources_.view, response.dataset().backlog_bytes()));
     const auto segments = std::make_shared<SegmentLocations>();
     take_segment_locations(*response.mutable_segments(), *segments);
     for (int index = 0; index < response.events_size(); ++index) {
@@ -141,7 +157,7 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
       if (const auto target = move_targets.find(pending.event.sequence()); target != move_targets.end()) {
         *pending.copy.publication.mutable_move_target() = target->second;
       }
-      const bool skips_content = last_failure_ == ErrorCode::kFull && response.layouts(index).is_purged();
+      const bool skips_content = skips_purged_files && response.layouts(index).is_purged();
       const bool reuses_content = reusable_sequences.contains(pending.event.sequence());
       pending.copy.publication.set_reuses_content(reuses_content);
       pending.has_peer_content = response.layouts(index).end_offset() > 0 || response.layouts(index).is_purged();

@@ -5,6 +5,7 @@
 #include "metadata/service/read_methods.h"
 #include "metadata/state/dataset_completeness.h"
 #include "metadata/state/file_content.h"
+#include "metadata/state/missing_files.h"
 #include "metadata/state/staged_reader.h"
 #include "topology/staging_prefixes.h"
 
@@ -111,7 +112,7 @@ bool is_event_remote_safe(const ShardSession& session, const DatasetReader& read
   }
   // A replica site cannot know what a directory has gained since, unless the event ended the dataset.
   return (has_replica_site(session.get_role()) || event.path() == dataset.path()) &&
-         dataset.remote_safe_sequence() == dataset.last_sequence() && !dataset.has_unreplicated_loss() &&
+         dataset.remote_safe_sequence() == dataset.last_sequence() && !may_have_unreplicated_loss(dataset) &&
          !dataset.has_staging() && !is_shallow_dataset(session.get_settings(), dataset.path());
 }
 
