@@ -138,6 +138,7 @@ pb::ServerLoad SpacePolicy::get_load() const {
   load.set_flash_used_bytes(flash_used_bytes);
   load.set_flash_chunk_limit(flash_chunk_limit);
   load.set_capacity_total_bytes(usage.limit_bytes);
+  load.set_lacks_working_disk(usage.total_bytes == 0 && devices_.get_configured_count(pb::TIER_CAPACITY) > 0);
   load.set_capacity_used_bytes(std::min(usage.used_bytes, usage.limit_bytes));
   load.set_open_chunk_count(table_.get_open_count());
   load.set_undrained_bytes(table_.get_undrained_bytes());

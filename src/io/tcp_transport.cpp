@@ -20,6 +20,8 @@ using ConnectionResult = Result<std::unique_ptr<Connection>>;
 constexpr Duration kTlsHandshakeTimeout = 10s;
 constexpr std::size_t kMaxTlsHandshakeCount = 1024;
 constexpr Duration kAcceptRetryDelay = 100ms;
+// A retry that finds the cause gone waits for a connection, so a failure ends by expiring.
+constexpr Duration kAcceptFailureLifetime = 5 * kAcceptRetryDelay;
 
 // Only connections across the WAN use TLS.
 CongestionControl choose_congestion_control(const TlsContext& tls_context) {
@@ -52,8 +54,12 @@ Task<ConnectionResult> create_connection(TcpSocket socket, TlsContext tls_contex
 // Handshakes run concurrently, so a silent peer delays no other.
 class TcpListener final : public Listener {
  public:
-  TcpListener(Clock& clock, std::shared_ptr<TcpAcceptor> acceptor, TlsContext tls_context)
-      : clock_(clock), acceptor_(std::move(acceptor)), tls_context_(std::move(tls_context)) {
+  TcpListener(Clock& clock, std::shared_ptr<TcpAcceptor> acceptor, TlsContext tls_context,
+              std::shared_ptr<TimePoint> accept_failure_end)
+      : clock_(clock),
+        acceptor_(std::move(acceptor)),
+        tls_context_(std::move(tls_context)),
+        accept_failure_end_(std::move(accept_failure_end)) {
     tasks_.spawn_task(accept_sockets());
   }
 
@@ -67,6 +73,7 @@ class TcpListener final : public Listener {
         tasks_.spawn_task(set_up_connection(*std::move(socket)));
       } else {
         log_warning("{}", socket.get_error().message);
+        *accept_failure_end_ = clock_.get_deadline(kAcceptFailureLifetime);
         co_await clock_.sleep_for(kAcceptRetryDelay);
       }
     }
@@ -83,6 +90,7 @@ class TcpListener final : public Listener {
   Clock& clock_;
   std::shared_ptr<TcpAcceptor> acceptor_;
   TlsContext tls_context_;
+  std::shared_ptr<TimePoint> accept_failure_end_;
   AsyncQueue<std::unique_ptr<Connection>> connections_;
   EvictionQueue handshakes_{kMaxTlsHandshakeCount};
   TaskGroup tasks_;
@@ -99,7 +107,7 @@ class TcpTransport final : public Transport {
     }
     ASSIGN_OR_RETURN(std::shared_ptr<TcpAcceptor> acceptor,
                      open_acceptor(io_context_, address, choose_congestion_control(tls_context)));
-    return std::make_unique<TcpListener>(clock_, std::move(acceptor), std::move(tls_context));
+    return std::make_unique<TcpListener>(clock_, std::move(acceptor), std::move(tls_context), accept_failure_end_);
   }
 
   Task<ConnectionResult> open_connection(std::string address, TlsMaterial tls) override {
@@ -117,9 +125,12 @@ class TcpTransport final : public Transport {
     dynamic_cast<AsioConnection&>(connection).attach_socket(io_context_);
   }
 
+  bool is_accept_failing() const override { return clock_.get_time() < *accept_failure_end_; }
+
  private:
   asio::io_context& io_context_;
   Clock& clock_;
+  std::shared_ptr<TimePoint> accept_failure_end_ = std::make_shared<TimePoint>(TimePoint::min());
   std::map<std::string, TlsContext> client_contexts_;  // By CA certificate.
 };
 

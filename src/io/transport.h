@@ -90,6 +90,8 @@ class Transport {
   virtual Task<Result<std::unique_ptr<Connection>>> open_connection(std::string address, TlsMaterial tls) = 0;
   // `connection` comes from the transport of another loop of this process; see Connection::prepare_move().
   virtual void adopt_connection(Connection& connection) = 0;
+  // True while a listener cannot accept connections, for example because the process has no free file descriptor.
+  virtual bool is_accept_failing() const { return false; }
 };
 
 }  // namespace paldera

@@ -258,16 +258,17 @@ void SiteState::update_admission(TimePoint now) {
 SiteUsage SiteState::compute_usage() const {
   std::vector<TierSpace> flash_spaces;
   std::vector<TierSpace> capacity_spaces;
+  std::size_t writable_server_count = 0;
   for (const auto& [server_id, report] : reports_) {
     if (health_.get_state(server_id) == pb::SERVER_STATE_DOWN || view_.is_server_evacuating(server_id)) continue;
     flash_spaces.push_back(get_flash_space(report.load));
     capacity_spaces.push_back(get_capacity_space(report.load));
+    if (has_chunk_devices(report.load)) ++writable_server_count;
   }
   const pb::SiteSettings& settings = view_.get_settings();
   SiteUsage usage{compute_site_usage(flash_spaces, settings), compute_site_usage(capacity_spaces, settings)};
   usage.unreadable_backlog_bytes = unreadable_backlog_bytes_;
-  usage.writable_server_count =
-      std::ranges::count_if(flash_spaces, [](const TierSpace& space) { return space.total_bytes > 0; });
+  usage.writable_server_count = writable_server_count;
   usage.has_too_many_full_state_directories = has_too_many_full_state_directories(view_);
   for (const pb::BeamlineSettings& beamline : settings.beamlines()) {
     if (beamline.quota_bytes() != 0) usage.quota_used_bytes[beamline.name()] = 0;

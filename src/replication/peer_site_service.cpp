@@ -81,9 +81,13 @@ Task<Result<pb::GetReplicationStatus::Response>> PeerSiteService::read_replicati
     const ActiveManager& manager) {
   const pb::SiteRole role = view_.get_map().role();
   ShardRouter* router = &router_;
-  if (is_primary_site(role) && std::ranges::any_of(manager.get_shard_summaries(), [](const auto& entry) {
-        return entry.second.backlog_event_count() > 0;
-      })) {
+  // Without a backlog too, the peer may have acknowledged files that this site cannot read.
+  const bool may_hold_back =
+      std::ranges::count(view_.get_map().servers(), pb::SERVER_STATE_DOWN, &pb::ServerInfo::state) > 0 ||
+      std::ranges::any_of(manager.get_shard_summaries(), [](const auto& entry) {
+        return entry.second.backlog_event_count() > 0 || entry.second.damaged_segment_count() > 0;
+      });
+  if (is_primary_site(role) && may_hold_back) {
     CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
     router = &peer_client->get_router();
   } else if (role != pb::SITE_ROLE_REPLICA) {

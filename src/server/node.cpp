@@ -145,6 +145,11 @@ class NodeImpl final : public Node {
     if (fill_etcd_health_) fill_etcd_health_(load);
     load.set_store_damage_count(health.damage_count);
     for (const ServerId peer_id : metadata_host_->get_report().slow_peers) load.add_slow_peer_ids(to_integer(peer_id));
+    // Its heartbeats use established connections. As a slow server it hands over its shards and gets no new chunks.
+    if (get_runtime().transport.is_accept_failing() &&
+        std::ranges::count(load.slow_peer_ids(), load.server_id()) == 0) {
+      load.add_slow_peer_ids(load.server_id());
+    }
   }
 
   Task<void> track_map_changes() {

@@ -139,7 +139,7 @@ def test_flash_device_that_was_absent_at_the_last_start_can_be_declared_dead(clu
 
     start_servers_except(holder_names[1:3], 1)
     time.sleep(2)  # The manager stores the device list.
-    kill_servers(cluster.get_servers())
+    cluster.stop_cluster()
     start_servers_except(holder_names[:2], 1)
     declaration = ("admin", "declare-dead", holder_names[0], "--yes")
     assert (

@@ -1,5 +1,6 @@
 #include "manager/admission/admission_controller.h"
 
+#include "manager/admission/tier_levels.h"
 #include "topology/map_entries.h"
 #include "topology/write_refusals.h"
 
@@ -233,7 +234,7 @@ void AdmissionController::fill_status(pb::SiteStatus& status, TimePoint now) con
   // The shards enforce these two. Writers wait for servers until their timeout, so a short outage fails no file.
   const auto up_count = std::ranges::count_if(status.servers(), [](const pb::ServerStatus& server) {
     return server.state() != pb::SERVER_STATE_DOWN && server.mode() != pb::SERVER_MODE_EVACUATING &&
-           (!server.has_load() || server.load().flash_total_bytes() > 0);
+           (!server.has_load() || has_chunk_devices(server.load()));
   });
   if (std::cmp_less(up_count, segment_server_count_)) {
     set_refusing(

@@ -20,7 +20,7 @@ struct SiteUsage {
   std::map<std::string, std::uint64_t> quota_used_bytes;   // Of the beamlines that have a quota.
   std::map<std::string, std::uint64_t> quota_draft_bytes;  // Their open files, which count only at the hard limit.
   bool has_too_many_full_state_directories = false;
-  std::optional<std::size_t> writable_server_count;  // Those that are up and have working flash.
+  std::optional<std::size_t> writable_server_count;  // Those that are up and have working devices.
   // By beamline, as the peer last reported it: the part of backlog_bytes in datasets that an unreadable file holds
   // back.
   std::map<std::string, std::uint64_t> unreadable_backlog_bytes;

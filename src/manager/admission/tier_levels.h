@@ -25,6 +25,11 @@ inline TierSpace get_capacity_space(const pb::ServerLoad& load) {
   return {load.capacity_used_bytes() + load.undrained_bytes(), load.capacity_total_bytes()};
 }
 
+// Whether the server has the devices for data chunks, however full they are.
+inline bool has_chunk_devices(const pb::ServerLoad& load) {
+  return load.flash_total_bytes() > 0 && !load.lacks_working_disk();
+}
+
 // The fraction of raw bytes that is user data.
 inline double get_code_efficiency(const pb::SiteSettings& settings) {
   return static_cast<double>(settings.data_chunk_count()) /
