@@ -20,6 +20,8 @@ A file that is unreadable at the primary is published without its bytes, because
 
 **Regressions of that fix,** found by an independent test of it, by a model. The first version failed the command where it stored no second copy. That never ended if a deep dataset held back the removal of its beamline, or if the dataset was finished (`test_reconcile_fails_after_beamline_removal.py`, `test_reconcile_fails_without_writable_second_copy.py`). Any open dataset now takes the copy. Deferring a file whose servers are down also applied to the replacement, so North discarded the only readable copy; the fetch now fails instead (`test_reconcile_discards_file_whose_primary_servers_are_down.py`).
 
-**What remains,** with an expected failure each. A finished dataset takes no second copy, because its names are sealed, so North discards early there (`test_reconcile_withdraws_file_of_finished_dataset.py`). With different depths, North discards the beamline's entries before the datasets below them have second copies, and a promotion then omits those from listings (`test_partial_reconcile_of_other_depth_hides_datasets.py`). Storing the second copies of the whole beamline before its first discard is left to try.
+**What remains,** with an expected failure. A finished dataset takes no second copy, because its names are sealed, so North discards early there (`test_reconcile_withdraws_file_of_finished_dataset.py`).
+
+With different depths, North discards the beamline's entries before the datasets below them have second copies, and a promotion then omitted those from listings (`test_partial_reconcile_of_other_depth_hides_datasets.py`). The promotion now [re-creates their entries](bug-removal-at-rolled-back-primary-hides-dataset.md).
 
 **Tests.** `RunningReconciliationTest` promotes North during the fetch and at the exchange, and restarts it. `RollbackTest.FileThatIsLostAtThePrimaryDoesNotBlockAReconciliation`. `tests/regressions/test_reconcile_withdraws_remote_safe_files.py`. For the second copies, `SetAsideAncestorTest`, `test_reconcile_withdraws_file_that_is_set_aside_again.py` and `test_reconcile_withdraws_file_of_other_depth.py`.

@@ -1,5 +1,6 @@
 #include "base/log.h"
 #include "cli/commands.h"
+#include "cli/dataset_entries.h"
 #include "cli/descriptions.h"
 #include "cli/exit_status.h"
 #include "cli/moved_files.h"
@@ -30,9 +31,8 @@ Task<void> print_dataset(Session& session, const pb::Dataset& dataset) {
                                             escape_control_characters(dataset.path())));
 }
 
-Task<Status> print_loss_report(Session& session, std::uint64_t promotion_map_version) {
+Task<Status> print_loss_report(Session& session, const std::map<std::string, pb::Dataset>& datasets) {
   Client& client = session.get_client();
-  CO_ASSIGN_OR_RETURN(const auto datasets, co_await list_surviving_datasets(client, promotion_map_version));
   for (const auto& [path, dataset] : datasets) {
     if (dataset.state() == pb::DATASET_STATE_REMOVED) continue;
     co_await print_dataset(session, dataset);
@@ -74,8 +74,11 @@ Task<Status> declare_primary_lost(Session& session, const SiteLossOptions& optio
         "purges are suspended until 'admin resume-purges'. A deleted file may be the source of a move whose target "
         "was lost; 'restore [-r] PATH' brings it back");
   }
-  CO_RETURN_IF_ERROR(co_await print_loss_report(session, response.map_version()));
-  co_return co_await restore_move_sources(session);
+  CO_ASSIGN_OR_RETURN(const auto datasets, co_await list_surviving_datasets(client, response.map_version()));
+  const Status entry_status = co_await restore_dataset_entries(session, datasets);
+  CO_RETURN_IF_ERROR(co_await print_loss_report(session, datasets));
+  CO_RETURN_IF_ERROR(co_await restore_move_sources(session));
+  co_return entry_status;
 }
 
 Task<Status> resume_purges(Session& session, const SiteLossOptions& options) {

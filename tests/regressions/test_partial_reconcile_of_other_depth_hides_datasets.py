@@ -1,7 +1,7 @@
 """The sites have written a beamline with different depths, and North is promoted after a part of the reconciliation.
 
 North has discarded the beamline's entries, but has no second copy of the datasets below them. A complete download
-then lacks a remote-safe file. With --control all datasets are reconciled.
+must still have their remote-safe file. With --control all datasets are reconciled.
 """
 
 from two_site_scenarios import (
@@ -12,13 +12,12 @@ from two_site_scenarios import (
     try_command,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 BEAMLINE_TABLE = '\n[[beamlines]]\nname = "tomo"\ndataset_depth = 4\n'
 CONTENT = b"remote-safe"
 
 
-@known_issue
 def test_partial_reconcile_of_other_depth_hides_datasets():
     with open_cluster() as (cluster, scratch_directory):
         cluster.put_bytes("/b/p/d/f", b"other beamline")

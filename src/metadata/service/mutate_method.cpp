@@ -156,8 +156,11 @@ class MutateCall {
       return Error{ErrorCode::kUnsupportedVersion, "missing_file_ids needs format 4 on every server of the site"};
     }
     if (mutation.has_purge_files()) RETURN_IF_ERROR(check_client_supports_purge(session_, call_));
-    if (!principal_.is_server() && mutation.make_directory().restores_access()) {
-      return Error{ErrorCode::kPermissionDenied, "only servers may set restores_access"};
+    // `admin declare-primary-lost` restores the entries of datasets.
+    if (mutation.make_directory().restores_access() && !principal_.is_server() &&
+        !(session_.get_role() == pb::SITE_ROLE_PROMOTED && principal_.has_permission(pb::PERMISSION_ADMIN, "/"))) {
+      return Error{ErrorCode::kPermissionDenied,
+                   "only servers, and admin keys at a promoted site, may set restores_access"};
     }
     RETURN_IF_ERROR(authorize_mutation(principal_, mutation));
     if (mutation.has_write_file()) {

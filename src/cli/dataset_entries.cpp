@@ -1,0 +1,47 @@
+#include "cli/dataset_entries.h"
+
+#include "base/log.h"
+#include "cli/exit_status.h"
+
+namespace paldera {
+namespace {
+
+Task<Status> restore_dataset_entry(Client& client, std::string path) {
+  const Result<pb::Entry> entry = co_await client.look_up_local_entry(path);
+  if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY) co_return Status{};
+  // After kPrimaryUnreachable the parent's names are outdated, and the mutation leaves an existing entry unchanged.
+  const bool is_unknown = entry.has_error(ErrorCode::kPrimaryUnreachable);
+  if (!entry.is_ok() && !is_unknown && !entry.has_error(ErrorCode::kNotFound)) co_return entry.get_error();
+  pb::Mutation mutation;
+  pb::Mutation::MakeDirectory& creation = *mutation.mutable_make_directory();
+  creation.set_path(path);
+  creation.set_creates_parents(true);
+  creation.set_is_implicit(true);
+  creation.set_restores_access(true);
+  CO_RETURN_IF_ERROR(co_await client.apply_mutation(std::move(mutation)));
+  if (!is_unknown) {
+    print_notice(fmt::format("dataset {} had no entry in its parent directory, and is listed again",
+                             escape_control_characters(path)));
+  }
+  co_return Status{};
+}
+
+}  // namespace
+
+Task<Status> restore_dataset_entries(Session& session, const std::map<std::string, pb::Dataset>& datasets) {
+  Status first_failure;
+  for (const auto& [path, dataset] : datasets) {
+    if (path == "/" || dataset.state() == pb::DATASET_STATE_REMOVED) continue;
+    const Status status = co_await restore_dataset_entry(session.get_client(), path);
+    if (status.is_ok()) continue;
+    const Error error =
+        add_context(status.get_error(), fmt::format("listings may omit dataset {}; remove the cause, and repeat the "
+                                                    "command, which has promoted this site",
+                                                    path));
+    if (is_transient(error.code)) co_return error;
+    if (first_failure.is_ok()) first_failure = error;
+  }
+  co_return first_failure;
+}
+
+}  // namespace paldera
