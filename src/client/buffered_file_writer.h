@@ -29,6 +29,7 @@ class BufferedFileWriter final : public FileWriter {
   void mark_incomplete() override { is_incomplete_ = true; }
   Status set_path(std::string path) override;
   void set_directory(pb::EntryIdentity directory) override { committer_.set_directory(std::move(directory)); }
+  bool is_directory_removed() const override { return committer_.is_directory_removed(); }
   Task<Result<SavedDraft>> save_draft(pb::DraftKind kind) override;
   void keep_draft_current(std::function<void()> before_commit) override;
   TimePoint find_oldest_unsaved_time() override;

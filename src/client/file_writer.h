@@ -42,6 +42,8 @@ class FileWriter {
   // In format 3. Identifies the directory of the path, so that the file follows it if another client renames it. With
   // sequence 0, or if the directory is removed, the path applies as it is.
   virtual void set_directory(pb::EntryIdentity directory) = 0;
+  // Whether a reservation or the publication has found that directory removed.
+  virtual bool is_directory_removed() const = 0;
 
   // Makes everything written so far durable and leaves it invisible. The writer stays usable, and renews the lease.
   virtual Task<Result<SavedDraft>> save_draft(pb::DraftKind kind) = 0;

@@ -25,6 +25,7 @@ class RowCommitter {
   void set_path(std::string path) { path_ = std::move(path); }
   // See FileWriter::set_directory().
   void set_directory(pb::EntryIdentity directory);
+  bool is_directory_removed() const { return is_directory_removed_; }
   void set_caller_check(CallerCheck check_caller) { check_caller_ = std::move(check_caller); }
   const std::string& get_dataset_path() const { return dataset_path_; }
   // 0 until a commit into a draft has been sent.

@@ -53,7 +53,15 @@ Task<Status> DraftFile::save_with_reservation(bool is_reserved) {
   CO_RETURN_IF_ERROR(co_await writer_->set_path_reservation(is_reserved));
   is_saved_ = has_draft_ = true;
   is_name_reserved_ = is_reserved;
+  if (is_reserved && writer_->is_directory_removed()) co_await adopt_recreated_directory();
   co_return Status{};
+}
+
+// After a failed lookup the file keeps its path, and the next reservation repeats this.
+Task<void> DraftFile::adopt_recreated_directory() {
+  const NodeState directory = get_node_and_directory().second;
+  const Result<pb::Entry> entry = co_await get_worker().get_client().look_up_local_entry(directory.path);
+  if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY) replace_removed_parent(directory.id, *entry);
 }
 
 // Before format 4 the name cannot be reserved, so only a conflict that exists already is reported.

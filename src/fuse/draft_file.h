@@ -32,6 +32,8 @@ class DraftFile final : public WritableFile {
   Task<void> recover_file(std::string reason) override;
   Status prepare_commit();
   Task<Status> save_with_reservation(bool is_reserved);
+  // After a reservation, which has created the removed directory of the file with a new identity.
+  Task<void> adopt_recreated_directory();
 
   std::unique_ptr<FileWriter> writer_;
   bool is_written_ = false;

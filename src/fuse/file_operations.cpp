@@ -13,8 +13,6 @@ constexpr int kNameWaitFactor = 3;
 constexpr Duration kNamePollInterval = 10ms;
 constexpr int kMaxOpenAttemptCount = 32;
 constexpr Duration kFreeNameLifetime = 100ms;
-// How long a write-once file of mknod() waits for its first open for writing.
-constexpr Duration kFirstOpenTimeout = 10s;
 // A smaller read is cheaper through the page cache, so it counts as this many bytes.
 constexpr std::uint64_t kMinDirectReadBytes = 128 * kKiB;
 
@@ -165,10 +163,9 @@ void FileSystem::make_empty_file(Request request, NodeId parent_id, std::string 
     if (!node.is_ok()) co_return request.reply_status(node.get_error(), get_child_path(parent_id, name));
     const std::shared_ptr<WritableFile> file = node->file;
     file->set_creator_peers(peers);
-    Semaphore::Permit lock = co_await file->lock_file();
+    const Semaphore::Permit lock = co_await file->lock_file();
     Status status = Error{ErrorCode::kUnavailable, "the mount is stopping"};
-    if (file->is_open())
-      status = co_await (node->is_unpublished() ? file->save_for_later_publication() : file->close_unused_file());
+    if (file->is_open()) status = co_await file->save_for_later_publication();
     if (!status.is_ok()) {
       if (node->is_unpublished()) nodes_.remove_unpublished_file(node->id);
       if (file->is_open()) static_cast<void>(co_await file->close_unused_file());
@@ -176,12 +173,8 @@ void FileSystem::make_empty_file(Request request, NodeId parent_id, std::string 
       co_return status.has_error(ErrorCode::kAlreadyExists) ? request.reply_error_number(EEXIST)
                                                             : request.reply_status(status, node->path);
     }
+    file->start_first_open_timeout(request.get_caller().pid);
     reply_entry(request, nodes_.get_node(node->id));
-    if (!file->is_open()) co_return;
-    lock.reset();
-    co_await worker.get_clock().sleep_for(kFirstOpenTimeout);
-    lock = co_await file->lock_file();
-    if (file->is_open()) static_cast<void>(co_await file->close_unused_file());
   });
 }
 

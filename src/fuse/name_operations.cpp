@@ -196,6 +196,8 @@ void FileSystem::remove_file(Request request, NodeId parent_id, std::string name
       // After a failure the name stays reserved until the file's last close.
       static_cast<void>(co_await node.file->update_name_reservation());
     }
+    // A file of mknod() has no last close.
+    if (status.is_ok() && node.file) static_cast<void>(co_await node.file->close_unused_file());
     request.reply_status(status, path);
   });
 }

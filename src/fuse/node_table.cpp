@@ -474,6 +474,14 @@ void NodeTable::move_unpublished_file(NodeId id, NodeId new_parent_id, std::stri
   rename_node(id, new_parent_id, new_name);
 }
 
+void NodeTable::replace_removed_parent(NodeId id, NodeId parent_id, const NodeAttributes& directory) {
+  const std::lock_guard lock(mutex_);
+  const Node& file = nodes_.at(id);
+  if (file.is_detached || file.parent_id != parent_id) return;
+  const Node& parent = nodes_.at(parent_id);
+  rename_node(id, add_node(parent.parent_id, parent.name, directory, TimePoint{}), std::string(file.name));
+}
+
 std::vector<NodeName> NodeTable::list_eviction_candidates() {
   const std::lock_guard lock(mutex_);
   std::vector<NodeName> candidates;

@@ -128,6 +128,9 @@ class NodeTable {
   // These two find the file by its node, because it may have passed to another node of its directory.
   void remove_unpublished_file(NodeId id);
   void move_unpublished_file(NodeId id, NodeId new_parent_id, std::string_view new_name);
+  // The entry `directory` has the path of the removed node `parent_id`. Its next lookup adopts the unpublished file
+  // `id`.
+  void replace_removed_parent(NodeId id, NodeId parent_id, const NodeAttributes& directory);
 
   // Above three quarters of the limit, returns the oldest quarter, which the kernel should be asked to forget.
   std::vector<NodeName> list_eviction_candidates();

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kInspectionTimeout = 10s;
 constexpr Duration kExitCodeTimeout = 1s;
 constexpr Duration kMappingPollInterval = 50ms;
+// How long a file of mknod() waits for its first open for writing.
+constexpr Duration kFirstOpenTimeout = 10s;
 // A write waits for the site once an earlier one has been unsaved for this long. A healthy site needs under half of it.
 constexpr Duration kMaxUnsavedTime = 2s;
 constexpr std::uint64_t kQueuedWriteOverheadBytes = kKiB;
@@ -141,6 +143,34 @@ Task<Status> WritableFile::close_unused_file() {
     co_return Status{};
   }
   co_return co_await close_file();
+}
+
+void WritableFile::start_first_open_timeout(pid_t creator_thread_id) {
+  const std::optional<ThreadStatus> status = read_thread_status(creator_thread_id);
+  creator_watch_ = std::make_shared<ProcessWatch>(status ? status->process_id : 0);
+  polling_tasks_.spawn_task([this]() -> Task<void> {
+    co_await worker_.get_clock().sleep_for(kFirstOpenTimeout);
+    // The close cancels polling_tasks_, so it must not be one of them.
+    worker_.post_task([self = shared_from_this()]() -> Task<void> {
+      const Semaphore::Permit lock = co_await self->lock_file();
+      co_await self->close_unopened_file();
+    });
+  });
+}
+
+Task<void> WritableFile::close_unopened_file() {
+  const std::shared_ptr<const ProcessWatch> watch = std::exchange(creator_watch_, nullptr);
+  if (!watch) co_return;
+  const auto wait_for_exit = [watch] { return watch->wait_for_exit_state(kExitCodeTimeout); };
+  const ExitState state = co_await worker_.get_loop().run_blocking(wait_for_exit);
+  {
+    const std::lock_guard lock(mutex_);
+    if (shared_.history.get_creator_id() || std::exchange(shared_.is_closing, true)) co_return;
+    if (state != ExitState::kExited) {
+      shared_.history.record_missing_open(watch->get_process_id(), state == ExitState::kKilled);
+    }
+  }
+  static_cast<void>(co_await close_file());
 }
 
 void WritableFile::write_data(Request request, WriteHandle& handle, pid_t thread_id, std::uint64_t offset,
@@ -403,11 +433,13 @@ Task<Status> WritableFile::close_file() {
 
 Task<void> WritableFile::abandon_file(std::string reason) {
   const Semaphore::Permit lock = co_await lock_file();
+  co_await close_unopened_file();
   if (is_open()) co_await recover_file(std::move(reason));
 }
 
 void WritableFile::stop_file() {
   polling_tasks_.cancel_tasks();
+  creator_watch_.reset();
   destroy_writer();
 }
 
@@ -425,6 +457,11 @@ void WritableFile::complete_file(const std::optional<pb::Entry>& published) {
 void WritableFile::adopt_permissions(const pb::Entry& entry) {
   const NodeAttributes source = make_node_attributes(entry, worker_.get_dataset_path(entry.path()));
   nodes_.change_attributes(node_id_, [&](NodeAttributes& attributes) { copy_permissions(attributes, source); });
+}
+
+void WritableFile::replace_removed_parent(NodeId parent_id, const pb::Entry& directory) {
+  nodes_.replace_removed_parent(node_id_, parent_id,
+                                make_node_attributes(directory, worker_.get_dataset_path(directory.path())));
 }
 
 Task<Status> WritableFile::truncate_file(std::uint64_t size, pid_t thread_id) {

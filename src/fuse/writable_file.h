@@ -80,6 +80,9 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   virtual Task<void> adopt_site_attributes(pb::Entry /*entry*/) { co_return; }
   // No effect while the file has a handle.
   Task<Status> close_unused_file();
+  // For a file of mknod(), which has no handle. Closes it after a timeout unless it has been opened for writing.
+  // Requires that `creator_thread_id` is still in that call.
+  void start_first_open_timeout(pid_t creator_thread_id);
 
  protected:
   virtual void destroy_writer() = 0;
@@ -101,6 +104,8 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   std::pair<NodeState, NodeState> get_node_and_directory() const { return nodes_.get_node_and_parent(node_id_); }
   Task<PathLocks::Lock> lock_path() { return path_locks_.lock_shared(worker_.get_loop(), {node_id_}); }
   void adopt_permissions(const pb::Entry& entry);
+  // See NodeTable::replace_removed_parent().
+  void replace_removed_parent(NodeId parent_id, const pb::Entry& directory);
   // Returns false, and changes nothing, if the file no longer accepts writes.
   bool change_node_attributes(const pb::Attributes& change);
   bool take_unsaved_attributes_flag();
@@ -152,6 +157,8 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   Task<void> end_unneeded_watches();
   bool begin_closing(std::uint64_t change_count);
   Task<Status> close_file();
+  // Ends the wait of start_first_open_timeout(). The file is complete only if its creator has exited normally.
+  Task<void> close_unopened_file();
   Task<void> check_watched_processes();
   Task<void> poll_inherited_mappings();
   Task<void> check_inherited_mappings(bool finds_new_mappers);
@@ -171,6 +178,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   bool is_truncated_ = false;
   // Set once a mapping has outlasted a descriptor, under mutex_.
   std::shared_ptr<InheritedMappings> inherited_mappings_;
+  std::shared_ptr<const ProcessWatch> creator_watch_;  // Set by start_first_open_timeout().
   TaskGroup polling_tasks_;
 };
 

@@ -35,6 +35,12 @@ void WriterHistory::record_mapper_end(pid_t process_id, bool is_killed) {
   }
 }
 
+void WriterHistory::record_missing_open(pid_t process_id, bool is_killed) {
+  creator_id_ = process_id;
+  is_creator_end_unobserved_ = true;
+  if (is_killed) interrupted_id_ = process_id;
+}
+
 WriterVerdict WriterHistory::get_verdict() const {
   if (interrupted_id_) return {WriterOutcome::kInterrupted, *interrupted_id_};
   if (is_first_writer_killed_ && !has_several_writers_ && has_write_after_creator_close_) {

@@ -13,7 +13,8 @@ enum class WriterOutcome {
   // A process that may have written the file was killed. A terminated worker of a pool cannot be told from a child that
   // was interrupted.
   kHelperKilled,
-  // The creator was killed or has an unknown exit status, and may have had the file mapped then.
+  // The creator was killed or has an unknown exit status, and may have had the file mapped then. Or it has not
+  // opened its file of mknod() in time.
   kCreatorEndUnobserved,
   kInterrupted,
 };
@@ -46,6 +47,8 @@ class WriterHistory {
   void record_kill(const FileHolder& holder);
   // The process had the file mapped at its last close, and is not known to have exited normally.
   void record_mapper_end(pid_t process_id, bool is_killed);
+  // The process has created the file with mknod(), has not opened it, and is not known to have exited normally.
+  void record_missing_open(pid_t process_id, bool is_killed);
   void forget_writers(const std::function<bool(pid_t)>& has_ended) { std::erase_if(writer_ids_, has_ended); }
 
   WriterVerdict get_verdict() const;
