@@ -14,6 +14,6 @@ Found by three independent tests, by models that wrote none of the code.
 
 **Cost and limits.** Reading the file at North is an error instead of a redirect until North has copied it, and `wait --remote-safe` for it or an ancestor fails instead of waiting. A dataset lists at most 8,192 files, or 4,096 in format 4; further ones hold it back as before, which `test_missing_file_limit.py` shows as an expected failure. The list is a part of every write of the dataset's record, so lifting the limit needs a table of its own and acknowledgements in pages.
 
-**Servers that are down.** The first version still waited for a file with more than m chunks on servers that are down, because that error is also the one of a WAN fault. North now lists the file at the second failed attempt, if the primary's map and the file's layout show a negative margin.
+**Servers that are down (open).** A file with more than m chunks on servers that are down still holds others back, because that error is also the one of a WAN fault. An attempt listed the file at the second failure if its layout showed a negative margin. It was undone: an independent test showed that the intact file then counted as lost at North, and stayed so after a promotion and a rejoin (`test_deferred_file_stays_lost_after_rejoin.py`). By the code, a reconciliation could also have discarded North's only readable copy. The delay ends when the servers return, and `test_down_servers_hold_back_later_datasets.py` shows it.
 
 **Tests.** `test_unreadable_file_in_proposal_holds_back_new_datasets.py`, `test_unreadable_file_holds_back_other_datasets.py`, `test_removed_dataset_holds_back_new_datasets.py`, `test_rollback_forgets_waived_copy.py` and `tests/simulation/missing_file_test.cpp`.

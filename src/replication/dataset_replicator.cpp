@@ -203,14 +203,8 @@ bool DatasetReplicator::has_format_at_both_sites(std::uint32_t format_version) c
 }
 
 // New datasets wait for the events of their parent, and the parent for those of a removed dataset.
-Task<Result<bool>> DatasetReplicator::may_defer_content(const pb::Event& event, ErrorCode code, FileReader& reader) {
-  if (is_transient(code) && last_failure_) {
-    // The WAN or this site may have caused the error, unless the file has too many chunks on servers that are down.
-    CO_ASSIGN_OR_RETURN(const FileHealth health, co_await reader.get_health());
-    if (health.margin >= 0) co_return false;
-  } else if (code != ErrorCode::kDataLoss && code != ErrorCode::kChecksumMismatch) {
-    co_return false;
-  }
+Task<Result<bool>> DatasetReplicator::may_defer_content(const pb::Event& event, ErrorCode code) {
+  if (code != ErrorCode::kDataLoss && code != ErrorCode::kChecksumMismatch) co_return false;
   if (!has_format_at_both_sites(metadata::kMissingFileFormatVersion)) co_return false;
   // The later events have the files of the history that is to be discarded.
   if (target_ == Target::kReplacement) co_return true;
@@ -234,7 +228,7 @@ Task<Status> DatasetReplicator::handle_failed_copy(PendingEvent& pending, Error 
   pending.precedes_loss_or_purge =
       skips_content.is_ok() && *skips_content && (pending.has_peer_content || current.has_error(ErrorCode::kNotFound));
   if (skips_content.is_ok() && !*skips_content && current.is_ok()) {
-    skips_content = co_await may_defer_content(pending.event, error.code, **current);
+    skips_content = co_await may_defer_content(pending.event, error.code);
     pending.copy.publication.set_defers_content(skips_content.is_ok() && *skips_content);
   }
   if (skips_content.is_ok() && *skips_content) {

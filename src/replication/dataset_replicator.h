@@ -57,7 +57,7 @@ class DatasetReplicator {
   // For a file that the peer still has, and whose copy has failed with `code`.
   Task<Result<bool>> may_skip_content(const pb::Event& event, ErrorCode code);
   // Whether to publish a file that the peer cannot read without its bytes for now, because other datasets wait for it.
-  Task<Result<bool>> may_defer_content(const pb::Event& event, ErrorCode code, FileReader& reader);
+  Task<Result<bool>> may_defer_content(const pb::Event& event, ErrorCode code);
   bool has_format_at_both_sites(std::uint32_t format_version) const;
   void add_missing_file(PendingEvent& pending);
   Task<Status> publish_events();

@@ -6,7 +6,7 @@ With --control the file is not empty.
 import os
 
 from local_cluster import wait_until
-from two_site_scenarios import list_entries, lose_primary, open_cluster, wait_until_remote_safe
+from two_site_scenarios import list_entries, lose_primary, open_cluster, try_command, wait_until_remote_safe
 from verdict import IS_CONTROL, require_promise
 
 SOURCE_PATH = "/mx/p1/incoming/done"
@@ -29,6 +29,7 @@ def test_moved_empty_file_is_at_neither_path():
         cluster.run_command("rm", SOURCE_PATH)
         wait_until(lambda: SOURCE_PATH not in list_entries(cluster, "north"), "North has the deletion")
         lose_primary(cluster)
+        assert try_command(cluster, "get", SOURCE_PATH, "-", site="north").returncode == 4
         entries = list_entries(cluster, "north", "/reconciled").values()
         file_sizes = {entry["path"]: entry["size"] for entry in entries if entry["type"] == "file"}
         expected_sizes = {f"/reconciled{SOURCE_PATH}": len(CONTENT)}

@@ -9,7 +9,7 @@ namespace {
 // The primary cannot read a file that other datasets wait for.
 class MissingFileTest : public ReplicationFixture {
  protected:
-  explicit MissingFileTest(SimulatedClusterOptions options = {}) : ReplicationFixture(std::move(options)) {
+  MissingFileTest() {
     put_file("/b/p/first/f", 1000);
     wait_until_remote_safe("/");
     cluster_.set_wan_cut(true);
@@ -58,40 +58,6 @@ TEST_F(MissingFileTest, FileInAProposalHoldsBackNoDatasetAndReplicatesOnceItIsRe
   expect_replicated_file("/b/p/f");
   wait_until_remote_safe("/");
   EXPECT_EQ(count_held_back_datasets(), 0);
-}
-
-class UnavailableFileTest : public MissingFileTest {
- protected:
-  UnavailableFileTest() : MissingFileTest({.server_count = 14}) {}
-};
-
-TEST_F(UnavailableFileTest, FileOnServersThatAreDownHoldsBackNoDataset) {
-  pb::ReadEvents::Request request;
-  request.set_dataset_path("/b/p");
-  request.set_from_sequence(require_value(run_task(primary_->put_file("/b/p/f", content_))).sequence());
-  request.set_limit(1);
-  request.set_includes_layouts(true);
-  SimulatedSite& site = cluster_.get_primary();
-  ASSERT_TRUE(cluster_.wait_for_status(site, [](const auto& status) { return status.undrained_bytes() == 0; }));
-  const auto response = require_value(run_task(read_history(*connect_as_server(site), request)));
-  const auto& chunks = response.layouts(0).segments(0).segment().chunks();
-  std::vector<SimulatedServer*> servers;
-  for (std::size_t index = 0; index < site.get_server_count() && servers.size() < 4; ++index) {
-    SimulatedServer& server = site.get_server(index);
-    if (std::ranges::count(chunks, to_integer(server.get_id()), &pb::ChunkLocation::server_id) > 0)
-      servers.push_back(&server);
-  }
-  for (SimulatedServer* server : servers) server->kill_process();
-  world_.run_for(10s);
-  put_file("/b/p/later/f", 1000);
-  cluster_.set_wan_cut(false);
-  ASSERT_TRUE(is_ok(run_task(primary_->wait_until_remote_safe("/b/p/later/f", world_.get_clock().get_deadline(5min)))));
-  EXPECT_FALSE(is_remote_safe("/b/p/f"));
-
-  for (SimulatedServer* server : servers) server->start_process();
-  world_.run_for(60s);
-  expect_replicated_file("/b/p/f");
-  wait_until_remote_safe("/");
 }
 
 TEST_F(MissingFileTest, RecordOfTheLossEndsTheAlert) {

@@ -24,7 +24,7 @@ from local_cluster import (
 )
 
 from .history import NORTH, PRIMARY, SITES, WAN, Fault, History, get_time
-from .protection import RECOVERY_TIMEOUT_S, is_protected, wait_until_protected
+from .protection import SiteVerifier, run_verify, wait_until_protected
 from .upgrade import Installation
 
 SNAPSHOT_AGE_S = 2
@@ -75,14 +75,14 @@ class FaultInjector:
             self._hold_fault()
             for site in sorted(SITES, key=lambda site: site != first_site):
                 if has_faults:
-                    self._inject_faults_in_mixed_site(site)
+                    self._inject_faults_in_mixed_site(installation, site)
                 installation.upgrade_site(site)
                 time.sleep(COMPARISON_WAIT_S)
                 installation.check_stores()
 
         return self._run_round(upgrade_from_site, self._generator.choice(SITES))
 
-    def _inject_faults_in_mixed_site(self, site: str) -> None:
+    def _inject_faults_in_mixed_site(self, installation: Installation, site: str) -> None:
         """`cluster up` starts the new program, so a server that restarts is upgraded."""
         first, second, third = self._choose_three_servers(site)
         self._describe_fault(f"upgrade {first.name} by a crash")
@@ -93,9 +93,7 @@ class FaultInjector:
         self._describe_fault(f"kill {third.name}")
         kill_servers([third])
         self._hold_fault()
-        # The new `verify` needs methods that an old server may lack, so the end of the round replaces the devices.
-        self._cluster.start_cluster()
-        self._cluster.wait_for_status(is_protected, f"{site} is protected", site, RECOVERY_TIMEOUT_S)
+        self._recover_cluster(installation.run_verify)
 
     def _run_round(self, inject_fault: Callable[[str], None], site: str) -> bool:
         fault = self._fault = Fault(site, [], get_time())
@@ -117,10 +115,10 @@ class FaultInjector:
     def _hold_fault(self) -> None:
         time.sleep(self._generator.uniform(*HOLD_RANGE_S))
 
-    def _recover_cluster(self) -> None:
+    def _recover_cluster(self, verify_site: SiteVerifier = run_verify) -> None:
         """Restart stopped servers, wait for repair, then replace the damaged devices with blank ones."""
         self._cluster.start_cluster()
-        wait_until_protected(self._cluster)
+        wait_until_protected(self._cluster, verify_site)
         if not self._damaged_devices:
             return
         names = {server.name for server, _, _ in self._damaged_devices}
@@ -130,7 +128,7 @@ class FaultInjector:
             os.truncate(device, size)
         self._damaged_devices.clear()
         self._cluster.start_cluster()
-        wait_until_protected(self._cluster)
+        wait_until_protected(self._cluster, verify_site)
 
     def _check_server_logs(self) -> None:
         """`cluster up` restarts a server that has aborted, so only its log shows that."""

@@ -4,13 +4,14 @@ from __future__ import annotations
 
 import subprocess
 import time
-from typing import Any
+from typing import Any, Callable
 
 from local_cluster import LocalCluster
 
 from .history import SITES
 
 RECOVERY_TIMEOUT_S = 300
+SiteVerifier = Callable[[LocalCluster, str], "subprocess.CompletedProcess[bytes]"]
 
 
 def is_protected(status: Any) -> bool:
@@ -25,14 +26,16 @@ def is_verified(result: subprocess.CompletedProcess[bytes]) -> bool:
     return result.returncode == 0 and b'"damaged_cell_count": 0' in result.stdout
 
 
-def wait_until_protected(cluster: LocalCluster) -> None:
+def run_verify(cluster: LocalCluster, site: str) -> subprocess.CompletedProcess[bytes]:
+    return cluster.run_command("verify", "/", "--json", "--replicated-prefix", site=site, expected_status=None)
+
+
+def wait_until_protected(cluster: LocalCluster, verify_site: SiteVerifier = run_verify) -> None:
     """Status reports only known damage, so `verify` first reads every cell and reports the rest."""
     deadline = time.monotonic() + RECOVERY_TIMEOUT_S
     for site in SITES:
         while True:
-            result = cluster.run_command(
-                "verify", "/", "--json", "--replicated-prefix", site=site, expected_status=None
-            )
+            result = verify_site(cluster, site)
             cluster.wait_for_status(is_protected, f"{site} is protected", site, deadline - time.monotonic())
             if is_verified(result):
                 break

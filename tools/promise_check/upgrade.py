@@ -11,6 +11,7 @@ from typing import Sequence
 from local_cluster import PALDERA, LocalCluster, is_process_running, make_environment, wait_until
 
 from .history import SITES
+from .protection import RECOVERY_TIMEOUT_S
 
 MIGRATION_MESSAGE = "has migrated its metadata store"
 DAMAGE_MESSAGES = ("differs from that of another replica", "discards its replica", "has failed, and is reopened")
@@ -37,6 +38,14 @@ class Installation:
     def start_cluster(self, *options: str) -> None:
         command: Sequence[str | Path] = [self._server_program, "cluster", "up", self._cluster.directory, *options]
         subprocess.run(command, env=make_environment(None), stdout=subprocess.DEVNULL, check=True)
+
+    def run_verify(self, cluster: LocalCluster, site: str) -> subprocess.CompletedProcess[bytes]:
+        """With the site's installed client, because a new one can need methods that an old server lacks."""
+        program = self.client_programs[site]
+        command: list[str | Path] = [program, "--config", cluster.get_client_config(site), "verify", "/", "--json"]
+        if b"--replicated-prefix" in program.read_bytes():  # Version 0.1.0 always accepts a prefix.
+            command.append("--replicated-prefix")
+        return subprocess.run(command, env=make_environment(None), capture_output=True, timeout=RECOVERY_TIMEOUT_S)
 
     def upgrade_site(self, site: str) -> None:
         """Upgrade the servers, then the command line. Running mounts and followers keep the old program."""
