@@ -1,4 +1,4 @@
-# `rclone purge` left a dangling link (partly open)
+# `rclone purge` left a dangling link
 
 **Found by:** an independent test of the S3 gateway, by a model that wrote none of the code.
 
@@ -10,6 +10,6 @@
 
 **Cost:** such a purge always takes a second attempt. Clients that do not list again get the same answers as before.
 
-**Remaining:** if the directory is explicit, rclone deletes it in its last attempt, and only then does the link dangle. Left to try: list a link to an empty directory as an object.
+**Explicit directories:** rclone deleted the empty directory in its last attempt, and only then did the link dangle. Its listings now show that directory below the link too, and the deletion of that key is refused in the same way. Listing the link itself as an object was rejected, because every copy of the tree would fail. Each level of directories takes an attempt, so the purge can exit with 1, and completes when it is repeated.
 
-**Tests:** `test_rclone_purge_leaves_link_to_explicit_directory.py`, expected to fail; `tests/regressions/test_rclone_purge_leaves_dangling_link.py`.
+**Tests:** `tests/regressions/test_rclone_purge_leaves_dangling_link.py`, `test_rclone_purge_leaves_link_to_explicit_directory.py`.

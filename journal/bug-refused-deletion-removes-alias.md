@@ -1,4 +1,4 @@
-# A refused deletion let another client's `rclone move` delete the only copy (partly open)
+# A refused deletion let another client's `rclone move` delete the only copy
 
 **Found by:** a model's review of [the fix for `rclone purge`](bug-rclone-purge-after-comparison.md), which caused it.
 
@@ -10,6 +10,8 @@
 
 **Cost:** a commit for the first refusal. If two moves of one file and a deletion of their destination all overlap, the second move still deletes the file, as that deletion would in any S3 store.
 
-**A bug that this caused:** `rclone move` out of a tree with both keys never completed if the destination had the files, because each attempt compared the alias again. It was found by an independent test of the clients, by a model that wrote none of the code. A release by rclone itself therefore acts at once again, so the loss remains if the other client is rclone too. Left to try: tell the two processes apart by their connections' addresses and keys.
+It also keeps [a move out of a tree with both keys](bug-rclone-move-of-linked-tree.md) from completing.
 
-**Tests:** `tests/regressions/test_rclone_move_after_copy_never_completes.py`; `test_refused_rclone_deletion_permits_concurrent_move.py`, expected to fail; `test_refused_deletion_of_an_alias_does_not_permit_a_concurrent_move` in `tests/interop/test_s3_links.py`.
+**A wrong trade:** to let that move complete, a release by rclone itself was made to act at once. That brought the loss back if the other client was rclone too, and was undone.
+
+**Tests:** `tests/regressions/test_refused_rclone_deletion_permits_concurrent_move.py`; `test_refused_deletion_of_an_alias_does_not_permit_a_concurrent_move` in `tests/interop/test_s3_links.py`.

@@ -83,17 +83,18 @@ class KeyWalker {
   // Clients move or copy an empty directory only if it has a key. Deleting a key below a link would fail.
   Directory add_marker(Directory directory, const pb::Entry& entry) const {
     const bool is_dataset = get_directory_dataset(client_.get_settings(), directory.path) == directory.path;
-    if (!is_dataset && !entry.is_implicit() && !directory.trail.has_links() &&
+    if (!is_dataset && !entry.is_implicit() && (query_.lists_linked_markers || !directory.trail.has_links()) &&
         principal_->has_permission(pb::PERMISSION_READ, directory.path)) {
       directory.marker = ListedObject{.last_modified = get_last_modified(entry)};
     }
     return directory;
   }
 
-  Directory make_linked_directory(std::string key, std::string path, LinkTrail trail, const Directory* parent) const {
-    Directory directory = make_directory(std::move(key), std::move(path), std::move(trail), parent);
+  Directory make_linked_directory(std::string key, const pb::Entry& target, LinkTrail trail,
+                                  const Directory* parent) const {
+    Directory directory = make_directory(std::move(key), target.path(), std::move(trail), parent);
     directory.is_link = true;
-    return directory;
+    return add_marker(std::move(directory), target);
   }
 
   // Links are resolved in the present state, so the previous page's link must still lead to the same directory.
@@ -131,7 +132,7 @@ class KeyWalker {
     entry = co_await resolver_.resolve_path(path, trail);
     if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY && trail.has_links()) {
       CO_RETURN_IF_ERROR(co_await check_target(*entry));
-      co_return make_linked_directory(std::move(key), entry->path(), std::move(trail), nullptr);
+      co_return make_linked_directory(std::move(key), *entry, std::move(trail), nullptr);
     }
     const bool is_missing = trail.has_links() ? entry.has_error(ErrorCode::kNotFound) : is_absent(to_status(entry));
     if (!is_missing) CO_RETURN_IF_ERROR(entry);
@@ -234,7 +235,7 @@ class KeyWalker {
     if (target.is_ok() && status.has_error(ErrorCode::kNotReplicated) && query_.find_common_prefix(key)) status = {};
     if (status.is_ok() && target->type() == pb::ENTRY_TYPE_FILE) co_return describe_file(*target, trail);
     if (status.is_ok() && !trail.is_cyclic(target->path())) {
-      pending.emplace(key, make_linked_directory(key, target->path(), std::move(trail), &parent));
+      pending.emplace(key, make_linked_directory(key, *target, std::move(trail), &parent));
       co_return std::nullopt;
     }
     if (!is_known_absent(status) && !status.has_error(kUnresolvedLink) &&
@@ -244,7 +245,8 @@ class KeyWalker {
     // Clients send no request for an empty object, so it has the size that lstat() reports.
     const std::string& text = link.symlink_target();
     co_return ListedObject{.tag = {compute_checksum(as_byte_span(text)), text.size()},
-                           .last_modified = parent.trail.get_last_modified(link)};
+                           .last_modified = parent.trail.get_last_modified(link),
+                           .is_alias = true};
   }
 
   // Keeps what the page shows. If too much is retained, the entries end with the first one that may be a directory, and
@@ -295,7 +297,7 @@ class KeyWalker {
   std::size_t get_item_count() const { return page_.files.size() + page_.common_prefixes.size(); }
 
   static ListedObject describe_file(const pb::Entry& file, const LinkTrail& trail) {
-    return {.tag = get_entity_tag(file), .last_modified = trail.get_last_modified(file)};
+    return {.tag = get_entity_tag(file), .last_modified = trail.get_last_modified(file), .is_alias = trail.has_links()};
   }
 
   void add_file(std::string key, const pb::Entry& file, const LinkTrail& trail, const Sequences& sequences) {

@@ -27,6 +27,7 @@ struct ListingQuery {
   std::string delimiter;
   ListingCursor start;
   std::size_t max_item_count = 0;
+  bool lists_linked_markers = false;  // An empty directory also has a key below each link that leads to it.
 
   // Set if the delimiter groups `key`, which starts with the prefix.
   std::optional<std::string> find_common_prefix(const std::string& key) const;
@@ -36,6 +37,7 @@ struct ListedObject {
   std::string key;
   EntityTag tag;
   UnixSeconds last_modified;
+  bool is_alias = false;  // A symbolic link, or a file below one.
 };
 
 struct ListingPage {

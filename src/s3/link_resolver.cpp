@@ -53,8 +53,11 @@ Task<Result<pb::Entry>> LinkResolver::resolve_link(pb::Entry link, LinkTrail& tr
   trail.is_remote_safe = trail.is_remote_safe && link.is_remote_safe();
   const std::string& target = link.symlink_target();
   Result<pb::Entry> entry = co_await resolve_relative_path(target.starts_with('/') ? "/" : parent, target, trail);
+  // The links of a loop are omitted: none of them could be deleted before the others.
+  if (entry.is_ok() ? entry->type() == pb::ENTRY_TYPE_FILE : trail.link_paths.size() < kMaxLinkCount) {
+    trail.file_link_paths.push_back(link.path());
+  }
   if (entry.has_error(ErrorCode::kNotFound)) co_return make_link_error(link, entry.get_error().message);
-  if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_FILE) trail.file_link_paths.push_back(link.path());
   co_return entry;
 }
 

@@ -10,7 +10,7 @@ namespace paldera::s3 {
 // The symbolic links that were followed to reach an entry.
 struct LinkTrail {
   std::vector<std::string> link_paths;
-  std::vector<std::string> file_link_paths;  // Those of the links that lead to a file.
+  std::vector<std::string> file_link_paths;  // Those of the links that lead to a file, or to nothing that can be read.
   UnixSeconds last_modified;                 // Of the newest link.
   bool is_remote_safe = true;                // All links are.
   bool has_unreplicated_entry = false;  // At a replica or promoted site: a name on the way did not come by replication.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "base/first_error.h"
 #include "metadata/state/file_aliases.h"
 #include "s3/md5_cache.h"
 #include "topology/datasets.h"
@@ -11,6 +12,7 @@ namespace paldera::s3 {
 namespace {
 
 constexpr Duration kCallTimeout = 45s;
+constexpr std::size_t kMaxConcurrentRecordCount = 64;
 // Covers the retries of a deletion whose refusal did not reach the client, and concurrent moves.
 constexpr std::chrono::minutes kSelfCopyGuardDuration = 10min;
 
@@ -51,12 +53,17 @@ Task<Status> record_refused_deletion(const Call& call, std::string path) {
   return submit_record(call, std::move(path), std::move(request));
 }
 
-// Updates each other object that `alias_path` depends on: the file, and the links that lead to it.
-Task<Status> update_alias(const Call& call, std::string alias_path, const LinkTrail& trail, std::string target_path,
-                          bool removes_alias) {
-  if (!supports_aliases(call)) co_return Status{};
-  std::set<std::string> paths{std::move(target_path)};
+// The objects that an alias depends on: the file `target`, and the links that lead to it or that cannot be followed.
+std::set<std::string> list_dependencies(const Call& call, const LinkTrail& trail, const Result<pb::Entry>& target) {
+  std::set<std::string> paths;
+  if (target.is_ok() && target->type() == pb::ENTRY_TYPE_FILE) paths.insert(target->path());
   if (supports_deletion_guards(call)) paths.insert(trail.file_link_paths.begin(), trail.file_link_paths.end());
+  return paths;
+}
+
+// Updates the objects `paths`, on which `alias_path` depends.
+Task<Status> update_alias(const Call& call, std::string alias_path, std::set<std::string> paths, bool removes_alias) {
+  if (!supports_aliases(call)) co_return Status{};
   paths.erase(alias_path);
   pb::Mutation::RecordAlias request;
   request.set_alias_path(std::move(alias_path));
@@ -65,10 +72,27 @@ Task<Status> update_alias(const Call& call, std::string alias_path, const LinkTr
     // The key that compares the destination of a move can differ from the key that deletes its source.
     if (removes_alias && !may_delete_with_aliases(call, path)) continue;
     CO_RETURN_IF_ERROR(co_await submit_record(call, path, request));
-    // rclone's move out of a tree with both keys compares the alias in every attempt, so its release acts at once.
-    if (removes_alias && supports_deletion_guards(call) && requires_md5(call.get_fields())) {
-      CO_RETURN_IF_ERROR(co_await record_refused_deletion(call, path));
-    }
+  }
+  co_return Status{};
+}
+
+Task<Status> record_listed_alias(const Call& call, const ListingQuery& query, LinkResolver& resolver, std::string key) {
+  co_await call.session->pace_items(KeySession::kItemsPerRequest);
+  const std::string alias_path = fmt::format("{}/{}", query.bucket_path, key);
+  LinkTrail trail;
+  const Result<pb::Entry> target = co_await resolver.resolve_path(alias_path, trail);
+  if (!target.is_ok() && is_server_error(target.get_error())) co_return target.get_error();
+  const std::string listed_prefix = fmt::format("{}/{}", query.bucket_path, query.prefix);
+  const std::string relative_path = alias_path.substr(listed_prefix.rfind('/'));
+  for (const std::string& path : list_dependencies(call, trail, target)) {
+    // Each attempt of a purge lists both keys recursively, which must not cancel the release of the alias. If a move's
+    // destination contains its source, both keys end with the same relative path.
+    if (query.delimiter.empty() && path.starts_with(listed_prefix) && !path.ends_with(relative_path)) continue;
+    const std::set<std::string> paths{path};
+    const Status status = co_await update_alias(call, alias_path, paths, /*removes_alias=*/false);
+    // The object may have been deleted since.
+    if (!status.has_error(ErrorCode::kNotFound) && !status.has_error(ErrorCode::kNotDirectory))
+      CO_RETURN_IF_ERROR(status);
   }
   co_return Status{};
 }
@@ -83,8 +107,7 @@ Task<Status> check_object_has_no_alias(const Call& call, Client& server_client, 
     const Result<pb::Entry> target = co_await resolver.resolve_path(alias_path, trail);
     if (!target.is_ok() && is_server_error(target.get_error())) co_return target.get_error();
     // A rename can have moved the entry to its alias.
-    if (!target.is_ok() || !trail.has_links() || alias_path == path) continue;
-    if (target->path() != path && std::ranges::count(trail.file_link_paths, path) == 0) continue;
+    if (!trail.has_links() || alias_path == path || !list_dependencies(call, trail, target).contains(path)) continue;
     const std::string& link_path = trail.link_paths.front();
     const bool shows_link = call.session->principal->has_permission(pb::PERMISSION_READ, link_path);
     co_return make_error(kObjectHasAlias,
@@ -113,12 +136,26 @@ Status check_object_has_no_self_copy(const Call& call, std::string_view path, co
 
 }  // namespace
 
-Task<Status> record_alias(const Call& call, const LinkTrail& trail, std::string target_path) {
-  return update_alias(call, call.get_path(), trail, std::move(target_path), /*removes_alias=*/false);
+Task<Status> record_alias(const Call& call, const LinkTrail& trail, const pb::Entry& target) {
+  return update_alias(call, call.get_path(), list_dependencies(call, trail, target), /*removes_alias=*/false);
 }
 
-Task<Status> remove_alias(const Call& call, std::string alias_path, const LinkTrail& trail, std::string target_path) {
-  return update_alias(call, std::move(alias_path), trail, std::move(target_path), /*removes_alias=*/true);
+Task<Status> record_listed_aliases(const Call& call, const ListingQuery& query, const ListingPage& page) {
+  if (!supports_aliases(call) || !requires_md5(call.get_fields())) co_return Status{};
+  LinkResolver resolver(call.get_client());
+  for (auto object = page.files.begin(); object != page.files.end();) {
+    std::vector<Task<Status>> records;
+    for (; object != page.files.end() && records.size() < kMaxConcurrentRecordCount; ++object) {
+      if (object->is_alias) records.push_back(record_listed_alias(call, query, resolver, object->key));
+    }
+    CO_RETURN_IF_ERROR(co_await collect_first_error(std::move(records)));
+  }
+  co_return Status{};
+}
+
+Task<Status> remove_alias(const Call& call, std::string alias_path, const LinkTrail& trail,
+                          const Result<pb::Entry>& target) {
+  return update_alias(call, std::move(alias_path), list_dependencies(call, trail, target), /*removes_alias=*/true);
 }
 
 Task<Status> record_self_copy(const Call& call) {

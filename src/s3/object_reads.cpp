@@ -91,7 +91,7 @@ Task<Status> add_md5_field(Call& call, const OpenObject& object, http::Fields& f
   const bool is_required = requires_md5(call.get_fields());
   std::optional<std::string> md5;
   if (is_required && call.exchange.get_request().method == "HEAD") {
-    if (object.trail.has_links()) CO_RETURN_IF_ERROR(co_await record_alias(call, object.trail, entry.path()));
+    if (object.trail.has_links()) CO_RETURN_IF_ERROR(co_await record_alias(call, object.trail, entry));
     CO_ASSIGN_OR_RETURN(md5, co_await call.gateway.md5_cache.obtain_md5(call, object.reader));
   } else if (is_required || load_fields(entry.attributes()).has_field(kMd5Field)) {
     md5 = call.gateway.md5_cache.find_md5(call, entry);

@@ -157,22 +157,25 @@ Task<Status> copy_object(Call& call) {
 Task<Status> refuse_linked_object(const Call& call, Resource resource) {
   const std::string& path = resource.path;
   Client& client = call.get_client();
-  if (!co_await may_have_linked_parent(client, path)) co_return Status{};
+  if (!resource.names_directory && !co_await may_have_linked_parent(client, path)) co_return Status{};
   LinkResolver resolver(client);
   LinkTrail trail;
   const Result<pb::Entry> entry = co_await resolver.resolve_path(path, trail);
-  if (!trail.has_links()) co_return Status{};
-  // rclone's purge may just have deleted the file. After an error it lists again, and finds a link that now dangles.
-  if (!entry.is_ok() && requires_md5(call.get_fields()) && !resource.names_directory) {
-    co_return make_error(kParentIsLink, "{} lies below the symbolic link {}; delete the link", path,
-                         trail.link_paths.front());
-  }
-  if (!entry.is_ok() || entry->type() != pb::ENTRY_TYPE_FILE) co_return Status{};
+  const bool has_other_type = entry.is_ok() && (entry->type() == pb::ENTRY_TYPE_DIRECTORY) != resource.names_directory;
+  if (!trail.has_links() || has_other_type) co_return Status{};
   // A link to a directory is listed only once it dangles, so a recursive deletion must delete its files first.
-  const Status removal = co_await remove_alias(call, path, trail, entry->path());
-  if (!removal.is_ok() && is_transient(removal.get_error().code)) co_return removal;
-  co_return make_error(kParentIsLink, "{} lies below a symbolic link; delete the link, or the file {}", path,
-                       entry->path());
+  if (!resource.names_directory) {
+    const Status removal = co_await remove_alias(call, path, trail, entry);
+    if (!removal.is_ok() && is_transient(removal.get_error().code)) co_return removal;
+  }
+  if (entry.is_ok() && !resource.names_directory) {
+    co_return make_error(kParentIsLink, "{} lies below a symbolic link; delete the link, or the file {}", path,
+                         entry->path());
+  }
+  // rclone's purge may just have deleted the target. After an error it lists again, and finds a link that now dangles.
+  if (!requires_md5(call.get_fields())) co_return Status{};
+  co_return make_error(kParentIsLink, "{} lies below the symbolic link {}; delete the link", path,
+                       trail.link_paths.front());
 }
 
 // As in S3, deleting a key that names no object succeeds.
@@ -182,7 +185,10 @@ Task<Status> delete_resource(const Call& call, Result<Resource> resource, bool i
     CO_RETURN_IF_ERROR(co_await check_single_deletion(call, resource->path));
   }
   const Status status = co_await call.remove_entry(resource->path, resource->names_directory);
-  if (status.has_error(ErrorCode::kNotFound)) co_return co_await refuse_linked_object(call, *resource);
+  if (status.has_error(ErrorCode::kNotFound) ||
+      (resource->names_directory && status.has_error(ErrorCode::kNotDirectory))) {
+    co_return co_await refuse_linked_object(call, *resource);
+  }
   const bool is_absent = status.has_error(ErrorCode::kIsDirectory) || status.has_error(ErrorCode::kNotDirectory);
   co_return is_absent ? Status{} : status;
 }

@@ -177,12 +177,54 @@ def test_refused_deletion_of_an_alias_does_not_permit_a_concurrent_move(gateway)
     # Each attempt of a move compares the alias, and then deletes the source once.
     for _ in range(3):
         assert gateway.send_request("HEAD", alias, headers=rclone_fields).status == 200
-        assert gateway.send_request("DELETE", alias, headers={"user-agent": "aws-cli/2"}).get_error() == (
-            409,
-            "ParentIsLink",
-        )
+        assert gateway.send_request("DELETE", alias).get_error() == (409, "ParentIsLink")
         assert gateway.send_request("DELETE", source, headers=rclone_fields).get_error() == (409, "ObjectHasAlias")
     # The second attempt of a purge compares nothing.
     assert gateway.send_request("DELETE", source, headers=rclone_fields).status == 204
     assert gateway.send_request("DELETE", alias, headers=rclone_fields).get_error() == (409, "ParentIsLink")
     assert gateway.send_request("DELETE", dataset + "/latest", headers=rclone_fields).status == 204
+
+
+@pytest.mark.parametrize(
+    "options, link, target, destination",
+    [
+        (["--size-only"], "latest", "raw", "latest"),
+        (["--size-only", "--fast-list"], "latest", "raw", "latest"),
+        (["--update", "--use-server-modtime"], "latest", "raw", "latest"),
+        (["--size-only", "--fast-list"], "run", "raw/run", ""),
+    ],
+)
+def test_move_that_compares_only_listings_deletes_nothing(
+    gateway, current_clients, tmp_path, options, link, target, destination
+):
+    dataset, runner = make_dataset_path(), ProgramRunner(gateway, current_clients, tmp_path)
+    tree = tmp_path / "tree"
+    (tree / "raw/run").mkdir(parents=True)
+    for index in range(70):
+        (tree / f"raw/run/frame{index}").write_bytes(b"data")
+    for name, link_target in {link: target, "raw/run/master": "frame0", "raw/run/host": "/data/frame"}.items():
+        (tree / name).symlink_to(link_target)
+    gateway.cluster.run_command("put", "-r", tree, dataset)
+
+    def list_paths():
+        return [entry["path"] for entry in gateway.cluster.run_json_lines_command("ls", "-r", dataset)]
+
+    expected_paths = list_paths()
+    # A backend option makes the destination another remote, which may overlap the source.
+    remotes = (f"store:{dataset[1:]}/raw", f"store,list_chunk=67:{dataset[1:]}/{destination}")
+    runner.run_rclone_command("move", *options, *remotes, succeeds=False)
+    assert list_paths() == expected_paths
+
+
+@pytest.mark.parametrize("is_move", [False, True])
+def test_purge_deletes_a_tree_that_was_listed_through_links(gateway, current_clients, tmp_path, is_move):
+    dataset, runner = make_dataset_path(), ProgramRunner(gateway, current_clients, tmp_path)
+    for index in range(10):
+        gateway.send_request("PUT", f"{dataset}/raw/frame{index}", b"data")
+    create_links(gateway.cluster, dataset, {"latest": "raw", "master": "raw/frame0"})
+    remote = f"store:{dataset[1:]}"
+    command = "move" if is_move else "copy"
+    runner.run_rclone_command(command, "--check-first", "--retries=1", remote, tmp_path / "copy", succeeds=not is_move)
+    assert len(read_files(tmp_path / "copy")) == 21
+    runner.run_rclone_command("purge", "--retries=3", remote)
+    assert not list(list_items(gateway.create_boto3_client(), "list_objects_v2", 1000, Prefix=get_object_key(dataset)))

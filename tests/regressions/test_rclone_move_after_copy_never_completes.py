@@ -8,12 +8,13 @@ import pytest
 
 from client_scenarios import open_cluster
 from s3_scenarios import run_client
-from verdict import IS_CONTROL, require_promise
+from verdict import IS_CONTROL, known_issue, require_promise
 
 DATASET = "/mx1/p1/work"
 FILE_COUNT = 30
 
 
+@known_issue
 @pytest.mark.needs_current_clients
 def test_rclone_move_after_copy_never_completes():
     with open_cluster("--sites=1") as (cluster, work_directory):

@@ -1,18 +1,17 @@
 """`rclone move --size-only` onto a link to its source deletes the only copy.
 
-rclone then sends no HEAD, so the gateway records no alias. --control omits the option.
+rclone then sends no HEAD, so only a listing can record the alias. --control omits the option.
 """
 
 import pytest
 
 from client_scenarios import open_cluster
 from s3_scenarios import run_client
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/mx1/p1/work"
 
 
-@known_issue
 @pytest.mark.needs_current_clients
 def test_rclone_move_by_size_deletes_link_target():
     with open_cluster("--sites=1") as (cluster, tree):

@@ -8,12 +8,11 @@ import pytest
 
 from client_scenarios import open_cluster
 from s3_scenarios import run_client
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/mx1/p1/work"
 
 
-@known_issue
 @pytest.mark.needs_current_clients
 def test_rclone_purge_leaves_link_to_explicit_directory():
     with open_cluster("--sites=1") as (cluster, tree):

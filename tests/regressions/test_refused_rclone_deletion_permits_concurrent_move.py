@@ -5,12 +5,11 @@ The test sends the requests of both in that order. With --control the refused de
 
 from client_scenarios import open_cluster
 from s3_scenarios import get_admin_key, get_endpoint, send_request
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/mx1/p1/work"
 
 
-@known_issue
 def test_refused_rclone_deletion_permits_concurrent_move():
     with open_cluster("--sites=1") as (cluster, tree):
         cluster.put_bytes(f"{DATASET}/raw/frame.h5", b"frame")
