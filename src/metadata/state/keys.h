@@ -48,6 +48,8 @@ enum class Table : char {
   kRequest = 'Q',           // client id xor key id, request serial / 16 -> RequestGroup
   kExpiry = 'T',            // shard clock, serial -> ExpiryRecord
   kStagedNode = 'i',        // staged id -> StagedNode
+  kStagedContent = 'x',     // size, checksum, staged id, for each MoveKey of an indexed node
+  kFirstIndexedNode = 'j',  // -> UInt64Value, the lowest staged id that kStagedContent covers
   kOldStagedVersion = 'v',  // staged id, version -> OldStagedVersion
   kOpenStagedFile = 'w',    // tree id, staged id, if the file has a writer and a name
   kRetirement = 'o',        // shard clock, staged id, version or 0 for the node
