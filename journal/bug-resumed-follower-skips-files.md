@@ -6,10 +6,12 @@
 
 **Cause.** Both kept only the sequence number.
 
-**Fix.** `--resume` loads the event's time from the log too. A feed's event id is `SEQUENCE-TIME`. Both fail if the history has another event there.
+**Fix.** `--resume` loads the event's time from the log too. A feed's event id is `SEQUENCE-TIME`. Both fail if the history has another event there. `--resume` also accepts a single dataset, and Python's `follow` takes the time as `previous_time_unix_ns`; their users had only the bare number.
 
 **Cost.** A program that parses the `id` field as a number must use `sequence` in the data. A gateway of an earlier version refuses the new ids with 400.
 
 **What cannot be fixed.** `follow --from N`, `from=N` and a bare `Last-Event-ID` carry only a number. A caller that saw the events before N in the replaced history sends the same request as one that saw them in the current one, and a site that was rolled back has no record that there was another. The only error that covers this case would refuse every N above 1, which is documented use.
 
-**Tests.** `tests/regressions/test_follow_resume_skips_files_after_rejoin.py`, and the ids in `tests/interop/test_s3_feed.py`. `test_follow_from_skips_files_of_replaced_history.py` shows what remains, and is expected to fail.
+Two narrower errors were considered, and not built. Refusing a number only if its event followed a restart of the whole site would pass the test, but refuse every later dataset after the site's first power cut. Recording each rejoin and reconciliation would not cover the test's rollback, and would refuse valid numbers of those datasets for good.
+
+**Tests.** `tests/regressions/test_follow_resume_skips_files_after_rejoin.py`, `test_dataset_follower_cannot_resume_safely.py`, and the ids in `tests/interop/test_s3_feed.py`. `test_follow_from_skips_files_of_replaced_history.py` shows what remains, and is expected to fail.

@@ -67,6 +67,7 @@ def follow(
     dataset: str,
     *,
     from_sequence: int = 1,
+    previous_time_unix_ns: int | None = None,
     every: int = 1,
     newest_only: bool = False,
     on_heartbeat: Callable[[Heartbeat], object] | None = None,
@@ -75,12 +76,15 @@ def follow(
     """Yield the events of `dataset` in order, until it is finished. Raise DatasetAborted if it was aborted.
 
     An outage only delays the events, and is logged as a warning. If a rejoin or a rollback replaces events that were
-    yielded, raise PalderaError with status 409.
+    yielded, raise PalderaError with status 409. To resume an earlier call, pass the `time_unix_ns` of the event before
+    `from_sequence` as `previous_time_unix_ns`, so that the same holds for its events.
     With `every` above 1, yield only the files whose sequence number is a multiple of it.
     With `newest_only`, yield the newest file each time the caller asks for one.
     """
     connection = connection or Connection.read_environment()
     expected_event: dict[str, int] = {}
+    if previous_time_unix_ns is not None:
+        expected_event = {"expected-sequence": from_sequence - 1, "expected-time-ns": previous_time_unix_ns}
     while True:
         parameters = {"paldera-feed": "", "from": from_sequence, "every": every, **expected_event}
         messages = read_messages(connection, dataset, {**parameters, "newest": ""} if newest_only else parameters)

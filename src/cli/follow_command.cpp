@@ -59,7 +59,7 @@ Result<Positions> load_positions(const std::string& path) {
     const nlohmann::json line = nlohmann::json::parse(text, nullptr, false);
     if (line.is_discarded() && text.starts_with('{')) continue;
     if (!line.contains("sequence") || !line["sequence"].is_number_unsigned() || get_dataset_key(line).empty()) {
-      return make_error(ErrorCode::kInvalidArgument, "{} is not the output of 'follow --json' for a proposal", path);
+      return make_error(ErrorCode::kInvalidArgument, "{} is not the output of 'follow --json --resume'", path);
     }
     pb::EventIdentity& position = positions[get_dataset_key(line)];
     if (line["sequence"].get<std::uint64_t>() >= position.sequence()) position = get_event_identity(line);
@@ -118,10 +118,11 @@ Task<Result<pb::DatasetState>> follow_dataset(Session& session, const FollowOpti
 
 Task<Status> run_follow(Session& session, const FollowOptions& options) {
   const std::size_t depth = get_path_depth(options.dataset_path);
-  const bool follows_datasets = !options.skips_datasets && depth >= kProposalDepth &&
-                                depth < get_dataset_depth(session.get_reader().get_settings(), options.dataset_path);
-  if (options.resume_path && !follows_datasets) {
-    co_return make_error(ErrorCode::kInvalidArgument, "--resume is for a proposal with its datasets; use --from for {}",
+  const bool has_datasets = depth < get_dataset_depth(session.get_reader().get_settings(), options.dataset_path);
+  const bool follows_datasets = has_datasets && !options.skips_datasets && depth >= kProposalDepth;
+  if (options.resume_path && has_datasets && !follows_datasets) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "--resume is for a dataset, or a proposal with its datasets; use --from for {}",
                          options.dataset_path);
   }
   std::optional<OutputDirectory> directory;
@@ -130,7 +131,7 @@ Task<Status> run_follow(Session& session, const FollowOptions& options) {
     CO_ASSIGN_OR_RETURN(directory, OutputDirectory::open_root(*options.output_directory, true));
     CO_ASSIGN_OR_RETURN(lock, directory->lock_root());
   }
-  const auto follow_path = follows_datasets ? follow_proposal : follow_dataset;
+  const auto follow_path = follows_datasets || options.resume_path ? follow_proposal : follow_dataset;
   CO_ASSIGN_OR_RETURN(const pb::DatasetState state, co_await follow_path(session, options, std::move(directory)));
   if (state != pb::DATASET_STATE_ABORTED) co_return Status{};
   co_return make_error(ErrorCode::kDatasetFinished, "dataset {} was aborted", options.dataset_path);
@@ -149,7 +150,7 @@ void add_follow_command(Command parent) {
   command.add_option("--output-directory", "DIR",
                      "Download each file before its event is printed, and apply renames and deletions",
                      store_parsed(options.output_directory, copy_text));
-  command.add_option("--resume", "FILE", "For a proposal: continue after the events in this earlier --json output",
+  command.add_option("--resume", "FILE", "Continue after the events in this earlier --json output",
                      store_parsed(options.resume_path, copy_text));
   command.add_flag("--no-datasets", "For a proposal: follow only its direct entries", options.skips_datasets);
   command.set_footer(

@@ -70,7 +70,11 @@ Task<Status> download_single_file(Session& session, TransferPool& pool, const Ge
     co_return co_await stream_to_descriptor(session, pool, *reader, stream.get());
   }
   if (const std::optional<int> descriptor = find_named_descriptor(target); descriptor && fs::is_regular_file(status)) {
-    co_return co_await stream_to_descriptor(session, pool, *reader, *descriptor);
+    CO_RETURN_IF_ERROR(co_await stream_to_descriptor(session, pool, *reader, *descriptor));
+    // A standard descriptor stays open until the end of main().
+    co_return co_await loop.run_blocking([target, output = *descriptor] {
+      return close_output(FileDescriptor(output > STDERR_FILENO ? output : dup(output)), target.native());
+    });
   }
   const bool has_trailing_slash = options.local_path.ends_with('/');
   if (has_trailing_slash || fs::is_directory(status)) {

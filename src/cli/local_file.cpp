@@ -4,6 +4,7 @@
 #include <linux/magic.h>
 #include <poll.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -53,6 +54,17 @@ int write_buffers(int descriptor, const BufferList& buffers) {
     if (const int error_number = write_fully(descriptor, buffer)) return error_number;
   }
   return 0;
+}
+
+bool is_write_once_directory(int directory) {
+  const FileDescriptor readable(openat(directory, ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const std::string expected = "false";
+  std::string text(expected.size(), '\0');
+  return fgetxattr(readable.get(), "user.paldera.staged", text.data(), text.size()) > 0 && text == expected;
+}
+
+Status close_output(FileDescriptor descriptor, std::string_view name) {
+  return close(descriptor.release()) == 0 ? Status{} : make_system_error(errno, name);
 }
 
 std::int64_t get_modification_unix_ns(const struct stat& status) {

@@ -21,6 +21,10 @@ Error make_system_error(int error_number, std::string_view context);
 // Returns 0 or the error number.
 int write_fully(int descriptor, ByteSpan bytes);
 int write_buffers(int descriptor, const BufferList& buffers);
+// True on the mount outside staging datasets, where a closed file can be neither changed nor replaced.
+bool is_write_once_directory(int directory);
+// A file system such as NFS or the mount can report a failed write only here.
+Status close_output(FileDescriptor descriptor, std::string_view name);
 
 struct ContentSummary {
   std::uint64_t size = 0;

@@ -2,9 +2,12 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdio>
 
 #include "base/allocator.h"
 #include "cli/commands.h"
+#include "cli/exit_status.h"
+#include "cli/local_file.h"
 
 int main(int argc, char** argv) {
   using namespace paldera;
@@ -48,5 +51,10 @@ int main(int argc, char** argv) {
   add_server_command(root);
   add_cluster_commands(root);
   add_bench_commands(root);
-  return command_line.run_command(expand_mount_helper_arguments({argv + 1, argv + argc}));
+  const int exit_status = command_line.run_command(expand_mount_helper_arguments({argv + 1, argv + argc}));
+  std::fflush(stdout);
+  const Status status = close_output(FileDescriptor(STDOUT_FILENO), "cannot write the output");
+  if (status.is_ok()) return exit_status;
+  print_error(status.get_error());
+  return kExitFailure;
 }

@@ -48,6 +48,12 @@ mode_t get_local_mode(const pb::Attributes& attributes) { return attributes.mode
 // Some file systems, such as FAT and CIFS, refuse attributes. The data is still right.
 bool is_attribute_error(int result) { return result != 0 && errno != EPERM && errno != EOPNOTSUPP; }
 
+// Sets errno if it returns false.
+bool apply_attributes(const FileDescriptor& file, const pb::Attributes& attributes) {
+  return !(attributes.has_mode() && is_attribute_error(fchmod(file.get(), get_local_mode(attributes)))) &&
+         !is_attribute_error(futimens(file.get(), make_file_times(attributes).data()));
+}
+
 // Not open unless `name` is a regular file, because opening a device or a named pipe has effects.
 FileDescriptor open_regular_file(const FileDescriptor& directory, const std::string& name, struct stat& status) {
   if (fstatat(directory.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0 || !S_ISREG(status.st_mode)) return {};
@@ -150,29 +156,34 @@ Status PendingFile::publish_file(const pb::Attributes& attributes) {
     if (!identity_name_.empty()) unlinkat(directory, std::exchange(identity_name_, {}).c_str(), 0);
     return error;
   }
-  if ((attributes.has_mode() && is_attribute_error(fchmod(file, get_local_mode(attributes)))) ||
-      is_attribute_error(futimens(file, make_file_times(attributes).data()))) {
-    return make_system_error(errno, display_path_);
-  }
+  if (!apply_attributes(file_, attributes)) return make_system_error(errno, display_path_);
   if (temporary_name_.empty()) {
     const std::string descriptor_path = fmt::format("/proc/self/fd/{}", file);
     const auto link_file = [&](const std::string& name) {
       return linkat(AT_FDCWD, descriptor_path.c_str(), directory, name.c_str(), AT_SYMLINK_FOLLOW) == 0;
     };
-    if (link_file(name_)) return {};
+    if (link_file(name_)) return close_output(std::move(file_), display_path_);
     // Only a rename can replace an existing name.
     if (errno == EEXIST) temporary_name_ = generate_temporary_name();
     if (temporary_name_.empty() || !link_file(temporary_name_)) return make_system_error(errno, display_path_);
   }
   // Two workers must not both find their spelling of one name free.
   static std::mutex replacement_mutex;
-  const std::lock_guard lock(replacement_mutex);
+  std::unique_lock lock(replacement_mutex);
   RETURN_IF_ERROR(check_name_collision());
-  if (renameat(directory, temporary_name_.c_str(), directory, name_.c_str()) != 0) {
-    return make_system_error(errno, display_path_);
+  const int error_number = renameat(directory, temporary_name_.c_str(), directory, name_.c_str()) == 0 ? 0 : errno;
+  lock.unlock();
+  if (error_number == 0) {
+    temporary_name_.clear();
+    // The mount publishes a file at its close, under the name that it then has.
+    return close_output(std::move(file_), display_path_);
   }
-  temporary_name_.clear();
-  return {};
+  if (error_number != EPERM || !is_write_once_directory(directory) || !equals_existing_file()) {
+    return make_system_error(error_number, display_path_);
+  }
+  struct stat status{};
+  const FileDescriptor existing_file = open_regular_file(directory_, name_, status);
+  return apply_attributes(existing_file, attributes) ? Status{} : make_system_error(errno, display_path_);
 }
 
 Result<OutputDirectory> OutputDirectory::open_root(const std::string& path, bool creates_root) {
@@ -270,6 +281,11 @@ Status OutputDirectory::make_symlink(const std::string& path, const std::string&
   ASSIGN_OR_RETURN(const Location location, resolve_path(path, true));
   const int directory = location.directory.get();
   if (has_other_spelling(location.directory, location.name)) return make_collision_error(get_display_path(path));
+  // The mount replaces no link, and would publish a temporary name.
+  if (find_link_target(path) == target || symlinkat(target.c_str(), directory, location.name.c_str()) == 0) {
+    return set_attributes(path, attributes);
+  }
+  if (errno != EEXIST) return make_system_error(errno, get_display_path(path));
   const std::string temporary_name = generate_temporary_name();
   if (symlinkat(target.c_str(), directory, temporary_name.c_str()) != 0 ||
       renameat(directory, temporary_name.c_str(), directory, location.name.c_str()) != 0) {

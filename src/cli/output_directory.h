@@ -31,7 +31,8 @@ class PendingFile {
   static Result<std::shared_ptr<PendingFile>> create(FileDescriptor directory, std::string name,
                                                      std::string display_path);
   // Its data stays in a hidden file if it is not published. A later call with the same name and `identity` continues
-  // after that data, which it does not verify. As create() while another process has the hidden file.
+  // after that data, which it does not verify. As create() while another process has the hidden file, and in a
+  // write-once directory.
   static Result<std::shared_ptr<PendingFile>> create_resumable(FileDescriptor directory, std::string name,
                                                                std::string display_path, const std::string& identity);
   ~PendingFile();
@@ -47,7 +48,7 @@ class PendingFile {
   // Fails if the file system takes the name for another one, as it does if it ignores case, and that has other bytes.
   Status check_name_collision() const;
   // Applies `attributes` and atomically replaces whatever has the name, unless that is a directory. Data that cannot
-  // be synced is discarded.
+  // be synced is discarded. In a write-once directory, an existing file with the same bytes is kept.
   Status publish_file(const pb::Attributes& attributes);
 
  private:

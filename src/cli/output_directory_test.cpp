@@ -1,9 +1,14 @@
 #include "cli/output_directory.h"
 
 #include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 
 #include <filesystem>
 #include <fstream>
+#include <thread>
 
 #include "cli/mirror_changes.h"
 #include "support/temporary_directory.h"
@@ -41,6 +46,26 @@ TEST_F(OutputDirectoryTest, KeepsOldFileUntilNewOneIsPublished) {
   EXPECT_TRUE(has_text("a/file", "new"));
   EXPECT_FALSE(has_text("a/file", "old"));
   EXPECT_EQ(std::distance(fs::directory_iterator(root_path_ / "a"), {}), 1);
+}
+
+// Every later close() of the calling thread fails with EDQUOT.
+bool inject_close_errors() {
+  std::array<sock_filter, 4> instructions{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_close, 0, 1),
+                                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EDQUOT),
+                                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0;
+}
+
+TEST_F(OutputDirectoryTest, ReportsFailedCloseOfNewAndReplacingFile) {
+  for (int version = 1; version <= 2; ++version) {
+    const auto file = *directory_.create_file("file");
+    std::thread([&] {
+      ASSERT_TRUE(inject_close_errors());
+      EXPECT_TRUE(file->publish_file({}).has_error(ErrorCode::kIoError)) << version;
+    }).join();
+  }
 }
 
 TEST_F(OutputDirectoryTest, WritesNothingOutsideRoot) {

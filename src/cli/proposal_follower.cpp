@@ -72,7 +72,8 @@ Task<Result<pb::DatasetState>> ProposalFollower::follow_feed(Feed& feed) {
     if (is_last_poll) co_return pb::DATASET_STATE_REMOVED;
     const pb::DatasetState state = page.dataset().state();
     if (state == pb::DATASET_STATE_REMOVED && &feed == root_.get()) {
-      co_return make_error(ErrorCode::kNotFound, "proposal {} was removed", feed.path);
+      co_return make_error(ErrorCode::kNotFound, "{} {} was removed", feed.has_children ? "proposal" : "dataset",
+                           feed.path);
     }
     const bool has_ended = state == pb::DATASET_STATE_FINISHED || state == pb::DATASET_STATE_ABORTED;
     if (has_ended && page.dataset().parent_sequence() <= feed.entry_sequence && feed.running_child_count == 0) {

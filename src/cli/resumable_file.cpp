@@ -51,7 +51,9 @@ Result<std::shared_ptr<PendingFile>> PendingFile::create_resumable(FileDescripto
                                                                    std::string display_path,
                                                                    const std::string& identity) {
   const std::string stem = ".paldera-" + format_checksum(compute_checksum(as_byte_span(name)));
-  FileDescriptor file = open_exclusively(directory.get(), stem + ".partial");
+  FileDescriptor file;
+  // The mount would publish the hidden files, and refuse to reopen them for writing.
+  if (!is_write_once_directory(directory.get())) file = open_exclusively(directory.get(), stem + ".partial");
   if (!file.is_open()) return create(std::move(directory), std::move(name), std::move(display_path));
   auto pending = std::make_shared<PendingFile>();
   pending->directory_ = std::move(directory);

@@ -19,6 +19,10 @@ class TreeVerifier {
 
   Task<Status> verify_path(std::string path) {
     CO_ASSIGN_OR_RETURN(pb::Entry root, co_await client_.look_up_entry(path));
+    if (root.type() == pb::ENTRY_TYPE_SYMLINK) {
+      co_return make_error(ErrorCode::kInvalidArgument, "{} is a symbolic link: verify its target {}", path,
+                           root.symlink_target());
+    }
     const auto visitor = [this](pb::Entry entry) -> Task<Status> {
       const std::uint64_t size = entry.size();
       if (entry.type() == pb::ENTRY_TYPE_FILE) co_await pool_.start_transfer(size, verify_file(std::move(entry)));
