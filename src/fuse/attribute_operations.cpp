@@ -13,9 +13,16 @@ namespace paldera::mount {
 namespace {
 
 constexpr std::string_view kUserPrefix = "user.";
-// Computed and read-only. They are not listed, so that copying tools do not carry them to other files.
 constexpr std::string_view kComputedPrefix = "user.paldera.";
+// `get` and `follow` store these with their output, which may be copied or written to the mount.
+constexpr std::string_view kSourceAttribute = "user.paldera.source";
+constexpr std::string_view kCheckpointAttribute = "user.paldera.checkpoint";
 constexpr Duration kUsageLifetime = 2s;
+
+// These are read-only. They are not listed, so that copying tools do not carry them to other files.
+bool is_computed_attribute(std::string_view name) {
+  return name.starts_with(kComputedPrefix) && name != kSourceAttribute && name != kCheckpointAttribute;
+}
 
 // The gateways' records about the bytes of one file. They too are read-only and not listed.
 bool is_gateway_record(std::string_view name) {
@@ -222,7 +229,7 @@ Task<Result<pb::Attributes>> FileSystem::fetch_extended_attributes(Worker& worke
 
 Task<Result<std::optional<std::string>>> FileSystem::fetch_extended_value(Worker& worker, const NodeState& node,
                                                                           std::string_view name) {
-  if (!name.starts_with(kComputedPrefix)) {
+  if (!is_computed_attribute(name)) {
     CO_ASSIGN_OR_RETURN(const pb::Attributes attributes, co_await fetch_extended_attributes(worker, node));
     co_return find_stored_value(attributes, name);
   }
@@ -253,7 +260,7 @@ void FileSystem::list_extended_attributes(Request request, NodeId id, std::size_
     std::string names;
     for (const pb::ExtendedAttribute& attribute : attributes->extended()) {
       const std::string& name = attribute.name();
-      if (is_gateway_record(name)) continue;
+      if (is_computed_attribute(name) || is_gateway_record(name)) continue;
       if (name.starts_with(kUserPrefix) && name.find('\0') == std::string::npos) names.append(name).push_back('\0');
     }
     reply_extended_value(request, names, size);
@@ -265,7 +272,7 @@ void FileSystem::set_extended_attribute(Request request, NodeId id, std::string 
   // After this answer for an ACL, cp and tar set the mode instead.
   if (!name.starts_with(kUserPrefix)) return request.reply_error_number(EOPNOTSUPP);
   post_node_operation(id, [=, this](Worker& worker, NodeState node) -> Task<void> {
-    if (name.starts_with(kComputedPrefix) || (value && is_gateway_record(name)))
+    if (is_computed_attribute(name) || (value && is_gateway_record(name)))
       co_return request.refuse_operation(EPERM, node.path, name + " is read-only");
     if (flags != 0) {
       const Result<std::optional<std::string>> previous = co_await fetch_extended_value(worker, node, name);
