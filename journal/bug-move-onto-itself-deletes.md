@@ -12,6 +12,6 @@ Found by a further independent test of the clients, by a model that wrote none o
 
 **Cost of that.** A commit for each such copy, and a lookup for each single deletion by such a client. `s5cmd rm` of one key fails after `s5cmd cp --metadata` onto itself; a deletion of several keys and other clients are not refused.
 
-**Other routes,** which later independent tests found. `aws s3 mv --recursive` onto its own prefix deleted the objects that it copied in parts or with new metadata. Its user agent names the command, so that copy is now 400; a client whose user agent names neither that command nor s5cmd's library is not guarded. `s5cmd mv` of a staged link onto itself deleted the link, because only the target's path was compared; the key now is too.
+**Other routes,** which later independent tests found. `aws s3 mv --recursive` onto its own prefix deleted the objects that it copied in parts or with new metadata. Its user agent names the command, so that copy is now 400; [s3fs](bug-s3fs-move-onto-itself.md) has a guard too. Any other program that stores new metadata and then deletes the key gets what it asks for. `s5cmd mv` of a staged link onto itself deleted the link, because only the target's path was compared; the key now is too.
 
 **Tests.** `test_aws_move_onto_same_prefix_deletes_large_objects.py`, `test_aws_move_with_metadata_deletes_objects.py`, `test_s5cmd_move_of_link_onto_itself_deletes_link.py`, `tests/regressions/test_s5cmd_move_onto_same_key_deletes_object.py` and `test_s5cmd_move_with_metadata_deletes_object.py`.

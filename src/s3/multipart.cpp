@@ -26,9 +26,37 @@ void extend_entity_tag(EntityTag& tag, const Buffer& data) {
   tag = {compute_checksum(data, tag.checksum), tag.size + data.size()};
 }
 
+std::string format_source_range(EntityTag source_tag, std::uint64_t offset) {
+  return fmt::format("{} {}", format_entity_tag(source_tag), offset);
+}
+
+// If `parts` are all ranges of one version of the upload's own object, in order, returns that version's tag.
+std::optional<EntityTag> find_self_copy_tag(const std::vector<Part>& parts) {
+  if (parts.empty()) return std::nullopt;
+  const std::string& source = parts.front().self_copy_source;
+  const std::optional<EntityTag> tag = parse_entity_tag(source.substr(0, source.find(' ')));
+  if (!tag) return std::nullopt;
+  std::uint64_t offset = 0;
+  for (const Part& part : parts) {
+    if (part.self_copy_source != format_source_range(*tag, offset)) return std::nullopt;
+    offset += part.tag.size;
+  }
+  return offset == tag->size ? tag : std::nullopt;
+}
+
+// After a success, a client that moves the object would delete it. s3fs, which uses aiobotocore, changes metadata only
+// with CopyObject, and can be configured to send metadata with every upload.
+Task<Status> check_self_copy(Call& call, const Upload& upload) {
+  const bool may_be_s3fs = call.get_fields().get_value("user-agent").find("aiobotocore") != std::string_view::npos;
+  if (has_own_metadata(load_fields(upload.metadata)) && !may_be_s3fs) co_return Status{};
+  // s3fs does not abort the upload. Drafts that remain after a failure here expire.
+  static_cast<void>(co_await discard_upload(call, upload));
+  co_return make_error(kInvalidRequest, "a copy of {} onto itself needs {}", call.get_path(),
+                       may_be_s3fs ? "CopyObject and new metadata" : "new metadata");
+}
+
 Task<Status> copy_part(Call& call, Part& part, FileWriter& writer) {
   CO_ASSIGN_OR_RETURN(const auto source, co_await open_copy_source(call));
-  part.is_self_copy = source->get_entry().path() == call.get_path();
   const std::uint64_t size = source->get_entry().size();
   const std::optional<std::string_view> text = call.get_fields().find_value("x-amz-copy-source-range");
   const auto parsed = parse_range(text.value_or(""), size);
@@ -38,6 +66,12 @@ Task<Status> copy_part(Call& call, Part& part, FileWriter& writer) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "x-amz-copy-source-range {} is not bytes=first-last within the source's {} bytes", *text,
                          size);
+  }
+  // For a link, the key differs from the path of the source's entry.
+  CO_ASSIGN_OR_RETURN(const Resource source_key, parse_copy_source(call));
+  if (source_key.path == call.get_path() || source->get_entry().path() == call.get_path()) {
+    // An append, also one of no bytes, starts with a copy that has no range.
+    part.self_copy_source = range ? format_source_range(get_entity_tag(source->get_entry()), range->offset) : "true";
   }
   co_return co_await stream_copy(call, *source, range.value_or(ByteRange{0, size}), writer,
                                  [&](const Buffer& data) { extend_entity_tag(part.tag, data); });
@@ -127,16 +161,8 @@ Task<Result<pb::Entry>> confirm_repeated_parts(Call& call, const std::vector<Par
   co_return co_await call.get_client().confirm_repeated_write(call.get_path(), tag.size, tag.checksum, read_block);
 }
 
-Task<Result<pb::Entry>> publish_parts(Call& call, const std::vector<Part>& requested_parts) {
-  CO_ASSIGN_OR_RETURN(Upload upload, co_await load_upload(call));
-  CO_ASSIGN_OR_RETURN(const std::vector<Part> parts, find_stored_parts(upload, requested_parts));
-  const EntityTag tag = combine_entity_tags(parts);
-  for (const auto& [name, value] : call.get_fields()) {
-    if (get_checksum_algorithm_name(name)) CO_RETURN_IF_ERROR(verify_object_checksum(name, value, parts));
-    if (name == "x-amz-mp-object-size" && http::parse_unsigned(value) != tag.size) {
-      co_return make_error(kInvalidRequest, "{}={}, but the parts have {} bytes", name, value, tag.size);
-    }
-  }
+// Removes the parts that it consumes from `upload`.
+Task<Result<pb::Entry>> write_parts(Call& call, Upload& upload, const std::vector<Part>& parts, EntityTag tag) {
   pb::Mutation mutation;
   pb::WriteFile& write = *mutation.mutable_write_file();
   write.set_path(call.get_path());
@@ -168,14 +194,38 @@ Task<Result<pb::Entry>> publish_parts(Call& call, const std::vector<Part>& reque
   if (result.is_ok()) {
     std::erase_if(upload.parts, [&](const Part& part) { return consumed_ids.contains(part.draft_id); });
   }
+  co_return entry;
+}
+
+Task<Result<pb::Entry>> publish_parts(Call& call, const std::vector<Part>& requested_parts) {
+  CO_ASSIGN_OR_RETURN(Upload upload, co_await load_upload(call));
+  CO_ASSIGN_OR_RETURN(const std::vector<Part> parts, find_stored_parts(upload, requested_parts));
+  const EntityTag tag = combine_entity_tags(parts);
+  for (const auto& [name, value] : call.get_fields()) {
+    if (get_checksum_algorithm_name(name)) CO_RETURN_IF_ERROR(verify_object_checksum(name, value, parts));
+    if (name == "x-amz-mp-object-size" && http::parse_unsigned(value) != tag.size) {
+      co_return make_error(kInvalidRequest, "{}={}, but the parts have {} bytes", name, value, tag.size);
+    }
+  }
+  const std::optional<EntityTag> source_tag = find_self_copy_tag(parts);
+  Result<pb::Entry> entry = pb::Entry();
+  if (source_tag && !call.get_fields().has_field("if-none-match")) {
+    CO_RETURN_IF_ERROR(co_await check_self_copy(call, upload));
+    entry = co_await call.get_client().look_up_local_entry(call.get_path());
+    if (!entry.has_error(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(entry);
+  }
+  // A replacement would drop the staged file's attributes, hard links and `incomplete` mark.
+  const bool keeps_file = entry.is_ok() && entry->has_staged() && get_entity_tag(*entry) == source_tag;
+  if (!keeps_file) entry = co_await write_parts(call, upload, parts, tag);
   if (entry.has_error(ErrorCode::kExpired)) co_return Error{kNoSuchUpload, entry.get_error().message};
-  if (!entry.is_ok()) co_return co_await conclude_close(call, entry.get_error(), {});
-  CO_RETURN_IF_ERROR(co_await record_completion(call, upload.upload_id, *entry));
+  // Clients change the metadata of a large object by copying it onto itself in parts.
+  const bool replaces_metadata = std::ranges::count(parts, std::string(), &Part::self_copy_source) == 0;
+  CO_ASSIGN_OR_RETURN(pb::Entry file,
+                      co_await conclude_close(call, std::move(entry), upload.metadata, replaces_metadata));
+  CO_RETURN_IF_ERROR(co_await record_completion(call, upload.upload_id, file));
   // The file is saved. Drafts that remain after a failure here expire.
   static_cast<void>(co_await discard_upload(call, upload));
-  // Clients change the metadata of a large object by copying it onto itself in parts.
-  co_return co_await conclude_close(call, std::move(entry), std::move(upload.metadata),
-                                    std::ranges::all_of(parts, &Part::is_self_copy));
+  co_return file;
 }
 
 }  // namespace

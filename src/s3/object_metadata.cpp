@@ -33,6 +33,12 @@ bool is_metadata_field(std::string_view name) {
          name == "content-disposition" || name == "content-language" || name == "cache-control" || name == "expires";
 }
 
+bool has_own_metadata(const http::Fields& fields) {
+  return std::ranges::any_of(fields, [](const http::Fields::Field& field) {
+    return is_metadata_field(field.first) && field != http::Fields::Field("content-type", "application/octet-stream");
+  });
+}
+
 Result<pb::Attributes> parse_metadata(const http::Fields& request_fields) {
   std::map<std::string, std::vector<std::string>> values;
   for (const auto& [name, value] : request_fields) {

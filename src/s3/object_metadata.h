@@ -10,6 +10,8 @@ namespace paldera::s3 {
 
 // User metadata, Content-Type and the like.
 bool is_metadata_field(std::string_view name);
+// True for any metadata field but the default content type, which s5cmd sends with every copy.
+bool has_own_metadata(const http::Fields& fields);
 // The metadata fields of a request. kMetadataTooLarge above 8 KiB.
 Result<pb::Attributes> parse_metadata(const http::Fields& request_fields);
 void store_fields(const http::Fields& fields, pb::Attributes& attributes);

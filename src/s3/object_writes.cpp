@@ -112,13 +112,6 @@ Task<Result<pb::Entry>> copy_directory_marker(Call& call, bool replaces_metadata
   co_return co_await store_directory_marker(call, std::move(metadata));
 }
 
-// s5cmd sends REPLACE and the default content type with every copy.
-bool has_own_metadata(const http::Fields& fields) {
-  return std::ranges::any_of(fields, [](const http::Fields::Field& field) {
-    return is_metadata_field(field.first) && field != http::Fields::Field("content-type", "application/octet-stream");
-  });
-}
-
 Task<Result<pb::Entry>> copy_source_file(Call& call, bool replaces_metadata) {
   CO_RETURN_IF_ERROR(check_object_write(call));
   CO_ASSIGN_OR_RETURN(const auto source, co_await open_copy_source(call));

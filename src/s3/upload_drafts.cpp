@@ -50,7 +50,7 @@ std::optional<Part> parse_part(const pb::ListDrafts::Draft& draft, std::uint64_t
   if (*number > kMaxPartNumber) return std::nullopt;
   Part part{*number, draft.draft_id(), *tag, draft.change_unix_ns()};
   part.list_id = draft.list_id();
-  part.is_self_copy = fields.has_field("self-copy");
+  part.self_copy_source = fields.get_value("self-copy");
   for (const auto& [name, value] : fields) {
     if (get_checksum_algorithm_name(name)) part.checksums.add_field(name, value);
   }
@@ -122,7 +122,7 @@ pb::Attributes make_part_attributes(std::uint64_t upload_id, const Part& part) {
                 {"etag", format_entity_tag(part.tag)}},
                attributes);
   store_fields(part.checksums, attributes);
-  if (part.is_self_copy) store_fields({{"self-copy", "true"}}, attributes);
+  if (!part.self_copy_source.empty()) store_fields({{"self-copy", part.self_copy_source}}, attributes);
   return attributes;
 }
 

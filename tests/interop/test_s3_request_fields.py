@@ -81,3 +81,26 @@ def test_concurrent_abort_and_completion_do_not_both_succeed(plain_gateway):
             abort_status = gateway.select_server(index=1).send_request("DELETE", target).status
             outcome = (completion.result().status == 200, gateway.send_request("HEAD", path).status, abort_status)
             assert outcome in ((True, 200, 404), (False, 404, 204))
+
+
+@pytest.mark.parametrize(
+    "ranges, expected_content",
+    [(["0-1", "2-3"], None), (["2-3", "0-1"], b"cdab"), (["0-1"], b"ab"), ([None], b"abcd")],
+)
+def test_multipart_self_copy_needs_metadata_only_for_all_ranges_in_order(plain_gateway, ranges, expected_content):
+    client, dataset = plain_gateway.create_boto3_client(), make_dataset_path()
+    plain_gateway.cluster.run_command("stage", dataset)
+    name = {"Bucket": BUCKET, "Key": get_object_key(dataset) + "/file"}
+    client.put_object(**name, Body=b"abcd")
+    upload, parts = {**name, "UploadId": client.create_multipart_upload(**name)["UploadId"]}, []
+    for number, byte_range in enumerate(ranges, 1):
+        options = {"CopySourceRange": f"bytes={byte_range}"} if byte_range else {}
+        response = client.upload_part_copy(**upload, PartNumber=number, CopySource=name, **options)
+        parts.append({"PartNumber": number, "ETag": response["CopyPartResult"]["ETag"]})
+    if expected_content:
+        client.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+    else:
+        with pytest.raises(client.exceptions.ClientError, match="onto itself"):
+            client.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+    assert client.get_object(**name)["Body"].read() == (expected_content or b"abcd")
+    assert "Uploads" not in client.list_multipart_uploads(Bucket=BUCKET, Prefix=name["Key"])
