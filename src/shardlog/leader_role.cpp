@@ -90,6 +90,8 @@ void LeaderRole::adopt_record(pb::ShardLogRecord record) {
   std::erase_if(damaged_chunks_, [&](ChunkId chunk_id) { return !chunk_ids.contains(chunk_id); });
   update_peers();
   if (writer_) writer_->set_closed_flash_bytes(get_closed_flash_bytes());
+  // A takeover that was requested at the previous revision fails with a conflict.
+  next_handover_time_ = {};
   state_.observe_record(record_);
   host_.heartbeat_trigger.request_work();
 }

@@ -58,6 +58,23 @@ TEST(ShardHostTest, CommitsInOrderAcrossLogSegments) {
   EXPECT_GT(get_trim_position(site.get_record()), 0);
 }
 
+TEST(ShardHostTest, RepeatsAHandoverThatConflictedWithTheLeadersUpdate) {
+  SiteFixture site({});
+  site.start_site();
+  site.crash_server(1);
+  ASSERT_TRUE(site.wait_for_leader(2));
+  site.start_server(1);
+  site.world.run_for(4s);
+  // The handover is requested after 5 s. Its swap reaches etcd only after the leader has replaced its log segment.
+  site.set_blocked(1, SiteFixture::kEtcd);
+  site.world.run_for(2s);
+  fill_log(site);
+  ASSERT_EQ(site.get_record().leader_id(), 2);
+  site.set_blocked(1, SiteFixture::kEtcd, false);
+  EXPECT_TRUE(site.wait_for_leader(1, 4s));
+  EXPECT_EQ(site.verify_site(), "");
+}
+
 TEST(ShardHostTest, BatchesConcurrentCommands) {
   SiteFixture site({});
   site.start_site();
