@@ -14,4 +14,6 @@ Suspected in [the audit of requests](request-audit.md), and reproduced by a mode
 
 **Cost.** While unreadable files hold datasets back, the backlog can exceed `backlog_limit` by their part, and the other proposals of a refused beamline are refused too. North reports within about 4 s, and only while the sites are in contact: until then, and at a manager that was elected during a WAN cut, the files count for all beamlines.
 
-**Tests.** `tests/regressions/test_unreadable_files_of_one_key_fill_backlog.py`; `AdmissionControllerTest`.
+**A bug of this fix.** `status` said that admission was open while a beamline was refused, because it looked only at the tiers' levels. An independent test of the fix, by a model that wrote none of it, found that. The state is now `refusing`, with the cause `unreadable_backlog`. The first plan reused the cause `backlog`, but `statfs` on the mount would then have shown no available space to the beamlines that may still write. The message names no beamline, since every key can read it.
+
+**Tests.** `tests/regressions/test_status_is_open_at_unreadable_backlog_limit.py`; `tests/regressions/test_unreadable_files_of_one_key_fill_backlog.py`; `AdmissionControllerTest`.

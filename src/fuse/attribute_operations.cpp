@@ -8,6 +8,7 @@
 #include "proto/admin.pb.h"
 #include "topology/datasets.h"
 #include "topology/proposal_refusals.h"
+#include "topology/write_refusals.h"
 
 namespace paldera::mount {
 namespace {
@@ -118,7 +119,9 @@ struct statvfs compute_usage(const pb::SiteStatus& status, const pb::SiteSetting
   usage.f_bsize = usage.f_frsize = kBlockSize;
   usage.f_blocks = count_blocks(total_bytes);
   usage.f_bfree = count_blocks(total_bytes - std::min(total_bytes, used_bytes));
-  usage.f_bavail = status.admission() == pb::ADMISSION_STATE_REFUSING ? 0 : usage.f_bfree;
+  const bool refuses_all_writes =
+      status.admission() == pb::ADMISSION_STATE_REFUSING && status.admission_cause() != kUnreadableBacklogCause;
+  usage.f_bavail = refuses_all_writes ? 0 : usage.f_bfree;
   usage.f_namemax = kMaxNameBytes;
   return usage;
 }

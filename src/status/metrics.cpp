@@ -12,6 +12,7 @@
 #include "http/message.h"
 #include "status/health.h"
 #include "status/space_alerts.h"
+#include "topology/write_refusals.h"
 
 namespace paldera {
 namespace {
@@ -165,7 +166,8 @@ void add_flow_metrics(MetricSet& metrics, const pb::SiteStatus& status) {
     metrics.add_gauge("time_to_backlog_full_seconds", "+Inf if the backlog is not growing.",
                       status.has_seconds_until_backlog_full() ? status.seconds_until_backlog_full() : kInfinity);
   }
-  for (const char* cause : {"flash", "capacity", "backlog", "state", "servers", "fenced", "switching"}) {
+  for (const char* cause :
+       {"flash", "capacity", "backlog", kUnreadableBacklogCause, "state", "servers", "fenced", "switching"}) {
     const bool is_cause = status.admission_cause() == cause;
     metrics.add_gauge("admission_throttled", "1 if ingest is paced for this cause.",
                       is_cause && status.admission() == pb::ADMISSION_STATE_THROTTLED, {{"cause", cause}});

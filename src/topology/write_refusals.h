@@ -10,6 +10,8 @@ namespace paldera {
 
 // How long clients have to learn of a refusal and to create drafts for their open files, in failure timeouts.
 inline constexpr int kRefusalNoticeFactor = 20;
+// The only SiteStatus.admission_cause under which some beamlines may still write.
+inline constexpr char kUnreadableBacklogCause[] = "unreadable_backlog";
 
 // Files in progress may overshoot the backlog limit or a quota until this holds.
 bool exceeds_hard_limit(std::uint64_t size_bytes, std::uint64_t limit_bytes);

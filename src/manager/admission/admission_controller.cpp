@@ -225,6 +225,12 @@ void AdmissionController::fill_status(pb::SiteStatus& status, TimePoint now) con
     status.set_admission(pb::ADMISSION_STATE_THROTTLED);
     status.set_admission_cause(std::string(limiting.get_policy().cause));
   }
+  for (const pb::AdmissionRefusal& refusal : common_shares_.refusals()) {
+    if (!refusal.refusal().is_for_backlog() || refusal.refusal().beamline_name().empty()) continue;
+    // Every key can read this message, so it names no beamline.
+    set_refusing(status, kUnreadableBacklogCause,
+                 "the replication backlog is full for the beamlines whose unreadable files hold it back");
+  }
   for (const TierGovernor* governor : list_governors()) {
     if (!governor->is_refusing()) continue;
     set_refusing(status, governor->get_policy().cause, describe_refusal(*governor));
