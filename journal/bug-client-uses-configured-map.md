@@ -10,9 +10,11 @@
 
 **Fix, for running clients:** a map of version 0 never replaces another. Seed 1347 passes.
 
-**Fix, for new clients:** a client asks the other seeds, and waits up to `operation_timeout` for a stored map, except in `admin` commands. Refusing the request in the server was rejected, because `admin recover-etcd` finds the servers through that map.
+**Fix, for new clients:** a client asks the other seeds, and waits up to `operation_timeout` for a stored map, except in [five `admin` commands](bug-purge-at-starting-site-skips-guards.md). Refusing the request in the server was rejected, because `admin recover-etcd` finds the servers through that map.
 
 **Failed attempt:** the same change was undone once, because its extra calls changed the random choices of every simulated start, and two simulation tests then failed. Both had causes of their own: [redirects](bug-first-redirect-over-full-wan.md) and [shares](bug-allowance-jumps-on-full-links.md) on full links.
+
+**A bug of that fix:** `wait --timeout 0` took `operation_timeout` and exited with 1, because it connected before its deadline began. An independent test of the clients, by a model that wrote none of them, found that. `wait` now awaits the stored map within its own deadline (`test_wait_ignores_timeout_while_site_starts.py`).
 
 **Cost:** while no server has read the map from etcd, other commands wait and then fail.
 

@@ -35,7 +35,6 @@ int main(int argc, char** argv) {
   add_status_token_command(root);
   add_key_commands(root);
   Command admin = root.add_command("admin", "Operate the site; needs an admin key");
-  admin.accept_configured_map();
   add_admin_commands(admin);
   add_placement_commands(admin);
   add_recovery_commands(admin);

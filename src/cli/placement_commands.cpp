@@ -135,7 +135,9 @@ Task<Status> locate_file(Session& session, std::string path) {
 
 void add_placement_commands(Command admin) {
   admin.add_command("shards", "List the leader, replicas and log chunks of every shard").set_client_action(list_shards);
-  admin.add_command("etcd-members", "List the members of the site's etcd").set_client_action(list_etcd_members);
+  Command members = admin.add_command("etcd-members", "List the members of the site's etcd");
+  members.accept_configured_map();
+  members.set_client_action(list_etcd_members);
 
   Command locate = admin.add_command("locate", "List the segments of a file, with the device of each chunk");
   auto& path = locate.create_options<std::string>();

@@ -96,12 +96,14 @@ void add_recovery_commands(Command admin) {
   Command recover =
       admin.add_command("recover-etcd", "Restore the etcd quorum after most of its directories were lost");
   recover.add_flag("-y,--yes", "Do not ask for confirmation", options.is_confirmed);
+  recover.accept_configured_map();
   recover.set_client_action([&options](Session& session) { return recover_etcd(session, options); });
 
   Command declare = admin.add_command("declare-dead", "Declare the devices of a server that is down dead");
   declare.add_argument("SERVER", "Name of the server", store_text(options.server_name));
   declare.add_option("--device", "ID", "Only this device; may be repeated", append_text(options.device_ids));
   declare.add_flag("-y,--yes", "Do not ask for confirmation", options.is_confirmed);
+  declare.accept_configured_map();
   declare.set_client_action([&options](Session& session) { return declare_devices_dead(session, options); });
 }
 

@@ -176,9 +176,13 @@ class RollingRestart {
 }  // namespace
 
 void add_restart_commands(Command admin) {
-  admin.add_command("processes", "List the version of every server, and the changed files that need a restart")
-      .set_client_action(list_processes);
-  admin.add_command("reload", "Make every server read its configuration file again").set_client_action(reload_site);
+  Command processes =
+      admin.add_command("processes", "List the version of every server, and the changed files that need a restart");
+  processes.accept_configured_map();
+  processes.set_client_action(list_processes);
+  Command reload = admin.add_command("reload", "Make every server read its configuration file again");
+  reload.accept_configured_map();
+  reload.set_client_action(reload_site);
 
   Command restart =
       admin.add_command("restart", "Restart servers one at a time, from the program and files on their hosts");

@@ -1,9 +1,12 @@
 #include "base/path.h"
 #include "cli/commands.h"
 #include "cli/session.h"
+#include "client/remote_safety.h"
 
 namespace paldera {
 namespace {
+
+constexpr Duration kMapPollInterval = 50ms;
 
 struct WaitOptions {
   std::string path;
@@ -11,10 +14,24 @@ struct WaitOptions {
   std::optional<Duration> timeout;
 };
 
+// Client::connect() would wait for operation_timeout, whatever `deadline` is.
+Task<Status> wait_for_site_start(Session& session, Deadline deadline) {
+  Clock& clock = session.get_clock();
+  deadline = std::max(deadline, clock.get_deadline(kMinQueryTimeout));
+  while (session.has_client() && session.get_client().get_view().get_map().version() == 0) {
+    if (clock.get_time() >= deadline) {
+      co_return Error{ErrorCode::kNotReplicated, "the servers are waiting for the cluster map from etcd"};
+    }
+    co_await clock.sleep_for(kMapPollInterval);
+  }
+  co_return Status{};
+}
+
 Task<Status> run_wait(Session& session, const WaitOptions& options) {
   Clock& clock = session.get_clock();
   const bool has_deadline = options.timeout && *options.timeout < kNoDeadline - clock.get_time();
   const Deadline deadline = has_deadline ? clock.get_deadline(*options.timeout) : kNoDeadline;
+  CO_RETURN_IF_ERROR(co_await wait_for_site_start(session, deadline));
   const Status status = co_await session.get_reader().wait_until_remote_safe(options.path, deadline);
   if (status.has_error(ErrorCode::kTimeout)) co_return Error{ErrorCode::kNotReplicated, status.get_error().message};
   CO_RETURN_IF_ERROR(status);
@@ -33,6 +50,7 @@ void add_wait_command(Command parent) {
   command.require_option("--remote-safe");
   command.add_option("--timeout", "SECONDS", "Exit with 4 after this time",
                      store_parsed(options.timeout, parse_seconds_or_duration));
+  command.accept_configured_map();
   command.set_reader_action([&options](Session& session) { return run_wait(session, options); });
 }
 

@@ -15,7 +15,6 @@ namespace paldera {
 namespace {
 
 constexpr Duration kRequestTimeout = 60s;
-constexpr Duration kMinQueryTimeout = 10s;
 constexpr Duration kLongPollDuration = 10s;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kMarkingRetryDelay = 30s;

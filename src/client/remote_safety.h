@@ -8,6 +8,9 @@
 
 namespace paldera {
 
+// How long a wait lets the site take to answer, also if its deadline is earlier.
+inline constexpr Duration kMinQueryTimeout = 10s;
+
 // What keeps each of the normalized `paths` from being remote-safe now. A client of a replica site asks the primary.
 Task<Result<std::vector<pb::PendingEvents>>> fetch_pending_events(Client& client, std::vector<std::string> paths);
 
