@@ -1,4 +1,4 @@
-# A promotion during a reconciliation stops a dataset's replication (open)
+# A promotion during a reconciliation stops a dataset's replication
 
 **Found by:** an independent test of promotion, rejoin and reconciliation, by a model that wrote none of the code.
 
@@ -6,8 +6,12 @@
 
 **Cause:** the dataset's first event refers to a sequence number of the proposal's discarded history.
 
-**Left to try:** the replicator treats the dependency as met if the primary's event of that number is not the creation of the dataset, and the replica has the dataset's entry or all events of the parent. The entry alone does not suffice, because a dataset that was removed has none. The shard repeats the check by number in `wait_for_dependencies`, so `ApplyEvent` needs a field that waives it. A parent's `child_sequence` can be of another history too.
+**Fix:** in format 5 a replica that has waited 5 s for a dependency compares the other dataset with the primary's. It waives the dependency if that dataset is not diverged, and the replica has all of its events, or its next event is the removal that waits for the dependent one. This also covers a parent's `child_sequence` of a discarded history. `ApplyEvent.ignores_dependency` makes the shard skip its own check.
+
+**Rejected on paper:** testing whether the parent's event of that number creates the dataset. It can create a later dataset of the same name, after a removal that waits for this one.
+
+**Cost:** such a dataset starts about 5 s late. Other datasets make no further request unless they wait that long.
 
 By the code, the promoted site also compares the stale `parent_sequence` with the entry's sequence number when it removes or re-creates the dataset, and in the mount's expected entries. That was not tested.
 
-**Tests:** `tests/regressions/test_promotion_during_reconcile_stops_replication.py`, expected to fail.
+**Tests:** `tests/regressions/test_promotion_during_reconcile_stops_replication.py` and `InterruptedReconciliationTest`.

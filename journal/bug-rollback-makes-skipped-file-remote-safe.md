@@ -12,6 +12,6 @@
 
 **Cost:** up to 4,096 more ids in a dataset's record and acknowledgements.
 
-**What remains:** North does not list a lost or purged file while the list has 4,096 ids. Waiting would never end, because the events that shorten the list come later. `test_missing_file_limit.py` shows this, and is expected to fail. It also showed that copying 4,096 listed files one at a time takes minutes, so North copies up to 16 at once.
+**More than 4,096 files.** The first version did not list a lost or purged file while the list was full, so a rollback still made it remote-safe. Waiting would never end, because the events that shorten the list come later. North now stores further ids in a table, moves them into the list in order, and acknowledges only the events before the first of them. It keeps publishing, so it reaches the events that shorten the list. Acknowledgements in pages were rejected on paper: the primary would need a table too, and a rule for a rollback between two pages. The cost is that the dataset's later files are not remote-safe, and count as backlog, while a file is unlisted. Copying 4,096 listed files one at a time took minutes, so North copies up to 16 at once.
 
-**Tests:** `tests/regressions/test_rollback_makes_skipped_file_remote_safe.py` and `SkippedFileTest`.
+**Tests:** `test_rollback_makes_skipped_file_remote_safe.py` and `test_missing_file_limit.py` in `tests/regressions`, `SkippedFileTest` and `UnlistedFileTest`.

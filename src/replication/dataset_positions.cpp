@@ -117,6 +117,30 @@ Task<Status> acknowledge_with_missing_files(const Client& local_client, Client& 
   co_return to_status(co_await primary_client.apply_mutation(std::move(mutation)));
 }
 
+Task<Result<pb::Dataset>> exclude_unlisted_files(Client& local_client, pb::Dataset local) {
+  if (local.first_unlisted_file_id() == 0) co_return local;
+  const std::uint64_t sequence = local.first_unlisted_file_id() - 1;
+  CO_ASSIGN_OR_RETURN(const auto events, co_await read_event_page(local_client, local.path(), sequence, 1));
+  // The digest must be of the history that the list describes.
+  CO_ASSIGN_OR_RETURN(const auto last_events,
+                      co_await read_event_page(local_client, local.path(), local.last_sequence(), 1));
+  if (events.empty() || events[0].sequence() != sequence || last_events.empty() ||
+      last_events[0].digest() != local.last_digest()) {
+    co_return make_replaced_history_error(local.path());
+  }
+  local.set_last_sequence(sequence);
+  local.set_last_digest(events[0].digest());
+  local.clear_first_unlisted_file_id();
+  co_return local;
+}
+
+Task<Status> acknowledge_dataset(Client& local_client, Client& primary_client, pb::Dataset local) {
+  CO_ASSIGN_OR_RETURN(const pb::Dataset prefix, co_await exclude_unlisted_files(local_client, std::move(local)));
+  std::vector<std::uint64_t> file_ids(prefix.missing_file_ids().begin(), prefix.missing_file_ids().end());
+  co_return co_await acknowledge_with_missing_files(local_client, primary_client, prefix.path(), prefix.last_sequence(),
+                                                    prefix.last_digest(), std::move(file_ids));
+}
+
 Task<Status> mark_history(Client& client, std::string dataset_path, pb::Mutation::MarkHistory mark) {
   pb::Mutation mutation;
   mutation.set_dataset_path(std::move(dataset_path));

@@ -34,6 +34,10 @@ Task<Status> acknowledge_position(const Client& local_client, Client& primary_cl
 Task<Status> acknowledge_with_missing_files(const Client& local_client, Client& primary_client,
                                             std::string dataset_path, std::uint64_t sequence, Checksum digest,
                                             std::vector<std::uint64_t> missing_file_ids);
+// Returns `local` with the last_sequence and last_digest of the last event that precedes its unlisted files.
+Task<Result<pb::Dataset>> exclude_unlisted_files(Client& local_client, pb::Dataset local);
+// Acknowledges the events of `local` that precede its unlisted files, with its missing_file_ids.
+Task<Status> acknowledge_dataset(Client& local_client, Client& primary_client, pb::Dataset local);
 
 Task<Result<pb::ListDatasets::Response>> list_dataset_page(Client& client, pb::ListDatasets::Request request);
 // Visits the datasets that `request` selects in its shard, page by page.

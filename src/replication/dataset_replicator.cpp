@@ -87,6 +87,7 @@ Task<Status> DatasetReplicator::load_published_position() {
   published_sequence_ = dataset.last_sequence();
   published_digest_ = dataset.last_digest();
   missing_file_ids_.assign(dataset.missing_file_ids().begin(), dataset.missing_file_ids().end());
+  may_have_unlisted_files_ = dataset.first_unlisted_file_id() != 0;
   // After a promotion, the peer's events may differ from the discarded ones. The first copied file ends their reuse.
   reusable_sequence_ = last_failure_ == ErrorCode::kConflict ? 0 : dataset.reusable_sequence();
   co_return Status{};
@@ -144,9 +145,11 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
     for (int index = 0; index < response.events_size(); ++index) {
       // A primary of format 1 does not share them.
       take_segment_locations(*response.mutable_layouts(index)->mutable_segments(), *segments);
+      const bool ignores_dependency =
+          target_ == Target::kIndependentHistory || policy.waived_digest == response.events(index).digest();
       if (auto dependency =
               find_dependency(resources_.local_client, resources_.peer_client, dataset_path_, response.events(index));
-          dependency && target_ == Target::kHistory) {
+          dependency && target_ == Target::kHistory && !ignores_dependency) {
         CO_ASSIGN_OR_RETURN(const bool is_satisfied, co_await check_dependency(*dependency));
         if (!is_satisfied) {
           dependency_ = std::move(dependency);
@@ -154,6 +157,7 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
         }
       }
       PendingEvent& pending = pending_events_.emplace_back(PendingEvent{std::move(*response.mutable_events(index))});
+      pending.ignores_dependency = ignores_dependency;
       if (const auto target = move_targets.find(pending.event.sequence()); target != move_targets.end()) {
         *pending.copy.publication.mutable_move_target() = target->second;
       }
@@ -239,13 +243,13 @@ Task<Status> DatasetReplicator::handle_failed_copy(PendingEvent& pending, Error 
   co_return error;
 }
 
-// A full list must not hold back a lost or purged file, because the events that shorten the list follow that file.
 void DatasetReplicator::add_missing_file(PendingEvent& pending) {
-  if (pending.precedes_loss_or_purge && std::ssize(missing_file_ids_) < metadata::kMaxMissingFileCount &&
-      has_format_at_both_sites(metadata::kSkippedFileFormatVersion)) {
+  if (pending.precedes_loss_or_purge && has_format_at_both_sites(metadata::kSkippedFileFormatVersion)) {
     pending.copy.publication.set_defers_content(true);
   }
-  if (pending.copy.publication.defers_content()) missing_file_ids_.push_back(pending.event.sequence());
+  if (!pending.copy.publication.defers_content()) return;
+  may_have_unlisted_files_ |= std::ssize(missing_file_ids_) >= metadata::kMaxMissingFileCount;
+  if (!may_have_unlisted_files_) missing_file_ids_.push_back(pending.event.sequence());
 }
 
 // Sends one ordered batch at a time. The shard refuses any event that does not follow its last one.
@@ -266,6 +270,7 @@ Task<Status> DatasetReplicator::publish_events() {
       add_missing_file(pending);
       *mutation.mutable_apply_event() = std::move(pending.copy.publication);
       *mutation.mutable_apply_event()->mutable_event() = pending.event;
+      mutation.mutable_apply_event()->set_ignores_dependency(pending.ignores_dependency);
       size_bytes += mutation.ByteSizeLong();
     }
     CO_ASSIGN_OR_RETURN(const pb::Mutate::Response response,
@@ -292,7 +297,11 @@ Task<Status> DatasetReplicator::acknowledge_events() {
   while (true) {
     while (acknowledged_sequence_ == published_sequence_) co_await changed_.wait();
     const std::uint64_t sequence = published_sequence_;
-    if (target_ == Target::kHistory) {
+    if (target_ != Target::kReplacement && may_have_unlisted_files_) {
+      CO_ASSIGN_OR_RETURN(pb::Dataset local, co_await read_dataset(resources_.local_client, dataset_path_));
+      CO_RETURN_IF_ERROR(
+          co_await acknowledge_dataset(resources_.local_client, resources_.peer_client, std::move(local)));
+    } else if (target_ != Target::kReplacement) {
       CO_RETURN_IF_ERROR(co_await acknowledge_with_missing_files(resources_.local_client, resources_.peer_client,
                                                                  dataset_path_, sequence, published_digest_,
                                                                  missing_file_ids_));

@@ -19,10 +19,14 @@ class DatasetReplicator {
     std::function<bool(std::uint64_t fetched_sequence)> should_yield;
     std::function<bool()> may_idle;  // Whether to wait for further events when there are none.
     Promise<Status> depth_status;    // Nothing is copied or published before both sites have the same dataset depth.
+    std::optional<Checksum> waived_digest;  // Of an event whose dependency is ignored.
   };
 
-  // A replacement of a diverged history waits for no other dataset, and its events are not acknowledged.
-  enum class Target { kHistory, kReplacement };
+  enum class Target {
+    kHistory,
+    kIndependentHistory,  // Waits for no other dataset. Needs kDependencyWaiverFormatVersion.
+    kReplacement,         // Of a diverged history. Waits for no other dataset, and its events are not acknowledged.
+  };
 
   // A retry after `last_failure` copies only the next file. If this site was full, it publishes purged files without
   // their bytes: otherwise it could never reach the purge events that follow them and free its space.
@@ -43,6 +47,7 @@ class DatasetReplicator {
   struct PendingEvent {
     pb::Event event;
     bool is_ready = false;
+    bool ignores_dependency = false;
     bool has_peer_content = false;        // False if the peer published the file without its bytes, or freed them.
     bool precedes_loss_or_purge = false;  // A later event is the reason to publish the file without its bytes.
     CopiedFile copy;
@@ -75,8 +80,10 @@ class DatasetReplicator {
   std::uint64_t published_sequence_ = 0;
   Checksum published_digest_ = 0;
   std::uint64_t acknowledged_sequence_ = 0;
-  std::vector<std::uint64_t> missing_file_ids_;  // Up to published_sequence_, a superset of the dataset's.
-  std::deque<PendingEvent> pending_events_;      // In sequence. Only a trimmed event follows a gap.
+  // Up to published_sequence_, a superset of the dataset's missing files, unless may_have_unlisted_files_ is set.
+  std::vector<std::uint64_t> missing_file_ids_;
+  bool may_have_unlisted_files_ = false;
+  std::deque<PendingEvent> pending_events_;  // In sequence. Only a trimmed event follows a gap.
   std::optional<Dependency> dependency_;
   bool has_fetched_all_ = false;
   bool has_caught_up_ = false;

@@ -136,14 +136,13 @@ Task<Status> HistoryComparer::compare_dataset(std::string dataset_path) {
   }
   // A rollback of this site may have undone the copy of a file that was published without bytes.
   if (is_prefix && !local.missing_file_ids().empty()) {
-    std::vector<std::uint64_t> file_ids(local.missing_file_ids().begin(), local.missing_file_ids().end());
-    CO_RETURN_IF_ERROR(co_await acknowledge_with_missing_files(
-        local_client_, primary_client_, dataset_path, local.last_sequence(), local.last_digest(), std::move(file_ids)));
+    CO_RETURN_IF_ERROR(co_await acknowledge_dataset(local_client_, primary_client_, local));
     // The dataset is now in the primary's backlog, so the next attempt acknowledges the shorter list.
     CO_RETURN_IF_ERROR(co_await record_permanent_losses(local_client_, primary_client_, local));
   }
-  if (primary.remote_safe_sequence() <= (is_prefix ? local.last_sequence() : 0)) co_return Status{};
-  const pb::Dataset& held = is_prefix ? local : pb::Dataset::default_instance();
+  CO_ASSIGN_OR_RETURN(const pb::Dataset held, co_await exclude_unlisted_files(
+                                                  local_client_, is_prefix ? local : pb::Dataset::default_instance()));
+  if (primary.remote_safe_sequence() <= held.last_sequence()) co_return Status{};
   co_return co_await acknowledge_position(local_client_, primary_client_, dataset_path, held.last_sequence(),
                                           held.last_digest(), true);
 }

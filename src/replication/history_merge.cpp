@@ -27,15 +27,14 @@ class HistoryMerge {
         primary_(primary_client),
         dataset_path_(std::move(dataset_path)),
         progress_(progress),
-        second_copy_(second_copy),
+        second_copy_(std::move(second_copy)),
         target_(primary_client, dataset_path_, are_users_refused, std::bind_front(&HistoryMerge::add_note, this)) {}
 
   // Directories come first, so that they get their own attributes and not those of a missing parent.
   Task<Result<MergeOutcome>> run_merge(std::uint64_t min_common_sequence) {
     CO_RETURN_IF_ERROR(co_await wait_for_offered_depths(local_, primary_, dataset_path_));
     CO_ASSIGN_OR_RETURN(common_sequence_, co_await find_common_sequence(local_, primary_, dataset_path_));
-    common_sequence_ =
-        second_copy_ == SecondCopy::kBelowSetAsideRoot ? 0 : std::max(common_sequence_, min_common_sequence);
+    common_sequence_ = sets_all_aside() ? 0 : std::max(common_sequence_, min_common_sequence);
     CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(local_, dataset_path_));
     CO_RETURN_IF_ERROR(co_await visit_event_pages(&HistoryMerge::record_deletion_outcomes));
     if (dataset.state() != pb::DATASET_STATE_REMOVED) CO_RETURN_IF_ERROR(co_await merge_directory(dataset_path_));
@@ -46,6 +45,8 @@ class HistoryMerge {
 
  private:
   using EventPage = std::vector<pb::Event>;
+
+  bool sets_all_aside() const { return second_copy_ && second_copy_->sets_all_aside; }
 
   Task<Status> visit_event_pages(Task<Status> (HistoryMerge::*visitor)(const EventPage&)) {
     for (std::uint64_t sequence = 1;;) {
@@ -194,11 +195,11 @@ class HistoryMerge {
     co_return current->sequence() == entry.sequence();
   }
 
-  Task<Status> store_copy_in_dataset(pb::Entry entry, FileReader* reader) {
+  Task<Status> store_copy_in_dataset(pb::Entry entry, FileReader* reader, std::string directory) {
     const std::string name = fmt::format("reconciled-{}-{}{}", entry.creation_unix_ns(), entry.sequence(),
                                          entry.is_incomplete() ? ".recovered" : "");
     pb::Entry copy = entry;
-    copy.set_path(join_path(dataset_path_, name));
+    copy.set_path(join_path(directory, name));
     CO_ASSIGN_OR_RETURN(std::string path, co_await target_.store_entry(copy, reader, true));
     if (path != copy.path()) {
       co_return make_error(ErrorCode::kConflict, "the primary site does not accept a copy of {} at {}", entry.path(),
@@ -218,14 +219,16 @@ class HistoryMerge {
 
   Task<Status> store_entry(pb::Entry entry, FileReader* reader, bool tries_own_path) {
     if (second_copy_ && entry.type() == pb::ENTRY_TYPE_DIRECTORY) co_return Status{};
-    tries_own_path &= second_copy_ != SecondCopy::kBelowSetAsideRoot;
+    tries_own_path &= !sets_all_aside();
     CO_ASSIGN_OR_RETURN(std::string path, co_await target_.store_entry(entry, reader, tries_own_path));
     if (path == entry.path()) {
       if (!second_copy_) progress_.set_merged_count(progress_.merged_count() + 1);
       co_return Status{};
     }
     set_aside_datasets_.emplace(get_entry_dataset(primary_.get_settings(), path));
-    if (second_copy_ == SecondCopy::kInDataset) co_return co_await store_copy_in_dataset(std::move(entry), reader);
+    if (second_copy_ && !second_copy_->directory.empty()) {
+      co_return co_await store_copy_in_dataset(std::move(entry), reader, second_copy_->directory);
+    }
     add_stored_path_note(entry, std::move(path));
     if (!second_copy_) progress_.set_set_aside_count(progress_.set_aside_count() + 1);
     co_return Status{};

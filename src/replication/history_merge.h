@@ -21,9 +21,9 @@ Task<Result<MergeOutcome>> merge_history_into_primary(Client& local_client, Clie
                                                       std::string dataset_path,
                                                       pb::ReconcileDataset::Response& progress);
 
-enum class SecondCopy {
-  kInDataset,          // Of each file and link that was set aside, directly in the merged dataset.
-  kBelowSetAsideRoot,  // Of every entry.
+struct SecondCopy {
+  bool sets_all_aside = false;  // Every file and link goes below /reconciled, also one that has its own path.
+  std::string directory;        // Unless it is empty, it gets a copy of each file and link that was set aside.
 };
 
 // Follows merge_history_into_primary(), for entries whose first copy cannot replicate before this site discards its

@@ -10,7 +10,7 @@ Task<Result<bool>> wait_for_acknowledgements(ReplicationResources resources, std
 
 // Returns when each entry that `merge` has stored is remote-safe, or is an event of the primary's history of
 // `dataset_path` that a replacement can fetch. If necessary, it stores a second copy, and notes that in `progress`.
-// Without `has_primary_depth` there is no replacement. If no copy can replicate, it only logs a warning.
+// Without `has_primary_depth` there is no replacement. If no copy can replicate in format 4, it only logs a warning.
 Task<Status> replicate_set_aside_entries(ReplicationResources resources, std::string dataset_path, MergeOutcome merge,
                                          bool has_primary_depth, pb::ReconcileDataset::Response& progress);
 

@@ -113,7 +113,8 @@ Task<void> ShardReplicator::run_dataset(std::string dataset_path) {
   release_slot();
   if (is_suspended) {
     ++suspended_count_;
-    const bool can_continue = outcome.is_ok() && co_await wait_for_dependency(**outcome);
+    bool can_continue = outcome.is_ok() && co_await wait_for_dependency(**outcome);
+    if (outcome.is_ok() && !can_continue) can_continue = co_await try_waive_dependency(dataset_path, **outcome);
     if (!can_continue) co_await clock_.sleep_for(kRetryDelay);
     --suspended_count_;
     if (can_continue) {
@@ -137,10 +138,13 @@ Task<Result<std::optional<Dependency>>> ShardReplicator::attempt_replication(std
   LinkShares& shares = resources_.link_shares;
   DatasetReplicator replicator(resources_, move_target_finder_, dataset_path, shares.find_failure_code(dataset_path));
   const std::uint64_t& awaited_sequence = awaited_sequences_.at(dataset_path);
+  const auto waiver = waived_digests_.find(dataset_path);
   const Status status = co_await replicator.replicate_dataset(
       {.should_yield = [&](std::uint64_t sequence) { return !queued_paths_.empty() && sequence >= awaited_sequence; },
        .may_idle = [this] { return active_count_ <= kMaxActiveDatasets / 2; },
-       .depth_status = depth_status});
+       .depth_status = depth_status,
+       .waived_digest = waiver == waived_digests_.end() ? std::nullopt : std::optional(waiver->second)});
+  if (status.is_ok()) waived_digests_.erase(dataset_path);
   // An event that is not published yet may purge a missing file, or record it as lost.
   if (status.is_ok() && replicator.has_caught_up() && !replicator.get_missing_file_ids().empty()) {
     CO_RETURN_IF_ERROR(co_await copy_missing_files(dataset_path, replicator.get_missing_file_ids()));
@@ -190,6 +194,14 @@ Task<bool> ShardReplicator::wait_for_dependency(Dependency dependency) {
   (void)co_await resources_.local_client.get_router().call_leader<pb::ExpediteDataset>(
       request, clock_.get_deadline(kExpediteTimeout));
   co_return co_await watcher_.wait_for_dependency(std::move(dependency), clock_.get_deadline(kDependencyWait));
+}
+
+Task<bool> ShardReplicator::try_waive_dependency(std::string dataset_path, Dependency dependency) {
+  const Result<bool> may_waive =
+      co_await may_waive_dependency(resources_.local_client, resources_.peer_client, dataset_path, dependency);
+  if (!may_waive.is_ok() || !*may_waive) co_return false;
+  waived_digests_[dataset_path] = dependency.dependent_event.digest();
+  co_return true;
 }
 
 }  // namespace paldera

@@ -30,6 +30,8 @@ class ShardReplicator {
   Task<Status> copy_missing_files(std::string dataset_path, std::vector<std::uint64_t> file_ids);
   // Returns whether the dependency was satisfied within a timeout.
   Task<bool> wait_for_dependency(Dependency dependency);
+  // Returns whether the next attempt for `dataset_path` ignores `dependency`.
+  Task<bool> try_waive_dependency(std::string dataset_path, Dependency dependency);
   void release_slot();
 
   ReplicationResources resources_;
@@ -38,6 +40,7 @@ class ShardReplicator {
   HistoryComparer& comparer_;
   // The queued, active and suspended datasets, each with the last of its events that another dataset waits for.
   std::map<std::string, std::uint64_t> awaited_sequences_;
+  std::map<std::string, Checksum> waived_digests_;  // By dataset, until an attempt succeeds.
   std::deque<std::string> queued_paths_;
   std::size_t active_count_ = 0;
   std::size_t suspended_count_ = 0;

@@ -1,7 +1,7 @@
 """North is promoted after a proposal directory was reconciled, and before one of its datasets was.
 
-That dataset's first event refers to a sequence number of the discarded history of the proposal, so it does not
-replicate after the rejoin, and `status` reports no problem. With --control all datasets are reconciled.
+That dataset's first event refers to a sequence number of the discarded history of the proposal, and must
+replicate after the rejoin nevertheless. With --control all datasets are reconciled.
 """
 
 from local_cluster import wait_until
@@ -14,13 +14,12 @@ from two_site_scenarios import (
     try_command,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 RECONCILED_PATH = "/" if IS_CONTROL else "/b/p/scan1"
 DATASET_PATHS = ("/", "/b", "/b/p", "/b/p/scan1", "/b/p/scan2")
 
 
-@known_issue
 def test_promotion_during_reconcile_stops_replication():
     with open_cluster("--wan-rate", "25MB/s") as (cluster, scratch):
         cluster.put_bytes("/b/p/scan1/frame1", b"first")

@@ -14,12 +14,11 @@ from two_site_scenarios import (
     try_command,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 PATH = "/reconciled/notes"
 
 
-@intermittent_known_issue
 def test_reconcile_withdraws_file_of_finished_dataset():
     content = random.randbytes(10_000_000)
     with open_cluster("--wan-rate", "2MB/s") as (cluster, scratch_directory):

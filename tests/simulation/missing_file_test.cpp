@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
 
+#include "metadata/state/missing_files.h"
 #include "simulation/replication_fixture.h"
 #include "support/metadata_mutations.h"
+#include "topology/datasets.h"
 
 namespace paldera {
 namespace {
@@ -164,6 +166,92 @@ TEST_F(MissingFileTest, NorthThatIsRolledBackToBeforeTheCopyRepeatsIt) {
   expect_replicated_file("/b/p/f");
   roll_back_north();
   expect_replicated_file("/b/p/f");
+}
+
+// North has published more unreadable files of /b/p than it lists. The snapshot has them intact.
+class UnlistedFileTest : public MissingFileTest {
+ protected:
+  static constexpr const char* kUnlistedPath = "/b/p/unlisted";
+
+  void SetUp() override {
+    for (int index = 0; index < metadata::kMaxMissingFileCount;) {
+      std::vector<Task<Result<pb::Entry>>> puts;
+      while (puts.size() < 256)
+        puts.push_back(primary_->put_file(fmt::format("/b/p/{}", index++), Buffer::copy_from("x")));
+      for (const auto& entry : run_task(wait_for_all(std::move(puts)))) ASSERT_TRUE(is_ok(entry));
+    }
+    for (const char* path : {kUnlistedPath, "/b/p/second", "/b/p/third"}) {
+      ASSERT_TRUE(is_ok(run_task(primary_->put_file(path, content_))));
+    }
+    put_file("/b/p/other/f", 0);
+    roll_back_primary_ = take_snapshot(cluster_.get_primary());
+    destroy_stored_data(cluster_.get_primary());
+    publish_listed_files();
+    cluster_.set_wan_cut(false);
+    wait_until_remote_safe("/b/p/other/f");
+  }
+
+  // The replicator would first fail to read each of them, which is slow in the simulator.
+  void publish_listed_files() {
+    const std::unique_ptr<Client> primary = connect_as_server(cluster_.get_primary());
+    const std::unique_ptr<Client> north = connect_as_server(cluster_.get_north());
+    for (int index = 0; index < metadata::kMaxMissingFileCount; index += 256) {
+      const std::uint64_t sequence = read_proposal(*north).last_sequence() + 1;
+      pb::Mutate::Request request;
+      request.set_shard_id(to_integer(get_dataset_shard(north->get_settings(), "/b/p")));
+      const auto events = require_value(run_task(read_event_page(*primary, "/b/p", sequence, 256)));
+      for (const pb::Event& event : events) {
+        pb::Mutation& mutation = *request.add_mutations();
+        mutation.set_client_id(1);
+        mutation.set_request_serial(event.sequence());
+        mutation.set_dataset_path("/b/p");
+        *mutation.mutable_apply_event()->mutable_event() = event;
+        mutation.mutable_apply_event()->set_defers_content(true);
+      }
+      ASSERT_TRUE(is_ok(run_task(north->get_router().call_leader<pb::Mutate>(request, get_deadline()))));
+    }
+    ASSERT_EQ(read_proposal(*north).missing_file_ids_size(), metadata::kMaxMissingFileCount);
+  }
+
+  std::uint64_t get_file_id(const std::string& path) {
+    return require_value(run_task(primary_->look_up_entry(path))).sequence();
+  }
+
+  pb::Dataset read_proposal(Client& client) { return require_value(run_task(read_dataset(client, "/b/p"))); }
+
+  std::function<void()> roll_back_primary_;
+};
+
+TEST_F(UnlistedFileTest, AcknowledgementEndsBeforeTheFirstUnlistedFile) {
+  const auto record_lost_file = [&](const std::string& path) {
+    pb::Mutation loss;
+    loss.set_dataset_path("/b/p");
+    loss.mutable_record_lost_file()->set_file_id(get_file_id(path));
+    ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(loss))));
+    world_.run_for(15s);
+  };
+  record_lost_file("/b/p/second");
+  EXPECT_EQ(read_proposal(*primary_).remote_safe_sequence(), get_file_id(kUnlistedPath) - 1);
+  record_lost_file("/b/p/0");
+  EXPECT_EQ(read_proposal(*primary_).remote_safe_sequence(), get_file_id("/b/p/third") - 1);
+  record_lost_file("/b/p/third");
+  EXPECT_EQ(read_proposal(*primary_).remote_safe_sequence(), read_proposal(*primary_).last_sequence());
+  EXPECT_FALSE(is_remote_safe(kUnlistedPath));
+}
+
+TEST_F(UnlistedFileTest, NorthThatIsRolledBackToBeforeTheCopyWithdrawsIt) {
+  const auto roll_back_north = take_snapshot(cluster_.get_north());
+  roll_back_primary_();
+  for (const Deadline deadline = get_deadline(); !is_remote_safe(kUnlistedPath); world_.run_for(1s)) {
+    ASSERT_LT(world_.get_clock().get_time(), deadline);
+  }
+  expect_replicated_file(kUnlistedPath);
+  cluster_.set_wan_cut(true);
+  destroy_stored_data(cluster_.get_primary());
+  roll_back_north();
+  cluster_.set_wan_cut(false);
+  world_.run_for(30s);
+  EXPECT_FALSE(is_remote_safe(kUnlistedPath));
 }
 
 TEST_F(MissingFileTest, PromotedSiteAcceptsNoBytesThatItCannotCompare) {

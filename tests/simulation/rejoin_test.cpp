@@ -5,6 +5,7 @@
 #include "proto/site_loss.pb.h"
 #include "replication/handover_client.h"
 #include "replication/history_merge.h"
+#include "replication/reconciliation_client.h"
 #include "simulation/replication_fixture.h"
 
 namespace paldera {
@@ -42,6 +43,62 @@ class RejoinTest : public ReplicationFixture {
 
   std::vector<std::string> notes_;
 };
+
+// North is promoted after /b/p was reconciled, and before /b/p/d was.
+class InterruptedReconciliationTest : public RejoinTest {
+ protected:
+  void make_and_remove_directory(const std::string& path) {
+    ASSERT_TRUE(is_ok(run_task(primary_->make_directory(path, true))));
+    ASSERT_TRUE(is_ok(run_task(primary_->remove_directory(path))));
+  }
+
+  void reconcile_proposal_and_rejoin() {
+    cluster_.set_wan_cut(false);
+    ASSERT_TRUE(cluster_.wait_for_status(cluster_.get_north(),
+                                         [](const auto& status) { return status.diverged_dataset_count() == 2; }));
+    world_.run_for(5s);
+    ASSERT_TRUE(is_ok(run_task(run_reconciliation(*north_, "/b/p", [](const auto&) {}))));
+    cluster_.set_wan_cut(true);
+    promote_north();
+    for (const char* path : {"/", "/b", "/b/p", "/b/p/d"}) {
+      ASSERT_TRUE(is_ok(run_task(north_->finish_dataset(path, false)))) << path;
+    }
+    ASSERT_TRUE(is_ok(rejoin_primary()));
+    ASSERT_TRUE(is_ok(run_task(north_->wait_until_remote_safe("/", get_deadline()))));
+  }
+};
+
+TEST_F(InterruptedReconciliationTest, DatasetDoesNotWaitForADiscardedEventOfItsParent) {
+  put_file("/b/p/common", 1000);
+  wait_until_remote_safe("/");
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  ASSERT_TRUE(is_ok(run_task(primary_->rename_entry("/b/p/common", "/b/p/0"))));
+  for (int index = 0; index < 5; ++index) {
+    ASSERT_TRUE(
+        is_ok(run_task(primary_->rename_entry(fmt::format("/b/p/{}", index), fmt::format("/b/p/{}", index + 1)))));
+  }
+  put_file("/b/p/d/file", 1000);
+  wait_until_remote_safe("/");
+  roll_back_primary();
+  reconcile_proposal_and_rejoin();
+  EXPECT_TRUE(is_ok(check_file(*primary_, "/b/p/d/file")));
+}
+
+TEST_F(InterruptedReconciliationTest, ParentDoesNotWaitForADiscardedEventOfItsDataset) {
+  put_file("/b/p/d/common", 1000);
+  wait_until_remote_safe("/");
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  put_file("/b/p/notes", 1000);
+  put_file("/b/p/d/file", 1000);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  roll_back_primary();
+  for (int index = 0; index < 5; ++index) make_and_remove_directory(fmt::format("/b/p/d/{}", index));
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/d/common"))));
+  ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/b/p/d"))));
+  reconcile_proposal_and_rejoin();
+  EXPECT_TRUE(is_ok(check_file(*primary_, "/b/p/notes")));
+}
 
 TEST_F(RejoinTest, PromotedSiteKeepsItsProposalRules) {
   put_file("/b/p/d/first", 1000);

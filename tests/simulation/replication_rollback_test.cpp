@@ -239,6 +239,41 @@ TEST_P(SetAsideAncestorTest, NorthHasAConflictingFileWhenItsHistoryIsReplaced) {
 
 INSTANTIATE_TEST_SUITE_P(Datasets, SetAsideAncestorTest, testing::Values("/reconciled", "/reconciled/reconciled"));
 
+// /reconciled is finished at the primary. The parameter says whether the dataset that gets its entries has diverged
+// too.
+class FinishedSetAsideAncestorTest : public RollbackTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(FinishedSetAsideAncestorTest, NorthHasAConflictingFileWhenItsHistoryIsReplaced) {
+  const bool is_target_diverged = GetParam();
+  const std::string text(1'000'000, 'n');
+  store_text("/reconciled/common", "common");
+  wait_until_remote_safe("/");
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  store_text("/reconciled/notes", text);
+  std::set<std::string> diverged_paths = {"/reconciled"};
+  std::string copy_directory = "/reconciled/reconciled";
+  if (is_target_diverged) {
+    store_text(join_path(copy_directory, "file"), "north");
+    diverged_paths.insert(copy_directory);
+    copy_directory = fmt::format("/reconciled-{:016x}",
+                                 require_value(run_task(read_dataset(*primary_, "/reconciled"))).last_digest());
+  }
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  roll_back_primary();
+  store_text("/reconciled/notes", "other");
+  ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/reconciled", false))));
+  cluster_.set_wan_cut(false);
+  wait_for_diverged_datasets(diverged_paths);
+
+  promote_north_at_discard("/reconciled");
+  const auto events = require_value(run_task(read_event_page(*north_, copy_directory, 1, 1)));
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_TRUE(require_value(read_text(*north_, events[0].path())) == text);
+}
+
+INSTANTIATE_TEST_SUITE_P(Targets, FinishedSetAsideAncestorTest, testing::Bool());
+
 TEST_F(RollbackTest, FileThatIsLostAtThePrimaryDoesNotBlockAReconciliation) {
   store_text("/b/p/d/common", "common");
   wait_until_remote_safe("/");

@@ -205,7 +205,7 @@ class MutateCall {
       if (status.is_ok() && mutation.has_set_attributes()) status = co_await add_child_time(mutation);
       if (status.is_ok() && mutation.has_apply_event() && session_.get_role() == pb::SITE_ROLE_REPLICA) {
         Status& dataset_status = event_errors[mutation.dataset_path()];
-        if (dataset_status.is_ok()) {
+        if (dataset_status.is_ok() && !mutation.apply_event().ignores_dependency()) {
           dataset_status = co_await lifecycle_.wait_for_dependencies(session_, mutation.dataset_path(),
                                                                      mutation.apply_event().event(), deadline_);
         }

@@ -86,6 +86,7 @@ void replace_history(ShardUpdate& update, pb::DatasetRecord& record, const pb::E
   dataset.clear_size_bytes();
   dataset.clear_has_unreplicated_loss();
   dataset.clear_missing_file_ids();
+  dataset.clear_first_unlisted_file_id();
   dataset.clear_peer_missing_file_ids();
   pb::EventRecord stored;
   *stored.mutable_event() = event;
@@ -101,7 +102,7 @@ void collect_retired_dataset(ShardUpdate& update, std::uint64_t dataset_id) {
   std::vector<std::pair<std::string, std::string>> items;
   // In the order of their table bytes, so that a step resumes after the erased keys and does not scan them again.
   for (const Table table : {Table::kEvent, Table::kEntry, Table::kVacatedName, Table::kDeferredRelease,
-                            Table::kDeletedFile, Table::kRemovedDirectory}) {
+                            Table::kDeletedFile, Table::kRemovedDirectory, Table::kUnlistedFile}) {
     const std::string prefix = make_key(table, dataset_id);
     scan_prefix(update.get_store(), prefix, *last_key, [&](std::string_view key, std::string_view value) {
       if (items.size() < kMaxStepItemCount) items.emplace_back(prefix + std::string(key), value);

@@ -352,7 +352,7 @@ void DatasetWriter::purge_file(pb::Event event, LocatedFile file) {
   const std::uint64_t file_id = file.record.entry().sequence();
   append_entry_event(std::move(event), file.record.entry());
   update_deletion_indexes(file_id, file.creation.inode().deletion(), false);
-  remove_missing_file(*record_.mutable_dataset(), file_id);
+  remove_missing_file(update_, record_, file_id);
   if (!has_replica_site(update_.get_role())) return free_inode(std::move(file.creation));
   file.creation.mutable_inode()->mutable_deletion()->set_is_purged(true);
   store_inode(file.creation);
@@ -383,7 +383,7 @@ void DatasetWriter::record_lost_file(pb::Event event, LocatedFile file) {
   const bool announces_rewrite = event.announces_rewrite() && update_.get_format_version() >= 2;
   append_entry_event(std::move(event), file.record.entry());
   if (update_.get_format_version() >= 2) record_.mutable_dataset()->set_has_unreplicated_loss(true);
-  remove_missing_file(*record_.mutable_dataset(), file.record.entry().sequence());
+  remove_missing_file(update_, record_, file.record.entry().sequence());
   if (announces_rewrite) {
     file.record.set_rewrite_announcement_sequence(get_last_sequence());
     store_file_entry(file);
@@ -406,6 +406,8 @@ pb::EntryRecord DatasetWriter::rewrite_lost_file(pb::Event event, PathLocation l
   return record;
 }
 
+Status DatasetWriter::defer_content(std::uint64_t file_id) { return add_missing_file(update_, record_, file_id); }
+
 void DatasetWriter::mark_file_lost(LocatedFile file) {
   file.record.mutable_entry()->set_is_lost(true);
   file.record.mutable_entry()->clear_md5();
@@ -422,7 +424,7 @@ pb::EntryRecord DatasetWriter::relocate_file(LocatedFile file, pb::FileContent c
   attach_file_content(update_, content, file_id);
   *file.creation.mutable_inode()->mutable_content() = std::move(content);
   file.record.mutable_entry()->set_is_lost(false);
-  remove_missing_file(*record_.mutable_dataset(), file_id);
+  remove_missing_file(update_, record_, file_id);
   store_file_entry(file);
   return std::move(file.record);
 }

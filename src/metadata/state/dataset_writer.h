@@ -48,8 +48,8 @@ class DatasetWriter : public DatasetReader {
   void mark_directory_explicit(std::string_view path, const PathLocation& location);
   // Stores a change of those fields in `file.record`.
   void store_file_entry(LocatedFile& file);
-  // Adds the file of the next event to missing_file_ids.
-  void defer_content(std::uint64_t file_id) { record_.mutable_dataset()->add_missing_file_ids(file_id); }
+  // See add_missing_file().
+  Status defer_content(std::uint64_t file_id);
   void mark_unreplicated_loss() { record_.mutable_dataset()->set_has_unreplicated_loss(true); }
   const pb::Dataset& get_dataset() const { return record_.dataset(); }
   // Forgets vacated names and frees purged files up to the acknowledged sequence number, one step's worth.

@@ -28,6 +28,7 @@ enum class Table : char {
   kDeferringDataset = 'R',  // dataset path, if it has deferred releases
   kDeletedFile = 'Z',       // dataset id, path, NUL, inverted deletion sequence -> FileReference
   kRemovedDirectory = 'd',  // dataset id, path -> Attributes, with only the mode and the owner
+  kUnlistedFile = 'm',      // dataset id, file id, if the file is missing and not in Dataset.missing_file_ids
   kRetention = 'U',         // shard clock at the deletion, dataset id, file id -> FileReference
   kDraft = 'A',             // draft id -> DraftRecord
   kReservedName = 'n',      // dataset id, directory id, name -> UInt64Value, the id of the reserving draft

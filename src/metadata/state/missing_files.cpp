@@ -24,9 +24,29 @@ bool is_file_purged(const DatasetReader& reader, std::uint64_t file_id) {
   return creation && creation->inode().deletion().is_purged();
 }
 
+bool may_be_unlisted(const pb::Dataset& dataset, std::uint64_t file_id) {
+  return dataset.first_unlisted_file_id() != 0 && file_id >= dataset.first_unlisted_file_id();
+}
+
+void remove_unlisted_file(ShardUpdate& update, pb::DatasetRecord& record, std::uint64_t file_id) {
+  const std::string key = make_key(Table::kUnlistedFile, record.dataset_id(), file_id);
+  update.erase_key(key);
+  if (file_id != record.dataset().first_unlisted_file_id()) return;
+  record.mutable_dataset()->clear_first_unlisted_file_id();
+  scan_prefix(update.get_store(), make_key(Table::kUnlistedFile, record.dataset_id()), get_key_successor(key),
+              [&](std::string_view next_key, std::string_view) {
+                record.mutable_dataset()->set_first_unlisted_file_id(take_key_integer(next_key));
+                return false;
+              });
+}
+
 }  // namespace
 
-bool is_file_missing(const pb::Dataset& dataset, std::uint64_t file_id) {
+bool is_file_missing(const KeyValueReader& store, const pb::DatasetRecord& record, std::uint64_t file_id) {
+  const pb::Dataset& dataset = record.dataset();
+  if (may_be_unlisted(dataset, file_id)) {
+    return store.get_value(make_key(Table::kUnlistedFile, record.dataset_id(), file_id)).has_value();
+  }
   return std::binary_search(dataset.missing_file_ids().begin(), dataset.missing_file_ids().end(), file_id);
 }
 
@@ -34,16 +54,32 @@ bool is_file_missing_at_peer(const pb::Dataset& dataset, std::uint64_t file_id) 
   return std::binary_search(dataset.peer_missing_file_ids().begin(), dataset.peer_missing_file_ids().end(), file_id);
 }
 
-Status check_missing_file_limit(const pb::Dataset& dataset, std::uint32_t format_version) {
-  const int limit = (format_version >= kSkippedFileFormatVersion ? 2 : 1) * kMaxMissingFileCount;
-  if (dataset.missing_file_ids_size() < limit) return {};
-  return make_error(ErrorCode::kLimitExceeded, "dataset '{}' has more than {} files that the primary cannot read",
-                    dataset.path(), limit);
+Status add_missing_file(ShardUpdate& update, pb::DatasetRecord& record, std::uint64_t file_id) {
+  pb::Dataset& dataset = *record.mutable_dataset();
+  if (dataset.missing_file_ids_size() < kMaxMissingFileCount) {
+    dataset.add_missing_file_ids(file_id);
+    return {};
+  }
+  if (update.get_format_version() < kSkippedFileFormatVersion) {
+    return make_error(ErrorCode::kLimitExceeded, "dataset '{}' has more than {} files that the primary cannot read",
+                      dataset.path(), kMaxMissingFileCount);
+  }
+  update.put_marker(make_key(Table::kUnlistedFile, record.dataset_id(), file_id));
+  if (dataset.first_unlisted_file_id() == 0) dataset.set_first_unlisted_file_id(file_id);
+  return {};
 }
 
-void remove_missing_file(pb::Dataset& dataset, std::uint64_t file_id) {
-  auto& file_ids = *dataset.mutable_missing_file_ids();
-  file_ids.erase(std::remove(file_ids.begin(), file_ids.end(), file_id), file_ids.end());
+// The list stays full while a file is unlisted.
+void remove_missing_file(ShardUpdate& update, pb::DatasetRecord& record, std::uint64_t file_id) {
+  if (may_be_unlisted(record.dataset(), file_id)) return remove_unlisted_file(update, record, file_id);
+  auto& file_ids = *record.mutable_dataset()->mutable_missing_file_ids();
+  const auto position = std::lower_bound(file_ids.begin(), file_ids.end(), file_id);
+  if (position == file_ids.end() || *position != file_id) return;
+  file_ids.erase(position);
+  if (const std::uint64_t next_file_id = record.dataset().first_unlisted_file_id(); next_file_id != 0) {
+    file_ids.Add(next_file_id);
+    remove_unlisted_file(update, record, next_file_id);
+  }
 }
 
 void record_peer_missing_files(ShardUpdate& update, pb::DatasetRecord& record,

@@ -361,8 +361,8 @@ Status record_lost_file(const MutationContext& context, std::uint64_t file_id) {
   }
   // A replica appends no event. Its server reports a missing file whose bytes the primary never had.
   if (context.get_update().get_role() == pb::SITE_ROLE_REPLICA) {
-    if (is_file_missing(dataset->dataset(), file_id)) writer.mark_unreplicated_loss();
-    remove_missing_file(*dataset->mutable_dataset(), file_id);
+    if (is_file_missing(context.get_update().get_store(), *dataset, file_id)) writer.mark_unreplicated_loss();
+    remove_missing_file(context.get_update(), *dataset, file_id);
     return {};
   }
   if (file.record.entry().is_lost()) return {};

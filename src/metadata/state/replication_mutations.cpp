@@ -73,8 +73,7 @@ Status publish_file(const MutationContext& context, DatasetWriter& writer, const
   ASSIGN_OR_RETURN(const PathLocation location, find_free_name(context, writer, event.path()));
   std::optional<pb::FileContent> content;
   if (request.defers_content() && context.get_update().get_format_version() >= kMissingFileFormatVersion) {
-    RETURN_IF_ERROR(check_missing_file_limit(writer.get_dataset(), context.get_update().get_format_version()));
-    writer.defer_content(event.sequence());
+    RETURN_IF_ERROR(writer.defer_content(event.sequence()));
   }
   if (request.reuses_content()) {
     ASSIGN_OR_RETURN(const pb::DatasetRecord* const record, context.find_dataset());
@@ -169,7 +168,7 @@ Status check_published_event(const MutationContext& context, const pb::DatasetRe
     return make_divergence_error(context.get_dataset_path(), event.sequence());
   }
   // The caller would acknowledge the event without listing the file.
-  if (is_file_missing(record.dataset(), event.sequence()) && !request.defers_content()) {
+  if (is_file_missing(context.get_update().get_store(), record, event.sequence()) && !request.defers_content()) {
     return make_error(ErrorCode::kUnavailable, "event {} of dataset '{}' was published without its bytes",
                       event.sequence(), context.get_dataset_path());
   }
