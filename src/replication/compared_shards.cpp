@@ -70,11 +70,13 @@ pb::ComparedShardSet ComparedShards::make_message() {
   pb::ComparedShardSet message;
   message.set_handover_serial(handover_serial_);
   message.mutable_shard_ids()->Assign(shard_ids_.begin(), shard_ids_.end());
+  message.mutable_timed_out_shard_ids()->Assign(timed_out_shard_ids_.begin(), timed_out_shard_ids_.end());
   return message;
 }
 
 void ComparedShards::merge_message(const pb::ComparedShardSet& message) {
   apply_role();
+  timed_out_shard_ids_.insert(message.timed_out_shard_ids().begin(), message.timed_out_shard_ids().end());
   if (message.handover_serial() != handover_serial_) return;
   shard_ids_.insert(message.shard_ids().begin(), message.shard_ids().end());
 }

@@ -20,6 +20,9 @@ class ComparedShards {
 
   bool has_shard(ShardId shard_id);
   void add_shard(ShardId shard_id);
+  // Whether a leader of the shard has ended its wait for the comparison since all servers last stopped.
+  bool has_timed_out_shard(ShardId shard_id) const { return timed_out_shard_ids_.contains(to_integer(shard_id)); }
+  void add_timed_out_shard(ShardId shard_id) { timed_out_shard_ids_.insert(to_integer(shard_id)); }
 
  private:
   void apply_role();
@@ -36,6 +39,7 @@ class ComparedShards {
   pb::SiteRole role_ = pb::SITE_ROLE_STANDALONE;
   std::uint32_t handover_serial_ = 0;
   std::set<std::uint32_t> shard_ids_;
+  std::set<std::uint32_t> timed_out_shard_ids_;
   bool has_stored_map_ = false;  // role_ is not that of the configuration.
   bool has_new_shard_ = false;
   Condition changed_;

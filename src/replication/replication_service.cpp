@@ -52,6 +52,9 @@ ReplicationService::ReplicationService(Dependencies dependencies, ShardRouter& r
     return run_in_role(dependencies_.view, pb::SITE_ROLE_FENCED,
                        [this, shard_id = leader->get_shard_id()] { return serve_fenced_shard(shard_id); });
   });
+  metadata_service.get_shard_host().add_leader_task([this](const std::shared_ptr<ShardLeader>& leader) {
+    return end_provisional_miss_delay(leader->get_shard_id());
+  });
   for (const pb::SiteRole role : {pb::SITE_ROLE_PRIMARY, pb::SITE_ROLE_REPLICA}) {
     tasks_.spawn_task(run_in_role(dependencies_.view, role, [this] { return restore_lost_segments(); }));
   }
@@ -106,14 +109,18 @@ Task<Status> ReplicationService::wait_for_first_comparison(ShardId shard_id, Dea
 
 Status ReplicationService::check_primary_comparison(ShardId shard_id, bool is_provisional) {
   if (compared_shards_.has_shard(shard_id)) return {};
-  const Duration uptime = dependencies_.runtime.clock.get_time() - start_time_;
-  if (is_provisional && uptime >= kProvisionalMissDelay) return {};
+  if (is_provisional && compared_shards_.has_timed_out_shard(shard_id)) return {};
   // Clients repeat the lookup while the replica site may still be connecting.
-  const bool is_starting = uptime < kPrimaryStartTimeout;
+  const bool is_starting = dependencies_.runtime.clock.get_time() < start_time_ + kPrimaryStartTimeout;
   return make_error(is_starting ? ErrorCode::kUnavailable : ErrorCode::kPrimaryUnreachable,
                     "the name is not at this site, but may be at site {}, which has not compared shard {} since all "
                     "servers of this site were restarted",
                     dependencies_.view.get_map().peer().site_name(), shard_id);
+}
+
+Task<void> ReplicationService::end_provisional_miss_delay(ShardId shard_id) {
+  co_await dependencies_.runtime.clock.sleep_until(start_time_ + kProvisionalMissDelay);
+  compared_shards_.add_timed_out_shard(shard_id);
 }
 
 void ReplicationService::set_read_status(ShardId shard_id, Status status) {

@@ -49,6 +49,8 @@ class ReplicationService {
   // A primary that may have been rolled back calls no name absent until the replica has compared the shard. Ingest
   // must continue without the replica, so a provisional miss waits for that only just after the start.
   Status check_primary_comparison(ShardId shard_id, bool is_provisional);
+  // For the shard's leader. The other servers learn the result, so the restart of one does not repeat the delay.
+  Task<void> end_provisional_miss_delay(ShardId shard_id);
   void set_read_status(ShardId shard_id, Status status);
   // For a shard whose comparison has failed or cannot start.
   void update_read_status(ShardId shard_id);
