@@ -30,7 +30,7 @@ class KeyWalker {
   KeyWalker(Client& client, std::shared_ptr<const Principal> principal, ListingQuery query)
       : client_(client),
         principal_(std::move(principal)),
-        resolver_(client),
+        resolver_(client, /*is_for_listing=*/true),
         query_(std::move(query)),
         position_(std::move(query_.start)) {}
 

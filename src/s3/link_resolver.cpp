@@ -7,6 +7,7 @@
 #include "proto/replication.pb.h"
 #include "s3/errors.h"
 #include "s3/object_metadata.h"
+#include "topology/map_entries.h"
 
 namespace paldera::s3 {
 namespace {
@@ -88,6 +89,9 @@ Task<Result<pb::Entry>> LinkResolver::look_up_entry(std::string path, LinkTrail&
     co_return Error{ErrorCode::kNotFound, status.get_error().message};
   }
   Result<pb::Entry> entry = co_await client_.look_up_entry(path);
+  if (is_for_listing_ && entry.has_error(ErrorCode::kPrimaryUnreachable)) {
+    if (co_await is_unlisted_at_primary(path)) co_return make_error(ErrorCode::kNotFound, "{} is not listed", path);
+  }
   if (entry.has_error(ErrorCode::kNotReplicated)) {
     pb::ResolveAtPrimary::Request request;
     request.set_path(path);
@@ -97,6 +101,16 @@ Task<Result<pb::Entry>> LinkResolver::look_up_entry(std::string path, LinkTrail&
   }
   if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY) known_directories_.insert(std::move(path));
   co_return entry;
+}
+
+// The listing of a diverged dataset fails. A site whose primary was lost does not list the names that it never got.
+Task<bool> LinkResolver::is_unlisted_at_primary(std::string path) {
+  const ListRequest request{
+      .path = std::string(get_parent_path(path)), .name_prefix = std::string(get_base_name(path)), .limit = 1};
+  const auto page = co_await client_.list_directory(request);
+  const pb::ClusterMap& map = client_.get_view().get_map();
+  if (!page.is_ok() || !is_primary_site(map.role()) || map.has_lost_primary()) co_return false;
+  co_return page->entries().empty() ? !page->has_more() : page->entries(0).path() != path;
 }
 
 }  // namespace paldera::s3

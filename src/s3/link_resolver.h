@@ -26,7 +26,9 @@ struct LinkTrail {
 // site asks the primary for the names that it lacks. It caches directories, so use it for one request only.
 class LinkResolver {
  public:
-  explicit LinkResolver(Client& client) : client_(client) {}
+  // With `is_for_listing`, a name is absent if a primary does not list it, even one that may have been rolled back.
+  explicit LinkResolver(Client& client, bool is_for_listing = false)
+      : client_(client), is_for_listing_(is_for_listing) {}
 
   // These return a file or a directory, and extend `trail`, also if they fail. kUnresolvedLink if a link's target does
   // not exist, lies outside the store or needs too many links.
@@ -36,8 +38,10 @@ class LinkResolver {
  private:
   Task<Result<pb::Entry>> resolve_relative_path(std::string directory, std::string relative_path, LinkTrail& trail);
   Task<Result<pb::Entry>> look_up_entry(std::string path, LinkTrail& trail);
+  Task<bool> is_unlisted_at_primary(std::string path);
 
   Client& client_;
+  bool is_for_listing_;
   std::set<std::string> known_directories_;
 };
 

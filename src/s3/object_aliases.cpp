@@ -142,7 +142,7 @@ Task<Status> record_alias(const Call& call, const LinkTrail& trail, const pb::En
 
 Task<Status> record_listed_aliases(const Call& call, const ListingQuery& query, const ListingPage& page) {
   if (!supports_aliases(call) || !requires_md5(call.get_fields())) co_return Status{};
-  LinkResolver resolver(call.get_client());
+  LinkResolver resolver(call.get_client(), /*is_for_listing=*/true);
   for (auto object = page.files.begin(); object != page.files.end();) {
     std::vector<Task<Status>> records;
     for (; object != page.files.end() && records.size() < kMaxConcurrentRecordCount; ++object) {
