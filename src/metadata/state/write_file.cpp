@@ -148,11 +148,18 @@ class FileWrite {
       RETURN_IF_ERROR(check_dataset_open(*dataset));
       RETURN_IF_ERROR(context_.check_binding(writer, write_.path(), *location, write_.creates_parents(), nullptr));
     }
+    const bool creates_directory =
+        location && location->missing_directory_count > 0 && update_.get_format_version() >= 5;
+    if (creates_directory) {
+      --location->missing_directory_count;
+      pb::Entry directory;
+      directory.set_type(pb::ENTRY_TYPE_DIRECTORY);
+      RETURN_IF_ERROR(context_.check_binding(writer, get_parent_path(write_.path()), *location, true, &directory));
+    }
     RETURN_IF_ERROR(save_draft());
     release_name(update_, draft_);
     draft_.clear_reserved_name_key();
-    if (location && location->missing_directory_count > 0 && update_.get_format_version() >= 5) {
-      --location->missing_directory_count;
+    if (creates_directory) {
       const pb::Event event = make_event(pb::EVENT_TYPE_MAKE_DIRECTORY, get_parent_path(write_.path()));
       location =
           PathLocation{.directory_id = writer.create_entry(event, *location, std::nullopt, true).entry().sequence()};
