@@ -9,12 +9,15 @@
 #include "cli/exit_status.h"
 #include "cli/mirror_changes.h"
 #include "cli/renamed_entries.h"
+#include "rpc/conversions.h"
 
 namespace paldera {
 namespace {
 
 constexpr std::uint32_t kEventPageSize = 1000;
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kReplicationWait = 10s;
+constexpr Duration kReplicationStallTimeout = 60s;
 
 // Precedes the checkpoint while its event is being applied.
 constexpr std::string_view kPendingPrefix = "pending ";
@@ -269,7 +272,9 @@ Task<void> DatasetMirror::download_event_file(DownloadItem item, Promise<Status>
     co_await session_.get_clock().sleep_for(kRetryDelay);
     status = co_await download_missing_file(session_, pool_, directory_, item);
   }
-  if (status.has_error(ErrorCode::kNotFound)) {
+  bool is_purged = status.has_error(ErrorCode::kNotFound);
+  if (status.has_error(ErrorCode::kDataLoss)) is_purged = co_await wait_for_purge(item);
+  if (is_purged) {
     print_error(make_error(ErrorCode::kNotFound, "{} was purged and is skipped", item.store_path));
     status = {};
   }
@@ -281,6 +286,35 @@ Task<void> DatasetMirror::download_event_file(DownloadItem item, Promise<Status>
   }
   if (status.has_error(ErrorCode::kDataLoss)) session_.report_status(std::exchange(status, {}));
   outcome.set_value(status);
+}
+
+Task<bool> DatasetMirror::wait_for_purge(DownloadItem item) {
+  const Semaphore::Permit lock = co_await purge_wait_mutex_.acquire_permit();
+  Clock& clock = session_.get_clock();
+  pb::ReadEvents::Request position_request;
+  position_request.set_dataset_path(dataset_path_);
+  pb::CheckDatasetCopy::Request copy_request;
+  copy_request.set_dataset_path(dataset_path_);
+  copy_request.set_wait_ns(kReplicationWait.count());
+  Deadline stall_deadline = clock.get_deadline(kReplicationStallTimeout);
+  for (std::uint64_t last_sequence = item.file_id;; co_await clock.sleep_for(kRetryDelay)) {
+    const auto reader =
+        co_await session_.get_reader().open_listed_file(item.store_path, item.file_id, item.creation_unix_ns);
+    if (!reader.is_ok() && is_transient(reader.get_error().code)) continue;
+    if (!reader.has_error(ErrorCode::kDataLoss) || item.file_id <= purge_wait_sequence_) {
+      co_return reader.has_error(ErrorCode::kNotFound);
+    }
+    const auto position = co_await session_.get_reader().read_events(position_request);
+    const bool has_advanced = position.is_ok() && position->dataset().last_sequence() > last_sequence;
+    if (has_advanced) {
+      last_sequence = position->dataset().last_sequence();
+      stall_deadline = clock.get_deadline(kReplicationStallTimeout);
+    }
+    const auto copy = co_await session_.check_dataset_copy(copy_request);
+    const bool may_have_backlog =
+        !copy.is_ok() || from_proto(copy->incompleteness()).has_error(ErrorCode::kNotReplicated);
+    if (!may_have_backlog || clock.get_time() >= stall_deadline) purge_wait_sequence_ = last_sequence;
+  }
 }
 
 Task<Status> DatasetMirror::apply_vacating_event(pb::Event event) {

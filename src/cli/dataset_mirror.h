@@ -49,6 +49,9 @@ class DatasetMirror {
   // For a restore, the event that created the file or link, if the key may read it. Otherwise `event` itself.
   Task<Result<pb::Event>> find_creation_event(pb::Event event);
   Task<void> download_event_file(DownloadItem item, Promise<Status> outcome, Semaphore::Permit budget);
+  // A replica site may publish a purged file without its bytes, and get the purge event only with the dataset's
+  // backlog. Returns false if the file is not purged once that has arrived, or if it does not arrive.
+  Task<bool> wait_for_purge(DownloadItem item);
   Task<Status> apply_vacating_event(pb::Event event);
 
   Session& session_;
@@ -58,6 +61,8 @@ class DatasetMirror {
   std::optional<std::uint64_t> checkpoint_sequence_;
   bool has_earlier_events_ = false;  // Then a trimmed event stands for deletions that the directory has missed.
   RenameLog applied_renames_;
+  Semaphore purge_wait_mutex_{1};
+  std::uint64_t purge_wait_sequence_ = 0;  // wait_for_purge() has ended for the files up to this event.
   Semaphore pending_slots_{kMaxPendingEventCount};
   AsyncQueue<PendingEvent> pending_events_;
   TransferPool& pool_;

@@ -1,0 +1,13 @@
+# A follower at North reported a purged file as lost
+
+**Found by:** an independent test of the core, by a model that wrote none of it.
+
+**Symptom:** `follow --output-directory` at North exited with 1 and reported lost bytes for a file that was purged during a WAN cut.
+
+**Cause:** North [skips the bytes of purged files](bug-north-fills-with-purged-files.md) in a large backlog. Until the purge event arrives, its shard cannot tell such a file from a lost one.
+
+**Fix:** before it reports a file that has no bytes at the site, the follower waits until the file is purged or North has the primary's events of the dataset. Withdrawing the exit status at the purge event was rejected: the message would still be wrong, and a purge can follow the finish, at which the follower ends.
+
+**Cost:** a follower at North pauses at a file that is really lost until the dataset's backlog has replicated. The wait ends if the primary is unreachable, or no event arrives for 60 s; the file is then unreadable at North for an unknown time, and is reported so.
+
+**Test:** `tests/regressions/test_follower_at_north_fails_at_skipped_purged_file.py`.
