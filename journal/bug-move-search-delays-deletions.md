@@ -1,11 +1,21 @@
-# The search for moves delays the replication of deletions (open)
+# The search for moves delays the replication of deletions (open for a backlog)
 
 **Found by:** an independent test of the restoration of moved files, by a model that wrote none of it.
 
-**Symptom:** with 1,000,000 staged files in another beamline, a `put` just after `rm` of the same name failed 10 of 10 times on an idle WAN. With 250,000 it took 0.6 s instead of 0.1 s. The error is explicit, and nothing is lost.
+**Symptom:** with 1,000,000 staged files in another beamline, a `put` just after `rm` of the same name failed 10 of 10 times on an idle WAN. A backlog of as many files in one shard has the same effect: the deletion takes 2 s, and the `put` waits 1.5 s. The error is explicit, and nothing is lost.
 
 **Cause:** before North applies a deletion, it has the primary search all staged files and the whole backlog for a copy. The name is released only afterwards.
 
-**Left to try:** index those files by size and checksum, or search after the acknowledgement. No attempt was made yet. The search stays, because without it a moved file can be at neither path after a site loss.
+**Fix for staged files.** In format 5 a shard indexes them by size and checksum, and empty files and links by name. With 1,000,000 of them the `put` took 0.05 to 0.06 s in three attempts. Nodes from earlier formats have lower ids than the first indexed one, and are still scanned, so the upgrade rewrites nothing.
 
-**Tests:** none in the repository, because the reproduction needs a million files.
+**Cost.** One key for each staged file, and two reads and up to two writes for each change of one. This was not measured.
+
+**Not fixed for the backlog.** These were considered, and not built:
+
+| Option | Why not |
+|---|---|
+| The same index for events | Every close would write a key at a random position of the verified store, and every acknowledgement would erase one for each file |
+| A shorter timeout of the search | With a large backlog, which is when moves get lost, no source would be restored, and every deleted file would need `purge --force` after a promotion |
+| Publish the deletion first, and record the search's result later | It needs a new mutation at North, and a promotion in between must treat every such deletion as a move. This is the one to try next |
+
+**Tests:** `StagingUpgradeTest.ContentIndexFollowsTheNodesThatAreCreatedInFormat5` and `MoveSearchTest`, which counts the keys that a search scans among 2,000 files. Its case with a backlog expects the failure. A test of the symptom needs a million files and 3.5 GB, and its set-up failed under load.

@@ -1,11 +1,21 @@
-# A write at a promoted site makes its dataset's lost files "not found" (open)
+# A write at a promoted site makes its dataset's lost files "not found"
 
 **Found by:** an independent test of histories and roles, by a model that wrote none of the code.
 
-**Symptom:** North never got a dataset. After the promotion its files give exit status 4. After one `put` into that dataset they give 3, and `verify` succeeds.
+**Symptom:** North never got a dataset. After the promotion its files gave exit status 4. After one `put` into that dataset they gave 3, and `verify` succeeded.
 
-**Cause:** the write makes a new dataset, which counts as complete although its parent may lack events.
+**Cause:** the write makes a new dataset, which counted as complete although its parent may lack events. So did a `restore` into a removed dataset, and `/` at a site that had replicated nothing.
 
-**Not fixed.** A change was drafted, and neither completed nor tested: an open dataset whose entry is implicit gives its parent's answer for unknown names, until `mkdir -p` or `finish`. It would leave `verify`, and every dataset that `mkdir` makes, as they are, and the mount could create no file in such a dataset. The manual calls a dataset that was created at North complete, and recommends `mkdir` to make its names free.
+**Fix.** In format 5, a dataset that the promoted site has created gives its parent's answer, for unknown names and for the check of whole trees. An admin key ends that by finishing the dataset or the parent, or avoids it with `paldera mkdir`, which marks the entry in the parent.
 
-**Tests:** `tests/regressions/test_write_at_promoted_site_hides_lost_files.py`, expected to fail.
+A lookup now has a purpose, which the mount reads from the caller's system call. A read gets the error. `mkdir` finds every unknown name free, so the mount makes datasets without an admin. An existence check, such as `stat`, a create or S3's HEAD, finds the name free if the key may write it and this site has created the dataset.
+
+**Failed attempt.** A first draft let any explicit directory and any `finish` count as that declaration. `put -r`, `mkdir -p` and `finish` are what a writer that continues its dataset does, so they would have hidden the files again. The next draft took the site's loss from the map of the server's own client, which lags: just after a rejoin it still refused unknown names. The third refused every lookup, so neither the mount nor rclone could write into a new dataset until an admin had acted.
+
+**Cost.** Until the operator has finished the proposal, `verify` and `get -r` of a really new dataset exit with 4. An unknown name takes two more reads for each ancestor, and on the mount one of `/proc`. `verify` of a command line before 0.5.0 does not ask a server, and still succeeds.
+
+**Open.** An existence check by a key that may write still calls a lost file absent. `cp`, rsync and rclone send that same request before every file, and fail on any other answer. No site can tell the two apart, and refusing both stops ingest after a disaster.
+
+A writer's `finish` seals the dataset. A new replica of the promoted site answers "not found" from that seal without asking its primary. The runbook finishes the proposals before it fills a new site, after which the answer is the documented one. Withholding the seal needs the site's loss in every command that can begin one; refusing the `finish` would stop writers and staging datasets at a promoted site.
+
+**Tests:** `tests/regressions/test_write_at_promoted_site_hides_lost_files.py`, `SiteLossTest.DatasetThatAWriterCreatesAtAPromotedSiteIsAsCompleteAsItsParent` and `SiteLossTest.WriteAtAPromotedSiteThatHasReplicatedNothingHidesNoLostFile`. Three cases of `SiteLossTest` required "not found" or completeness after a plain write, which is this bug; they now make their dataset with `mkdir` first. `test_promoted_site_accepts_writers_without_admin.py` covers the mount and S3. `test_promoted_site_denies_lost_file_to_head_request` and `test_new_replica_trusts_seal_of_continued_dataset` are expected to fail.

@@ -24,7 +24,8 @@ Task<Status> stage_dataset(Session& session, const MutationOptions& /*options*/,
 }
 
 Task<Status> make_directory(Session& session, const MutationOptions& options, std::string path) {
-  co_return to_status(co_await session.get_client().make_directory(path, options.creates_parents));
+  if (options.creates_parents) co_return to_status(co_await session.get_client().make_directory(path, true));
+  co_return to_status(co_await session.get_client().declare_new_directory(path));
 }
 
 Task<Status> move_entry(Session& session, const MutationOptions& options, std::string path) {

@@ -43,6 +43,13 @@ Task<Result<pb::Entry>> Client::make_directory(std::string path, bool creates_pa
   return apply_for_entry(*this, std::move(mutation));
 }
 
+Task<Result<pb::Entry>> Client::declare_new_directory(std::string path) {
+  pb::Mutation mutation;
+  mutation.mutable_make_directory()->set_path(std::move(path));
+  mutation.mutable_make_directory()->set_declares_new_dataset(true);
+  return apply_for_entry(*this, std::move(mutation));
+}
+
 Task<Result<pb::Entry>> Client::make_symlink(std::string path, std::string target, pb::Attributes attributes) {
   pb::Mutation mutation;
   mutation.mutable_make_symlink()->set_path(std::move(path));

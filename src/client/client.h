@@ -70,6 +70,15 @@ struct ReservedRows {
   std::vector<pb::Extent> extents;  // Each at file offset 0.
 };
 
+// After a promotion, whether a name that only the lost primary may have had is an error or free.
+enum class LookupPurpose {
+  kRead,  // It is an error.
+  // Writers test a name before they create it. It is free if the key may write it, and the nearest dataset is an open
+  // one that this site has created.
+  kExistenceCheck,
+  kCreation,  // It is free, because the caller reports only the outcome of the creation that follows.
+};
+
 struct NameState {
   std::optional<pb::Entry> entry;  // Unset if the name is known not to exist.
   Status creation_status;          // For a free name: the error with which a new file would be refused now.
@@ -119,9 +128,12 @@ class Client : public StoreReader {
   // As look_up_entry(), but kNotFound means only that this site does not have the name.
   virtual Task<Result<pb::Entry>> look_up_local_entry(std::string path) = 0;
   // As look_up_entry(), but a free name is not an error.
-  Task<Result<NameState>> look_up_name(std::string path) { return look_up_name_in(std::move(path), std::nullopt); }
+  Task<Result<NameState>> look_up_name(std::string path, LookupPurpose purpose = LookupPurpose::kRead) {
+    return look_up_name_in(std::move(path), std::nullopt, purpose);
+  }
   // The same, but kExpired if the directory of `path` is not the expected one. Older servers do not check that.
-  virtual Task<Result<NameState>> look_up_name_in(std::string path, std::optional<pb::ExpectedEntry> directory) = 0;
+  virtual Task<Result<NameState>> look_up_name_in(std::string path, std::optional<pb::ExpectedEntry> directory,
+                                                  LookupPurpose purpose) = 0;
 
   // Fills in the request id, and the dataset if it is empty and the operation has a path. Batched with other mutations
   // of the same shard and retried; a status other than success is returned as the error.
@@ -130,6 +142,8 @@ class Client : public StoreReader {
     return apply_checked_mutation(std::move(mutation), {});
   }
   Task<Result<pb::Entry>> make_directory(std::string path, bool creates_parents, pb::Attributes attributes = {});
+  // As make_directory() without creates_parents. An admin key thereby states that no lost primary had such a dataset.
+  Task<Result<pb::Entry>> declare_new_directory(std::string path);
   Task<Result<pb::Entry>> make_symlink(std::string path, std::string target, pb::Attributes attributes = {});
   // Replaces an entry only in a staging dataset, and not with `keeps_target`.
   Task<Result<pb::Entry>> rename_entry(std::string old_path, std::string new_path, bool keeps_target = false);

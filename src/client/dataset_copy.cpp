@@ -10,6 +10,16 @@ namespace {
 
 constexpr Duration kPrimaryTimeout = 3s;
 
+bool is_miss(const Status& status) {
+  return status.has_error(ErrorCode::kNotFound) || status.has_error(ErrorCode::kNotDirectory);
+}
+
+// True if this site has created `dataset` after a promotion, and no admin has finished it.
+bool is_unconfirmed_local_dataset(const ClusterView& view, const pb::Dataset& dataset) {
+  return has_interrupted_datasets(view.get_map()) && view.get_format_version() >= kDeclarationFormatVersion &&
+         !dataset.is_replicated_from_peer() && !dataset.is_known_complete();
+}
+
 }  // namespace
 
 void adopt_newer_entry(const Client& client, const pb::Entry& entry, pb::Dataset& dataset) {
@@ -38,6 +48,29 @@ Task<Result<pb::Dataset>> read_local_dataset(Client& client, std::string dataset
   co_return dataset;
 }
 
+Task<Result<pb::Dataset>> read_nearest_dataset(Client& client, std::string dataset_path) {
+  for (;; dataset_path = std::string(get_parent_path(dataset_path))) {
+    Result<pb::Dataset> dataset = co_await read_local_dataset(client, dataset_path);
+    if (dataset.is_ok()) dataset->set_path(dataset_path);
+    if (!is_miss(to_status(dataset)) || dataset_path == "/") co_return dataset;
+  }
+}
+
+Task<Result<pb::Dataset>> read_deciding_dataset(Client& client, const ClusterView& view, std::string dataset_path) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(pb::Dataset dataset, co_await read_nearest_dataset(client, dataset_path));
+    if (!is_unconfirmed_local_dataset(view, dataset)) co_return dataset;
+    if (dataset.path() == "/") {
+      dataset.set_may_lack_events(true);
+      co_return dataset;
+    }
+    const Result<pb::Entry> entry = co_await client.look_up_local_entry(dataset.path());
+    if (!is_miss(to_status(entry))) CO_RETURN_IF_ERROR(entry);
+    if (entry.is_ok() && entry->is_declared_new()) co_return dataset;
+    dataset_path = get_parent_path(dataset.path());
+  }
+}
+
 Status check_no_events_lost(const pb::Dataset& dataset) {
   // A leader of format 2 does not set may_lack_events.
   const bool is_interrupted = dataset.is_replicated_from_peer() && dataset.state() == pb::DATASET_STATE_OPEN;
@@ -60,7 +93,8 @@ Task<Result<pb::CheckDatasetCopy::Response>> check_dataset_copy(Client& client, 
   // A key may list the directories that lead to its grant, but not read their datasets.
   // The site may have become a replica since the client's last map.
   if (dataset.has_error(ErrorCode::kPermissionDenied) ||
-      (dataset.is_ok() && dataset->may_lack_events() && client.get_view().get_format_version() >= 2)) {
+      (dataset.is_ok() && dataset->may_lack_events() && client.get_view().get_format_version() >= 2) ||
+      (dataset.is_ok() && is_unconfirmed_local_dataset(client.get_view(), *dataset))) {
     co_return co_await client.call_site<pb::CheckDatasetCopy>(request);
   }
   CO_RETURN_IF_ERROR(dataset);

@@ -12,6 +12,12 @@ void adopt_newer_entry(const Client& client, const pb::Entry& entry, pb::Dataset
 // The dataset at the client's own site. If the site has only the entry in its parent, it is open, and replicated if
 // that entry is. kNotFound if the site has neither an entry nor a record.
 Task<Result<pb::Dataset>> read_local_dataset(Client& client, std::string dataset_path);
+// As read_local_dataset(), but the nearest ancestor if this site lacks the dataset.
+Task<Result<pb::Dataset>> read_nearest_dataset(Client& client, std::string dataset_path);
+// The dataset that tells whether a lost primary may have had other files in `dataset_path`: that one, or an ancestor if
+// this site lacks it or has created it since the promotion. See metadata/state/dataset_completeness.h. A server
+// passes its own `view`, because that of its client can be from before a promotion or a rejoin.
+Task<Result<pb::Dataset>> read_deciding_dataset(Client& client, const ClusterView& view, std::string dataset_path);
 
 // For a dataset of a site that is not a replica: kPrimaryUnreachable if a lost primary may have had later events, or
 // if the site is fenced.

@@ -196,13 +196,15 @@ Task<Result<pb::LookUp::Response>> SiteClient::look_up_path(std::string& path, p
                                                          std::move(request));
 }
 
-Task<Error> SiteClient::resolve_miss(std::string path, Error local_error) {
+Task<Error> SiteClient::resolve_miss(std::string path, Error local_error, LookupPurpose purpose) {
   const bool has_primary = get_role() == pb::SITE_ROLE_REPLICA || site_->get_view().get_map().has_lost_primary();
   // The file that is in the way here may have been replaced by a directory at the primary.
   const bool is_miss = local_error.code == ErrorCode::kNotFound || local_error.code == ErrorCode::kNotDirectory;
   if (!is_miss || !has_primary) co_return local_error;
+  if (purpose == LookupPurpose::kCreation && !is_read_only_site(get_role())) co_return local_error;
   pb::ResolveAtPrimary::Request request;
   request.set_path(path);
+  request.set_precedes_write(purpose != LookupPurpose::kRead);
   request.set_is_from_peer(site_->get_options().remote_site.has_value());
   const auto response = co_await call_site<pb::ResolveAtPrimary>(request);
   if (!response.is_ok()) co_return response.get_error();
@@ -229,13 +231,14 @@ Task<Result<pb::Entry>> SiteClient::look_up_entry(std::string path) {
   co_return co_await look_up_local_entry(path);
 }
 
-Task<Result<NameState>> SiteClient::look_up_name_in(std::string path, std::optional<pb::ExpectedEntry> directory) {
+Task<Result<NameState>> SiteClient::look_up_name_in(std::string path, std::optional<pb::ExpectedEntry> directory,
+                                                    LookupPurpose purpose) {
   pb::LookUp::Request request;
   if (directory) *request.mutable_expected_directory() = *std::move(directory);
   request.set_checks_creation(true);
   CO_ASSIGN_OR_RETURN(pb::LookUp::Response response, co_await look_up_path(path, request));
   if (!response.has_entry()) {
-    const Error error = co_await resolve_miss(path, {ErrorCode::kNotFound, ""});
+    const Error error = co_await resolve_miss(path, {ErrorCode::kNotFound, ""}, purpose);
     if (error.code == ErrorCode::kExpired) {
       CO_ASSIGN_OR_RETURN(response, co_await look_up_path(path, std::move(request)));
     } else if (error.code != ErrorCode::kNotFound) {

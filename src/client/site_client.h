@@ -28,7 +28,8 @@ class SiteClient final : public Client {
 
   Task<Result<pb::Entry>> look_up_entry(std::string path) override;
   Task<Result<pb::Entry>> look_up_local_entry(std::string path) override;
-  Task<Result<NameState>> look_up_name_in(std::string path, std::optional<pb::ExpectedEntry> directory) override;
+  Task<Result<NameState>> look_up_name_in(std::string path, std::optional<pb::ExpectedEntry> directory,
+                                          LookupPurpose purpose) override;
   Task<Result<pb::ListDirectory::Response>> list_directory(ListRequest request) override;
   Task<Result<pb::MutationResult>> apply_checked_mutation(pb::Mutation mutation, CallerCheck check_caller) override;
 
@@ -59,7 +60,7 @@ class SiteClient final : public Client {
                                                                   typename Method::Request request);
   // Returns the error for a name that this site does not have (I14); any other error is returned unchanged.
   // kExpired if the name has appeared since `local_error`: the result of a second local read is then final.
-  Task<Error> resolve_miss(std::string path, Error local_error);
+  Task<Error> resolve_miss(std::string path, Error local_error, LookupPurpose purpose = LookupPurpose::kRead);
   // Succeeds if `path` is a directory at this site.
   Task<Result<pb::Entry>> look_up_local_directory(std::string path);
   Task<Result<std::unique_ptr<StoredFileReader>>> open_local_file(std::string& path);

@@ -131,7 +131,8 @@ class FileSystem {
 
   Task<void> look_up_at_site(Worker& worker, Request request, NodeId parent_id, std::string name);
   // The path must be locked.
-  Task<Result<NameState>> look_up_child(Worker& worker, NodeId parent_id, std::string name);
+  Task<Result<NameState>> look_up_child(Worker& worker, NodeId parent_id, std::string name,
+                                        LookupPurpose purpose = LookupPurpose::kExistenceCheck);
   // Precedes the binding of `entry`, which was current at `time` and whose path must be locked. Gives it the
   // unpublished files of removed directories that had its path.
   Task<void> replace_removed_parents(Worker& worker, const pb::Entry& entry, TimePoint time);

@@ -3,6 +3,8 @@
 #include "base/path.h"
 #include "client/directory_location.h"
 #include "fuse/file_system.h"
+#include "fuse/lookup_purpose.h"
+#include "topology/purge_suspension.h"
 
 namespace paldera::mount {
 namespace {
@@ -46,10 +48,12 @@ void FileSystem::bind_found_entry(NodeId parent_id, std::string name, pb::Entry 
   });
 }
 
-Task<Result<NameState>> FileSystem::look_up_child(Worker& worker, NodeId parent_id, std::string name) {
+Task<Result<NameState>> FileSystem::look_up_child(Worker& worker, NodeId parent_id, std::string name,
+                                                  LookupPurpose purpose) {
   const NodeState parent = nodes_.get_node(parent_id);
   Client& client = worker.get_client();
-  Result<NameState> state = co_await client.look_up_name_in(join_path(parent.path, name), expect_directory(parent));
+  Result<NameState> state =
+      co_await client.look_up_name_in(join_path(parent.path, name), expect_directory(parent), purpose);
   if (state.is_ok() && !checks_expected_entries(client)) CO_RETURN_IF_ERROR(co_await check_directory(client, parent));
   co_return state;
 }
@@ -75,6 +79,11 @@ Task<void> FileSystem::look_up_at_site(Worker& worker, Request request, NodeId p
   const std::string path = get_child_path(parent_id, name);
   const TimePoint time = get_monotonic_time();
   Result<NameState> state = co_await look_up_child(worker, parent_id, name);
+  const bool is_miss = state.is_ok() ? !state->entry : state.has_error(ErrorCode::kPrimaryUnreachable);
+  if (is_miss && has_interrupted_datasets(worker.get_client().get_view().get_map())) {
+    const LookupPurpose purpose = co_await read_lookup_purpose(worker, request.get_caller().pid);
+    if (purpose != LookupPurpose::kExistenceCheck) state = co_await look_up_child(worker, parent_id, name, purpose);
+  }
   repeated_opens_.record_link_lookup(request.get_caller().pid, {parent_id, name}, state.is_ok() && state->entry);
   if (!state.is_ok()) co_return request.reply_status(state.get_error(), path);
   if (state->entry) {

@@ -170,16 +170,23 @@ bool is_killed_before_exec(pid_t process_id) {
 }
 
 // The file has "running", or "NUMBER 0xARGUMENT 0xARGUMENT ...".
-std::optional<std::uint64_t> read_second_call_argument(pid_t thread_id) {
+std::optional<SystemCall> read_system_call(pid_t thread_id) {
   constexpr std::string_view kPrefix = " 0x";
   const std::string text = read_text(fmt::format("/proc/{}/syscall", thread_id)).value_or("");
   if (text.starts_with("running")) return std::nullopt;
-  const std::size_t position = text.find(kPrefix, text.find(kPrefix) + 1);
-  std::uint64_t value = 0;
-  if (position != std::string::npos) {
-    std::from_chars(text.data() + position + kPrefix.size(), text.data() + text.size(), value, 16);
+  SystemCall call;
+  const char* const end = text.data() + text.size();
+  const char* position = std::from_chars(text.data(), end, call.number).ptr;
+  for (std::uint64_t& argument : call.arguments) {
+    if (!std::string_view(position, end).starts_with(kPrefix)) break;
+    position = std::from_chars(position + kPrefix.size(), end, argument, 16).ptr;
   }
-  return value;
+  return call;
+}
+
+std::optional<std::uint64_t> read_second_call_argument(pid_t thread_id) {
+  const std::optional<SystemCall> call = read_system_call(thread_id);
+  return call ? std::optional(call->arguments[1]) : std::nullopt;
 }
 
 ProcessWatch::ProcessWatch(pid_t process_id)

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <sys/types.h>
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -36,8 +37,13 @@ ExitState read_exit_state(pid_t thread_id);
 // Whether a signal is ending a process that has started no program since its fork(). Does not block if it is exiting.
 bool is_killed_before_exec(pid_t process_id);
 
-// The second argument of the system call in which the thread sleeps. Unset while it runs, and 0 if it may not be
-// inspected.
+struct SystemCall {
+  std::int64_t number = -1;
+  std::array<std::uint64_t, 3> arguments{};
+};
+
+// The system call in which the thread sleeps. Unset while it runs, and the default value if it may not be inspected.
+std::optional<SystemCall> read_system_call(pid_t thread_id);
 std::optional<std::uint64_t> read_second_call_argument(pid_t thread_id);
 
 // Reports how a process ended, on Linux 6.15 and later also after it has been reaped.

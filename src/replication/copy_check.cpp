@@ -4,6 +4,7 @@
 #include "client/dataset_copy.h"
 #include "client/deleted_files.h"
 #include "rpc/conversions.h"
+#include "topology/purge_suspension.h"
 
 namespace paldera {
 namespace {
@@ -17,7 +18,13 @@ using Response = pb::CheckDatasetCopy::Response;
 
 Task<Result<pb::Dataset>> read_primary_dataset(SiteClients& clients, std::string dataset_path) {
   CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients.get_peer_client());
-  co_return co_await read_local_dataset(*peer_client, std::move(dataset_path));
+  CO_ASSIGN_OR_RETURN(pb::Dataset dataset, co_await read_local_dataset(*peer_client, dataset_path));
+  if (has_interrupted_datasets(peer_client->get_view().get_map())) {
+    CO_ASSIGN_OR_RETURN(const pb::Dataset deciding,
+                        co_await read_deciding_dataset(*peer_client, peer_client->get_view(), dataset_path));
+    dataset.set_may_lack_events(!check_no_events_lost(deciding).is_ok());
+  }
+  co_return dataset;
 }
 
 // A sealed dataset can still gain restored files.
@@ -59,7 +66,11 @@ Task<Result<Response>> check_copy(Clock& clock, ClusterView& view, SiteClients& 
                                 "dataset {} may be incomplete: this site was declared lost, and site {} accepts writes",
                                 path, view.get_map().peer().site_name());
   } else if (!is_replica) {
-    incompleteness = check_no_events_lost(dataset);
+    CO_ASSIGN_OR_RETURN(const pb::Dataset deciding, co_await read_deciding_dataset(*client, view, path));
+    incompleteness = check_no_events_lost(deciding);
+    if (!incompleteness.is_ok() && deciding.path() != path) {
+      incompleteness = add_context(incompleteness.get_error(), fmt::format("{} may have had other files", path));
+    }
   } else if (!primary_dataset.is_ok()) {
     response.set_is_primary_unreachable(!primary_dataset.has_error(ErrorCode::kNotFound));
     incompleteness = co_await check_without_primary(*client, dataset);

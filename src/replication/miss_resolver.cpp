@@ -5,6 +5,7 @@
 #include "client/remote_safety.h"
 #include "metadata/service/authorization.h"
 #include "metadata/service/pending_events.h"
+#include "metadata/state/dataset_reader.h"
 #include "metadata/state/digest_concealment.h"
 #include "proto/replication.pb.h"
 #include "replication/dataset_positions.h"
@@ -30,6 +31,17 @@ bool is_miss(const Status& status) {
   return status.has_error(ErrorCode::kNotFound) || status.has_error(ErrorCode::kNotDirectory);
 }
 
+bool is_finished_or_aborted(const pb::Dataset& dataset) {
+  return dataset.state() == pb::DATASET_STATE_FINISHED || dataset.state() == pb::DATASET_STATE_ABORTED;
+}
+
+// True if the nearest dataset is one that this site has created, and can still gain entries.
+Task<Result<bool>> accepts_new_names(Client& client, std::string dataset_path) {
+  CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_nearest_dataset(client, std::move(dataset_path)));
+  co_return !dataset.is_replicated_from_peer() && !dataset.may_lack_events() &&
+      (!is_finished_or_aborted(dataset) || metadata::is_shallow_dataset(client.get_settings(), dataset.path()));
+}
+
 }  // namespace
 
 MissResolver::MissResolver(Clock& clock, ClusterView& view, RpcServer& rpc_server, SiteClients& clients)
@@ -41,8 +53,11 @@ MissResolver::MissResolver(Clock& clock, ClusterView& view, RpcServer& rpc_serve
         if (!call.principal->has_grant_within(request.path())) {
           CO_RETURN_IF_ERROR(call.principal->check_permission(pb::PERMISSION_READ, request.path()));
         }
-        if (view_.get_map().role() != pb::SITE_ROLE_REPLICA) co_return co_await resolve_locally(request.path());
         const std::string& path = request.path();
+        if (view_.get_map().role() != pb::SITE_ROLE_REPLICA) {
+          const bool may_write = call.principal->has_permission(pb::PERMISSION_WRITE, path);
+          co_return co_await resolve_locally(path, request.precedes_write() && may_write);
+        }
         if (request.is_from_peer()) {
           co_return make_error(ErrorCode::kPrimaryUnreachable, "{} may exist, but neither site is the primary", path);
         }
@@ -127,8 +142,8 @@ Task<Result<pb::Entry>> MissResolver::look_up_at_primary(std::string path) {
 
 // The name may have arrived since the caller's lookup, and a handover or a finish may have followed. So the lookup is
 // repeated once the dataset is known to be complete. No staged entry comes from the peer.
-Task<Error> MissResolver::resolve_locally(std::string path) {
-  Error error = co_await explain_after_loss(path);
+Task<Error> MissResolver::resolve_locally(std::string path, bool precedes_write) {
+  Error error = co_await explain_after_loss(path, precedes_write);
   const Result<Client*> client = co_await clients_.get_local_client();
   if (error.code != ErrorCode::kNotFound || !client.is_ok()) co_return error;
   const Result<pb::Entry> entry = co_await (*client)->look_up_local_entry(path);
@@ -138,29 +153,30 @@ Task<Error> MissResolver::resolve_locally(std::string path) {
   co_return entry.is_ok() || is_miss(to_status(entry)) ? error : entry.get_error();
 }
 
-// The nearest dataset that this site has decides. If it may lack events of the primary, the name may have
-// existed there. Without any such dataset, nothing was ever replicated, so the same holds.
-Task<Error> MissResolver::explain_after_loss(std::string path) {
+// If the deciding dataset may lack events of the primary, the name may have existed there.
+Task<Error> MissResolver::explain_after_loss(std::string path, bool precedes_write) {
   const Result<Client*> client = co_await clients_.get_local_client();
   if (!client.is_ok()) co_return client.get_error();
-  std::string dataset_path(get_entry_dataset(view_.get_settings(), path));
-  Result<pb::Dataset> dataset = co_await read_local_dataset(**client, dataset_path);
-  while (is_miss(to_status(dataset)) && dataset_path != "/") {
-    dataset_path = std::string(get_parent_path(dataset_path));
-    dataset = co_await read_local_dataset(**client, dataset_path);
+  const std::string entry_dataset_path(get_entry_dataset(view_.get_settings(), path));
+  if (precedes_write) {
+    const Result<bool> accepts_names = co_await accepts_new_names(**client, entry_dataset_path);
+    if (!accepts_names.is_ok()) co_return accepts_names.get_error();
+    if (*accepts_names) co_return make_error(ErrorCode::kNotFound, "{} is not at this site", path);
   }
+  const Result<pb::Dataset> dataset = co_await read_deciding_dataset(**client, view_, entry_dataset_path);
   if (!dataset.is_ok()) co_return dataset.get_error();
-  const bool is_finished =
-      dataset->state() == pb::DATASET_STATE_FINISHED || dataset->state() == pb::DATASET_STATE_ABORTED;
+  const bool is_finished = is_finished_or_aborted(*dataset);
   // A leader of format 2 does not set may_lack_events.
   const bool is_removed = dataset->state() == pb::DATASET_STATE_REMOVED && dataset->is_replicated_from_peer() &&
                           !dataset->is_known_complete();
-  if ((!is_removed && check_no_events_lost(*dataset).is_ok()) || (is_finished && co_await is_name_excluded(path))) {
+  // The seal of a dataset that this site has created says nothing about the lost primary's files.
+  const bool trusts_seal = is_finished && dataset->path() == entry_dataset_path && dataset->is_replicated_from_peer();
+  if ((!is_removed && check_no_events_lost(*dataset).is_ok()) || (trusts_seal && co_await is_name_excluded(path))) {
     co_return make_error(ErrorCode::kNotFound, "{} does not exist", path);
   }
   co_return make_error(ErrorCode::kPrimaryUnreachable,
                        "{} is not at this site and may have existed: primary lost after sequence {} of dataset {}",
-                       path, dataset->last_sequence(), dataset_path);
+                       path, dataset->last_sequence(), dataset->path());
 }
 
 }  // namespace paldera

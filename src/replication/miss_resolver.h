@@ -24,8 +24,8 @@ class MissResolver {
   Task<Result<std::vector<pb::PendingEvents>>> fetch_pending_events_at_primary(std::vector<std::string> paths);
   Task<Result<pb::Entry>> look_up_at_primary(std::string path);
   // At a site without a primary.
-  Task<Error> resolve_locally(std::string path);
-  Task<Error> explain_after_loss(std::string path);
+  Task<Error> resolve_locally(std::string path, bool precedes_write);
+  Task<Error> explain_after_loss(std::string path, bool precedes_write);
 
   Clock& clock_;
   ClusterView& view_;

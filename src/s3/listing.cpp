@@ -3,6 +3,7 @@
 #include "s3/key_walker.h"
 #include "s3/md5_cache.h"
 #include "s3/object_aliases.h"
+#include "s3/object_transfer.h"
 #include "s3/operations.h"
 #include "s3/upload_drafts.h"
 #include "topology/datasets.h"
@@ -51,6 +52,9 @@ Task<Result<ListingPage>> list_known_keys(Call& call, const ListingQuery& query)
   const Status status = to_status(co_await call.get_client().look_up_entry(path));
   // The name may have arrived meanwhile.
   if (status.is_ok()) co_return co_await list_keys(call.get_client(), call.session->principal, query);
+  if (status.has_error(ErrorCode::kPrimaryUnreachable) && co_await is_name_free_for_upload(call.get_client(), path)) {
+    co_return page;
+  }
   if (get_error_kind(status.get_error().code).status >= 500) co_return status.get_error();
   co_return page;
 }

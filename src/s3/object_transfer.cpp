@@ -37,8 +37,26 @@ Task<bool> may_have_linked_parent(Client& client, std::string path) {
   co_return !parent.is_ok() || parent->type() == pb::ENTRY_TYPE_SYMLINK;
 }
 
+Task<bool> is_name_free_for_upload(Client& client, std::string path) {
+  const Result<NameState> name = co_await client.look_up_name(path, LookupPurpose::kExistenceCheck);
+  if (!name.is_ok() || name->entry) co_return false;
+  // The nearest existing ancestor may be a link.
+  while (get_path_depth(path) > 1) {
+    path = std::string(get_parent_path(path));
+    const Result<pb::Entry> ancestor = co_await client.look_up_local_entry(path);
+    if (!ancestor.has_error(ErrorCode::kNotFound)) {
+      co_return ancestor.is_ok() && ancestor->type() == pb::ENTRY_TYPE_DIRECTORY;
+    }
+  }
+  co_return true;
+}
+
 Task<Result<OpenObject>> open_object(Call& call, std::string path) {
   auto reader = co_await open_file(call, path);
+  if (reader.has_error(ErrorCode::kPrimaryUnreachable) && call.exchange.get_request().method == "HEAD" &&
+      !call.get_fields().has_field(kEntryField) && co_await is_name_free_for_upload(call.get_client(), path)) {
+    co_return make_error(ErrorCode::kNotFound, "{} is not at this site", path);
+  }
   LinkTrail trail;
   bool is_directory = reader.has_error(ErrorCode::kIsDirectory);
   // A key that cannot follow a redirect gets none for a name that is a link or a directory at the primary.

@@ -17,6 +17,9 @@ struct OpenObject {
 Task<Result<OpenObject>> open_object(Call& call, std::string path);
 // For a `path` that does not name a file or a directory: false if no link can be among its ancestors.
 Task<bool> may_have_linked_parent(Client& client, std::string path);
+// Uploading clients send a HEAD or list their target first. For a `path` whose lookup has failed with
+// kPrimaryUnreachable: whether those requests may call it absent. See LookupPurpose::kExistenceCheck.
+Task<bool> is_name_free_for_upload(Client& client, std::string path);
 // Reads at the key's share of the gateway's read rate. Ends when the key expires or is revoked.
 Task<Status> stream_object(GatewayContext& gateway, KeySession& session, FileReader& reader, ByteRange range,
                            FileReader::Consumer consumer);

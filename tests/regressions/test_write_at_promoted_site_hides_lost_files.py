@@ -4,12 +4,11 @@ North never got the dataset, so the write creates it as a new, complete one. Wit
 """
 
 from two_site_scenarios import open_cluster, try_command, wait_until_remote_safe
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/b/p/scan2"
 
 
-@known_issue
 def test_write_at_promoted_site_hides_lost_files():
     with open_cluster() as (cluster, _):
         cluster.put_bytes("/b/p/scan1/frame1", b"first")

@@ -81,6 +81,7 @@ TEST_F(SiteLossTest, NorthServesAloneAndAcceptsOnlyNewDatasets) {
 
   EXPECT_TRUE(has_error(run_task(north_->put_file("/a/p/open/unreplicated", Buffer::copy_from("x"))),
                         ErrorCode::kReadOnlySite));
+  ASSERT_TRUE(is_ok(run_task(north_->declare_new_directory("/a/p/new"))));
   EXPECT_TRUE(is_ok(run_task(north_->put_file("/a/p/new/file", Buffer::copy_from("x")))));
   EXPECT_TRUE(has_error(run_task(north_->look_up_entry("/a/p/new/absent")), ErrorCode::kNotFound));
   ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/a/p/open", true))));
@@ -107,6 +108,7 @@ TEST_F(SiteLossTest, NorthCallsOnlyAWholeDatasetComplete) {
   promote_north();
   EXPECT_TRUE(has_error(check_copy_at_north("/a/p/open"), ErrorCode::kPrimaryUnreachable));
   EXPECT_TRUE(is_ok(check_copy_at_north("/a/p/finished")));
+  ASSERT_TRUE(is_ok(run_task(north_->declare_new_directory("/a/p/new"))));
   put_file("/a/p/new/a", 1000, north_.get());
   EXPECT_TRUE(is_ok(check_copy_at_north("/a/p/new")));
 }
@@ -185,7 +187,7 @@ TEST_F(SiteLossTest, DatasetOfWhichNorthHasOnlyTheEntryIsReportedAndUnknown) {
 TEST_F(SiteLossTest, NamesOfNewDatasetAreFreeOnceItsParentIsFinished) {
   lose_primary();
   EXPECT_TRUE(has_error(run_task(north_->look_up_name("/a/p/new")), ErrorCode::kPrimaryUnreachable));
-  ASSERT_TRUE(is_ok(run_task(north_->make_directory("/a/p/new", false))));
+  ASSERT_TRUE(is_ok(run_task(north_->declare_new_directory("/a/p/new"))));
   const Result<NameState> file = run_task(north_->look_up_name("/a/p/new/frame"));
   ASSERT_TRUE(is_ok(file));
   EXPECT_TRUE(is_ok(file->creation_status));
@@ -194,6 +196,67 @@ TEST_F(SiteLossTest, NamesOfNewDatasetAreFreeOnceItsParentIsFinished) {
   ASSERT_TRUE(is_ok(directory));
   EXPECT_FALSE(directory->entry);
   EXPECT_TRUE(has_error(run_task(north_->look_up_name("/a/p/open/unreplicated")), ErrorCode::kPrimaryUnreachable));
+}
+
+TEST_F(SiteLossTest, DatasetThatAWriterCreatesAtAPromotedSiteIsAsCompleteAsItsParent) {
+  const auto expect_completeness = [&](const std::string& dataset_path, bool is_complete) {
+    EXPECT_TRUE(has_error(run_task(north_->look_up_entry(dataset_path + "/lost")),
+                          is_complete ? ErrorCode::kNotFound : ErrorCode::kPrimaryUnreachable))
+        << dataset_path;
+    const Status status = check_copy_at_north(dataset_path);
+    EXPECT_TRUE(is_complete ? is_ok(status) : has_error(status, ErrorCode::kPrimaryUnreachable)) << dataset_path;
+  };
+  lose_primary();
+  ASSERT_TRUE(is_ok(run_task(north_->make_directory("/a/p/made", false))));
+  for (const char* path : {"/a/p/written/f", "/a/p/ended/f", "/a/p/removed/f", "/a/q/nested/f"}) {
+    put_file(path, 1000, north_.get());
+  }
+  ASSERT_TRUE(is_ok(run_task(north_->delete_file("/a/p/removed/f"))));
+  ASSERT_TRUE(is_ok(run_task(north_->remove_directory("/a/p/removed"))));
+  const std::array<std::string, 4> paths{"/a/p/made", "/a/p/written", "/a/p/ended", "/a/p/removed"};
+  for (const std::string& path : paths) expect_completeness(path, false);
+
+  ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/a/p/ended", false))));
+  for (const std::string& path : paths) expect_completeness(path, path == "/a/p/ended");
+  ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/a/p", false))));
+  for (const std::string& path : paths) expect_completeness(path, true);
+  expect_completeness("/a/q/nested", false);
+  ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/a", false))));
+  expect_completeness("/a/q/nested", true);
+}
+
+TEST_F(SiteLossTest, ExistenceCheckFindsNamesFreeOnlyInDatasetsOfThePromotedSite) {
+  put_file("/a/p/removed/f", 1000);
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/a/p/removed/f"))));
+  ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/a/p/removed"))));
+  lose_primary();
+  const auto check_existence = [&](const std::string& path) {
+    return run_task(north_->look_up_name(path, LookupPurpose::kExistenceCheck));
+  };
+  for (const char* path : {"/a/p/made", "/a/p/made/lost", "/a/p/removed/lost", "/a/p/open/unreplicated"}) {
+    EXPECT_TRUE(has_error(check_existence(path), ErrorCode::kPrimaryUnreachable)) << path;
+  }
+  put_file("/a/p/retaken/f", 1000, north_.get());
+  ASSERT_TRUE(is_ok(run_task(north_->delete_file("/a/p/retaken/f"))));
+  ASSERT_TRUE(is_ok(run_task(north_->remove_directory("/a/p/retaken"))));
+  for (const std::string dataset_path : {"/a/p/made", "/a/p/retaken"}) {
+    ASSERT_TRUE(is_ok(run_task(north_->look_up_name(dataset_path, LookupPurpose::kCreation))));
+    ASSERT_TRUE(is_ok(run_task(north_->make_directory(dataset_path, false))));
+    const std::string path = dataset_path + "/lost";
+    EXPECT_TRUE(is_ok(require_value(check_existence(path)).creation_status)) << path;
+    EXPECT_TRUE(has_error(run_task(north_->look_up_name(path)), ErrorCode::kPrimaryUnreachable)) << path;
+    put_file(path, 1000, north_.get());
+  }
+}
+
+TEST_F(SiteLossTest, WriteAtAPromotedSiteThatHasReplicatedNothingHidesNoLostFile) {
+  cluster_.set_wan_cut(true);
+  put_file("/a/p/d/lost", 1000);
+  promote_north();
+  put_file("/a/p/d/new", 1000, north_.get());
+  EXPECT_TRUE(has_error(run_task(north_->look_up_entry("/a/p/d/lost")), ErrorCode::kPrimaryUnreachable));
+  ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/", false))));
+  EXPECT_TRUE(has_error(run_task(north_->look_up_entry("/a/p/d/lost")), ErrorCode::kNotFound));
 }
 
 TEST_F(SiteLossTest, PurgesAreSuspendedUntilTheOperatorResumesThem) {
@@ -339,12 +402,15 @@ TEST_F(SiteLossTest, ReturningPrimaryIsFencedAndMergesNothing) {
 
 TEST_F(SiteLossTest, EmptySiteIsFilledFromThePromotedSurvivor) {
   lose_primary();
+  ASSERT_TRUE(is_ok(run_task(north_->declare_new_directory("/a/p/new"))));
   put_file("/a/p/new/file", 5000, north_.get());
   put_file("/a/p/new/purged", 5000, north_.get());
   ASSERT_TRUE(is_ok(run_task(north_->delete_file("/a/p/new/purged"))));
   pb::Mutation purge;
   purge.mutable_purge_files()->set_path("/a/p/new");
   ASSERT_TRUE(is_ok(run_task(north_->apply_mutation(purge))));
+
+  put_file("/a/p/continued/file", 5000, north_.get());
 
   restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, true);
   restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
@@ -357,6 +423,8 @@ TEST_F(SiteLossTest, EmptySiteIsFilledFromThePromotedSurvivor) {
   // What the lost primary may have held stays unknown at both sites.
   for (Client* client : {primary_.get(), north_.get()}) {
     EXPECT_TRUE(has_error(run_task(client->look_up_entry("/a/p/open/unreplicated")), ErrorCode::kPrimaryUnreachable));
+    EXPECT_TRUE(has_error(run_task(client->look_up_entry("/a/p/continued/lost")), ErrorCode::kPrimaryUnreachable));
+    EXPECT_TRUE(has_error(check_copy(*client, "/a/p/continued"), ErrorCode::kPrimaryUnreachable));
   }
 }
 

@@ -28,6 +28,7 @@ std::optional<std::string> SimulatedStore::get_value(std::string_view key) const
 void SimulatedStore::scan_range(std::string_view begin, std::string_view end, const KeyValueVisitor& visitor) const {
   for (auto entry = contents_.lower_bound(begin); entry != contents_.end() && entry->first < end; ++entry) {
     if (hidden_range_.first <= entry->first && entry->first < hidden_range_.second) continue;
+    ++scanned_key_count_;
     if (!visitor(entry->first, entry->second)) return;
   }
 }

@@ -43,6 +43,7 @@ class SimulatedStore final : public KeyValueStore {
   void flip_value_bit(std::string_view key, std::uint64_t bit_index);
   void set_flush_blocked(bool is_blocked) { is_flush_blocked_ = is_blocked; }
   const Contents& get_contents() const { return contents_; }
+  std::uint64_t get_scanned_key_count() const { return scanned_key_count_; }
   // Empties or rolls back the store. Only while no process uses it.
   void replace_contents(Contents contents);
 
@@ -54,6 +55,7 @@ class SimulatedStore final : public KeyValueStore {
   Contents contents_;
   std::map<std::uint64_t, KeyValueChanges> undo_log_;  // Of the unflushed changes, by serial number.
   std::uint64_t next_change_serial_ = 0;
+  mutable std::uint64_t scanned_key_count_ = 0;
   Status status_;
   bool is_damaged_ = false;
   std::pair<std::string, std::string> hidden_range_;

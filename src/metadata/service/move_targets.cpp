@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "metadata/service/move_key.h"
+#include "metadata/state/move_key.h"
 #include "topology/datasets.h"
 
 namespace paldera::metadata {
@@ -45,8 +45,9 @@ Task<Status> remove_received_targets(ShardRouter& router, pb::ReadEvents::Reques
         return event.sequence() >= files[item.second].move_target().min_sequence();
       };
       if (event.type() == pb::EVENT_TYPE_TRIMMED) std::erase_if(targets.file_indexes, may_be_target);
-      const bool is_link = event.type() == pb::EVENT_TYPE_SYMLINK;
-      if (event.type() != pb::EVENT_TYPE_FILE && event.type() != pb::EVENT_TYPE_RECOVERED && !is_link) continue;
+      const bool matches_by_name =
+          event.type() == pb::EVENT_TYPE_SYMLINK || (event.type() == pb::EVENT_TYPE_RENAME && event.size() == 0);
+      if (event.type() != pb::EVENT_TYPE_FILE && event.type() != pb::EVENT_TYPE_RECOVERED && !matches_by_name) continue;
       auto [position, end] = targets.file_indexes.equal_range(make_move_key(event));
       if (std::none_of(position, end, may_be_target)) continue;
       bool has_content = event.size() == 0;
@@ -72,8 +73,8 @@ Task<Result<std::map<std::size_t, std::string>>> find_missing_move_targets(const
   for (std::size_t index = 0; index < files.size(); ++index) {
     const pb::DeletedFile& file = files[index];
     if (!file.has_move_target() || file.entry().is_lost()) continue;
-    if (file.move_target().path().empty()) {
-      target_paths.emplace(index, "");
+    if (file.move_target().path().empty() || file.move_target().min_sequence() == kAmbiguousTargetSequence) {
+      target_paths.emplace(index, file.move_target().path());
       continue;
     }
     ExpectedTargets& targets = datasets[std::string(get_entry_dataset(view.get_settings(), file.move_target().path()))];

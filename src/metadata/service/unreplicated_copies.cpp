@@ -1,14 +1,16 @@
 #include "metadata/service/unreplicated_copies.h"
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 #include <span>
 
 #include "base/first_error.h"
 #include "base/path.h"
 #include "metadata/service/authorization.h"
-#include "metadata/service/move_key.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/service/sliced_scanner.h"
+#include "metadata/state/staged_content_index.h"
 #include "metadata/state/staged_reader.h"
 #include "topology/datasets.h"
 
@@ -34,12 +36,24 @@ class CopySearch {
   }
 
   Task<Status> search_staged_files() {
-    const std::string prefix = make_key(Table::kStagedNode);
-    co_return co_await scanner_.scan_range(prefix, get_prefix_end(prefix),
-                                           [&](std::string_view, std::string_view value) {
-                                             match_staged_node(parse_record<pb::StagedNode>(value));
-                                             return true;
-                                           });
+    const auto visit_node = [&](std::string_view, std::string_view value) {
+      match_staged_node(parse_record<pb::StagedNode>(value));
+      return true;
+    };
+    CO_RETURN_IF_ERROR(co_await scanner_.scan_range(
+        make_key(Table::kStagedNode), make_key(Table::kStagedNode, read_first_indexed_staged_id(session_.get_state())),
+        visit_node));
+    const auto source_keys = source_indexes_ | std::views::keys;
+    for (const MoveKey& move_key : std::set<MoveKey>(source_keys.begin(), source_keys.end())) {
+      const std::string prefix = make_staged_content_prefix(move_key);
+      const auto visit_index_key = [&](std::string_view key, std::string_view) {
+        key.remove_prefix(prefix.size());
+        match_staged_node(read_staged_node(session_.get_state(), take_key_integer(key)));
+        return source_indexes_.contains(move_key);
+      };
+      CO_RETURN_IF_ERROR(co_await scanner_.scan_range(prefix, get_prefix_end(prefix), visit_index_key));
+    }
+    co_return Status{};
   }
 
   Task<Status> search_backlog() {
@@ -54,7 +68,13 @@ class CopySearch {
       const pb::DatasetRecord record = session_.read_dataset(path).value_or(pb::DatasetRecord{});
       const auto visit_event = [&](std::string_view, std::string_view value) {
         const auto creation = parse_record<pb::EventRecord>(value);
-        if (may_be_copy(creation)) match_sources(record, creation);
+        const pb::Event& event = creation.event();
+        if (event.type() == pb::EVENT_TYPE_RENAME && event.size() == 0) {  // rsync closes a temporary name.
+          add_copies(make_move_key(event), event.path(), event.sequence(),
+                     [&](const pb::MoveSource& source) { return source.dataset_path() != path; });
+        } else if (may_be_copy(creation)) {
+          match_sources(record, creation);
+        }
         return !source_indexes_.empty();
       };
       CO_RETURN_IF_ERROR(co_await scanner_.scan_range(
@@ -90,9 +110,7 @@ class CopySearch {
 
  private:
   void match_staged_node(const pb::StagedNode& node) {
-    if (node.entry().type() == pb::ENTRY_TYPE_DIRECTORY) return;
-    for (const pb::StagedNode::Link& link : node.links()) {
-      const MoveKey key = make_move_key(node.entry().size(), node.entry().checksum(), "/" + link.name());
+    for (const MoveKey& key : list_move_keys(node)) {
       if (!source_indexes_.contains(key) || !session_.is_staging_dataset(node.dataset_path())) continue;
       const pb::DatasetRecord record = session_.read_dataset(node.dataset_path()).value_or(pb::DatasetRecord{});
       // A finish in progress may have given the file its event already.
@@ -135,7 +153,9 @@ class CopySearch {
       copy.set_source_index(position->second);
       copy.set_path(has_any_permission(principal_, path) ? path : "/");
       copy.set_min_sequence(min_sequence);
-      position = source_indexes_.erase(position);
+      // An equal name does not make the first match the target, so the search continues until it has a second.
+      const bool seeks_second_match = key.first == 0 && matched_indexes_.insert(position->second).second;
+      position = seeks_second_match ? std::next(position) : source_indexes_.erase(position);
     }
   }
 
@@ -145,6 +165,7 @@ class CopySearch {
   Response& response_;
   SlicedScanner scanner_;
   std::multimap<MoveKey, int> source_indexes_;
+  std::set<int> matched_indexes_;  // Of the sources of size 0 that have a copy.
 };
 
 pb::MoveSource make_move_source(const pb::SiteSettings& settings, const pb::DeletedFile& file) {
@@ -197,7 +218,11 @@ Task<Result<std::map<std::size_t, pb::MoveTarget>>> search_site_for_copies(const
         pb::MoveTarget target;
         target.set_path(copy.path());
         target.set_min_sequence(copy.min_sequence());
-        if (copy.source_index() < page.size()) targets.emplace(first_index + copy.source_index(), std::move(target));
+        if (copy.source_index() >= page.size()) continue;
+        const auto [position, is_first] = targets.emplace(first_index + copy.source_index(), std::move(target));
+        if (!is_first && page[copy.source_index()].entry().size() == 0) {
+          position->second.set_min_sequence(kAmbiguousTargetSequence);
+        }
       }
       co_return Status{};
     };

@@ -1,6 +1,7 @@
 #include "metadata/state/dataset_completeness.h"
 
 #include "base/path.h"
+#include "topology/purge_suspension.h"
 
 namespace paldera::metadata {
 namespace {
@@ -15,10 +16,19 @@ bool makes_dataset_for_rejoin(const MutationContext& context, const pb::Mutation
          is_shallow_dataset(update.get_settings(), mutation.dataset_path());
 }
 
-void mark_entry_replicated(ShardUpdate& update, const pb::DatasetRecord& record, std::string_view path) {
+bool declares_new_dataset(const MutationContext& context, const pb::Mutation& mutation) {
+  const ShardUpdate& update = context.get_update();
+  return update.get_format_version() >= kDeclarationFormatVersion && context.get_operation().is_admin() &&
+         mutation.make_directory().declares_new_dataset() &&
+         is_shallow_dataset(update.get_settings(), mutation.dataset_path());
+}
+
+// Sets a flag of the directory `path` without an event.
+void set_directory_flag(ShardUpdate& update, const pb::DatasetRecord& record, std::string_view path,
+                        void (pb::Entry::*set_flag)(bool)) {
   Result<PathLocation> location = DatasetReader(update.get_store(), record).find_entry(path);
   if (!location.is_ok()) return;
-  location->record->mutable_entry()->set_is_replicated_from_peer(true);
+  std::invoke(set_flag, location->record->mutable_entry(), true);
   const std::string sort_key = make_sort_key(get_base_name(path), pb::ENTRY_TYPE_DIRECTORY);
   update.put_record(make_key(Table::kEntry, record.dataset_id(), location->directory_id, sort_key), *location->record);
 }
@@ -66,17 +76,28 @@ Status track_completeness(const MutationContext& context, const pb::Mutation& mu
     dataset.set_is_known_complete(!may_lack_events(update.get_store(), *record, role, update.get_format_version()));
   }
   const std::uint64_t old_sequence = dataset.last_sequence();
+  const bool lacks_peer_seal =
+      dataset.is_replicated_from_peer() && !dataset.is_known_complete() && !is_dataset_sealed(*record);
   RETURN_IF_ERROR(apply());
-  // `apply` may have replaced the contents of `record`.
-  if (mutation.has_finish_dataset() && context.get_operation().is_admin() &&
-      record->dataset().is_replicated_from_peer()) {
+  // `apply` may have replaced the contents of `record`. The lost primary was not bound by a seal that this site begins.
+  if (update.get_format_version() >= kDeclarationFormatVersion && lacks_peer_seal && is_dataset_sealed(*record)) {
+    record->mutable_dataset()->set_may_lack_events(true);
+  }
+  const bool is_admin_finish = mutation.has_finish_dataset() && context.get_operation().is_admin();
+  if (is_admin_finish && update.get_format_version() >= kDeclarationFormatVersion) {
+    record->mutable_dataset()->set_is_known_complete(true);
+  }
+  if (is_admin_finish && record->dataset().is_replicated_from_peer()) {
     record->mutable_dataset()->set_is_known_complete(true);
     record->mutable_dataset()->clear_has_outdated_names();
     record->mutable_dataset()->clear_may_lack_events();
     record->mutable_dataset()->clear_catch_up_sequence();
   }
-  if (record->dataset().last_sequence() > old_sequence && makes_dataset_for_rejoin(context, mutation)) {
-    mark_entry_replicated(update, *record, mutation.make_directory().path());
+  if (record->dataset().last_sequence() <= old_sequence) return {};
+  if (makes_dataset_for_rejoin(context, mutation)) {
+    set_directory_flag(update, *record, mutation.make_directory().path(), &pb::Entry::set_is_replicated_from_peer);
+  } else if (declares_new_dataset(context, mutation)) {
+    set_directory_flag(update, *record, mutation.make_directory().path(), &pb::Entry::set_is_declared_new);
   }
   return {};
 }

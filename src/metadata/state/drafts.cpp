@@ -51,11 +51,14 @@ bool defer_recovery(DatasetWriter& writer, pb::DatasetRecord& record, const pb::
   return true;
 }
 
-// A draft of a dataset that is being finished waits for the end of that.
+// A draft of a dataset that is being finished waits for the end of that, except at a fenced site, where
+// the finish never continues and the rejoin sets the staged files aside.
 void recover_staged_draft(ShardUpdate& update, pb::DatasetRecord& dataset, const pb::Operation::ExpireDraft& operation,
                           const pb::DraftRecord& draft) {
   StagedWriter writer(update, dataset);
-  if (!check_dataset_open(dataset).is_ok() || find_staging_blocker(dataset, update.get_role()) != 0) return;
+  const bool is_finish_abandoned = update.get_format_version() >= 5 && update.get_role() == pb::SITE_ROLE_FENCED;
+  if (!is_finish_abandoned && !check_dataset_open(dataset).is_ok()) return;
+  if (find_staging_blocker(dataset, update.get_role()) != 0) return;
   for (const std::string& path : list_recovery_paths(update.get_settings(), draft, update.allocate_serial())) {
     if (!validate_path(path).is_ok()) continue;
     const Result<PathLocation> location = writer.get_names().resolve_path(path);

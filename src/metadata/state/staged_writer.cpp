@@ -7,6 +7,7 @@
 #include "metadata/state/dataset_writer.h"
 #include "metadata/state/directory_times.h"
 #include "metadata/state/limits.h"
+#include "metadata/state/staged_content_index.h"
 #include "topology/staged_inode_numbers.h"
 
 namespace paldera::metadata {
@@ -88,6 +89,7 @@ void StagedWriter::unlink_node(pb::StagedNode& node, std::string_view path, std:
   record_staged_change(update_, node);
   if (!links.empty()) return store_staged_node(update_, node);
   if (node.entry().type() != pb::ENTRY_TYPE_FILE) {
+    unindex_staged_node(update_, get_staged_id(node));
     return update_.erase_key(make_key(Table::kStagedNode, get_staged_id(node)));
   }
   node.set_last_path(std::string(path));
@@ -154,6 +156,7 @@ void change_staged_attributes(ShardUpdate& update, pb::StagedNode& node, const p
 }
 
 void store_staged_node(ShardUpdate& update, const pb::StagedNode& node) {
+  index_staged_node(update, node);
   update.put_record(make_key(Table::kStagedNode, get_staged_id(node)), node);
 }
 
@@ -192,6 +195,7 @@ void end_retirement(ShardUpdate& update, const pb::Operation::EndRetirement& ope
   if (operation.is_postponed()) return schedule_retirement(update, retired.staged_id(), retired.version());
   if (retired.version() == 0) {
     release_staged_content(update, read_staged_node(update.get_store(), retired.staged_id()));
+    unindex_staged_node(update, retired.staged_id());
     return update.erase_key(make_key(Table::kStagedNode, retired.staged_id()));
   }
   const std::string key = make_key(Table::kOldStagedVersion, retired.staged_id(), retired.version());

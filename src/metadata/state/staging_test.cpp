@@ -1,3 +1,4 @@
+#include "metadata/state/staged_content_index.h"
 #include "metadata/state/staged_reader.h"
 #include "support/state_machine_fixture.h"
 
@@ -6,7 +7,7 @@ namespace {
 
 class StagingTest : public StateMachineTest {
  protected:
-  StagingTest() {
+  explicit StagingTest(std::uint32_t format_version = kProgramFormatVersion) : StateMachineTest(format_version) {
     pb::Mutation mutation;
     mutation.mutable_stage_dataset();
     EXPECT_TRUE(is_ok(apply_mutation(mutation)));
@@ -67,7 +68,7 @@ TEST_F(StagingTest, FinishProceedsInBoundedStepsAndLeavesNoStagedRecord) {
   EXPECT_EQ(read_summary().backlog_bytes(), 300 * kFileCount);
 
   free_retired_records();
-  for (const Table table : {Table::kStagedNode, Table::kStagingAge, Table::kFinishingDataset}) {
+  for (const Table table : {Table::kStagedNode, Table::kStagedContent, Table::kStagingAge, Table::kFinishingDataset}) {
     EXPECT_EQ(list_keys(table).size(), 0) << static_cast<char>(table);
   }
   EXPECT_EQ(list_keys(Table::kEntry).size(), kFileCount + 5 + 55);
@@ -93,6 +94,37 @@ TEST_F(StagingTest, TruncationAtAnOpenProceedsInBoundedStepsAndEveryExtentIsFree
                             Table::kExtent, Table::kSegmentExtent, Table::kEntry}) {
     EXPECT_EQ(list_keys(table).size(), 0) << static_cast<char>(table);
   }
+}
+
+class StagingUpgradeTest : public StagingTest {
+ protected:
+  StagingUpgradeTest() : StagingTest(4) {}
+
+  bool has_index_key(const MoveKey& key) const { return has_key_with_prefix(store_, make_staged_content_prefix(key)); }
+};
+
+TEST_F(StagingUpgradeTest, ContentIndexFollowsTheNodesThatAreCreatedInFormat5) {
+  ASSERT_TRUE(is_ok(apply_mutation(make_close("/b/p/d/old", 300, 1, {make_row(0, 0)}))));
+  const std::uint64_t old_id = outcome_.result().entry().staged().staged_id();
+  EXPECT_EQ(read_first_indexed_staged_id(store_), UINT64_MAX);
+  command_header_.set_format_version(5);
+  ASSERT_TRUE(is_ok(apply_mutation(make_chmod("/b/p/d/old", 0600))));
+  EXPECT_EQ(list_keys(Table::kStagedContent).size(), 0);
+
+  ASSERT_TRUE(is_ok(apply_mutation(make_close("/b/p/d/directory/new", 300, 2, {make_row(0, 100)}))));
+  EXPECT_GT(read_first_indexed_staged_id(store_), old_id);
+  EXPECT_TRUE(has_index_key({300, 2}));
+  ASSERT_TRUE(is_ok(open_file(1)));
+  EXPECT_TRUE(has_index_key(make_move_key(0, 0, kFilePath)));
+  ASSERT_TRUE(is_ok(write_version(1, 300, {make_row(0, 200)})));
+  EXPECT_FALSE(has_index_key(make_move_key(0, 0, kFilePath)));
+  EXPECT_TRUE(has_index_key({300, outcome_.result().entry().checksum()}));
+  EXPECT_EQ(list_keys(Table::kStagedContent).size(), 2);
+
+  for (const char* path : {"/b/p/d/old", "/b/p/d/directory/new", kFilePath.c_str()}) {
+    ASSERT_TRUE(is_ok(apply_mutation(make_delete(path))));
+  }
+  EXPECT_EQ(list_keys(Table::kStagedContent).size(), 0);
 }
 
 // The fixture checks that a refusal changes nothing.

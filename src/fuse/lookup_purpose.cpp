@@ -1,0 +1,52 @@
+#include "fuse/lookup_purpose.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include "fuse/process_inspection.h"
+
+namespace paldera::mount {
+namespace {
+
+// An inspection blocks while the process is in execve(), and has no result until the thread sleeps.
+constexpr Duration kPurposeInspectionTimeout = 10s;
+constexpr Duration kPurposePollInterval = 1ms;
+
+// cp tests its target with O_PATH, and HDF5 with O_RDWR.
+LookupPurpose classify_open_flags(std::uint64_t flags) {
+  return (flags & (O_ACCMODE | O_CREAT | O_PATH)) == O_RDONLY ? LookupPurpose::kRead : LookupPurpose::kExistenceCheck;
+}
+
+LookupPurpose classify_system_call(const SystemCall& call) {
+  switch (call.number) {
+    case SYS_openat:
+      return classify_open_flags(call.arguments[2]);
+#ifdef SYS_open
+    case SYS_open:
+      return classify_open_flags(call.arguments[1]);
+    case SYS_mkdir:
+#endif
+    case SYS_mkdirat:
+      return LookupPurpose::kCreation;
+    default:
+      return LookupPurpose::kExistenceCheck;
+  }
+}
+
+}  // namespace
+
+Task<LookupPurpose> read_lookup_purpose(Worker& worker, pid_t thread_id) {
+  Clock& clock = worker.get_clock();
+  const Deadline deadline = clock.get_deadline(kPurposeInspectionTimeout);
+  const auto inspect_thread = [thread_id]() -> Result<std::optional<SystemCall>> {
+    return read_system_call(thread_id);
+  };
+  while (clock.get_time() < deadline) {
+    const auto call = co_await run_with_deadline(clock, deadline, worker.get_loop().run_blocking(inspect_thread));
+    if (call.is_ok() && *call) co_return classify_system_call(**call);
+    co_await clock.sleep_for(kPurposePollInterval);
+  }
+  co_return LookupPurpose::kExistenceCheck;
+}
+
+}  // namespace paldera::mount

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "fuse/worker.h"
+
+namespace paldera::mount {
+
+// A LOOKUP request does not tell its purpose, but the system call of its thread does. kExistenceCheck for every call
+// that a writer may use to test a name, and if the thread may not be inspected.
+Task<LookupPurpose> read_lookup_purpose(Worker& worker, pid_t thread_id);
+
+}  // namespace paldera::mount
