@@ -12,6 +12,6 @@
 
 It also keeps [a move out of a tree with both keys](bug-rclone-move-of-linked-tree.md) from completing.
 
-**A wrong trade:** to let that move complete, a release by rclone itself was made to act at once. That brought the loss back if the other client was rclone too, and was undone.
+**A wrong trade:** to let that move complete, a release by rclone itself was made to act at once. That brought the loss back if the other client was rclone too, and let `rclone dedupe` delete a file whose directory had five links. It was undone.
 
-**Tests:** `tests/regressions/test_refused_rclone_deletion_permits_concurrent_move.py`; `test_refused_deletion_of_an_alias_does_not_permit_a_concurrent_move` in `tests/interop/test_s3_links.py`.
+**Tests:** `tests/regressions/test_refused_rclone_deletion_permits_concurrent_move.py`, `test_rclone_dedupe_deletes_only_copy.py`; `test_refused_deletion_of_an_alias_does_not_permit_a_concurrent_move` in `tests/interop/test_s3_links.py`.

@@ -157,7 +157,8 @@ Task<void> DatasetMirror::wait_for_pending_events() { co_await pending_slots_.ac
 Task<Status> DatasetMirror::start_event(pb::Event event) {
   // Any other event may refer to a file that is still being downloaded.
   if (!is_file_event(event) && event.type() != pb::EVENT_TYPE_MAKE_DIRECTORY) co_await wait_for_pending_events();
-  if (is_vacating_event(event) && event.sequence() > checkpoint_sequence_.value_or(0)) {
+  const bool is_after_checkpoint = event.sequence() > checkpoint_sequence_.value_or(0);
+  if (is_vacating_event(event) && is_after_checkpoint) {
     CO_RETURN_IF_ERROR(co_await apply_vacating_event(event));
     checkpoint_sequence_ = event.sequence();
   } else if (!checkpoint_sequence_) {
@@ -174,7 +175,7 @@ Task<Status> DatasetMirror::start_event(pb::Event event) {
   Semaphore::Permit slot = co_await pending_slots_.acquire_permit();
   pending_events_.push({event, outcome, std::move(slot)});
   Status status;
-  if (event.type() == pb::EVENT_TYPE_RENAME) status = co_await fetch_renamed_entries(event);
+  if (event.type() == pb::EVENT_TYPE_RENAME && !is_after_checkpoint) status = co_await fetch_renamed_entries(event);
   if (!is_vacating_event(event)) status = co_await start_entry_change(event, event.sequence(), outcome);
   if (is_vacating_event(event) || !status.is_ok()) outcome.set_value(status);
   co_return status;
@@ -339,12 +340,15 @@ Task<Status> DatasetMirror::apply_vacating_event(pb::Event event) {
                       dataset_path, directory.get_display_path(""));
   };
   const std::string checkpoint = format_checkpoint(dataset_path_, event);
-  co_return co_await session_.get_loop().run_blocking([=, directory = directory_]() -> Status {
+  CO_RETURN_IF_ERROR(co_await session_.get_loop().run_blocking([=, directory = directory_]() -> Status {
     // A trimmed event is repeated by itself until its checkpoint is stored.
     if (path != "") RETURN_IF_ERROR(directory.store_checkpoint(std::string(kPendingPrefix) + checkpoint));
-    RETURN_IF_ERROR(change_directory());
-    return directory.store_checkpoint(checkpoint);
-  });
+    return change_directory();
+  }));
+  // The checkpoint stays pending meanwhile, so that a run with a later from_sequence completes an interrupted fetch.
+  if (event.type() == pb::EVENT_TYPE_RENAME) CO_RETURN_IF_ERROR(co_await fetch_renamed_entries(event));
+  co_return co_await session_.get_loop().run_blocking(
+      [checkpoint, directory = directory_] { return directory.store_checkpoint(checkpoint); });
 }
 
 }  // namespace paldera

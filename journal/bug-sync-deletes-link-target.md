@@ -1,0 +1,15 @@
+# `sync --delete` deletes the target of a link that it keeps (partly open)
+
+**Found by:** an independent test of the clients, by a model that wrote none of the code.
+
+**Symptom:** the stored link `best` leads to `frame7`, and the source has only `best`. The sync exits with 0, and `best` is 409 `UnresolvedLink`. The source keeps its bytes.
+
+**Cause:** the client takes the link for an unchanged object, and deletes its target.
+
+**Fix for the aws cli:** its user agent names the command. The listing of a sync records [the aliases](bug-rclone-move-by-size.md) of the listed files that its key may delete, and the sync's deletions check them.
+
+**Cost:** a commit for each such key, also in a download. A sync that deletes both keys can fail once; a link to a directory must be deleted first.
+
+**Why the rest is open:** the same guard does not carry over. s5cmd's `sync --delete` sends the listing and deletion of its `rm` with a pattern, and `rclone sync --fast-list --size-only` those of a purge. Each repetition would record the aliases again, so neither client could delete a tree with a link to one of its directories.
+
+**Tests:** `tests/regressions/test_sync_deletes_target_of_kept_link.py`, whose case for s5cmd is expected to fail.
