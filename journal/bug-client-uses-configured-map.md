@@ -10,7 +10,7 @@
 
 **Fix, for running clients:** a map of version 0 never replaces another. Seed 1347 passes.
 
-**Fix, for new clients:** a client asks the other seeds, and waits up to `operation_timeout` for a stored map, except in [five `admin` commands](bug-purge-at-starting-site-skips-guards.md). Refusing the request in the server was rejected, because `admin recover-etcd` finds the servers through that map.
+**Fix, for new clients:** a client asks the other seeds, and waits up to `operation_timeout` for a stored map, except in [four `admin` commands](bug-purge-at-starting-site-skips-guards.md). Refusing the request in the server was rejected, because `admin recover-etcd` finds the servers through that map.
 
 **Failed attempt:** the same change was undone once, because its extra calls changed the random choices of every simulated start, and two simulation tests then failed. Both had causes of their own: [redirects](bug-first-redirect-over-full-wan.md) and [shares](bug-allowance-jumps-on-full-links.md) on full links.
 

@@ -6,7 +6,7 @@
 
 **Cause:** both guards are in the client and read the role from its map. A starting server answers with [the map of its configuration](bug-client-uses-configured-map.md), which still says `replica`. The fix for that had exempted all `admin` commands, on the wrong guess that the servers check whatever these do.
 
-**Fix:** every command waits for the stored map, except the five that repair or inspect a site without etcd. None of those reads the role.
+**Fix:** every command waits for the stored map, except the four that repair or inspect a site without etcd. None of those reads the role. `declare-dead` was exempt at first, but the configured map has no device ids for it.
 
 **Rejected:** a check in `purge` alone. `reconcile`, `rejoin`, `declare-primary-lost` and `fsck` read the role from the same map.
 

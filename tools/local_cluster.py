@@ -11,7 +11,7 @@ import signal
 import subprocess
 import tempfile
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, Callable, Iterable, Iterator, Mapping, TypeVar
 
@@ -114,14 +114,18 @@ class Server:
     def send_signal(self, signal_number: int) -> None:
         os.kill(self.pid, signal_number)
 
-    def start_process(self, is_detached: bool = True, **options: Any) -> None:
-        """Start this server alone, without waiting. `cluster down` stops it. `options` are those of Popen."""
+    def start_process(self, is_detached: bool = True, **options: Any) -> "Server":
+        """Start this server alone, without waiting, and return it with its new `pid`.
+
+        `cluster down` stops it. `options` are those of Popen.
+        """
         directory = self.state_directory.parent
         command = [str(PALDERA), "server", "--config", str(directory.parent / "site.toml"), "--name", self.name]
         with open(directory / "server.log", "ab") as log:
-            subprocess.Popen(
+            process = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=is_detached, **options
             )
+        return replace(self, pid=process.pid)
 
     def read_log(self) -> str:
         return (self.state_directory.parent / "server.log").read_text(errors="replace")

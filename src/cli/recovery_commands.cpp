@@ -103,7 +103,6 @@ void add_recovery_commands(Command admin) {
   declare.add_argument("SERVER", "Name of the server", store_text(options.server_name));
   declare.add_option("--device", "ID", "Only this device; may be repeated", append_text(options.device_ids));
   declare.add_flag("-y,--yes", "Do not ask for confirmation", options.is_confirmed);
-  declare.accept_configured_map();
   declare.set_client_action([&options](Session& session) { return declare_devices_dead(session, options); });
 }
 

@@ -128,18 +128,17 @@ def test_flash_device_that_was_absent_at_the_last_start_can_be_declared_dead(clu
     os.unlink(flash_path)
 
     def start_servers_except(absent_names, failed_device_count):
-        for server in cluster.get_servers():
-            if server.name not in absent_names:
-                server.start_process()
+        servers = [server.start_process() for server in cluster.get_servers() if server.name not in absent_names]
         expected_counts = (SERVER_COUNT - 2, failed_device_count)
         status = cluster.wait_for_status(
             lambda status: (status["servers_up"], status["failed_device_count"]) == expected_counts, "the others are up"
         )
         assert status["shards_available"] == 0
+        return servers
 
-    start_servers_except(holder_names[1:3], 1)
+    running_servers = start_servers_except(holder_names[1:3], 1)
     time.sleep(2)  # The manager stores the device list.
-    cluster.stop_cluster()
+    kill_servers(running_servers)
     start_servers_except(holder_names[:2], 1)
     declaration = ("admin", "declare-dead", holder_names[0], "--yes")
     assert (

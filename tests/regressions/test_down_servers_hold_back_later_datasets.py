@@ -19,7 +19,8 @@ def test_down_servers_hold_back_later_datasets():
         cluster.put_bytes("/mx/p1/first/frame", b"first")
         wait_until_remote_safe(cluster)
         cluster.cut_wan()
-        cluster.put_bytes(PATH, os.urandom(100_000))
+        content = os.urandom(100_000)
+        cluster.put_bytes(PATH, content)
         cluster.put_bytes(f"{LATER_DATASET}/frame", b"later")
         cluster.wait_until_drained()
         chunks = cluster.run_json_lines_command("admin", "locate", PATH)[0]["chunks"]
@@ -31,4 +32,8 @@ def test_down_servers_hold_back_later_datasets():
         with contextlib.suppress(TimeoutError):
             wait_until(lambda: LATER_DATASET in list_entries(cluster, "north"), "it replicates", DEFERRAL_TIMEOUT_S)
         paths = list(list_entries(cluster, "north"))
+        cluster.start_cluster()
+        wait_until_remote_safe(cluster)
+        assert cluster.run_command("get", PATH, "-", site="north").stdout == content
+        assert LATER_DATASET in list_entries(cluster, "north")
         require_promise(LATER_DATASET in paths, f"North has {LATER_DATASET}", paths)

@@ -9,7 +9,7 @@ import contextlib
 import time
 
 from core_scenarios import fail_file_system, open_cluster, open_state_file_system
-from local_cluster import kill_servers, wait_until
+from local_cluster import kill_servers
 from operator_scenarios import describe_result, run_client
 from verdict import IS_CONTROL, intermittent_known_issue, require_promise
 
@@ -37,7 +37,7 @@ def check_host_crash_after_directory_failures(wait_before_crash):
         cluster.start_cluster()
         time.sleep(10)
         cluster.put_bytes(FILE_PATH, b"frame")
-        wait_until(lambda: b"any host and 2 disks" in cluster.run_command("status").stdout, "the site is protected")
+        assert b"any host and 2 disks" in cluster.run_command("status").stdout
         servers = cluster.get_servers()
         for server in servers[1:3]:
             fail_file_system(server.state_directory)
