@@ -20,7 +20,7 @@ A file that is unreadable at the primary is published without its bytes, because
 
 **Regressions of that fix,** found by an independent test of it, by a model. The first version failed the command where it stored no second copy. That never ended if a deep dataset held back the removal of its beamline, or if the dataset was finished (`test_reconcile_fails_after_beamline_removal.py`, `test_reconcile_fails_without_writable_second_copy.py`). Any open dataset now takes the copy. Deferring a file whose servers are down also applied to the replacement, so North discarded the only readable copy; the fetch now fails instead (`test_reconcile_discards_file_whose_primary_servers_are_down.py`).
 
-**A dataset that takes no second copy,** because it is finished or has another depth, was still discarded early. Adding a file to a finished dataset would end its seal, and does not help with another depth. In format 5 the reconciliation instead replicates the datasets below `/reconciled` before their entries in their parents, which a promotion re-creates. If one of them is diverged too, or has another depth, a second copy goes into a new directory in `/`, which is a dataset at any depth. The usual replicator can join after the first event, so the files may cross the WAN twice.
+**A dataset that takes no second copy,** because it is finished or has another depth, was still discarded early. Adding a file to a finished dataset would end its seal, and does not help with another depth. In format 5 the reconciliation instead replicates the datasets below `/reconciled` before their entries in their parents, which a promotion re-creates. If one of them is diverged too, or has another depth, a second copy goes into a new directory in `/`, which is a dataset at any depth. The usual replicator can join after the first event, so the files may cross the WAN twice. This also covers a finished dataset while another beamline holds `/reconciled` back, which an independent test of the reconciliation found, by a model that wrote none of it (`RollbackTest.FileOfAFinishedDatasetReplicatesWhileAnotherBeamlineHoldsBackTheRoot`).
 
 With different depths, North discards the beamline's entries before the datasets below them have second copies, and a promotion then omitted those from listings (`test_partial_reconcile_of_other_depth_hides_datasets.py`). The promotion now [re-creates their entries](bug-removal-at-rolled-back-primary-hides-dataset.md).
 

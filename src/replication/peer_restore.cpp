@@ -107,6 +107,22 @@ Task<Status> restore_file_from_peer(Client& local_client, Client& peer_client, s
   co_return Status{};
 }
 
+Task<Status> restore_missing_files_at_peer(Client& local_client, Client& peer_client, std::string dataset_path) {
+  Client& source = local_client;
+  Client& destination = peer_client;
+  // Each restored file can add an unlisted one to the list.
+  for (std::uint64_t last_file_id = 0;;) {
+    CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(destination, dataset_path));
+    const auto next = std::ranges::upper_bound(dataset.missing_file_ids(), last_file_id);
+    if (next == dataset.missing_file_ids().end()) co_return Status{};
+    for (const std::uint64_t file_id : std::vector(next, dataset.missing_file_ids().end())) {
+      const Status status = co_await restore_file_from_peer(destination, source, dataset_path, file_id);
+      if (!status.is_ok() && is_transient(status.get_error().code)) co_return status;
+      last_file_id = file_id;
+    }
+  }
+}
+
 bool is_beyond_repair(const pb::Segment& segment, const pb::SiteSettings& settings) {
   return std::count_if(segment.chunks().begin(), segment.chunks().end(), std::mem_fn(&pb::ChunkLocation::is_damaged)) >
          settings.parity_chunk_count();

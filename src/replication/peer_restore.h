@@ -16,6 +16,10 @@ bool may_have_lost_segments(const pb::ShardSummary& summary, const ClusterView& 
 Task<Status> restore_file_from_peer(Client& local_client, Client& peer_client, std::string dataset_path,
                                     std::uint64_t file_id);
 
+// Gives the peer site this site's bytes of the files that it has published without them. Skips a file that this site
+// lacks or has lost, and fails only with a transient error of a copy, or if the peer's dataset cannot be read.
+Task<Status> restore_missing_files_at_peer(Client& local_client, Client& peer_client, std::string dataset_path);
+
 // Rewrites the files of segments that lack more than m chunks with the peer site's bytes, by relocation. A segment is
 // removed once no file refers to it.
 class PeerRestorer {

@@ -197,6 +197,7 @@ Task<void> ReplicationService::serve_fenced_shard(ShardId shard_id) {
         }
         CO_ASSIGN_OR_RETURN(Client* const local_client, co_await clients_.get_local_client());
         CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
+        CO_RETURN_IF_ERROR(co_await restore_missing_files_at_peer(*local_client, *peer_client, dataset_path));
         co_return co_await return_fenced_dataset(*local_client, *peer_client, std::move(dataset_path), progress);
       });
   fenced_shards_[shard_id] = &runner;

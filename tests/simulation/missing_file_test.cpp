@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "metadata/service/unreplicated_copies.h"
 #include "metadata/state/missing_files.h"
 #include "simulation/replication_fixture.h"
 #include "support/metadata_mutations.h"
@@ -252,6 +253,24 @@ TEST_F(UnlistedFileTest, NorthThatIsRolledBackToBeforeTheCopyWithdrawsIt) {
   cluster_.set_wan_cut(false);
   world_.run_for(30s);
   EXPECT_FALSE(is_remote_safe(kUnlistedPath));
+}
+
+TEST_F(MissingFileTest, MoveTargetThatThePrimaryNeverGotIsAnUnreplicatedCopy) {
+  put_unreadable_file("/b/p/f");
+  replicate_later_dataset();
+  pb::DeletedFile source;
+  *source.mutable_entry() = require_value(run_task(primary_->look_up_entry("/b/p/f")));
+  source.mutable_entry()->set_path("/b/p/first/source");
+  cluster_.set_wan_cut(true);
+  ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::DeclarePrimaryLost>({}))));
+  restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, true);
+  restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
+  cluster_.set_wan_cut(false);
+  ASSERT_TRUE(is_ok(run_task(north_->wait_until_remote_safe("/b/p/later/f", get_deadline()))));
+
+  const auto copy_paths = require_value(run_task(
+      metadata::find_unreplicated_copies(north_->get_view(), north_->get_router(), {source}, "", get_deadline())));
+  EXPECT_THAT(copy_paths, testing::ElementsAre(testing::Pair(0, "/b/p/f")));
 }
 
 TEST_F(MissingFileTest, PromotedSiteAcceptsNoBytesThatItCannotCompare) {

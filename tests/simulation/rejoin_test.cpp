@@ -52,7 +52,7 @@ class InterruptedReconciliationTest : public RejoinTest {
     ASSERT_TRUE(is_ok(run_task(primary_->remove_directory(path))));
   }
 
-  void reconcile_proposal_and_rejoin() {
+  void reconcile_proposal_and_promote_north() {
     cluster_.set_wan_cut(false);
     ASSERT_TRUE(cluster_.wait_for_status(cluster_.get_north(),
                                          [](const auto& status) { return status.diverged_dataset_count() == 2; }));
@@ -63,8 +63,6 @@ class InterruptedReconciliationTest : public RejoinTest {
     for (const char* path : {"/", "/b", "/b/p", "/b/p/d"}) {
       ASSERT_TRUE(is_ok(run_task(north_->finish_dataset(path, false)))) << path;
     }
-    ASSERT_TRUE(is_ok(rejoin_primary()));
-    ASSERT_TRUE(is_ok(run_task(north_->wait_until_remote_safe("/", get_deadline()))));
   }
 };
 
@@ -80,7 +78,9 @@ TEST_F(InterruptedReconciliationTest, DatasetDoesNotWaitForADiscardedEventOfItsP
   put_file("/b/p/d/file", 1000);
   wait_until_remote_safe("/");
   roll_back_primary();
-  reconcile_proposal_and_rejoin();
+  reconcile_proposal_and_promote_north();
+  ASSERT_TRUE(is_ok(rejoin_primary()));
+  ASSERT_TRUE(is_ok(run_task(north_->wait_until_remote_safe("/", get_deadline()))));
   EXPECT_TRUE(is_ok(check_file(*primary_, "/b/p/d/file")));
 }
 
@@ -96,7 +96,11 @@ TEST_F(InterruptedReconciliationTest, ParentDoesNotWaitForADiscardedEventOfItsDa
   for (int index = 0; index < 5; ++index) make_and_remove_directory(fmt::format("/b/p/d/{}", index));
   ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/d/common"))));
   ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/b/p/d"))));
-  reconcile_proposal_and_rejoin();
+  reconcile_proposal_and_promote_north();
+  restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, true);
+  restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
+  cluster_.set_wan_cut(false);
+  ASSERT_TRUE(is_ok(run_task(north_->wait_until_remote_safe("/", get_deadline()))));
   EXPECT_TRUE(is_ok(check_file(*primary_, "/b/p/notes")));
 }
 

@@ -199,6 +199,21 @@ TEST_F(RunningReconciliationTest, PromotionDuringTheFetchKeepsTheDivergedHistory
   expect_north_files(*north_);
 }
 
+TEST_F(RunningReconciliationTest, FailedFetchReleasesThePartialReplacement) {
+  for (const Deadline deadline = get_deadline(); read_north_dataset().replacement_sequence() < 2; world_.run_for(5ms)) {
+    ASSERT_LT(world_.get_clock().get_time(), deadline);
+  }
+  cluster_.set_wan_cut(true);
+  for (const Deadline deadline = world_.get_clock().get_deadline(15min);
+       read_north_dataset().replacement_sequence() != 0; world_.run_for(5s)) {
+    ASSERT_LT(world_.get_clock().get_time(), deadline);
+  }
+  world_.run_for(30s);  // The replacement is released.
+  cluster_.set_wan_cut(false);
+  reconcile_and_replicate();
+  expect_north_files(*north_);
+}
+
 TEST_F(RunningReconciliationTest, ReconciliationIsRepeatedAfterARestartOfNorth) {
   for (const Deadline deadline = get_deadline(); read_north_dataset().replacement_sequence() < 2; world_.run_for(5ms)) {
     ASSERT_LT(world_.get_clock().get_time(), deadline);
@@ -273,6 +288,26 @@ TEST_P(FinishedSetAsideAncestorTest, NorthHasAConflictingFileWhenItsHistoryIsRep
 }
 
 INSTANTIATE_TEST_SUITE_P(Targets, FinishedSetAsideAncestorTest, testing::Bool());
+
+TEST_F(RollbackTest, FileOfAFinishedDatasetReplicatesWhileAnotherBeamlineHoldsBackTheRoot) {
+  store_text("/b/p/d/first", "first");
+  ASSERT_TRUE(is_ok(run_task(primary_->make_directory("/other/directory", true))));
+  wait_until_remote_safe("/");
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  store_text("/b/p/d/later", "north");
+  store_text("/other/file", "north");
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  roll_back_primary();
+  ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/b/p/d", false))));
+  for (const char* path : {"/other/directory", "/other"})
+    ASSERT_TRUE(is_ok(run_task(primary_->remove_directory(path))));
+  cluster_.set_wan_cut(false);
+  wait_for_diverged_datasets({"/b/p/d", "/other"});
+
+  ASSERT_TRUE(is_ok(run_task(run_reconciliation(*north_, "/b/p/d", [](const auto&) {}))));
+  EXPECT_EQ(require_value(read_text(*north_, "/reconciled/b/p/d/later")), "north");
+}
 
 TEST_F(RollbackTest, FileThatIsLostAtThePrimaryDoesNotBlockAReconciliation) {
   store_text("/b/p/d/common", "common");

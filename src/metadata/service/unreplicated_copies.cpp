@@ -10,6 +10,7 @@
 #include "metadata/service/authorization.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/service/sliced_scanner.h"
+#include "metadata/state/missing_files.h"
 #include "metadata/state/staged_content_index.h"
 #include "metadata/state/staged_reader.h"
 #include "topology/datasets.h"
@@ -91,7 +92,7 @@ class CopySearch {
     CO_RETURN_IF_ERROR(
         co_await scanner_.scan_range(prefix, get_prefix_end(prefix), [&](std::string_view, std::string_view value) {
           auto record = parse_record<pb::DatasetRecord>(value);
-          if (record.dataset().has_unreplicated_loss()) records.push_back(std::move(record));
+          if (may_have_unreplicated_loss(record.dataset())) records.push_back(std::move(record));
           return true;
         }));
     for (const pb::DatasetRecord& record : records) {
