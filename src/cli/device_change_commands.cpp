@@ -72,7 +72,7 @@ class DeviceChange {
 
   Task<Status> replace_device() {
     CO_RETURN_IF_ERROR(co_await find_device());
-    // A device that returns with chunks is no replacement, and must be evacuated before it is pulled.
+    // A device that returns with chunks or an evacuation mark is no replacement, and is evacuated first.
     for (bool is_replaced = false; !is_replaced;) {
       const std::uint64_t old_id = device_->info().device_id();
       bool is_empty = false;
@@ -93,7 +93,8 @@ class DeviceChange {
       if (old_id != 0 && device_->info().device_id() != old_id && device_->info().was_attached_with_chunks()) {
         co_return make_device_changed_error(old_id);
       }
-      is_replaced = device_->info().device_id() != old_id && !device_->info().was_attached_with_chunks();
+      is_replaced = device_->info().device_id() != old_id && !device_->info().was_attached_with_chunks() &&
+                    !device_->is_evacuating();
     }
     co_await print_outcome("replaced", "was replaced");
     co_return Status{};
