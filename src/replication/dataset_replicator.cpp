@@ -5,6 +5,7 @@
 #include "manager/admission/tier_levels.h"
 #include "metadata/state/missing_files.h"
 #include "metadata/state/site_role_checks.h"
+#include "proto/monitoring.pb.h"
 #include "replication/dataset_positions.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
@@ -24,19 +25,25 @@ constexpr int kEventsPerPublication = 2048;
 constexpr std::size_t kPublicationBytes = kMiB;
 constexpr Duration kIdleTimeout = 5s;
 constexpr Duration kRequestTimeout = 30s;
+constexpr Duration kBacklogTimeout = 5s;
 
 bool has_content(const pb::Event& event) {
   return (event.type() == pb::EVENT_TYPE_FILE || event.type() == pb::EVENT_TYPE_RECOVERED) && event.size() > 0;
 }
 
 // Purged files keep their space here until their purge events, which a file that no longer fits would hold back. So
-// they are copied only if the dataset's whole backlog takes at most half of the free capacity.
-bool has_capacity_for_purged_files(const ClusterView& view, std::uint64_t backlog_bytes) {
+// they are copied only if the primary's whole backlog takes at most half of the free capacity. The dataset's
+// `backlog_bytes` applies if the primary's manager does not answer, or has an older value.
+Task<bool> has_capacity_for_purged_files(ReplicationResources resources, std::uint64_t backlog_bytes) {
+  const auto site_backlog = co_await run_with_deadline(resources.clock, resources.clock.get_deadline(kBacklogTimeout),
+                                                       resources.peer_client.call_site<pb::GetBacklog>({}));
+  if (site_backlog.is_ok()) backlog_bytes = std::max(backlog_bytes, site_backlog->backlog_bytes());
+  const ClusterView& view = resources.view;
   std::vector<TierSpace> spaces;
   for (const pb::ServerLoad* load : list_live_server_loads(view)) spaces.push_back(get_capacity_space(*load));
   const TierUsage usage = compute_site_usage(spaces, view.get_settings());
-  return usage.size_bytes == 0 ||
-         2 * static_cast<double>(backlog_bytes) <= (kCapacityPolicy.refusal_level - usage.level) * usage.size_bytes;
+  co_return usage.size_bytes == 0 ||
+      2 * static_cast<double>(backlog_bytes) <= (kCapacityPolicy.refusal_level - usage.level) * usage.size_bytes;
 }
 
 }  // namespace
@@ -136,10 +143,10 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
                                                                            request.from_sequence(), request.limit()));
     }
     CO_ASSIGN_OR_RETURN(const auto move_targets, co_await move_target_finder_.find_move_targets(response));
-    const bool skips_purged_files =
-        last_failure_ == ErrorCode::kFull ||
-        (std::ranges::any_of(response.layouts(), &pb::Layout::is_purged) &&
-         !has_capacity_for_purged_files(resources_.view, response.dataset().backlog_bytes()));
+    bool skips_purged_files = last_failure_ == ErrorCode::kFull;
+    if (!skips_purged_files && std::ranges::any_of(response.layouts(), &pb::Layout::is_purged)) {
+      skips_purged_files = !co_await has_capacity_for_purged_files(resources_, response.dataset().backlog_bytes());
+    }
     const auto segments = std::make_shared<SegmentLocations>();
     take_segment_locations(*response.mutable_segments(), *segments);
     for (int index = 0; index < response.events_size(); ++index) {
