@@ -268,6 +268,8 @@ SiteUsage SiteState::compute_usage() const {
   const pb::SiteSettings& settings = view_.get_settings();
   SiteUsage usage{compute_site_usage(flash_spaces, settings), compute_site_usage(capacity_spaces, settings)};
   usage.unreadable_backlog_bytes = unreadable_backlog_bytes_;
+  const auto diverged_backlog = usage.unreadable_backlog_bytes.extract(kDivergedBacklogName);
+  bool has_diverged_dataset = false;
   usage.writable_server_count = writable_server_count;
   usage.has_too_many_full_state_directories = has_too_many_full_state_directories(view_);
   for (const pb::BeamlineSettings& beamline : settings.beamlines()) {
@@ -275,6 +277,7 @@ SiteUsage SiteState::compute_usage() const {
   }
   for (const auto& [shard_id, summary] : shard_summaries_) {
     usage.backlog_bytes += summary.backlog_bytes();
+    has_diverged_dataset |= summary.diverged_dataset_count() > 0;
     if (usage.quota_used_bytes.empty()) continue;
     for (const pb::BeamlineUsage& beamline : summary.beamlines()) {
       const auto found = usage.quota_used_bytes.find(beamline.name());
@@ -282,6 +285,10 @@ SiteUsage SiteState::compute_usage() const {
       found->second += beamline.size_bytes();
       usage.quota_draft_bytes[beamline.name()] += beamline.draft_bytes();
     }
+  }
+  // A diverged dataset counts with its replicated bytes too, and cannot grow.
+  if (diverged_backlog && has_diverged_dataset) {
+    usage.backlog_bytes -= std::min(diverged_backlog.mapped(), usage.backlog_bytes);
   }
   return usage;
 }

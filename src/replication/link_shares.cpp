@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/path.h"
+#include "manager/admission/admission_controller.h"
 #include "topology/datasets.h"
 
 namespace paldera {
@@ -83,17 +84,21 @@ void LinkShares::record_missing_file(const std::string& dataset_path, std::uint6
   failure.dataset.set_cause(error.message + "; the later events replicate without this file");
 }
 
-void LinkShares::record_backlog(const std::string& dataset_path, std::uint64_t backlog_bytes) {
-  if (const auto found = failures_.find(dataset_path); found != failures_.end()) {
-    found->second.backlog_bytes = backlog_bytes;
+void LinkShares::record_backlog(const pb::Dataset& dataset) {
+  if (const auto found = failures_.find(dataset.path()); found != failures_.end()) {
+    found->second.backlog_bytes = dataset.backlog_bytes();
+    found->second.is_diverged = dataset.is_diverged();
   }
 }
 
 void LinkShares::add_unreadable_backlogs(pb::ReportReplication::Request& request) const {
   std::map<std::string, std::uint64_t> sizes;  // By beamline.
   for (const auto& [dataset_path, failure] : failures_) {
-    if (failure.code != ErrorCode::kDataLoss && failure.code != ErrorCode::kChecksumMismatch) continue;
-    sizes[std::string(get_beamline_name(dataset_path))] += failure.backlog_bytes;
+    if (failure.is_diverged) {
+      sizes[kDivergedBacklogName] += failure.backlog_bytes;
+    } else if (failure.code == ErrorCode::kDataLoss || failure.code == ErrorCode::kChecksumMismatch) {
+      sizes[std::string(get_beamline_name(dataset_path))] += failure.backlog_bytes;
+    }
   }
   for (const auto& [beamline_name, size_bytes] : sizes) {
     pb::UnreadableBacklog& backlog = *request.add_unreadable_backlogs();

@@ -35,7 +35,7 @@ class LinkShares {
   // The dataset replicates, except for the bytes of `file_id`. It is reported like one that is held back.
   void record_missing_file(const std::string& dataset_path, std::uint64_t file_id, const Error& error);
   // Call it whenever the primary lists the dataset's backlog. It is ignored unless the dataset is held back.
-  void record_backlog(const std::string& dataset_path, std::uint64_t backlog_bytes);
+  void record_backlog(const pb::Dataset& dataset);
   // Unset unless the dataset is held back.
   std::optional<ErrorCode> find_failure_code(const std::string& dataset_path) const;
   void record_success(const std::string& dataset_path) { failures_.erase(dataset_path); }
@@ -45,6 +45,7 @@ class LinkShares {
     pb::HeldBackDataset dataset;
     std::optional<ErrorCode> code;  // Unset for a missing file.
     std::uint64_t backlog_bytes = 0;
+    bool is_diverged = false;  // At the primary.
     TimePoint first_time;
     TimePoint last_time;
   };

@@ -59,7 +59,7 @@ Task<void> ShardReplicator::replicate_shard() {
     leadership_id_ = response.leadership_id();
     comparer_.observe_primary_leadership(leadership_id_);
     for (const pb::Dataset& dataset : response.datasets()) {
-      resources_.link_shares.record_backlog(dataset.path(), dataset.backlog_bytes());
+      resources_.link_shares.record_backlog(dataset);
       if (awaited_sequences_.emplace(dataset.path(), 0).second) queued_paths_.push_back(dataset.path());
     }
     cursor_ = response.has_more() && !response.datasets().empty() ? response.datasets().rbegin()->path() : "";

@@ -12,6 +12,9 @@
 
 namespace paldera {
 
+// The peer reports the backlog of diverged datasets as an UnreadableBacklog with this beamline_name.
+inline constexpr char kDivergedBacklogName[] = "/";
+
 // Sizes are user data.
 struct SiteUsage {
   TierUsage flash;
