@@ -174,6 +174,10 @@ Task<Error> MissResolver::explain_after_loss(std::string path, bool precedes_wri
   if ((!is_removed && check_no_events_lost(*dataset).is_ok()) || (trusts_seal && co_await is_name_excluded(path))) {
     co_return make_error(ErrorCode::kNotFound, "{} does not exist", path);
   }
+  // During a switch, this server and the shard's leader can have different roles. The caller repeats the request.
+  if (!view_.get_map().has_lost_primary() && view_.get_map().role() != pb::SITE_ROLE_FENCED) {
+    co_return make_error(ErrorCode::kUnavailable, "{} is not at this site, whose role is changing", path);
+  }
   co_return make_error(ErrorCode::kPrimaryUnreachable,
                        "{} is not at this site and may have existed: primary lost after sequence {} of dataset {}",
                        path, dataset->last_sequence(), dataset->path());
