@@ -8,6 +8,6 @@
 
 **Fix:** at a site that was neither promoted nor fenced, that outcome is a transient error, and the client repeats the request. Answering "not found" was rejected: the server's role may be the outdated one, and the new primary may have the name.
 
-**Remaining:** a read can still get 503 with "neither site is the primary" in the moment when that is true: 2 of 4,677 reads in the test.
+**Remaining:** a read of an absent name can still get 503 with "neither site is the primary" while servers of both sites have the role of a replica: 2 to 38 of about 5,000 reads in each of four runs. One read got a redirect to the other site.
 
 **Test:** `tests/regressions/test_switch_reports_lost_primary_for_absent_name.py`.
