@@ -8,6 +8,8 @@
 
 **Fix:** both kinds stay open, and the mount watches the creator. At the timeout or the unmount, only a normal exit makes the file complete. A creator that still runs may be a suspended tar, so its file is marked incomplete. An unlink closes the file, and the timeout is cancelled with it.
 
+**A gap in that fix,** which another such test found: `truncate` by path, and the unlink of one of two hard links, still closed the file as complete, because it had no descriptor. Before its first open it now stays open for as long as it has a name.
+
 **Cost:** a long-running program that uses `mknod` for an empty file gets it marked incomplete, and so does any program before Linux 6.15. An unopened staged file keeps its lease, and delays `finish`, for 10 s.
 
 **Tests:** `tests/regressions/test_unopened_file_of_mknod.py`.

@@ -139,10 +139,17 @@ void WritableFile::release_handle(Request request, const WriteHandle& handle) {
 }
 
 Task<Status> WritableFile::close_unused_file() {
+  if (is_awaiting_first_open()) co_return Status{};
   if (const std::lock_guard lock(mutex_); shared_.handle_count > 0 || std::exchange(shared_.is_closing, true)) {
     co_return Status{};
   }
   co_return co_await close_file();
+}
+
+bool WritableFile::is_awaiting_first_open() {
+  if (const std::lock_guard lock(mutex_); !creator_watch_ || shared_.history.get_creator_id()) return false;
+  const NodeState node = get_node();
+  return node.attributes.is_staged() ? node.attributes.link_count > 0 : !node.is_detached;
 }
 
 void WritableFile::start_first_open_timeout(pid_t creator_thread_id) {

@@ -78,7 +78,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   virtual Task<void> check_lease(std::uint64_t /*version*/) { co_return; }
   // Takes the permissions and extended attributes of the site's `entry`, unless the file has newer ones.
   virtual Task<void> adopt_site_attributes(pb::Entry /*entry*/) { co_return; }
-  // No effect while the file has a handle.
+  // No effect while the file has a handle, or is_awaiting_first_open().
   Task<Status> close_unused_file();
   // For a file of mknod(), which has no handle. Closes it after a timeout unless it has been opened for writing.
   // Requires that `creator_thread_id` is still in that call.
@@ -159,6 +159,8 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   Task<Status> close_file();
   // Ends the wait of start_first_open_timeout(). The file is complete only if its creator has exited normally.
   Task<void> close_unopened_file();
+  // Whether this is a file of mknod() that still has a name and has not been opened for writing.
+  bool is_awaiting_first_open();
   Task<void> check_watched_processes();
   Task<void> poll_inherited_mappings();
   Task<void> check_inherited_mappings(bool finds_new_mappers);

@@ -75,6 +75,34 @@ def check_unmount_duration(creation_command):
         cluster.run_command("stat", f"{DATASET}/empty")
 
 
+def test_truncate_publishes_file_of_mknod():
+    with open_cluster("--sites=1") as (cluster, _), open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
+        path = mount.create_dataset() / "frame"
+        os.mknod(path)
+        if not IS_CONTROL:
+            os.truncate(path, 8)
+        is_open = is_open_file(path)
+        require_promise(is_open, "the file is still open", is_open)
+        with open(path, "r+b") as file:
+            file.write(b"frame")
+        assert cluster.get_bytes(mount.get_store_path(path)) == (b"frame" if IS_CONTROL else b"frame\0\0\0")
+
+
+def test_unlink_of_one_name_closes_staged_file_of_mknod():
+    with open_cluster("--sites=1") as (cluster, _), open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
+        cluster.run_command("stage", DATASET)
+        first_path, second_path = (mount.get_path(f"{DATASET}/{name}") for name in ("first", "second"))
+        os.mknod(first_path)
+        os.link(first_path, second_path)
+        if not IS_CONTROL:
+            first_path.unlink()
+        is_open = is_open_file(second_path)
+        require_promise(is_open, "the file is still open", is_open)
+        first_path.unlink(missing_ok=True)
+        second_path.unlink()
+        cluster.run_command("finish", DATASET)
+
+
 def test_file_of_mknod_is_complete_only_after_normal_exit():
     check_completeness(["mkdir", "-p"])
 
