@@ -27,6 +27,7 @@ struct CloseVerdict {
   bool is_last = false;            // No process can change the file any more.
   bool has_mapping = false;        // A process has a shared mapping of it, and no descriptor.
   bool is_held_by_closer = false;  // The closing process has another descriptor of it.
+  bool is_unreliable = false;      // See ExhaustionCheck.
   ExitState closer_state = ExitState::kRunning;
   // Writers that can end without another FLUSH, or whose exit code could not be read.
   std::vector<pid_t> watched_ids;

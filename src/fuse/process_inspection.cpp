@@ -20,6 +20,7 @@
 #include <string>
 #include <thread>
 
+#include "fuse/exhaustion_check.h"
 #include "io/monotonic_time.h"
 
 namespace paldera::mount {
@@ -56,11 +57,21 @@ constexpr unsigned long kGetInformationCommand = _IOWR(0xFF, 11, ProcessInformat
 
 using DirectoryStream = std::unique_ptr<DIR, int (*)(DIR*)>;
 
-DirectoryStream open_directory(const std::string& path) { return {opendir(path.c_str()), &closedir}; }
+DirectoryStream open_directory(const std::string& path) {
+  DirectoryStream directory(opendir(path.c_str()), &closedir);
+  if (!directory) ExhaustionCheck::record_error();
+  return directory;
+}
+
+FileDescriptor open_descriptor(const std::string& path) {
+  FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!descriptor.is_open()) ExhaustionCheck::record_error();
+  return descriptor;
+}
 
 // Unset on failure, with errno set.
 std::optional<std::string> read_text(const std::string& path) {
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const FileDescriptor file = open_descriptor(path);
   if (file.get() < 0) return std::nullopt;
   std::string text;
   std::array<char, 4096> block;
@@ -259,7 +270,7 @@ std::optional<FileIdentity> read_file_identity(int directory_descriptor, const c
 
 Reference find_writable_descriptor(pid_t thread_id, const FileIdentity& file, DescriptorInodes* known_inodes,
                                    std::vector<std::uint64_t>* socket_inodes) {
-  const FileDescriptor directory(open(fmt::format("/proc/{}/fd", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+  const FileDescriptor directory = open_descriptor(fmt::format("/proc/{}/fd", thread_id));
   if (directory.get() < 0) return classify_inspection_error();
   const auto is_skipped = [&](std::size_t number) {
     if (known_inodes == nullptr || number >= known_inodes->size()) return false;

@@ -9,6 +9,7 @@
 #include "base/number_parsing.h"
 #include "fuse/kernel_session.h"
 #include "io/core_count.h"
+#include "io/descriptor_limit.h"
 #include "io/memory_release.h"
 
 namespace paldera {
@@ -151,6 +152,7 @@ Status run_mount(const ClientOptions& client_options, const MountOptions& option
   for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&stop_signals, signal_number);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
 
+  raise_descriptor_limit();
   disable_huge_heap_pages();
   const std::uint64_t memory_bytes = options.memory_bytes.value_or(client_options.memory_budget_bytes);
   // The kernel pins each page that it copies. Partly used huge pages would exceed a small budget.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/log.h"
+#include "fuse/exhaustion_check.h"
 #include "io/monotonic_time.h"
 #include "topology/datasets.h"
 
@@ -47,6 +48,7 @@ pid_t WritableFile::add_writer(pid_t thread_id) {
   if (thread_id == 0) return 0;
   if (std::exchange(shared_.last_writing_thread_id, thread_id) == thread_id) return shared_.last_writing_process_id;
   FileUsers& users = shared_.users;
+  const ExhaustionCheck exhaustion;
   if (users.writer_ids.size() >= kMaxWriterCount) {
     const auto is_gone = [](pid_t id) { return !read_thread_status(id); };
     std::erase_if(users.writer_ids, is_gone);
@@ -58,6 +60,7 @@ pid_t WritableFile::add_writer(pid_t thread_id) {
     users.writer_ids.insert(status->process_id);
     users.writer_parent_ids.insert(status->parent_id);
   }
+  if (exhaustion.has_failure()) shared_.history.record_failed_inspection();
   shared_.last_writing_process_id = status ? status->process_id : 0;
   return shared_.last_writing_process_id;
 }
@@ -272,6 +275,7 @@ Task<Status> WritableFile::limit_unsaved_time(TimePoint arrival_time) {
 void WritableFile::flush_file(Request request, WriteHandle& handle, DescriptorTableId table_id,
                               const std::function<void()>& before_reply) {
   const pid_t thread_id = request.get_caller().pid;
+  const ExhaustionCheck exhaustion;
   std::optional<Closer> closer;
   if (const std::optional<ThreadStatus> status = read_thread_status(thread_id)) closer = {thread_id, *status, table_id};
   std::unique_lock lock(mutex_);
@@ -284,9 +288,11 @@ void WritableFile::flush_file(Request request, WriteHandle& handle, DescriptorTa
   const std::uint64_t change_count = ++shared_.change_count;
   lock.unlock();
   // Deciding here saves the close two thread switches.
-  const bool is_evidently_last = closer && is_evident_last_close(get_users(), *closer);
+  const bool is_evidently_last = closer && is_evident_last_close(get_users(), *closer) && !exhaustion.has_failure();
+  if (exhaustion.has_failure()) record_verdict({.is_unreliable = true}, holder);
   worker_.post_task([=, self = shared_from_this()]() -> Task<void> {
-    const Status status = co_await self->handle_flush(closer, is_evidently_last, holder, change_count);
+    Status status = co_await self->handle_flush(closer, is_evidently_last, holder, change_count);
+    if (status.is_ok()) status = self->check_inspections();
     before_reply();
     request.reply_status(status, status.is_ok() ? "" : self->nodes_.get_node(self->node_id_).path);
   });
@@ -309,7 +315,11 @@ Task<Status> WritableFile::handle_flush(std::optional<Closer> closer, bool is_ev
     Clock& clock = worker_.get_clock();
     const auto inspect = [users = get_users(), closer, &cache = descriptors_,
                           &peers = socket_peers_]() -> Result<CloseVerdict> {
-      return inspect_close(users, *closer, cache, peers);
+      const ExhaustionCheck exhaustion;
+      CloseVerdict result = inspect_close(users, *closer, cache, peers);
+      result.is_unreliable = exhaustion.has_failure();
+      result.is_last &= !result.is_unreliable;
+      return result;
     };
     verdict = co_await run_with_deadline(clock, clock.get_deadline(kInspectionTimeout),
                                          worker_.get_loop().run_blocking(inspect));
@@ -343,6 +353,14 @@ void WritableFile::record_verdict(const CloseVerdict& verdict, const FileHolder&
     if (id == holder.process_id && verdict.closer_state == ExitState::kUnknown) process.exited_holder = holder;
   }
   if (verdict.closer_state == ExitState::kKilled) shared_.history.record_kill(holder);
+  if (verdict.is_unreliable) shared_.history.record_failed_inspection();
+}
+
+Status WritableFile::check_inspections() {
+  const std::lock_guard lock(mutex_);
+  if (!shared_.history.has_failed_inspection()) return {};
+  return Error{ErrorCode::kIoError,
+               "the file counts as incomplete: the mount had no descriptor to inspect its writers"};
 }
 
 // A process needs a descriptor to map the file again, and the FLUSH of that starts another watch.

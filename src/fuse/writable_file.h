@@ -161,6 +161,8 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   Task<void> close_unopened_file();
   // Whether this is a file of mknod() that still has a name and has not been opened for writing.
   bool is_awaiting_first_open();
+  // An error after WriterHistory::record_failed_inspection().
+  Status check_inspections();
   Task<void> check_watched_processes();
   Task<void> poll_inherited_mappings();
   Task<void> check_inherited_mappings(bool finds_new_mappers);

@@ -14,7 +14,7 @@ enum class WriterOutcome {
   // was interrupted.
   kHelperKilled,
   // The creator was killed or has an unknown exit status, and may have had the file mapped then. Or it has not
-  // opened its file of mknod() in time.
+  // opened its file of mknod() in time, or the mount had no file descriptor to inspect a writer.
   kCreatorEndUnobserved,
   kInterrupted,
 };
@@ -49,6 +49,9 @@ class WriterHistory {
   void record_mapper_end(pid_t process_id, bool is_killed);
   // The process has created the file with mknod(), has not opened it, and is not known to have exited normally.
   void record_missing_open(pid_t process_id, bool is_killed);
+  // The mount had no file descriptor to inspect a process that uses the file.
+  void record_failed_inspection() { is_creator_end_unobserved_ = has_failed_inspection_ = true; }
+  bool has_failed_inspection() const { return has_failed_inspection_; }
   void forget_writers(const std::function<bool(pid_t)>& has_ended) { std::erase_if(writer_ids_, has_ended); }
 
   WriterVerdict get_verdict() const;
@@ -68,6 +71,7 @@ class WriterHistory {
   std::optional<pid_t> killed_holder_id_;  // It matters only if nobody writes.
   bool is_first_writer_killed_ = false;
   bool is_creator_end_unobserved_ = false;
+  bool has_failed_inspection_ = false;
 };
 
 }  // namespace paldera::mount

@@ -3,12 +3,13 @@
 #include <fcntl.h>
 #include <sys/auxv.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <csignal>
+
+#include "io/descriptor_limit.h"
 
 namespace paldera {
 namespace {
@@ -137,11 +138,7 @@ Error replace_process(const std::vector<std::string>& arguments) {
 }
 
 void prepare_daemon_process() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    ::setrlimit(RLIMIT_NOFILE, &limit);
-  }
+  raise_descriptor_limit();
   std::signal(SIGPIPE, SIG_IGN);
 }
 
