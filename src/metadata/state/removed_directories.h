@@ -3,7 +3,7 @@
 #include "metadata/state/dataset_writer.h"
 
 // A restore makes the missing parents of its file again. In format 3 they get the mode and owner that they had, which
-// may be all that kept other users from the file.
+// may be all that kept other users from the file. In format 5 the close of a mount's file does the same.
 namespace paldera::metadata {
 
 // Call it when the directory `entry` loses `path`, by a removal or a rename. Other entries are ignored.

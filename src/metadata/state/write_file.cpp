@@ -8,6 +8,7 @@
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
 #include "metadata/state/name_reservations.h"
+#include "metadata/state/removed_directories.h"
 #include "metadata/state/row_claims.h"
 #include "metadata/state/staged_files.h"
 #include "metadata/state/staged_mutations.h"
@@ -151,19 +152,16 @@ class FileWrite {
     const bool creates_directory =
         location && location->missing_directory_count > 0 && update_.get_format_version() >= 5;
     if (creates_directory) {
-      --location->missing_directory_count;
+      PathLocation parent = *location;
+      --parent.missing_directory_count;
       pb::Entry directory;
       directory.set_type(pb::ENTRY_TYPE_DIRECTORY);
-      RETURN_IF_ERROR(context_.check_binding(writer, get_parent_path(write_.path()), *location, true, &directory));
+      RETURN_IF_ERROR(context_.check_binding(writer, get_parent_path(write_.path()), parent, true, &directory));
     }
     RETURN_IF_ERROR(save_draft());
     release_name(update_, draft_);
     draft_.clear_reserved_name_key();
-    if (creates_directory) {
-      const pb::Event event = make_event(pb::EVENT_TYPE_MAKE_DIRECTORY, get_parent_path(write_.path()));
-      location =
-          PathLocation{.directory_id = writer.create_entry(event, *location, std::nullopt, true).entry().sequence()};
-    }
+    if (creates_directory) restore_missing_directories(update_, writer, write_.path(), *location);
     if (location) reserve_name(update_, writer, write_.path(), *location, write_.draft_id(), draft_);
     update_.put_draft(write_.draft_id(), draft_);
     return {};
@@ -252,7 +250,7 @@ class FileWrite {
     ASSIGN_OR_RETURN(pb::DatasetRecord* const dataset, context_.find_live_dataset());
     if (dataset->dataset().has_staging()) return publish_staged_file(*dataset);
     DatasetWriter writer(update_, *dataset);
-    ASSIGN_OR_RETURN(const PathLocation location, writer.resolve_path(write_.path()));
+    ASSIGN_OR_RETURN(PathLocation location, writer.resolve_path(write_.path()));
     if (location.record) return publish_over_entry(writer, dataset->dataset(), location);
     if (update_.get_format_version() >= 2 && dataset->dataset().state() != pb::DATASET_STATE_OPEN) {
       context_.get_result().set_finished_duration_ns(update_.get_clock_ns() - dataset->dataset().end_clock_ns());
@@ -267,6 +265,10 @@ class FileWrite {
     const bool shares_content = deleted && update_.get_format_version() >= 5;
     if (!shares_content) RETURN_IF_ERROR(check_extents());
     pb::FileContent content = shares_content ? share_content(writer, std::move(*deleted)) : take_content();
+    // Only a mount's file has an inode number, and its directories existed when it was created.
+    if (write_.inode_number() != 0 && update_.get_format_version() >= 5) {
+      restore_missing_directories(update_, writer, write_.path(), location);
+    }
     context_.set_entry(writer, writer.create_entry(make_close_event(), location, std::move(content)), write_.path());
     return {};
   }

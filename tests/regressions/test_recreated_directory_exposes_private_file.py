@@ -1,0 +1,56 @@
+"""A close that creates the removed private directory of its file again makes the file readable by other users.
+
+The directory returns without its owner and mode. --control omits the removal.
+"""
+
+import os
+import stat
+import subprocess
+import time
+
+from guard_scenarios import open_cluster
+from local_mount import open_mount
+from mount_scenarios import MOUNT_ARGUMENTS
+from verdict import IS_CONTROL, known_issue, require_promise
+
+OWNER_ID, OTHER_USER_ID = 1000, 1001
+NAME_CACHE_EXPIRY_S = 1.2
+
+
+def read_as_other_user(directory, relative_path):
+    identity = {"user": OTHER_USER_ID, "group": OTHER_USER_ID, "extra_groups": []}
+    return subprocess.run(["cat", relative_path], cwd=directory, capture_output=True, timeout=60, **identity).stdout
+
+
+def check_file_stays_private(cluster, mount, directory, reserves_name):
+    os.umask(0o022)
+    (directory.parent / "public").write_bytes(b"public")
+    (directory / "results").mkdir(parents=True)
+    directory.chmod(0o700)
+    os.chown(directory, OWNER_ID, OWNER_ID)
+    with open(directory / "results/table", "wb", buffering=0) as file:
+        if not IS_CONTROL:
+            cluster.run_command("rm", "-r", mount.get_store_path(directory))
+        file.write(b"private")
+        if reserves_name:
+            os.close(os.dup(file.fileno()))
+    time.sleep(NAME_CACHE_EXPIRY_S)
+    assert read_as_other_user(directory.parent, "public") == b"public"
+    assert (directory / "results/table").read_bytes() == b"private"
+    content = read_as_other_user(directory.parent, f"{directory.name}/results/table")
+    require_promise(content == b"", "another user cannot read the file", content)
+
+
+def test_recreated_directory_exposes_private_file():
+    with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
+        for reserves_name in (False, True):
+            directory = mount.create_dataset() / "private"
+            check_file_stays_private(cluster, mount, directory, reserves_name)
+            status = directory.stat()
+            assert (status.st_uid, status.st_gid, stat.S_IMODE(status.st_mode)) == (OWNER_ID, OWNER_ID, 0o700)
+
+
+@known_issue
+def test_recreated_dataset_exposes_private_file():
+    with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
+        check_file_stays_private(cluster, mount, mount.create_dataset(), reserves_name=False)
