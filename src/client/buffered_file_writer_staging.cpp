@@ -6,12 +6,15 @@ namespace paldera {
 
 // The committer has the draft before the shard does, so that its destructor ends a lease of unknown outcome.
 Task<Result<pb::Entry>> BufferedFileWriter::open_staged_file(pb::Mutation mutation) {
-  const std::uint64_t draft_id = context_.site.get_runtime().random.generate_uint64() | 1;
-  committer_.adopt_staged_draft(draft_id);
+  if (committer_.get_draft_id() == 0) {
+    committer_.adopt_staged_draft(context_.site.get_runtime().random.generate_uint64() | 1);
+  }
+  const bool awaits_truncation = mutation.open_staged_file().awaits_truncation();
   mutation.set_dataset_path(committer_.get_dataset_path());
-  mutation.mutable_open_staged_file()->set_draft_id(draft_id);
+  mutation.mutable_open_staged_file()->set_draft_id(committer_.get_draft_id());
   CO_ASSIGN_OR_RETURN(pb::MutationResult result, co_await context_.mutations.submit_mutation(std::move(mutation)));
   CO_RETURN_IF_ERROR(from_proto(result.status()));
+  if (awaits_truncation) co_return std::move(*result.mutable_entry());
   if (const Status status = co_await adopt_layout(result.entry()); !status.is_ok()) {
     static_cast<void>(co_await discard_file());  // After a failure the lease expires.
     co_return add_context(status.get_error(), "cannot open " + committer_.get_path());

@@ -19,6 +19,9 @@ struct StagedOpenOptions {
   bool is_exclusive = false;  // O_EXCL
   bool truncates = false;     // O_TRUNC
   bool creates_parents = false;
+  // In format 5. Needs no read grant. Until truncate_file(0), the writer of a file with bytes refuses reads and
+  // changes.
+  bool awaits_truncation = false;
   pb::Attributes attributes;                        // Of a new file.
   std::string writer_name;                          // Such as the host, for the error that a second writer gets.
   std::vector<pb::ExpectedEntry> expected_entries;  // In format 3.

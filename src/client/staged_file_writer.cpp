@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/buffered_file_writer.h"
+#include "topology/entry_identity.h"
 
 namespace paldera {
 namespace {
@@ -36,16 +37,18 @@ class PublishingWriter final : public StagedFileWriter {
         file_(context, read_context, std::move(path), {.accepts_identical = false, .recovers_after_finish = false}) {}
 
   Task<Status> open_file(pb::Mutation mutation) {
+    const bool awaits_truncation = mutation.open_staged_file().awaits_truncation();
     CO_ASSIGN_OR_RETURN(entry_, co_await file_.open_staged_file(std::move(mutation)));
+    awaits_truncation_ = awaits_truncation && entry_.size() > 0;
     co_return Status{};
   }
 
   const pb::Entry& get_entry() const override { return entry_; }
-  std::uint64_t get_size() const override { return file_.get_size(); }
+  std::uint64_t get_size() const override { return awaits_truncation_ ? entry_.size() : file_.get_size(); }
 
   Task<Status> write_data(std::uint64_t offset, Buffer data) override {
     const Semaphore::Permit lock = co_await mutex_.acquire_permit();
-    CO_RETURN_IF_ERROR(status_);
+    CO_RETURN_IF_ERROR(check_access());
     CO_RETURN_IF_ERROR(file_.check_open(offset, data.size()));
     for (std::size_t position = 0; position < data.size();) {
       const std::uint64_t row_index = (offset + position) / context_.row_bytes;
@@ -64,21 +67,25 @@ class PublishingWriter final : public StagedFileWriter {
 
   Task<Result<Buffer>> read_data(std::uint64_t offset, std::size_t size) override {
     const Semaphore::Permit lock = co_await mutex_.acquire_permit();
-    CO_RETURN_IF_ERROR(status_);
+    CO_RETURN_IF_ERROR(check_access());
     co_return co_await file_.read_data(offset, size);
   }
 
   // A long truncation takes several versions, which must not precede earlier writes.
   Task<Status> truncate_file(std::uint64_t size) override {
     const Semaphore::Permit lock = co_await mutex_.acquire_permit();
-    CO_RETURN_IF_ERROR(status_);
+    if (awaits_truncation_ && size == 0 && status_.is_ok()) {
+      status_ = co_await open_file(make_truncation());
+      co_return status_;
+    }
+    CO_RETURN_IF_ERROR(check_access());
     if (size < get_size() && has_changes_) CO_RETURN_IF_ERROR(co_await publish_version(false));
     if (size != get_size()) record_content_change();
     co_return co_await file_.truncate_file(size);
   }
 
   Status change_attributes(const pb::Attributes& change) override {
-    RETURN_IF_ERROR(status_);
+    RETURN_IF_ERROR(check_access());
     pb::Attributes merged_change = combine_changes(attribute_change_, change);
     pb::Attributes result = combine_changes(combine_changes(entry_.attributes(), committing_change_), merged_change);
     result.mutable_extended()->erase(
@@ -103,7 +110,7 @@ class PublishingWriter final : public StagedFileWriter {
 
   Task<Result<pb::Entry>> close_file() override {
     const Semaphore::Permit lock = co_await mutex_.acquire_permit();
-    CO_RETURN_IF_ERROR(co_await publish_version(true));
+    CO_RETURN_IF_ERROR(co_await (awaits_truncation_ ? end_unused_lease() : publish_version(true)));
     status_ = make_error(ErrorCode::kInvalidArgument, "{} is already closed", entry_.path());
     co_return entry_;
   }
@@ -115,6 +122,29 @@ class PublishingWriter final : public StagedFileWriter {
   }
 
  private:
+  Status check_access() const {
+    if (!awaits_truncation_ || !status_.is_ok()) return status_;
+    return make_error(ErrorCode::kPermissionDenied, "{} must first be truncated to size 0", entry_.path());
+  }
+
+  // If the lease has ended, the expected entry protects a later version or another file at the path.
+  pb::Mutation make_truncation() const {
+    pb::Mutation mutation;
+    pb::ExpectedEntry& expected = *mutation.add_expected_entries();
+    expected = make_expected_entry(entry_.path(), entry_);
+    expected.mutable_identity()->set_staged_version(entry_.staged().version());
+    mutation.mutable_open_staged_file()->set_path(entry_.path());
+    mutation.mutable_open_staged_file()->set_truncates(true);
+    return mutation;
+  }
+
+  Task<Status> end_unused_lease() {
+    CO_RETURN_IF_ERROR(status_);
+    status_ = co_await file_.discard_file();
+    entry_.mutable_staged()->set_is_open(false);
+    co_return status_;
+  }
+
   void record_content_change() {
     attribute_change_.clear_modification_unix_ns();
     schedule_publication();
@@ -156,6 +186,7 @@ class PublishingWriter final : public StagedFileWriter {
   BufferedFileWriter file_;
   pb::Entry entry_;
   Status status_;
+  bool awaits_truncation_ = false;
   pb::Attributes committing_change_;  // Of the version that is being published.
   // Since the last version.
   bool has_changes_ = false;
@@ -178,6 +209,7 @@ Task<Result<std::unique_ptr<StagedFileWriter>>> open_staged_writer(WriteContext&
   request.set_creates_file(options.creates_file);
   request.set_is_exclusive(options.creates_file && options.is_exclusive);
   request.set_truncates(options.truncates);
+  request.set_awaits_truncation(options.awaits_truncation);
   request.set_creates_parents(options.creates_file && options.creates_parents);
   *request.mutable_attributes() = std::move(options.attributes);
   request.set_writer_name(std::move(options.writer_name));

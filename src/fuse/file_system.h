@@ -90,8 +90,9 @@ class FileSystem {
   // What a call does if the site refuses the lease of a staged file because the key has no read grant.
   enum class ReadGrantFallback {
     kNone,
-    kTruncate,   // Takes a lease that empties the file.
-    kSkipLease,  // Runs the operation without `node.file`.
+    kTruncate,         // Takes a lease that empties the file.
+    kAwaitTruncation,  // In format 5, takes a lease that permits only that.
+    kSkipLease,        // Runs the operation without `node.file`.
   };
 
   // A name that a lookup has just found free and creatable. The kernel looks a name up before it creates it.

@@ -146,6 +146,10 @@ Task<void> FileSystem::reopen_staged_file(Worker& worker, NodeState node, ReadGr
     options.truncates = true;
     options.expected_entries.push_back(expect_entry(node.path, node.attributes));
     writer = co_await worker.get_client().open_staged_file(node.path, options);
+  } else if (fallback == ReadGrantFallback::kAwaitTruncation && lacks_read_grant(to_status(writer)) &&
+             worker.get_client().get_view().get_format_version() >= 5) {
+    options.awaits_truncation = true;
+    writer = co_await worker.get_client().open_staged_file(node.path, options);
   }
   // A truncation ends the kernel's size and pages, whichever version they are from.
   if (writer.is_ok() && (options.truncates ||

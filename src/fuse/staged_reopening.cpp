@@ -46,13 +46,14 @@ void FileSystem::reply_leased_entry(Request request, NodeId parent_id, std::stri
     lease ? reply_node(std::move(lease), {}) : repeat_lookup();
     co_return;
   };
-  post_leased_operation(id, ReadGrantFallback::kNone, hold_lease, [=, this](const Status& status, NodeId successor_id) {
-    if (!status.has_error(ErrorCode::kExpired)) return reply_node(nullptr, status);
-    if (successor_id == 0) return repeat_lookup();
-    nodes_.retain_node(successor_id);
-    nodes_.forget_node(id, 1);
-    reply_leased_entry(request, parent_id, name, successor_id);
-  });
+  post_leased_operation(id, ReadGrantFallback::kAwaitTruncation, hold_lease,
+                        [=, this](const Status& status, NodeId successor_id) {
+                          if (!status.has_error(ErrorCode::kExpired)) return reply_node(nullptr, status);
+                          if (successor_id == 0) return repeat_lookup();
+                          nodes_.retain_node(successor_id);
+                          nodes_.forget_node(id, 1);
+                          reply_leased_entry(request, parent_id, name, successor_id);
+                        });
 }
 
 void FileSystem::expire_repeated_opens() {

@@ -14,7 +14,7 @@ from local_cluster import make_environment, make_key_variables
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS
 from s3_scenarios import create_s3_client, get_http_status
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 PATH = "/mx1/p1/job/status"
 DURATION_S = 5
@@ -25,7 +25,6 @@ def replace_object(s3_client, deadline):
         get_http_status(s3_client.put_object, Bucket="mx1", Key=PATH.removeprefix("/mx1/"), Body=os.urandom(100))
 
 
-@intermittent_known_issue
 def test_write_only_overwrite_gives_estale():
     with open_cluster("--sites=1") as cluster, concurrent.futures.ThreadPoolExecutor(1) as executor:
         cluster.run_command("stage", "/mx1/p1/job")

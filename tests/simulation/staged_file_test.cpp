@@ -283,6 +283,24 @@ TEST_F(StagedFile, GatewayClientSeesOnlyClosedVersions) {
   EXPECT_TRUE(has_contents(*gateway, path_, model));
 }
 
+TEST_F(StagedFile, WriterThatAwaitsATruncationChangesNothingBeforeIt) {
+  ASSERT_TRUE(is_ok(run_task(primary_->put_file(path_, Buffer::copy_from("old")))));
+  auto writer = require_value(run_task(primary_->open_staged_file(path_, {.awaits_truncation = true})));
+  EXPECT_TRUE(has_error(run_task(other_->put_file(path_, Buffer::copy_from("other"))), ErrorCode::kConflict));
+  EXPECT_TRUE(has_error(run_task(writer->append_data(Buffer::copy_from("x"))), ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(has_error(run_task(writer->truncate_file(1)), ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(has_error(run_task(writer->read_data(0, 1)), ErrorCode::kPermissionDenied));
+  EXPECT_FALSE(require_value(run_task(writer->close_file())).staged().is_open());
+  EXPECT_FALSE(look_up_entry(path_).is_incomplete());
+  EXPECT_TRUE(has_contents(*other_, path_, "old"));
+
+  writer = require_value(run_task(primary_->open_staged_file(path_, {.awaits_truncation = true})));
+  ASSERT_TRUE(is_ok(run_task(writer->truncate_file(0))));
+  ASSERT_TRUE(is_ok(run_task(writer->append_data(Buffer::copy_from("x")))));
+  ASSERT_TRUE(is_ok(run_task(writer->close_file())));
+  EXPECT_TRUE(has_contents(*other_, path_, "x"));
+}
+
 TEST_F(StagedFile, KeyWithoutTheReadGrantCannotReadThroughAnIdALinkOrALease) {
   const std::string path = "/b/p/d/private/f";
   put_random_file(path, 100);

@@ -140,6 +140,29 @@ TEST_F(ClientClaimsTest, KeyWithoutAReadGrantGetsNoChecksumOfAStagedFileAndCanOn
   EXPECT_TRUE(is_ok(writer.apply_mutation(mutation)));
 }
 
+TEST_F(ClientClaimsTest, LeaseThatAwaitsATruncationRevealsNoChecksumAndAcceptsNoWrite) {
+  pb::Mutation mutation;
+  mutation.set_dataset_path(kDataset);
+  mutation.mutable_stage_dataset();
+  admin_.require_mutations({make_mkdir(kDataset), mutation, make_close("/b/p/d/f", 1, 5)});
+  MetadataCaller writer(site_, "writer", {{pb::PERMISSION_WRITE, "/b/p"}});
+  pb::Mutation::OpenStagedFile& request = *mutation.mutable_open_staged_file();
+  request.set_path("/b/p/d/f");
+  request.set_draft_id(7);
+  request.set_awaits_truncation(true);
+  const pb::Entry entry = require_value(writer.apply_mutation(mutation)).entry();
+  EXPECT_EQ(entry.size(), 1U);
+  EXPECT_EQ(entry.checksum(), 0U);
+  pb::Mutation write = make_draft_write("/b/p/d/f", 7, pb::DRAFT_KIND_STAGED, 1);
+  write.mutable_write_file()->set_advances_version(true);
+  EXPECT_TRUE(has_error(writer.apply_mutation(write), ErrorCode::kConflict));
+  request.set_awaits_truncation(false);
+  EXPECT_TRUE(has_error(writer.apply_mutation(mutation), ErrorCode::kConflict));
+  request.set_truncates(true);
+  EXPECT_EQ(require_value(writer.apply_mutation(mutation)).entry().size(), 0U);
+  EXPECT_TRUE(is_ok(writer.apply_mutation(write)));
+}
+
 TEST_F(ClientClaimsTest, StagedDraftAcceptsNoMutationBetweenTheStepsOfItsTruncatingOpen) {
   constexpr std::uint64_t kRowCount = 2 * kMaxStepItemCount;
   pb::Mutation open;

@@ -217,6 +217,8 @@ Result<pb::StagedNode> take_write_lease(const MutationContext& context, StagedWr
   const DatasetReader& names = writer.get_names();
   ASSIGN_OR_RETURN(const PathLocation location,
                    request.creates_file() ? names.resolve_path(request.path()) : names.find_entry(request.path()));
+  const bool discards_content =
+      request.truncates() || (request.awaits_truncation() && update.get_format_version() >= 5);
   pb::StagedNode node;
   if (!location.record || request.is_exclusive()) {
     RETURN_IF_ERROR(check_staged_creation(context, writer, request.path(), location, request.creates_parents()));
@@ -224,7 +226,7 @@ Result<pb::StagedNode> take_write_lease(const MutationContext& context, StagedWr
   } else {
     ASSIGN_OR_RETURN(node, find_unopened_file(writer, request, location));
     // The checksums of the following versions would describe the present bytes.
-    if (!request.truncates() && !may_learn_digests(context, node.entry())) {
+    if (!discards_content && !may_learn_digests(context, node.entry())) {
       return make_error(ErrorCode::kPermissionDenied, "changing '{}' without truncating it needs a read grant",
                         request.path());
     }
@@ -239,7 +241,7 @@ Result<pb::StagedNode> take_write_lease(const MutationContext& context, StagedWr
   draft.set_kind(pb::DRAFT_KIND_STAGED);
   draft.set_key_id(update.get_key_id());
   draft.set_list_id(update.allocate_serial());
-  draft.set_size(request.truncates() ? 0 : node.entry().size());
+  draft.set_size(discards_content ? 0 : node.entry().size());
   draft.set_staged_id(get_staged_id(node));
   update.put_draft(request.draft_id(), draft);
   return node;
