@@ -20,7 +20,7 @@ Six processes that only wrote and renamed two names on two mounts got `ESTALE` i
 
 A repeated hard link that loses the race again links the file that has the name by then, if the caller owns it or it has the owner, group and mode that the kernel has checked. A link of a descriptor has the same node in both attempts, and never does that. A rename or removal in a sticky directory is repeated with the present files if they have the same owners, and for the directory's owner, whom the sticky bit does not restrict, with any files. The tests of the other cases therefore give the directory to another user.
 
-**Remains:** `ESTALE`, without any change, for these calls and for a create if they meet another user's file, for a create that meets one that this mount keeps writing, and for a repeated open that is delayed by over 1 s. The kernel has not checked that user's file, and a request has neither the caller's other groups nor its capabilities, so proceeding could bypass a permission.
+**Remains:** `ESTALE`, without any change, for these calls and for a create if they meet another user's file, for a create that meets one that this mount keeps writing, and for a repeated open that is delayed by over 1 s. The kernel has not checked that user's file, and a request has neither the caller's other groups nor its capabilities, so proceeding could bypass a permission. Reading them from `/proc` was rejected: they can differ from those of the call, as with io_uring or overlayfs, and the mount cannot repeat the checks of a security module.
 
 **Cost:** a lease that the kernel does not use lasts 1 s, and other hosts get `EBUSY` meanwhile.
 

@@ -1,15 +1,17 @@
-# An open file had no path in a directory that was removed and created again
+# An open file had no path in the directory that its reservation had created again
 
 **Found by:** an independent test of the mount, by a model that wrote none of it.
 
-**Symptom:** another client removed the directory of an open file, and a `close` that was not the last [created it again](bug-removed-directory-ends-reservation.md). The file's own mount listed it as empty, and the file did not follow its rename. The same happened if the close of another file or a `mkdir` created the directory.
+**Symptom:** another client removed the directory of an open file, and a `close` that was not the last [created it again](bug-removed-directory-ends-reservation.md). The file's own mount listed it as empty, and the file did not follow its rename.
 
 **Cause:** the new directory has another identity, and the file remained a child of the old node.
 
-**Fix:** after a reservation that has found its directory removed, the mount looks the path up, and moves the old node's open files to a node of the new entry. So does a lookup or `mkdir` that finds a new directory at the path of a node with open files, once the site has confirmed that the old one is removed. The name alone cannot tell a removal from a rename that is followed by a `mkdir`.
+**Fix:** after a reservation that has found its directory removed, the mount looks the path up, and moves the file to a node of the new entry. Matching by name at a later lookup was rejected: it cannot tell a removal from a rename that is followed by a `mkdir`.
 
-**A first fix was incomplete:** it moved only the file that had made the reservation.
+**Cost:** one lookup in that case.
 
-**Cost:** one request in those cases, and one for each lookup of the new directory while a renamed predecessor has open files and has not been looked up. Each directory that is looked up or listed is compared by name with those that have open files.
+**Not fixed:** if the close of another file, or a `mkdir`, creates the directory again, an open file of the old one has no path until its own reservation or publication. No bytes are lost.
 
-**Tests:** `tests/regressions/test_open_file_is_unreachable_in_recreated_directory.py` and `test_open_file_is_unreachable_after_others_recreate_directory.py`.
+**An attempt that was undone:** a lookup or `mkdir` moved all open files to the new directory once the site had confirmed the removal of the old one. That worked, but a test by a model that wrote none of it showed the result to be worse. After `rm -r` and `mkdir`, a repeated job's `O_TRUNC` opened the file of its surviving first run, and the mixed bytes were published as complete. The open file also hid one that another host had published at its path. Only a reservation shows that the name in the new directory is this file's.
+
+**Tests:** `tests/regressions/test_open_file_is_unreachable_in_recreated_directory.py` and `test_rerun_in_recreated_directory_joins_earlier_writer.py`. `test_open_file_has_no_path_in_directory_that_others_recreate.py` is expected to fail.

@@ -2,7 +2,6 @@
 
 #include "base/path.h"
 #include "base/scope_exit.h"
-#include "client/directory_location.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
 
@@ -278,13 +277,17 @@ pb::Mutation RowCommitter::make_commit(pb::WriteFile write, const RowList& rows)
   return mutation;
 }
 
+// A server of an earlier version takes the request for one of a missing file, for which the key may have no grant.
 Task<Status> RowCommitter::follow_directory() {
-  SiteConnection& site = context_.site;
-  CO_ASSIGN_OR_RETURN(const std::optional<std::string> path,
-                      co_await fetch_directory_path(site.get_router(), site.get_view(), dataset_path_, directory_,
-                                                    site.get_operation_deadline()));
-  is_directory_removed_ = !path;
-  moved_directory_path_ = path.value_or("");
+  pb::GetLayout::Request request;
+  request.set_dataset_path(dataset_path_);
+  request.set_directory_id(directory_.sequence());
+  const auto response = co_await context_.site.call_dataset<pb::GetLayout>(dataset_path_, request);
+  const bool may_be_earlier_version =
+      response.has_error(ErrorCode::kPermissionDenied) && context_.site.get_view().get_format_version() < 4;
+  if (!response.has_error(ErrorCode::kNotFound) && !may_be_earlier_version) CO_RETURN_IF_ERROR(response);
+  is_directory_removed_ = !response.is_ok() || response->entry().creation_unix_ns() != directory_.creation_unix_ns();
+  moved_directory_path_ = is_directory_removed_ ? "" : response->entry().path();
   co_return Status{};
 }
 

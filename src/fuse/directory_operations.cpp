@@ -121,10 +121,8 @@ void FileSystem::read_directory(Request request, NodeId id, const fuse_file_info
       if (!reply.has_room(name)) break;
       const NodeAttributes attributes = convert_entry(worker, *entry);
       // A listing lacks the times of a dataset's root, so the kernel must look it up, as it does a staged leaf.
-      // Only a lookup finds out whether a directory takes the unpublished files of its predecessor.
-      const bool needs_lookup = attributes.is_staged_leaf() || is_dataset_root(worker, *entry) ||
-                                !nodes_.list_replaced_parents(entry->path(), attributes, TimePoint::max()).empty();
-      const std::optional<NodeState> child = includes_attributes && lifetime > Duration{} && !needs_lookup
+      const std::optional<NodeState> child = includes_attributes && lifetime > Duration{} &&
+                                                     !attributes.is_staged_leaf() && !is_dataset_root(worker, *entry)
                                                  ? nodes_.bind_listed_child(id, name, attributes, handle.removal_count)
                                                  : std::nullopt;
       fuse_entry_param listed = child ? make_entry_reply(*child) : fuse_entry_param{.attr = to_file_status(attributes)};

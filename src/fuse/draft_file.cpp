@@ -30,7 +30,11 @@ Status DraftFile::prepare_commit() {
   pb::Attributes attributes = to_stored_attributes(node.attributes);
   attributes.MergeFrom(extended_attributes_);
   writer_->set_attributes(std::move(attributes));
-  writer_->set_directory(get_followed_identity(get_worker().get_client(), directory));
+  // The root of a dataset keeps its path.
+  const bool can_move =
+      directory.path != get_worker().get_dataset_path(node.path) && checks_expected_entries(get_worker().get_client());
+  writer_->set_directory(can_move ? expect_entry(directory.path, directory.attributes).identity()
+                                  : pb::EntryIdentity{});
   return writer_->set_path(node.path);
 }
 

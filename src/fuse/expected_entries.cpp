@@ -43,13 +43,6 @@ std::optional<pb::ExpectedEntry> expect_directory(const NodeState& directory) {
   return expect_entry(directory.path, directory.attributes);
 }
 
-pb::EntryIdentity get_followed_identity(const Client& client, const NodeState& directory) {
-  // The root of a dataset keeps its path.
-  const bool is_followed = directory.path != get_directory_dataset(client.get_settings(), directory.path) &&
-                           !directory.attributes.is_staged() && checks_expected_entries(client);
-  return is_followed ? expect_entry(directory.path, directory.attributes).identity() : pb::EntryIdentity{};
-}
-
 bool is_stale_path(const Status& status) {
   return status.has_error(ErrorCode::kExpired) || status.has_error(ErrorCode::kNotFound) ||
          status.has_error(ErrorCode::kNotDirectory);

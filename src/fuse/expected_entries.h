@@ -14,8 +14,6 @@ pb::ExpectedEntry expect_entry(std::string path, const NodeAttributes& attribute
 pb::ExpectedEntry expect_free_name(std::string path);
 // Unset for the root, which cannot be replaced.
 std::optional<pb::ExpectedEntry> expect_directory(const NodeState& directory);
-// The identity by which an unpublished file follows renames of `directory`. Empty if the file keeps its path instead.
-pb::EntryIdentity get_followed_identity(const Client& client, const NodeState& directory);
 
 // Whether `status` says that a path no longer leads to its entry.
 bool is_stale_path(const Status& status);

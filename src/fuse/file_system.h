@@ -134,9 +134,6 @@ class FileSystem {
   // The path must be locked.
   Task<Result<NameState>> look_up_child(Worker& worker, NodeId parent_id, std::string name,
                                         LookupPurpose purpose = LookupPurpose::kExistenceCheck);
-  // Precedes the binding of `entry`, which was current at `time` and whose path must be locked. Gives it the
-  // unpublished files of removed directories that had its path.
-  Task<void> replace_removed_parents(Worker& worker, const pb::Entry& entry, TimePoint time);
   // Counts one lookup of the node that `on_binding` gets.
   void bind_found_entry(NodeId parent_id, std::string name, pb::Entry entry, NodeAttributes attributes, TimePoint time,
                         std::function<void(const NodeState&)> on_binding);

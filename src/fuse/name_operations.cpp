@@ -1,7 +1,6 @@
 #include <cstdio>
 
 #include "base/path.h"
-#include "client/directory_location.h"
 #include "fuse/file_system.h"
 #include "fuse/lookup_purpose.h"
 #include "topology/purge_suspension.h"
@@ -10,7 +9,6 @@ namespace paldera::mount {
 namespace {
 
 constexpr int kMaxStickyAttemptCount = 256;
-constexpr Duration kRemovalCheckTimeout = 5s;
 
 }  // namespace
 
@@ -58,22 +56,6 @@ Task<Result<NameState>> FileSystem::look_up_child(Worker& worker, NodeId parent_
   co_return state;
 }
 
-// After a failed request the files keep their directory, and the next lookup repeats this.
-Task<void> FileSystem::replace_removed_parents(Worker& worker, const pb::Entry& entry, TimePoint time) {
-  if (entry.type() != pb::ENTRY_TYPE_DIRECTORY) co_return;
-  Client& client = worker.get_client();
-  const NodeAttributes attributes = convert_entry(worker, entry);
-  for (const NodeState& parent : nodes_.list_replaced_parents(entry.path(), attributes, time)) {
-    if (const pb::EntryIdentity identity = get_followed_identity(client, parent); identity.sequence() != 0) {
-      const Result<std::optional<std::string>> moved_path = co_await fetch_directory_path(
-          client.get_router(), client.get_view(), std::string(worker.get_dataset_path(parent.path)), identity,
-          worker.get_clock().get_deadline(kRemovalCheckTimeout));
-      if (!moved_path.is_ok() || *moved_path) continue;
-    }
-    nodes_.replace_removed_parent(parent.id, attributes);
-  }
-}
-
 Task<void> FileSystem::look_up_at_site(Worker& worker, Request request, NodeId parent_id, std::string name) {
   const PathLocks::Lock lock = co_await lock_path(worker, parent_id, name);
   const std::string path = get_child_path(parent_id, name);
@@ -94,7 +76,6 @@ Task<void> FileSystem::look_up_at_site(Worker& worker, Request request, NodeId p
   if (state->entry) {
     const Status status = co_await fetch_content_change_time(worker, *state->entry);
     if (!status.is_ok()) co_return request.reply_status(status, path);
-    co_await replace_removed_parents(worker, *state->entry, time);
     const auto reply_node = [=, this](const NodeState& node) {
       if (!node.attributes.is_staged_file()) return reply_entry(request, node);
       repeated_opens_.record_name(request.get_caller().pid, parent_id, name);
@@ -122,9 +103,7 @@ void FileSystem::make_entry(Request request, NodeId parent_id, std::string name,
     if (entry.has_error(ErrorCode::kAlreadyExists)) co_return request.reply_error_number(EEXIST);
     if (!entry.is_ok()) co_return request.reply_status(entry.get_error(), path);
     nodes_.record_content_change(parent_id, entry->creation_unix_ns());
-    const TimePoint time = get_monotonic_time();
-    co_await replace_removed_parents(worker, *entry, time);
-    reply_entry(request, nodes_.bind_child(parent_id, name, convert_entry(worker, *entry), time));
+    reply_entry(request, nodes_.bind_child(parent_id, name, convert_entry(worker, *entry), get_monotonic_time()));
   });
 }
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/path.h"
-
 namespace paldera::mount {
 namespace {
 
@@ -476,28 +474,12 @@ void NodeTable::move_unpublished_file(NodeId id, NodeId new_parent_id, std::stri
   rename_node(id, new_parent_id, new_name);
 }
 
-std::vector<NodeState> NodeTable::list_replaced_parents(std::string_view path, const NodeAttributes& directory,
-                                                        TimePoint time) const {
-  std::vector<NodeState> parents;
-  if (!S_ISDIR(directory.mode)) return parents;
-  const std::string_view name = get_base_name(path);
+void NodeTable::replace_removed_parent(NodeId id, NodeId parent_id, const NodeAttributes& directory) {
   const std::lock_guard lock(mutex_);
-  for (const auto& [inode_number, id] : unpublished_parent_ids_) {
-    const Node& node = nodes_.at(id);
-    if (node.name != name || time < node.fetch_time || node.attributes.is_same_entry(directory)) continue;
-    if (NodeState parent = make_state(id); parent.path == path) parents.push_back(std::move(parent));
-  }
-  return parents;
-}
-
-void NodeTable::replace_removed_parent(NodeId parent_id, const NodeAttributes& directory) {
-  const std::lock_guard lock(mutex_);
-  std::vector<NodeId> file_ids(unpublished_ids_.begin(), unpublished_ids_.end());
-  std::erase_if(file_ids, [&](NodeId id) { return nodes_.at(id).parent_id != parent_id; });
-  if (file_ids.empty()) return;
+  const Node& file = nodes_.at(id);
+  if (file.is_detached || file.parent_id != parent_id) return;
   const Node& parent = nodes_.at(parent_id);
-  const NodeId directory_id = add_node(parent.parent_id, parent.name, directory, TimePoint{});
-  for (const NodeId id : file_ids) rename_node(id, directory_id, std::string(nodes_.at(id).name));
+  rename_node(id, add_node(parent.parent_id, parent.name, directory, TimePoint{}), std::string(file.name));
 }
 
 std::vector<NodeName> NodeTable::list_eviction_candidates() {

@@ -128,12 +128,9 @@ class NodeTable {
   // These two find the file by its node, because it may have passed to another node of its directory.
   void remove_unpublished_file(NodeId id);
   void move_unpublished_file(NodeId id, NodeId new_parent_id, std::string_view new_name);
-  // The nodes with unpublished files that had `path` before `time`, when it named another entry, `directory`.
-  std::vector<NodeState> list_replaced_parents(std::string_view path, const NodeAttributes& directory,
-                                               TimePoint time) const;
-  // The entry `directory` has the path of the removed node `parent_id`, which may no longer exist. The next lookup of
-  // `directory` adopts the node's unpublished files.
-  void replace_removed_parent(NodeId parent_id, const NodeAttributes& directory);
+  // The entry `directory` has the path of the removed node `parent_id`. Its next lookup adopts the unpublished file
+  // `id`.
+  void replace_removed_parent(NodeId id, NodeId parent_id, const NodeAttributes& directory);
 
   // Above three quarters of the limit, returns the oldest quarter, which the kernel should be asked to forget.
   std::vector<NodeName> list_eviction_candidates();

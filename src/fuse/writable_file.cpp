@@ -485,7 +485,8 @@ void WritableFile::adopt_permissions(const pb::Entry& entry) {
 }
 
 void WritableFile::replace_removed_parent(NodeId parent_id, const pb::Entry& directory) {
-  nodes_.replace_removed_parent(parent_id, make_node_attributes(directory, worker_.get_dataset_path(directory.path())));
+  nodes_.replace_removed_parent(node_id_, parent_id,
+                                make_node_attributes(directory, worker_.get_dataset_path(directory.path())));
 }
 
 Task<Status> WritableFile::truncate_file(std::uint64_t size, pid_t thread_id) {
