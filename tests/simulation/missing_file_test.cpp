@@ -212,6 +212,8 @@ class UnlistedFileTest : public MissingFileTest {
       ASSERT_TRUE(is_ok(run_task(north->get_router().call_leader<pb::Mutate>(request, get_deadline()))));
     }
     ASSERT_EQ(read_proposal(*north).missing_file_ids_size(), metadata::kMaxMissingFileCount);
+    // It ends the replicator that has loaded the earlier position.
+    restart_site(cluster_.get_north(), pb::SITE_ROLE_REPLICA, false);
   }
 
   std::uint64_t get_file_id(const std::string& path) {
