@@ -8,4 +8,6 @@
 
 **Fix:** a dataset is also merged if the promoted site lacks the bytes of a file that the fenced site has the event of.
 
+**A gap of that fix,** which an independent test by another model also showed with devices that were absent for a while: the bytes went below `/reconciled`, and the file's own path stayed unreadable. The merge now supplies them in place, as a replica does, for each file in `missing_file_ids`. Other unreadable files are still set aside.
+
 **Tests:** `tests/regressions/test_rejoin_omits_file_published_without_bytes.py`.

@@ -1,4 +1,4 @@
-# A rolled-back primary's removal hid a diverged dataset at a promoted North (partly open)
+# A rolled-back primary's removal hid a diverged dataset at a promoted North
 
 **Found by:** an independent test of recent fixes, by a model that wrote none of them.
 
@@ -12,9 +12,9 @@
 
 **Cost:** one lookup for each dataset in `declare-primary-lost`.
 
-**What remains:**
+**Two gaps of that fix,** closed in format 5:
 
-- A file or link that the primary has put at the dataset's name prevents the entry. The command reports that as an error, but listings omit the dataset until the name is free and the command is repeated. Left to try: set that file aside.
-- The dataset's `parent_sequence` still names the removed entry, so its removal leaves the new one, and the promoted site refuses a second removal as read-only. Left to try: let a live dataset adopt a newer entry, in format 5.
+- A file or link that the primary had put at the dataset's name prevented the entry. The command renames it to `NAME.reconciled-SEQUENCE`. A copy below `/reconciled` would take several steps, and fail for an unreadable file.
+- The dataset's `parent_sequence` named the removed entry, so its removal left the new one. The leader now looks the entry up before a removal, and the tombstone takes its sequence number. That costs one lookup for each removed dataset. A live dataset keeps its `parent_sequence`, because an event with a new one reopens it at the replica.
 
-**Tests:** `tests/regressions/test_removal_at_rolled_back_primary_hides_dataset_at_north.py`. The tests of the two remaining cases, `test_file_with_name_of_diverged_dataset_hides_it` and `test_removal_of_restored_dataset_leaves_its_directory`, are expected to fail.
+**Tests:** `tests/regressions/test_removal_at_rolled_back_primary_hides_dataset_at_north.py`.

@@ -6,6 +6,6 @@
 
 **Cause:** a rename in a finished or aborted dataset seals its names, as does a repeated `finish`. The promoted site took its own seal for the lost primary's.
 
-**Fix.** In format 5, a mutation that seals an incomplete replicated dataset records that it may lack events, as a purge does. An admin key's `finish` or a handover clears that.
+**Fix.** In format 5, an incomplete replicated dataset begins no seal until an admin key's `finish` or a handover. A first fix kept the seal and stored a local mark, which a new replica would not have got.
 
 **Tests:** `tests/regressions/test_rename_at_promoted_site_hides_lost_file.py`.

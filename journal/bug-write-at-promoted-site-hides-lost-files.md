@@ -16,6 +16,6 @@ A lookup now has a purpose, which the mount reads from the caller's system call.
 
 **Open.** An existence check by a key that may write still calls a lost file absent. `cp`, rsync and rclone send that same request before every file, and fail on any other answer. No site can tell the two apart, and refusing both stops ingest after a disaster.
 
-A writer's `finish` seals the dataset. A new replica of the promoted site answers "not found" from that seal without asking its primary. The runbook finishes the proposals before it fills a new site, after which the answer is the documented one. Withholding the seal needs the site's loss in every command that can begin one; refusing the `finish` would stop writers and staging datasets at a promoted site.
+**A gap of that fix.** A writer's `finish` sealed the dataset, and a new replica of the promoted site answered "not found" from the seal. The parent now marks each entry that it gains while it may lack events, and such a dataset begins no seal until an admin key finishes it. North therefore calls it complete only while it reaches its primary, also after a rejoin, until `finish` is repeated. Entries from before format 5 have no mark.
 
-**Tests:** `tests/regressions/test_write_at_promoted_site_hides_lost_files.py`, `SiteLossTest.DatasetThatAWriterCreatesAtAPromotedSiteIsAsCompleteAsItsParent` and `SiteLossTest.WriteAtAPromotedSiteThatHasReplicatedNothingHidesNoLostFile`. Three cases of `SiteLossTest` required "not found" or completeness after a plain write, which is this bug; they now make their dataset with `mkdir` first. `test_promoted_site_accepts_writers_without_admin.py` covers the mount and S3. `test_promoted_site_denies_lost_file_to_head_request` and `test_new_replica_trusts_seal_of_continued_dataset` are expected to fail.
+**Tests:** `tests/regressions/test_write_at_promoted_site_hides_lost_files.py`, `SiteLossTest.DatasetThatAWriterCreatesAtAPromotedSiteIsAsCompleteAsItsParent` and `SiteLossTest.WriteAtAPromotedSiteThatHasReplicatedNothingHidesNoLostFile`. Three cases of `SiteLossTest` required "not found" or completeness after a plain write, which is this bug; they now make their dataset with `mkdir` first. `test_promoted_site_accepts_writers_without_admin.py` covers the mount and S3. `test_new_replica_trusts_seal_of_continued_dataset.py` covers the seal. `test_promoted_site_denies_lost_file_to_head_request` is expected to fail.

@@ -1,14 +1,33 @@
 #include "cli/dataset_entries.h"
 
 #include "base/log.h"
+#include "base/path.h"
 #include "cli/exit_status.h"
 
 namespace paldera {
 namespace {
 
+// A rename keeps the file's access rights, and cannot be interrupted.
+Task<Status> rename_conflicting_entry(Client& client, pb::Entry entry) {
+  const std::string suffix = fmt::format(".reconciled-{}", entry.sequence());
+  const std::string name = std::string(get_base_name(entry.path()).substr(0, kMaxNameBytes - suffix.size())) + suffix;
+  const std::string new_path = join_path(get_parent_path(entry.path()), name);
+  pb::Mutation mutation;
+  mutation.mutable_rename()->set_old_path(entry.path());
+  mutation.mutable_rename()->set_new_path(new_path);
+  mutation.mutable_rename()->set_frees_dataset_name(true);
+  CO_RETURN_IF_ERROR(co_await client.apply_mutation(std::move(mutation)));
+  print_notice(fmt::format("{} had the name of a dataset, and is now {}", escape_control_characters(entry.path()),
+                           escape_control_characters(new_path)));
+  co_return Status{};
+}
+
 Task<Status> restore_dataset_entry(Client& client, std::string path) {
   const Result<pb::Entry> entry = co_await client.look_up_local_entry(path);
   if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY) co_return Status{};
+  if (entry.is_ok() && client.get_view().get_format_version() >= 5) {
+    CO_RETURN_IF_ERROR(co_await rename_conflicting_entry(client, *entry));
+  }
   // After kPrimaryUnreachable the parent's names are outdated, and the mutation leaves an existing entry unchanged.
   const bool is_unknown = entry.has_error(ErrorCode::kPrimaryUnreachable);
   if (!entry.is_ok() && !is_unknown && !entry.has_error(ErrorCode::kNotFound)) co_return entry.get_error();

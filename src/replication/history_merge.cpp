@@ -1,5 +1,6 @@
 #include "replication/history_merge.h"
 
+#include <algorithm>
 #include <functional>
 #include <set>
 
@@ -10,6 +11,7 @@
 #include "replication/dataset_positions.h"
 #include "replication/depth_replication.h"
 #include "replication/merge_target.h"
+#include "replication/peer_restore.h"
 #include "topology/datasets.h"
 
 namespace paldera {
@@ -36,6 +38,7 @@ class HistoryMerge {
     CO_ASSIGN_OR_RETURN(common_sequence_, co_await find_common_sequence(local_, primary_, dataset_path_));
     common_sequence_ = sets_all_aside() ? 0 : std::max(common_sequence_, min_common_sequence);
     CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(local_, dataset_path_));
+    CO_ASSIGN_OR_RETURN(primary_dataset_, co_await read_dataset(primary_, dataset_path_));
     CO_RETURN_IF_ERROR(co_await visit_event_pages(&HistoryMerge::record_deletion_outcomes));
     if (dataset.state() != pb::DATASET_STATE_REMOVED) CO_RETURN_IF_ERROR(co_await merge_directory(dataset_path_));
     CO_RETURN_IF_ERROR(co_await visit_event_pages(&HistoryMerge::merge_events));
@@ -179,6 +182,11 @@ class HistoryMerge {
       co_return Status{};
     }
     CO_RETURN_IF_ERROR(reader);
+    if (is_common && std::ranges::binary_search(primary_dataset_.missing_file_ids(), event.file_id())) {
+      CO_RETURN_IF_ERROR(co_await restore_file_from_peer(primary_, local_, dataset_path_, event.file_id()));
+      progress_.set_merged_count(progress_.merged_count() + 1);
+      co_return Status{};
+    }
     if (is_common) {
       CO_ASSIGN_OR_RETURN(const bool is_unreadable, co_await is_unreadable_at_primary(event.file_id()));
       if (!is_unreadable) co_return Status{};
@@ -241,6 +249,7 @@ class HistoryMerge {
   std::optional<SecondCopy> second_copy_;
   MergeTarget target_;
   std::uint64_t common_sequence_ = 0;
+  pb::Dataset primary_dataset_;  // Its missing_file_ids are from the primary's time as the replica.
   std::set<std::uint64_t> purged_ids_;
   std::set<std::uint64_t> restored_ids_;  // After the last common event.
   std::set<std::uint64_t> merged_link_ids_;

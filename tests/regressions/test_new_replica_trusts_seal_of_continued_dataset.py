@@ -12,13 +12,12 @@ from two_site_scenarios import (
     wait_for_role,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/b/p/scan2"
 LOST_PATH = f"{DATASET}/frame1"
 
 
-@known_issue
 def test_new_replica_trusts_seal_of_continued_dataset():
     with open_cluster() as (cluster, _):
         cluster.put_bytes("/b/p/scan1/frame1", b"first")

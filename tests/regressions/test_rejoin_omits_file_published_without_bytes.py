@@ -42,9 +42,11 @@ def test_rejoin_omits_file_published_without_bytes():
         restart_lost_primary(cluster)
         cluster.run_command("admin", "rejoin", "--yes", "--timeout", 60)
         wait = try_command(cluster, "wait", "/", "--remote-safe", "--timeout", 30, site="north")
-        reads = [try_command(cluster, "get", prefix + FILE_PATH, "-", site="north") for prefix in ("", "/reconciled")]
+        reads = [
+            try_command(cluster, "get", "--no-redirect", FILE_PATH, "-", site=site) for site in ("north", "primary")
+        ]
         require_promise(
-            any(read.stdout == content for read in reads),
-            f"the new primary returns {FILE_PATH} at its path or below /reconciled",
+            wait.returncode == 0 and all(read.stdout == content for read in reads),
+            f"both sites return {FILE_PATH} at its path",
             f"{[(read.returncode, read.stderr) for read in reads]}; `wait / --remote-safe` has {format_result(wait)}",
         )

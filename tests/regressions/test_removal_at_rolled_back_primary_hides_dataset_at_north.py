@@ -6,7 +6,7 @@ After a promotion and the runbook's `finish` commands, a complete download must 
 
 import time
 
-from local_cluster import kill_servers, wait_until
+from local_cluster import wait_until
 from two_site_scenarios import (
     format_result,
     list_entries,
@@ -19,7 +19,7 @@ from two_site_scenarios import (
     wait_for_role,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 BEAMLINE = "/b"
 PROPOSAL = f"{BEAMLINE}/p"
@@ -82,7 +82,6 @@ def test_restored_beamline_replicates_after_rejoin():
         require_promise(expected_paths <= paths, f"the new replica lists {sorted(expected_paths)}", sorted(paths))
 
 
-@known_issue
 def test_removal_of_restored_dataset_leaves_its_directory():
     with open_cluster() as (cluster, scratch_directory):
         remove_after_rollback(cluster, scratch_directory, DATASET)
@@ -94,11 +93,10 @@ def test_removal_of_restored_dataset_leaves_its_directory():
         require_promise(DATASET not in paths, f"rm -r removes {DATASET}", paths)
 
 
-@known_issue
 def test_file_with_name_of_diverged_dataset_hides_it():
     with open_cluster() as (cluster, scratch_directory):
         remove_after_rollback(cluster, scratch_directory, DATASET, reuses_name=True)
-        kill_servers(cluster.get_servers("primary"))
-        promotion = try_command(cluster, "admin", "declare-primary-lost", "--yes", site="north")
-        assert IS_CONTROL or (promotion.returncode == 1 and f"may omit dataset {DATASET}" in format_result(promotion))
+        lose_primary(cluster)
         require_later_files(cluster, scratch_directory / "output")
+        contents = [path.read_bytes() for path in (scratch_directory / "output").glob("scan.reconciled-*")]
+        assert contents == ([] if IS_CONTROL else [b"a file"])

@@ -249,6 +249,15 @@ TEST_F(SiteLossTest, ExistenceCheckFindsNamesFreeOnlyInDatasetsOfThePromotedSite
   }
 }
 
+TEST_F(SiteLossTest, FinishOfAnAdminSealsADatasetAtAPromotedSite) {
+  lose_primary();
+  put_file("/a/p/continued/f", 1000, north_.get());
+  for (const char* path : {"/a/p/open", "/a/p/continued"}) {
+    ASSERT_TRUE(is_ok(run_task(north_->finish_dataset(path, false))));
+    EXPECT_TRUE(require_value(run_task(read_local_dataset(*north_, path))).is_sealed()) << path;
+  }
+}
+
 TEST_F(SiteLossTest, WriteAtAPromotedSiteThatHasReplicatedNothingHidesNoLostFile) {
   cluster_.set_wan_cut(true);
   put_file("/a/p/d/lost", 1000);

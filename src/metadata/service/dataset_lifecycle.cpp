@@ -60,6 +60,7 @@ Task<Status> DatasetLifecycle::create_dataset(ShardSession& session, const Princ
     }
     creation.set_parent_sequence(entry.sequence());
     creation.set_is_replicated_from_peer(entry.is_replicated_from_peer());
+    creation.set_has_incomplete_parent(entry.has_incomplete_parent());
     creation.set_is_restored(restores_file && entry.is_implicit());
   }
   const Status status =
@@ -117,6 +118,24 @@ Task<Result<pb::MutationResult>> DatasetLifecycle::mutate_parent(ShardSession& s
   if (response.results_size() != 1) co_return Error{ErrorCode::kInternal, "a Mutate response has no result"};
   CO_RETURN_IF_ERROR(from_proto(response.results(0).status()));
   co_return response.results(0);
+}
+
+Task<Result<std::uint64_t>> DatasetLifecycle::find_replaced_entry(ShardSession& session, std::string path,
+                                                                  Deadline deadline) {
+  const auto read_parent_sequence = [&]() -> std::uint64_t {
+    const std::optional<pb::DatasetRecord> record = session.read_dataset(path);
+    return record && is_live_dataset(*record) ? record->dataset().parent_sequence() : 0;
+  };
+  const std::uint64_t parent_sequence = read_parent_sequence();
+  if (parent_sequence == 0) co_return 0;
+  const Result<pb::Entry> entry = co_await look_up_entry(session, path, deadline);
+  CO_RETURN_IF_ERROR(session.check_active());
+  if (entry.has_error(ErrorCode::kNotFound)) co_return 0;
+  CO_RETURN_IF_ERROR(entry);
+  // After a concurrent removal, the entry belongs to the next dataset of that name.
+  const bool is_replaced = entry->type() == pb::ENTRY_TYPE_DIRECTORY && entry->sequence() != parent_sequence &&
+                           read_parent_sequence() == parent_sequence;
+  co_return is_replaced ? entry->sequence() : 0;
 }
 
 Task<Status> DatasetLifecycle::complete_removal(ShardSession& session, std::string path, Deadline deadline) {

@@ -20,6 +20,9 @@ class DatasetLifecycle {
   // the name of the entry or of a missing ancestor.
   Task<Status> ensure_dataset(ShardSession& session, const Principal& principal, std::string path, bool creates_entry,
                               Deadline deadline, bool checks_reservation, bool restores_file = false);
+  // The sequence number of the parent's entry of the live dataset `path` if it is not the dataset's parent_sequence,
+  // because a promotion or a reconciliation has replaced the entry. Otherwise 0.
+  Task<Result<std::uint64_t>> find_replaced_entry(ShardSession& session, std::string path, Deadline deadline);
   // Removes the parent's entry of a dataset that has a tombstone. Has no effect otherwise.
   Task<Status> complete_removal(ShardSession& session, std::string path, Deadline deadline);
   // At a replica: kUnavailable unless the events that precede `event` in the parent and child dataset are published

@@ -183,6 +183,16 @@ class MutateCall {
     co_return Status{};
   }
 
+  Task<Status> add_entry_sequence(pb::Mutation& mutation) {
+    pb::Mutation::RemoveDirectory& removal = *mutation.mutable_remove_directory();
+    removal.clear_entry_sequence();
+    if (session_.get_format_version() < 5 || removal.path() != mutation.dataset_path()) co_return Status{};
+    CO_ASSIGN_OR_RETURN(const std::uint64_t sequence,
+                        co_await lifecycle_.find_replaced_entry(session_, removal.path(), deadline_));
+    removal.set_entry_sequence(sequence);
+    co_return Status{};
+  }
+
   // Returns the indexes of the mutations to submit, and stores the errors of the others.
   Task<std::vector<int>> admit_mutations() {
     std::vector<int> indexes;
@@ -203,6 +213,7 @@ class MutateCall {
         status = co_await force_finish(session_, mutation.dataset_path(), get_target_path(mutation), deadline_);
       }
       if (status.is_ok() && mutation.has_set_attributes()) status = co_await add_child_time(mutation);
+      if (status.is_ok() && mutation.has_remove_directory()) status = co_await add_entry_sequence(mutation);
       if (status.is_ok() && mutation.has_apply_event() && session_.get_role() == pb::SITE_ROLE_REPLICA) {
         Status& dataset_status = event_errors[mutation.dataset_path()];
         if (dataset_status.is_ok() && !mutation.apply_event().ignores_dependency()) {

@@ -23,6 +23,17 @@ bool declares_new_dataset(const MutationContext& context, const pb::Mutation& mu
          is_shallow_dataset(update.get_settings(), mutation.dataset_path());
 }
 
+bool may_lack_child_datasets(const ShardUpdate& update, const pb::DatasetRecord& record) {
+  const pb::Dataset& dataset = record.dataset();
+  if (update.get_format_version() < kDeclarationFormatVersion || dataset.is_known_complete() ||
+      !is_shallow_dataset(update.get_settings(), dataset.path())) {
+    return false;
+  }
+  // A site that had replicated nothing has created "/" itself.
+  const bool is_promoted_root = dataset.path() == "/" && update.get_role() == pb::SITE_ROLE_PROMOTED;
+  return dataset.is_replicated_from_peer() || record.has_incomplete_parent() || is_promoted_root;
+}
+
 // Sets a flag of the directory `path` without an event.
 void set_directory_flag(ShardUpdate& update, const pb::DatasetRecord& record, std::string_view path,
                         void (pb::Entry::*set_flag)(bool)) {
@@ -76,17 +87,15 @@ Status track_completeness(const MutationContext& context, const pb::Mutation& mu
     dataset.set_is_known_complete(!may_lack_events(update.get_store(), *record, role, update.get_format_version()));
   }
   const std::uint64_t old_sequence = dataset.last_sequence();
-  const bool lacks_peer_seal =
-      dataset.is_replicated_from_peer() && !dataset.is_known_complete() && !is_dataset_sealed(*record);
-  RETURN_IF_ERROR(apply());
-  // `apply` may have replaced the contents of `record`. The lost primary was not bound by a seal that this site begins.
-  if (update.get_format_version() >= kDeclarationFormatVersion && lacks_peer_seal && is_dataset_sealed(*record)) {
-    record->mutable_dataset()->set_may_lack_events(true);
-  }
   const bool is_admin_finish = mutation.has_finish_dataset() && context.get_operation().is_admin();
-  if (is_admin_finish && update.get_format_version() >= kDeclarationFormatVersion) {
-    record->mutable_dataset()->set_is_known_complete(true);
-  }
+  const bool was_known_complete = dataset.is_known_complete();
+  // This precedes `apply`, so that the finish seals the names.
+  const bool declares_complete = is_admin_finish && update.get_format_version() >= kDeclarationFormatVersion;
+  if (declares_complete) dataset.set_is_known_complete(true);
+  const Status status = apply();
+  // `apply` may have replaced the contents of `record`.
+  if (declares_complete) record->mutable_dataset()->set_is_known_complete(was_known_complete || status.is_ok());
+  RETURN_IF_ERROR(status);
   if (is_admin_finish && record->dataset().is_replicated_from_peer()) {
     record->mutable_dataset()->set_is_known_complete(true);
     record->mutable_dataset()->clear_has_outdated_names();
@@ -98,6 +107,9 @@ Status track_completeness(const MutationContext& context, const pb::Mutation& mu
     set_directory_flag(update, *record, mutation.make_directory().path(), &pb::Entry::set_is_replicated_from_peer);
   } else if (declares_new_dataset(context, mutation)) {
     set_directory_flag(update, *record, mutation.make_directory().path(), &pb::Entry::set_is_declared_new);
+  } else if (mutation.has_make_directory() && may_lack_child_datasets(update, *record)) {
+    set_directory_flag(update, *record, mutation.make_directory().path(), &pb::Entry::set_has_incomplete_parent);
+    context.get_result().mutable_entry()->set_has_incomplete_parent(true);  // The child is created from this entry.
   }
   return {};
 }

@@ -19,7 +19,7 @@ bool may_have_outdated_names(const KeyValueReader& store, const pb::DatasetRecor
 void record_local_purge(const ShardUpdate& update, pb::DatasetRecord& record);
 
 // Calls `apply`, which applies `mutation`, and maintains is_known_complete and has_outdated_names of its dataset,
-// and is_declared_new of a child dataset's entry.
+// and is_declared_new and has_incomplete_parent of a child dataset's entry.
 Status track_completeness(const MutationContext& context, const pb::Mutation& mutation,
                           const std::function<Status()>& apply);
 

@@ -16,6 +16,7 @@ inline void apply_dataset_origin(const pb::DatasetOrigin& origin, pb::DatasetRec
   dataset.clear_has_outdated_names();
   dataset.clear_is_known_complete();
   dataset.clear_may_lack_events();
+  record.clear_has_incomplete_parent();
 }
 
 inline bool is_entry_from_peer(const pb::DatasetRecord& record, const pb::Entry& entry) {

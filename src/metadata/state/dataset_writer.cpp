@@ -464,8 +464,15 @@ void DatasetWriter::change_state(pb::Event event) {
   if (state == pb::DATASET_STATE_REMOVED) record_.set_pending_removal_sequence(get_last_sequence());
 }
 
+bool DatasetWriter::may_begin_name_seal() const {
+  const pb::Dataset& dataset = record_.dataset();
+  const bool may_lack_names =
+      (dataset.is_replicated_from_peer() || record_.has_incomplete_parent()) && !dataset.is_known_complete();
+  return supports_name_seal() && !(may_lack_names && update_.get_format_version() >= 5);
+}
+
 bool DatasetWriter::can_seal_names() const {
-  return supports_name_seal() && !record_.has_sealed_names() && record_.acknowledged_draft_count() == 0;
+  return may_begin_name_seal() && !record_.has_sealed_names() && record_.acknowledged_draft_count() == 0;
 }
 
 void DatasetWriter::end_dataset(pb::DatasetState state) {

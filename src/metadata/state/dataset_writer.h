@@ -57,6 +57,8 @@ class DatasetWriter : public DatasetReader {
   // The sequence number that the peer must acknowledge before `path` may be bound to `entry`; 0 if none (I10).
   std::uint64_t get_blocking_sequence(std::string_view path, const pb::Entry& entry) const;
   bool supports_name_seal() const;
+  // False while a lost primary may have had other names in the dataset, which a new replica would call absent.
+  bool may_begin_name_seal() const;
   bool can_seal_names() const;
   // As make_entry(), for the outcome of a mutation, which is stored and so depends on the format.
   pb::Entry make_outcome_entry(pb::EntryRecord record, std::string_view path) const;

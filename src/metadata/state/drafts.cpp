@@ -90,7 +90,7 @@ void recover_draft(ShardUpdate& update, const pb::Operation::ExpireDraft& operat
     event.set_checksum(entry.checksum());
     if (draft.has_attributes()) *event.mutable_attributes() = draft.attributes();
     consume_draft(update, operation.draft_id(), draft);
-    if (writer.supports_name_seal() && dataset->dataset().state() != pb::DATASET_STATE_OPEN &&
+    if (writer.may_begin_name_seal() && dataset->dataset().state() != pb::DATASET_STATE_OPEN &&
         dataset->acknowledged_draft_count() == 0) {
       event.set_name_seal(pb::NAME_SEAL_BEGINS);
     }

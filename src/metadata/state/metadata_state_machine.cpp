@@ -34,8 +34,13 @@ Status create_dataset(ShardUpdate& update, const pb::Operation::CreateDataset& o
   dataset.set_state(pb::DATASET_STATE_OPEN);
   dataset.set_parent_sequence(operation.parent_sequence());
   // The leader of the parent's shard may not have known of the last handover.
-  dataset.set_is_replicated_from_peer(operation.is_replicated_from_peer() &&
-                                      !is_origin_local(update.get_dataset_origin()));
+  const bool may_be_interrupted = !is_origin_local(update.get_dataset_origin());
+  record->set_has_incomplete_parent(update.get_format_version() >= 5 && operation.has_incomplete_parent() &&
+                                    may_be_interrupted);
+  // The lost primary may have created the removed dataset again, so a restore leaves it interrupted.
+  const bool stays_replicated = operation.is_restored() && record->has_incomplete_parent() &&
+                                dataset.is_replicated_from_peer() && !dataset.is_known_complete();
+  dataset.set_is_replicated_from_peer((operation.is_replicated_from_peer() && may_be_interrupted) || stays_replicated);
   dataset.clear_is_known_complete();
   record->set_has_unpublished_parent_sequence(true);
   record->clear_pending_removal_sequence();

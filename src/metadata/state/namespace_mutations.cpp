@@ -103,7 +103,7 @@ Status rename_entry(const MutationContext& context, DatasetWriter& writer, const
   event.set_old_path(request.old_path());
   if (dataset.dataset().state() != pb::DATASET_STATE_OPEN && writer.supports_name_seal()) {
     RETURN_IF_ERROR(end_name_seal(context, writer, dataset, request.old_path(), source));
-    event.set_name_seal(pb::NAME_SEAL_BEGINS);
+    if (writer.may_begin_name_seal()) event.set_name_seal(pb::NAME_SEAL_BEGINS);
   }
   if (changes_attributes) {
     pb::Event change = make_event(pb::EVENT_TYPE_SET_ATTRIBUTES, request.old_path());
@@ -127,7 +127,8 @@ Status set_attributes(const MutationContext& context, DatasetWriter& writer, con
   return {};
 }
 
-Status remove_dataset(ShardUpdate& update, DatasetWriter& writer, pb::DatasetRecord& dataset, bool requires_implicit) {
+Status remove_dataset(ShardUpdate& update, DatasetWriter& writer, pb::DatasetRecord& dataset, bool requires_implicit,
+                      std::uint64_t entry_sequence) {
   if (requires_implicit && dataset.dataset().state() != pb::DATASET_STATE_OPEN) {
     return make_error(ErrorCode::kConflict, "dataset '{}' was finished or aborted explicitly", writer.get_path());
   }
@@ -144,6 +145,9 @@ Status remove_dataset(ShardUpdate& update, DatasetWriter& writer, pb::DatasetRec
   dataset.set_removal_requires_implicit(requires_implicit);
   end_staging(update, dataset);
   writer.change_state(make_event(pb::EVENT_TYPE_REMOVE_DIRECTORY, writer.get_path()));
+  if (update.get_format_version() >= 5 && entry_sequence != 0) {
+    dataset.mutable_dataset()->set_parent_sequence(entry_sequence);
+  }
   return {};
 }
 
@@ -260,7 +264,7 @@ Status change_live_dataset(const MutationContext& context, const Mutation& mutat
       const Mutation::RemoveDirectory& removal = mutation.remove_directory();
       const bool requires_implicit = removal.requires_implicit() && context.get_update().get_format_version() >= 2;
       if (removal.path() == writer.get_path())
-        return remove_dataset(context.get_update(), writer, *dataset, requires_implicit);
+        return remove_dataset(context.get_update(), writer, *dataset, requires_implicit, removal.entry_sequence());
       return remove_directory(context, writer, removal.path(), requires_implicit);
     }
     case Mutation::kDeleteFile:

@@ -102,6 +102,12 @@ Status check_site_role(const MutationContext& context, const Mutation& mutation)
         if (location.is_ok() && !is_entry_from_peer(*dataset, location->record->entry())) dataset = nullptr;
       }
       break;
+    case Mutation::kRename:  // A rolled-back primary may have given a file the name of a dataset that this site has.
+      if (mutation.rename().frees_dataset_name() && context.get_operation().is_admin() &&
+          update.get_format_version() >= 5 && is_shallow_dataset(update.get_settings(), mutation.dataset_path())) {
+        dataset = nullptr;
+      }
+      break;
     case Mutation::kRestoreFile:  // The file may be the source of a move whose target was lost with the primary.
       if (context.get_operation().is_admin() && update.get_format_version() >= 2) dataset = nullptr;
       break;
