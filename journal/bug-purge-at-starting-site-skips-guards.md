@@ -10,6 +10,8 @@
 
 **Rejected:** a check in `purge` alone. `reconcile`, `rejoin`, `declare-primary-lost` and `fsck` read the role from the same map.
 
-**Cost:** while no server has read the map, the other `admin` commands fail after `operation_timeout`.
+**The same with a stored map:** an independent test of that fix partitioned one server during a promotion or switch, and used it as the only seed. The guards saw a replica, and the purge succeeded after the client had refreshed its map. A purge now ends at once if the map that the guards use has a read-only role. The only writable role with fewer guards than its successor is `standalone`, which the manager must confirm. A check in the shard was rejected, because it cannot tell an unchecked purge from `--force`.
 
-**Test:** `tests/regressions/test_purge_at_starting_site_skips_its_guards.py`.
+**Cost:** a purge at a standalone site needs the manager, and one through such a server is refused as read-only. While no server has read the map, the other `admin` commands fail after `operation_timeout`.
+
+**Tests:** `tests/regressions/test_purge_at_starting_site_skips_its_guards.py` and `test_purge_through_isolated_server_skips_its_guards.py`.

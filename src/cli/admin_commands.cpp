@@ -7,9 +7,11 @@
 #include "metadata/service/move_targets.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/service/unreplicated_copies.h"
+#include "proto/admin.pb.h"
 #include "proto/repair.pb.h"
 #include "replication/dataset_positions.h"
 #include "topology/datasets.h"
+#include "topology/map_entries.h"
 #include "topology/purge_suspension.h"
 
 namespace paldera {
@@ -96,7 +98,21 @@ Task<Result<std::optional<DeletionSequences>>> check_moved_files(Client& client,
   co_return sequences;
 }
 
+// The checks of a purge depend on the role in the client's map, whose server may have missed a change of roles.
+Task<Status> check_role_for_purge(Client& client) {
+  const pb::SiteRole role = client.get_view().get_map().role();
+  if (is_read_only_site(role)) {
+    co_return make_error(ErrorCode::kReadOnlySite, "site {} is read-only: {}", client.get_settings().site_name(),
+                         get_read_only_cause(role));
+  }
+  if (role != pb::SITE_ROLE_STANDALONE) co_return Status{};
+  CO_ASSIGN_OR_RETURN(const auto response, co_await client.call_site<pb::GetStatus>({}));
+  if (response.status().role() == role) co_return Status{};
+  co_return Error{ErrorCode::kUnavailable, "the site's role has changed; nothing was purged, so repeat the command"};
+}
+
 Task<Status> purge_files(Session& session, const AdminOptions& options) {
+  CO_RETURN_IF_ERROR(co_await check_role_for_purge(session.get_client()));
   if (are_purges_suspended(session.get_client().get_view().get_map())) {
     co_return Error{ErrorCode::kConflict,
                     "purges are suspended because this site was promoted: check 'ls -r --deleted /', then run "

@@ -15,7 +15,7 @@ from two_site_scenarios import (
     try_command,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, known_issue, require_promise
 
 CONTENT = os.urandom(MARKER_SIZE) * 8  # Each data cell begins with the marker.
 
@@ -61,7 +61,7 @@ def test_rollback_makes_unlisted_skipped_file_remote_safe():
         require_promise(read_count == file_count, f"the promoted North returns {file_count} files", f"{read_count=}")
 
 
-@intermittent_known_issue
+@known_issue
 def test_many_unreadable_files_hold_back_new_datasets():
     with open_cluster(base_options=CODE_4_3_SITES + SMALL_DEVICES) as (cluster, scratch_directory):
         put_unreplicated_files(cluster, scratch_directory / "source", "/b/p", 100 if IS_CONTROL else 8300)
