@@ -8,7 +8,7 @@
 
 **Fix.** Those entries match by the checksum of their base name, in the search at the primary and in North's history. Both sites need this version; an older primary finds no such copy. A link's target is not compared, because its deletion event does not have it.
 
-**Gaps of the first fix,** found by an independent test of it, by a model that wrote none of it. rsync closes a temporary name and renames it, so renames now match too. Of two links with one name, the first to arrive counted as the copy of both; a source with two matches is now always restored.
+**Gaps of the first fix,** found by an independent test of it, by a model that wrote none of it. rsync closes a temporary name and renames it, so renames now match too. Of two links with one name, the first to arrive counted as the copy of both; a source with two matches is now always restored. A rename at first matched even if the same purge covered its file, so two such files held each other back (`test_rename_of_deleted_empty_file_blocks_purge.py`).
 
 **Rejected.** By size and checksum alone, any unreplicated or staged empty file would hold back the purge of every deleted one, and a promotion would restore them all. An empty file or link that is moved to another name therefore counts as deleted: the promotion's report lists it, and `paldera restore` brings it back.
 

@@ -11,6 +11,7 @@
 #include "replication/dataset_positions.h"
 #include "topology/datasets.h"
 #include "topology/event_identity.h"
+#include "topology/purge_suspension.h"
 
 namespace paldera {
 namespace {
@@ -56,7 +57,9 @@ MissResolver::MissResolver(Clock& clock, ClusterView& view, RpcServer& rpc_serve
         const std::string& path = request.path();
         if (view_.get_map().role() != pb::SITE_ROLE_REPLICA) {
           const bool may_write = call.principal->has_permission(pb::PERMISSION_WRITE, path);
-          co_return co_await resolve_locally(path, request.precedes_write() && may_write);
+          // A mount of an earlier format does not set precedes_write, and could otherwise create no file.
+          const bool is_old_client = call.client_format_version < kDeclarationFormatVersion && !request.is_from_peer();
+          co_return co_await resolve_locally(path, (request.precedes_write() || is_old_client) && may_write);
         }
         if (request.is_from_peer()) {
           co_return make_error(ErrorCode::kPrimaryUnreachable, "{} may exist, but neither site is the primary", path);

@@ -9,11 +9,13 @@ import os
 import subprocess
 import tempfile
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 from local_cluster import make_key_variables
 from local_mount import open_mount
+from operator_scenarios import OLD_PROGRAM
 from s3_scenarios import create_s3_client, get_http_status
 from two_site_scenarios import lose_primary, open_cluster, wait_until_remote_safe
 from verdict import IS_CONTROL, known_issue, require_promise
@@ -75,6 +77,7 @@ def check_s3_writes(cluster, writer_key):
     for key in ("p/uploaded/second", "p/uploaded/raw/frame"):
         assert client.list_objects_v2(Bucket="mx1", Prefix=key)["KeyCount"] == 0
         assert get_http_status(client.head_object, Bucket="mx1", Key=key) == 404
+        assert get_http_status(client.head_object, Bucket="mx1", Key=f"{key}/") == 404
         assert get_http_status(client.get_object, Bucket="mx1", Key=key) == 503
         client.put_object(Bucket="mx1", Key=key, Body=b"frame")
         assert cluster.get_bytes(f"/mx1/{key}", site="north") == b"frame"
@@ -97,6 +100,15 @@ def test_promoted_site_accepts_writers_without_admin():
         check_reader_gets_errors(cluster, reader_key)
 
 
+def test_mount_of_earlier_format_writes_at_promoted_site():
+    with open_promoted_site() as (cluster, _, writer_key):
+        environment = os.environ | make_key_variables(writer_key)
+        with mock.patch("local_cluster.PALDERA", OLD_PROGRAM):
+            with open_mount(cluster, site="north", env=environment) as mount:
+                mount.get_path("/mx1/p/continued/frame").write_bytes(b"frame")
+        assert cluster.get_bytes("/mx1/p/continued/frame", site="north") == b"frame"
+
+
 @known_issue
 def test_promoted_site_denies_lost_file_to_head_request():
     """With --control the key has no write grant."""
@@ -104,3 +116,16 @@ def test_promoted_site_denies_lost_file_to_head_request():
         client = create_s3_client(cluster, "north", key=reader_key if IS_CONTROL else writer_key)
         http_status = get_http_status(client.head_object, Bucket="mx1", Key=LOST_KEY)
         require_promise(http_status == 503, "status 503 for an acknowledged file", f"{http_status=}")
+
+
+@known_issue
+def test_writer_that_reads_a_name_first_fails_at_promoted_site():
+    """zarr 3 and git test a name with an open for reading. With --control an admin finishes the proposal first."""
+    with open_promoted_site() as (cluster, _, writer_key):
+        if IS_CONTROL:
+            cluster.run_command("finish", "/mx1/p", site="north")
+        with open_mount(cluster, site="north", env=os.environ | make_key_variables(writer_key)) as mount:
+            mount.get_path("/mx1/p/new").mkdir()
+            with pytest.raises(OSError) as failure:
+                mount.get_path("/mx1/p/new/zarr.json").read_bytes()
+        require_promise(failure.value.errno == errno.ENOENT, "ENOENT", str(failure.value))

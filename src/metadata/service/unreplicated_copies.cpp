@@ -71,10 +71,9 @@ class CopySearch {
         const auto creation = parse_record<pb::EventRecord>(value);
         const pb::Event& event = creation.event();
         if (event.type() == pb::EVENT_TYPE_RENAME && event.size() == 0) {  // rsync closes a temporary name.
-          add_copies(make_move_key(event), event.path(), event.sequence(),
-                     [&](const pb::MoveSource& source) { return source.dataset_path() != path; });
+          match_renamed_file(record, event);
         } else if (may_be_copy(creation)) {
-          match_sources(record, creation);
+          match_sources(record, creation, event);
         }
         return !source_indexes_.empty();
       };
@@ -100,7 +99,7 @@ class CopySearch {
         const auto entry = parse_record<pb::EntryRecord>(value);
         if (!may_lack_remote_copy(entry)) return true;
         const auto creation = DatasetReader(session_.get_state(), record).read_event(entry.entry().sequence());
-        if (creation) match_sources(record, *creation);
+        if (creation) match_sources(record, *creation, creation->event());
         return true;
       };
       const std::string entry_prefix = make_key(Table::kEntry, record.dataset_id());
@@ -130,16 +129,22 @@ class CopySearch {
            (request_.purged_path().empty() || !is_path_within(deletion.path(), request_.purged_path()));
   }
 
+  void match_renamed_file(const pb::DatasetRecord& record, const pb::Event& rename) {
+    if (!source_indexes_.contains(make_move_key(rename))) return;
+    const auto creation = DatasetReader(session_.get_state(), record).read_event(rename.file_id());
+    if (creation && may_be_copy(*creation)) match_sources(record, *creation, rename);
+  }
+
+  // `event` is the creation, or a rename of that file.
   // Of two deleted files that are both unreplicated, only the newer holds the other back, so there is no cycle.
-  void match_sources(const pb::DatasetRecord& record, const pb::EventRecord& creation) {
-    const pb::Event& event = creation.event();
+  void match_sources(const pb::DatasetRecord& record, const pb::EventRecord& creation, const pb::Event& event) {
     const MoveKey key = make_move_key(event);
     if (!source_indexes_.contains(key)) return;
     const Result<LocatedFile> file = DatasetReader(session_.get_state(), record).locate_file(creation);
     add_copies(key, file.is_ok() ? file->path : "/", event.sequence(), [&](const pb::MoveSource& source) {
       return source.dataset_path() != record.dataset().path() &&
              !(creation.inode().has_deletion() && source.is_unreplicated() &&
-               event.time_unix_ns() <= source.creation_unix_ns());
+               creation.event().time_unix_ns() <= source.creation_unix_ns());
     });
   }
 
