@@ -6,6 +6,8 @@
 
 **Cause:** an absent device has no id, so any device without chunks counted as its blank replacement.
 
-**Fix:** a device with an evacuation mark is no replacement. The command says that it can be pulled, and keeps waiting. An old device that has neither chunks nor a mark still counts as blank, and is in use like one.
+**Fix:** a device with an evacuation mark is no replacement. The command says that it can be pulled, and keeps waiting.
 
-**Test:** `tests/regressions/test_replace_calls_old_disk_replaced.py`.
+**Open:** an old device that has neither chunks nor a mark still counts as blank. The command says "was replaced" and the old hardware stays in use; nothing is lost. The server does not report whether it has just formatted a device, so a fix needs a new field, and was not tried.
+
+**Test:** `tests/regressions/test_replace_calls_old_disk_replaced.py`; its `test_replace_calls_unused_disk_replaced` is expected to fail.

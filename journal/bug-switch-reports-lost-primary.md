@@ -8,6 +8,8 @@
 
 **Fix:** at a site that was neither promoted nor fenced, that outcome is a transient error, and the client repeats the request. Answering "not found" was rejected: the server's role may be the outdated one, and the new primary may have the name.
 
-**Remaining:** a read of an absent name can still get 503 with "neither site is the primary" while servers of both sites have the role of a replica: 2 to 38 of about 5,000 reads in each of four runs. One read got a redirect to the other site.
+**Not a bug:** a read of an absent name can still get 503 with "neither site is the primary" while servers of both sites have the role of a replica: 2 to 38 of about 5,000 reads in each of four runs. The old primary becomes a replica before the new one takes its role, so that both never accept writes. A server in that state cannot know whether the other site has begun to accept them, so "not found" could be wrong. 503 is the documented answer for an unknown name without a reachable primary, and a retry succeeds.
 
-**Test:** `tests/regressions/test_switch_reports_lost_primary_for_absent_name.py`.
+**Open:** about one of those reads gets a 307 to the other site, which means "not yet replicated", although neither site has the name. A shard of the former primary gives that error to a client that still takes its site for the primary. The client refreshes its map once, and passes the error on if that server's map is old too (from reading `SiteClient::call_with_expected_role`). No fix was tried: a diverged dataset gives the same error code, so the client cannot wait for a newer map on that code alone.
+
+**Test:** `tests/regressions/test_switch_reports_lost_primary_for_absent_name.py`; its `test_switch_redirects_read_of_absent_name` is expected to fail in some runs.

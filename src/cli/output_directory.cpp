@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <climits>
 #include <filesystem>
 #include <mutex>
@@ -27,6 +28,9 @@ constexpr const char* kCheckpointFileName = ".paldera-checkpoint";
 constexpr const char* kSourceAttribute = "user.paldera.source";
 constexpr const char* kSupersededDirectoryName = ".paldera-superseded";
 constexpr std::size_t kMaxCheckpointBytes = 256;
+
+std::atomic<std::size_t> cancellable_file_count = 0;
+std::atomic<bool> are_files_cancelled = false;
 
 std::string generate_temporary_name() {
   std::random_device random;
@@ -94,6 +98,9 @@ Result<std::shared_ptr<PendingFile>> PendingFile::create(FileDescriptor director
     pending->file_ = FileDescriptor(openat(directory.get(), ".", O_TMPFILE | O_RDWR | O_CLOEXEC, DEFFILEMODE));
   }
   if (!pending->file_.is_open()) {
+    pending->is_cancellable_ = true;
+    ++cancellable_file_count;
+    RETURN_IF_ERROR(pending->check_cancellation());
     const std::string temporary_name = generate_temporary_name();
     pending->file_ = FileDescriptor(
         openat(directory.get(), temporary_name.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, DEFFILEMODE));
@@ -112,9 +119,21 @@ PendingFile::~PendingFile() {
     unlinkat(directory_.get(), identity_name_.c_str(), 0);
   }
   if (!temporary_name_.empty()) unlinkat(directory_.get(), temporary_name_.c_str(), 0);
+  file_ = {};
+  if (is_cancellable_) --cancellable_file_count;
+}
+
+std::size_t PendingFile::cancel_temporary_files() {
+  are_files_cancelled = true;
+  return cancellable_file_count;
+}
+
+Status PendingFile::check_cancellation() const {
+  return is_cancellable_ && are_files_cancelled ? make_system_error(ECANCELED, display_path_) : Status{};
 }
 
 Status PendingFile::append_data(const BufferList& buffers) {
+  RETURN_IF_ERROR(check_cancellation());
   if (const int error_number = write_buffers(file_.get(), buffers))
     return make_system_error(error_number, display_path_);
   if (content_.size != 0)
@@ -156,6 +175,7 @@ Status PendingFile::publish_file(const pb::Attributes& attributes) {
     if (!identity_name_.empty()) unlinkat(directory, std::exchange(identity_name_, {}).c_str(), 0);
     return error;
   }
+  RETURN_IF_ERROR(check_cancellation());
   if (!apply_attributes(file_, attributes)) return make_system_error(errno, display_path_);
   if (temporary_name_.empty()) {
     const std::string descriptor_path = fmt::format("/proc/self/fd/{}", file);

@@ -36,6 +36,9 @@ class PendingFile {
   static Result<std::shared_ptr<PendingFile>> create_resumable(FileDescriptor directory, std::string name,
                                                                std::string display_path, const std::string& identity);
   ~PendingFile();
+  // For the end of the process. Afterwards create() makes no temporary name, and the files that have one from it cannot
+  // be written or published. Returns how many of those have not been destroyed yet.
+  static std::size_t cancel_temporary_files();
 
   // Of a file that create_resumable() has found, and of what was appended to it. Otherwise empty.
   ContentSummary get_resumed_content() const { return content_; }
@@ -52,6 +55,8 @@ class PendingFile {
   Status publish_file(const pb::Attributes& attributes);
 
  private:
+  Status check_cancellation() const;
+
   FileDescriptor directory_;
   FileDescriptor file_;
   std::string name_;
@@ -59,6 +64,7 @@ class PendingFile {
   std::string identity_name_;  // Set if it is resumable.
   std::string display_path_;
   ContentSummary content_;
+  bool is_cancellable_ = false;  // cancel_temporary_files() counts it.
 };
 
 // Confines writes to one directory tree: relative paths cannot contain "..", and no symbolic link below the root is

@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "cli/exit_status.h"
 #include "cli/local_file.h"
+#include "cli/output_directory.h"
 #include "client/client_config.h"
 #include "client/dataset_copy.h"
 #include "server/host_files.h"
@@ -21,6 +22,16 @@ constexpr std::size_t kMaxQueuedOutputBytes = 256 * kKiB;
 // Releasing segments is an optimization, so an unreachable site must not delay the exit for long.
 constexpr Duration kReleaseTimeout = 2s;
 constexpr Duration kReconnectDelay = 1s;
+constexpr Duration kCleanupTimeout = 10s;
+constexpr Duration kCleanupPollInterval = 5ms;
+
+// Calls of run_blocking() outlive their cancelled tasks, and release their files on the loop's thread.
+Task<void> remove_temporary_files(Clock& clock) {
+  const Deadline deadline = clock.get_deadline(kCleanupTimeout);
+  while (PendingFile::cancel_temporary_files() > 0 && clock.get_time() < deadline) {
+    co_await clock.sleep_for(kCleanupPollInterval);
+  }
+}
 
 Task<Status> release_client_segments(Client& client) {
   co_await client.release_segments();
@@ -179,6 +190,7 @@ int run_session(const GlobalOptions& options, const Session::Action& action) {
   loop->run_task(session.run_action(action));
   if (const int signal_number = loop->run_task(session.stop_signal_.take_value())) {
     std::signal(signal_number, SIG_DFL);
+    loop->run_task(remove_temporary_files(session.get_clock()));
     std::raise(signal_number);
     std::_Exit(128 + signal_number);  // The signal is blocked, or this is process 1.
   }

@@ -82,8 +82,8 @@ class KeyWalker {
 
   // Clients move or copy an empty directory only if it has a key. Deleting a key below a link would fail.
   Directory add_marker(Directory directory, const pb::Entry& entry) const {
-    const bool is_dataset = get_directory_dataset(client_.get_settings(), directory.path) == directory.path;
-    if (!is_dataset && !entry.is_implicit() && (query_.lists_linked_markers || !directory.trail.has_links()) &&
+    if (has_directory_marker(client_.get_settings(), directory.path, entry) &&
+        (query_.lists_linked_markers || !directory.trail.has_links()) &&
         principal_->has_permission(pb::PERMISSION_READ, directory.path)) {
       directory.marker = ListedObject{.last_modified = get_last_modified(entry)};
     }
@@ -365,6 +365,10 @@ ListingCursor parse_cursor(std::string_view text) {
 Task<Result<ListingPage>> list_keys(Client& client, std::shared_ptr<const Principal> principal, ListingQuery query) {
   KeyWalker walker(client, std::move(principal), std::move(query));
   co_return co_await walker.read_page();
+}
+
+bool has_directory_marker(const pb::SiteSettings& settings, std::string_view path, const pb::Entry& entry) {
+  return get_directory_dataset(settings, path) != path && !entry.is_implicit();
 }
 
 }  // namespace paldera::s3

@@ -51,4 +51,7 @@ struct ListingPage {
 // for its target. One that cannot be followed is listed as an object that cannot be read, so that a copy fails.
 Task<Result<ListingPage>> list_keys(Client& client, std::shared_ptr<const Principal> principal, ListingQuery query);
 
+// True if the directory `entry` at `path` is listed as a key while it is empty.
+bool has_directory_marker(const pb::SiteSettings& settings, std::string_view path, const pb::Entry& entry);
+
 }  // namespace paldera::s3

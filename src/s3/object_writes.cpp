@@ -3,6 +3,7 @@
 #include "base/path.h"
 #include "io/base64.h"
 #include "s3/implicit_directories.h"
+#include "s3/key_walker.h"
 #include "s3/md5_cache.h"
 #include "s3/object_aliases.h"
 #include "s3/object_metadata.h"
@@ -168,6 +169,18 @@ Task<Status> refuse_linked_object(const Call& call, Resource resource) {
   }
   // rclone's purge may just have deleted the target. After an error it lists again, and finds a link that now dangles.
   if (!requires_md5(call.get_fields())) co_return Status{};
+  // "name/" is the only key of a link to an empty directory, so its deletion is that of the link.
+  if (entry.is_ok() && trail.link_paths.front() == path &&
+      call.session->principal->has_permission(pb::PERMISSION_READ, entry->path()) &&
+      has_directory_marker(client.get_settings(), entry->path(), *entry)) {
+    const ListRequest request{.path = entry->path(), .limit = 1};
+    const auto page = co_await client.list_directory(request);
+    if (page.is_ok() && page->entries().empty() && !page->has_more()) {
+      CO_RETURN_IF_ERROR(co_await check_single_deletion(call, path));
+      const Status removal = co_await call.remove_entry(path, /*is_directory=*/false);
+      co_return removal.has_error(ErrorCode::kNotFound) ? Status{} : removal;
+    }
+  }
   co_return make_error(kParentIsLink, "{} lies below the symbolic link {}; delete the link", path,
                        trail.link_paths.front());
 }

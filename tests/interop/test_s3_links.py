@@ -168,7 +168,8 @@ def test_file_that_was_compared_through_a_link_is_deleted_only_after_the_link(ga
     assert gateway.send_request("GET", source + "/frame").status == 404
 
 
-def test_refused_deletion_of_an_alias_does_not_permit_a_concurrent_move(gateway):
+@pytest.mark.parametrize("alias_fields", [{}, {"user-agent": "aws-cli/2"}])
+def test_refused_deletion_of_an_alias_does_not_permit_a_concurrent_move(gateway, alias_fields):
     dataset = make_dataset_path()
     rclone_fields = {"user-agent": "rclone/v1.60.1"}
     source, alias = dataset + "/raw/frame", dataset + "/latest/frame"
@@ -177,7 +178,7 @@ def test_refused_deletion_of_an_alias_does_not_permit_a_concurrent_move(gateway)
     # Each attempt of a move compares the alias, and then deletes the source once.
     for _ in range(3):
         assert gateway.send_request("HEAD", alias, headers=rclone_fields).status == 200
-        assert gateway.send_request("DELETE", alias).get_error() == (409, "ParentIsLink")
+        assert gateway.send_request("DELETE", alias, headers=alias_fields).get_error() == (409, "ParentIsLink")
         assert gateway.send_request("DELETE", source, headers=rclone_fields).get_error() == (409, "ObjectHasAlias")
     # The second attempt of a purge compares nothing.
     assert gateway.send_request("DELETE", source, headers=rclone_fields).status == 204
@@ -243,3 +244,14 @@ def test_staged_file_that_was_compared_through_a_link_is_replaced_only_after_the
     for name in ("link", "mask"):
         assert gateway.send_request("PUT", f"{dataset}/{name}", b"new", headers=rclone_fields).status == 200
     gateway.cluster.run_command("finish", dataset)
+
+
+def test_directory_key_deletes_only_a_link_to_an_empty_directory(gateway):
+    dataset, rclone_fields = make_dataset_path(), {"user-agent": "rclone/v1.60.1"}
+    gateway.cluster.run_command("mkdir", "-p", dataset + "/raw/empty")
+    create_links(gateway.cluster, dataset, {"latest": "raw", "scratch": "raw/empty"})
+    for key in ("/latest/", "/latest/empty/"):
+        assert gateway.send_request("DELETE", dataset + key, headers=rclone_fields).get_error() == (409, "ParentIsLink")
+    assert gateway.send_request("DELETE", dataset + "/scratch/", headers=rclone_fields).status == 204
+    paths = {entry["path"] for entry in gateway.cluster.run_json_lines_command("ls", "-r", dataset)}
+    assert paths == {f"{dataset}/{name}" for name in ("latest", "raw", "raw/empty")}

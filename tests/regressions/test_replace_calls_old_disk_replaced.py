@@ -1,13 +1,13 @@
-"""`admin device replace` exits with 0 and "was replaced" when the old, evacuated disk appears after its server's start.
+"""`admin device replace` exits with 0 and "was replaced" when the old, empty disk appears after its server's start.
 
-The disk keeps its id and its evacuation mark. --control: the disk is present at the start.
+The disk keeps its id and any evacuation mark. --control: the disk is present at the start.
 """
 
 import json
 
 from local_cluster import kill_servers
 from operator_scenarios import SMALL_SITE, open_cluster
-from verdict import IS_CONTROL, require_promise
+from verdict import IS_CONTROL, known_issue, require_promise
 
 
 def get_device_status(cluster, path):
@@ -15,11 +15,12 @@ def get_device_status(cluster, path):
     return next(device for device in devices if device["path"] == str(path))
 
 
-def test_replace_calls_old_disk_replaced():
+def check_replacement_of_late_disk(is_evacuated):
     with open_cluster("--sites", 1, *SMALL_SITE) as cluster:
         server = cluster.get_servers()[0]
         disk = server.capacity_devices[0]
-        cluster.run_command("admin", "device", "evacuate", server.name, disk, "--wait", "--timeout", 60)
+        if is_evacuated:
+            cluster.run_command("admin", "device", "evacuate", server.name, disk, "--wait", "--timeout", 60)
         old_id = get_device_status(cluster, disk)["id"]
         kill_servers([server])
         if not IS_CONTROL:
@@ -38,3 +39,12 @@ def test_replace_calls_old_disk_replaced():
             "the command waits for a blank device",
             f"{states=}, exit status {command.wait()}; {old_id=} id={device['id']} evacuating={device['evacuating']}",
         )
+
+
+def test_replace_calls_old_disk_replaced():
+    check_replacement_of_late_disk(is_evacuated=True)
+
+
+@known_issue
+def test_replace_calls_unused_disk_replaced():
+    check_replacement_of_late_disk(is_evacuated=False)

@@ -1,4 +1,4 @@
-"""During a planned switch, a read of an absent name can fail with "primary lost after sequence n".
+"""During a planned switch, a read of an absent name can fail with "primary lost after sequence n", or be redirected.
 
 With --control the roles are not switched.
 """
@@ -12,13 +12,13 @@ import urllib.parse
 
 from history_scenarios import create_s3_client
 from two_site_scenarios import open_cluster, wait_until_remote_safe
-from verdict import IS_CONTROL, require_promise
+from verdict import IS_CONTROL, intermittent_known_issue, require_promise
 
 SITES = ("primary", "north")
 SWITCH_COUNT = 12
 
 
-def test_switch_reports_lost_primary_for_absent_name():
+def count_replies_during_switches():
     with open_cluster() as (cluster, _), concurrent.futures.ThreadPoolExecutor(4) as pool:
         cluster.put_bytes("/mx/p1/scan/frame", b"frame")
         wait_until_remote_safe(cluster)
@@ -40,7 +40,19 @@ def test_switch_reports_lost_primary_for_absent_name():
                 time.sleep(0.5)
         finally:
             is_stopped.set()
-        counts = sum((reader.result() for reader in readers), collections.Counter())
-        require_promise(
-            not any("primary lost" in message for _, message in counts), "no reply reports a lost primary", dict(counts)
-        )
+        return sum((reader.result() for reader in readers), collections.Counter())
+
+
+def test_switch_reports_lost_primary_for_absent_name():
+    counts = count_replies_during_switches()
+    require_promise(
+        not any("primary lost" in message for _, message in counts), "no reply reports a lost primary", dict(counts)
+    )
+
+
+@intermittent_known_issue
+def test_switch_redirects_read_of_absent_name():
+    counts = count_replies_during_switches()
+    statuses = {status for status, _ in counts}
+    assert 200 not in statuses, counts
+    require_promise(307 not in statuses, "no reply says that the other site has the name", dict(counts))
