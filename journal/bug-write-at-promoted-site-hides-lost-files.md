@@ -8,7 +8,7 @@
 
 **Fix.** In format 5, a dataset that the promoted site has created gives its parent's answer, for unknown names and for the check of whole trees. An admin key ends that by finishing the dataset or the parent, or avoids it with `paldera mkdir`, which marks the entry in the parent.
 
-A lookup now has a purpose, which the mount reads from the caller's system call. A read gets the error. `mkdir` finds every unknown name free, so the mount makes datasets without an admin. An existence check, such as `stat`, a create or S3's HEAD, finds the name free if the key may write it and this site has created the dataset.
+A lookup now has a purpose, which the mount reads from the caller's system call. A read of the command line or the library gets the error. `mkdir` finds every unknown name free, so the mount makes datasets without an admin. An existence check, such as `stat`, a create or S3's HEAD, finds the name free if the key may write it and this site has created the dataset.
 
 **Failed attempt.** A first draft let any explicit directory and any `finish` count as that declaration. `put -r`, `mkdir -p` and `finish` are what a writer that continues its dataset does, so they would have hidden the files again. The next draft took the site's loss from the map of the server's own client, which lags: just after a rejoin it still refused unknown names. The third refused every lookup, so neither the mount nor rclone could write into a new dataset until an admin had acted.
 
@@ -16,8 +16,8 @@ A lookup now has a purpose, which the mount reads from the caller's system call.
 
 **Open.** An existence check by a key that may write still calls a lost file absent. `cp`, rsync and rclone send that same request before every file, and fail on any other answer. No site can tell the two apart, and refusing both stops ingest after a disaster.
 
-**Regressions,** found by an independent test of the fix, by a model that wrote none of it. s3fs also sends a HEAD for `KEY/`, whose error delayed each create by 86 s; it is now an existence check. A mount of 0.4.0 states no purpose and could create no file; all lookups of such a client are now existence checks. zarr 3 and git test a name with an `open` for reading, which fails until the parent is finished. That stays open, because the same call reads a lost file (`test_writer_that_reads_a_name_first_fails_at_promoted_site`).
+**Regressions,** found by an independent test of the fix, by a model that wrote none of it. s3fs also sends a HEAD for `KEY/`, whose error delayed each create by 86 s; it is now an existence check. A mount of 0.4.0 states no purpose and could create no file; all lookups of such a client are now existence checks. zarr 3 and git test a name by reading it, so the mount's `open` and S3's GET and DELETE, which at first got the error, are existence checks too.
 
 **A gap of that fix.** A writer's `finish` sealed the dataset, and a new replica of the promoted site answered "not found" from the seal. The parent now marks each entry that it gains while it may lack events, and such a dataset begins no seal until an admin key finishes it. North therefore calls it complete only while it reaches its primary, also after a rejoin, until `finish` is repeated. Entries from before format 5 have no mark.
 
-**Tests:** `tests/regressions/test_write_at_promoted_site_hides_lost_files.py`, `SiteLossTest.DatasetThatAWriterCreatesAtAPromotedSiteIsAsCompleteAsItsParent` and `SiteLossTest.WriteAtAPromotedSiteThatHasReplicatedNothingHidesNoLostFile`. Three cases of `SiteLossTest` required "not found" or completeness after a plain write, which is this bug; they now make their dataset with `mkdir` first. `test_promoted_site_accepts_writers_without_admin.py` covers the mount and S3. `test_new_replica_trusts_seal_of_continued_dataset.py` covers the seal. `test_promoted_site_denies_lost_file_to_head_request` is expected to fail.
+**Tests:** `tests/regressions/test_write_at_promoted_site_hides_lost_files.py`, `SiteLossTest.DatasetThatAWriterCreatesAtAPromotedSiteIsAsCompleteAsItsParent` and `SiteLossTest.WriteAtAPromotedSiteThatHasReplicatedNothingHidesNoLostFile`. Three cases of `SiteLossTest` required "not found" or completeness after a plain write, which is this bug; they now declare their dataset new first, as does a fourth that made it with a plain `mkdir`. `test_promoted_site_accepts_writers_without_admin.py` covers the mount and S3. `test_new_replica_trusts_seal_of_continued_dataset.py` covers the seal. `test_promoted_site_denies_lost_file_to_head_request` is expected to fail.

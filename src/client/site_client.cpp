@@ -97,7 +97,7 @@ Task<Status> SiteClient::check_new_file(std::string& path) {
   Status admission = site_->check_admission(path);
   if (admission.is_ok() || !site_->check_admission(path, true).is_ok()) co_return admission;
   // Only the backlog is full.
-  const Result<NameState> name = co_await look_up_name(path);
+  const Result<NameState> name = co_await look_up_name(path, LookupPurpose::kExistenceCheck);
   const bool is_staged = name.is_ok() && (name->entry ? name->entry->has_staged() : name->is_staging);
   co_return is_staged ? Status{} : admission;
 }
@@ -169,7 +169,9 @@ Task<Result<pb::MutationResult>> SiteClient::apply_checked_mutation(pb::Mutation
   // The lost primary may have the entry, and a rejoin would bring it back unchanged.
   if (status.has_error(ErrorCode::kNotFound) && !changed_path.empty() &&
       site_->get_options().credentials.access_key != kServerAccessKey) {
-    const Error error = co_await resolve_miss(changed_path, status.get_error());
+    const LookupPurpose purpose =
+        site_->get_options().accepts_provisional_misses ? LookupPurpose::kExistenceCheck : LookupPurpose::kRead;
+    const Error error = co_await resolve_miss(changed_path, status.get_error(), purpose);
     if (error.code == ErrorCode::kPrimaryUnreachable || is_transient(error.code)) co_return error;
   }
   CO_RETURN_IF_ERROR(status);

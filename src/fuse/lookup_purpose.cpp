@@ -1,6 +1,5 @@
 #include "fuse/lookup_purpose.h"
 
-#include <fcntl.h>
 #include <sys/syscall.h>
 
 #include "fuse/process_inspection.h"
@@ -12,25 +11,11 @@ namespace {
 constexpr Duration kPurposeInspectionTimeout = 10s;
 constexpr Duration kPurposePollInterval = 1ms;
 
-// cp tests its target with O_PATH, and HDF5 with O_RDWR.
-LookupPurpose classify_open_flags(std::uint64_t flags) {
-  return (flags & (O_ACCMODE | O_CREAT | O_PATH)) == O_RDONLY ? LookupPurpose::kRead : LookupPurpose::kExistenceCheck;
-}
-
 LookupPurpose classify_system_call(const SystemCall& call) {
-  switch (call.number) {
-    case SYS_openat:
-      return classify_open_flags(call.arguments[2]);
-#ifdef SYS_open
-    case SYS_open:
-      return classify_open_flags(call.arguments[1]);
-    case SYS_mkdir:
+#ifdef SYS_mkdir
+  if (call.number == SYS_mkdir) return LookupPurpose::kCreation;
 #endif
-    case SYS_mkdirat:
-      return LookupPurpose::kCreation;
-    default:
-      return LookupPurpose::kExistenceCheck;
-  }
+  return call.number == SYS_mkdirat ? LookupPurpose::kCreation : LookupPurpose::kExistenceCheck;
 }
 
 // The default value if the thread cannot be inspected.

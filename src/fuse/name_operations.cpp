@@ -61,8 +61,8 @@ Task<void> FileSystem::look_up_at_site(Worker& worker, Request request, NodeId p
   const std::string path = get_child_path(parent_id, name);
   const TimePoint time = get_monotonic_time();
   Result<NameState> state = co_await look_up_child(worker, parent_id, name);
-  const bool is_miss = state.is_ok() ? !state->entry : state.has_error(ErrorCode::kPrimaryUnreachable);
-  if (is_miss && has_interrupted_datasets(worker.get_client().get_view().get_map())) {
+  if (state.has_error(ErrorCode::kPrimaryUnreachable) &&
+      has_interrupted_datasets(worker.get_client().get_view().get_map())) {
     const LookupPurpose purpose = co_await read_lookup_purpose(worker, request.get_caller().pid);
     if (purpose != LookupPurpose::kExistenceCheck) state = co_await look_up_child(worker, parent_id, name, purpose);
   }

@@ -144,7 +144,7 @@ Task<Status> send_object(Call& call, OpenObject object) {
 Task<Status> send_directory_marker(Call& call) {
   CO_RETURN_IF_ERROR(call.check_permission(pb::PERMISSION_READ));
   Result<pb::Entry> entry = co_await call.get_client().look_up_entry(call.get_path());
-  if (entry.has_error(ErrorCode::kPrimaryUnreachable) && co_await is_head_of_free_name(call, call.get_path())) {
+  if (entry.has_error(ErrorCode::kPrimaryUnreachable) && co_await is_request_for_free_name(call, call.get_path())) {
     co_return make_error(ErrorCode::kNotFound, "{} is not at this site", call.get_path());
   }
   LinkTrail trail;

@@ -51,14 +51,15 @@ Task<bool> is_name_free_for_upload(Client& client, std::string path) {
   co_return true;
 }
 
-Task<bool> is_head_of_free_name(Call& call, std::string path) {
-  if (call.exchange.get_request().method != "HEAD" || call.get_fields().has_field(kEntryField)) co_return false;
+Task<bool> is_request_for_free_name(Call& call, std::string path) {
+  const auto& method = call.exchange.get_request().method;
+  if ((method != "HEAD" && method != "GET") || call.get_fields().has_field(kEntryField)) co_return false;
   co_return co_await is_name_free_for_upload(call.get_client(), std::move(path));
 }
 
 Task<Result<OpenObject>> open_object(Call& call, std::string path) {
   auto reader = co_await open_file(call, path);
-  if (reader.has_error(ErrorCode::kPrimaryUnreachable) && co_await is_head_of_free_name(call, path)) {
+  if (reader.has_error(ErrorCode::kPrimaryUnreachable) && co_await is_request_for_free_name(call, path)) {
     co_return make_error(ErrorCode::kNotFound, "{} is not at this site", path);
   }
   LinkTrail trail;

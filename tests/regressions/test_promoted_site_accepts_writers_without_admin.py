@@ -1,6 +1,6 @@
 """At a promoted site, an ordinary key writes new datasets through every interface before an admin has acted.
 
-Writers test a name before they create it, so those requests get "not found" where a read gets an error.
+Writers test a name before they create it, so their keys get "not found" where a reader gets an error.
 """
 
 import contextlib
@@ -35,7 +35,7 @@ def open_promoted_site():
         lose_primary(cluster)
         reader_key, writer_key = (
             cluster.run_json_command("key", "create", "--read", "/mx1/p", *options, site="north")
-            for options in ((), ("--write", "/mx1/p"))
+            for options in ((), ("--write", "/mx1/p", "--delete", "/mx1/p"))
         )
         cluster.put_bytes("/mx1/p/continued/put", b"put", site="north", environment=make_key_variables(writer_key))
         yield cluster, reader_key, writer_key
@@ -61,8 +61,8 @@ def check_mount_writes(cluster, writer_key, source_directory, is_admin):
             subprocess.run(["mv", directory / "frame", directory / "renamed"], check=True, timeout=60)
             for name, content in (("renamed", b"frame"), (f"{source.name}/copied", b"copied")):
                 assert cluster.get_bytes(mount.get_store_path(directory / name), site="north") == content
-            with expect_unknown_name():
-                mount.get_path(f"{dataset_path}/lost").read_bytes()
+            with pytest.raises(FileNotFoundError):  # zarr 3 and git test a name this way.
+                (directory / "zarr.json").read_bytes()
             for command in (("stat", f"{dataset_path}/lost"), ("verify", dataset_path)):
                 cluster.run_command(*command, site="north", expected_status=4)
         with expect_unknown_name():
@@ -78,14 +78,16 @@ def check_s3_writes(cluster, writer_key):
         assert client.list_objects_v2(Bucket="mx1", Prefix=key)["KeyCount"] == 0
         assert get_http_status(client.head_object, Bucket="mx1", Key=key) == 404
         assert get_http_status(client.head_object, Bucket="mx1", Key=f"{key}/") == 404
-        assert get_http_status(client.get_object, Bucket="mx1", Key=key) == 503
+        assert get_http_status(client.get_object, Bucket="mx1", Key=key) == 404
+        client.delete_object(Bucket="mx1", Key=key)
         client.put_object(Bucket="mx1", Key=key, Body=b"frame")
         assert cluster.get_bytes(f"/mx1/{key}", site="north") == b"frame"
 
 
 def check_reader_gets_errors(cluster, reader_key):
     client = create_s3_client(cluster, "north", key=reader_key)
-    assert get_http_status(client.head_object, Bucket="mx1", Key=LOST_KEY) == 503
+    for operation in (client.head_object, client.get_object):
+        assert get_http_status(operation, Bucket="mx1", Key=LOST_KEY) == 503
     assert get_http_status(client.list_objects_v2, Bucket="mx1", Prefix=LOST_KEY) == 503
     environment = os.environ | make_key_variables(reader_key)
     with open_mount(cluster, site="north", env=environment) as mount, expect_unknown_name():
@@ -116,16 +118,3 @@ def test_promoted_site_denies_lost_file_to_head_request():
         client = create_s3_client(cluster, "north", key=reader_key if IS_CONTROL else writer_key)
         http_status = get_http_status(client.head_object, Bucket="mx1", Key=LOST_KEY)
         require_promise(http_status == 503, "status 503 for an acknowledged file", f"{http_status=}")
-
-
-@known_issue
-def test_writer_that_reads_a_name_first_fails_at_promoted_site():
-    """zarr 3 and git test a name with an open for reading. With --control an admin finishes the proposal first."""
-    with open_promoted_site() as (cluster, _, writer_key):
-        if IS_CONTROL:
-            cluster.run_command("finish", "/mx1/p", site="north")
-        with open_mount(cluster, site="north", env=os.environ | make_key_variables(writer_key)) as mount:
-            mount.get_path("/mx1/p/new").mkdir()
-            with pytest.raises(OSError) as failure:
-                mount.get_path("/mx1/p/new/zarr.json").read_bytes()
-        require_promise(failure.value.errno == errno.ENOENT, "ENOENT", str(failure.value))
