@@ -8,8 +8,8 @@
 
 **Fix:** before it reports a file that has no bytes at the site, the follower waits until the file is purged or North has the primary's events of the dataset. Withdrawing the exit status at the purge event was rejected: the message would still be wrong, and a purge can follow the finish, at which the follower ends.
 
-**Cost:** a follower at North pauses at a file that is really lost until the dataset's backlog has replicated. The wait ends if the primary is unreachable, or no event arrives for 60 s.
+**Cost:** a follower at North pauses at a file that is really lost until the dataset's backlog has replicated. It also waits through a WAN cut, until the cut ends or North is promoted; `get -r` does not wait. The wait ends if the primary is reachable and no event arrives for 60 s.
 
-**Open:** if the WAN is cut between the file's event and its purge, the follower still says that the bytes were lost, and exits with 1. North's record is the same for a skipped file and a lost one; a fix needs a new field in it, and was not tried. Waiting through the cut would keep every later file that North has from the follower if the file is really lost.
+**First attempt:** the wait ended when the primary was unreachable. A second independent test cut the WAN between the file's event and its purge, and got the false report again.
 
-**Test:** `tests/regressions/test_follower_at_north_fails_at_skipped_purged_file.py`; its `test_follower_reports_purged_file_as_lost_during_wan_cut` is expected to fail.
+**Test:** `tests/regressions/test_follower_at_north_fails_at_skipped_purged_file.py`.

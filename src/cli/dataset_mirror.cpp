@@ -312,6 +312,10 @@ Task<bool> DatasetMirror::wait_for_purge(DownloadItem item) {
       stall_deadline = clock.get_deadline(kReplicationStallTimeout);
     }
     const auto copy = co_await session_.check_dataset_copy(copy_request);
+    if (copy.is_ok() && copy->is_primary_unreachable()) {
+      stall_deadline = clock.get_deadline(kReplicationStallTimeout);
+      continue;
+    }
     const bool may_have_backlog =
         !copy.is_ok() || from_proto(copy->incompleteness()).has_error(ErrorCode::kNotReplicated);
     if (!may_have_backlog || clock.get_time() >= stall_deadline) purge_wait_sequence_ = last_sequence;

@@ -17,7 +17,7 @@ from two_site_scenarios import (
     try_command,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET_PATH = "/mx/p1/scan"
 PURGED_PATH = f"{DATASET_PATH}/bad_frame"
@@ -69,14 +69,21 @@ def test_follower_at_north_reports_lost_file():
         assert result.returncode == 1 and b"were lost" in result.stderr, result
         assert (output_directory / "later").read_bytes() == b"later"
 
+        # The promotion ends the wait for a purge.
+        cluster.cut_wan()
+        follower = cluster.start_command(*arguments, site="north", stderr=subprocess.PIPE)
+        select.select([follower.stderr], [], [], 8)
+        cluster.run_command("admin", "declare-primary-lost", "--yes", site="north")
+        errors = follower.communicate(timeout=120)[1]
+        assert follower.returncode == 1 and b"were lost" in errors, errors
 
-@intermittent_known_issue
+
 def test_follower_reports_purged_file_as_lost_during_wan_cut():
-    with open_cluster("--wan-rate", "2MB/s", base_options=CODE_4_3_SITES + DEVICES) as (cluster, output_directory):
+    with open_cluster("--wan-rate", "8MB/s", base_options=CODE_4_3_SITES + DEVICES) as (cluster, output_directory):
         follower = start_follower_of_purged_file(cluster, output_directory)
         wait_until(lambda: PURGED_PATH in list_entries(cluster, "north"), "North has the file's event", 120)
         cluster.cut_wan()
-        select.select([follower.stderr], [], [], 30 if IS_CONTROL else 120)
-        follower.terminate()
-        errors = follower.communicate(timeout=60)[1].decode()
-        require_promise("were lost" not in errors, "the follower reports no loss", errors)
+        select.select([follower.stderr], [], [], 15)
+        cluster.heal_wan()
+        errors = follower.communicate(timeout=180)[1].decode()
+        require_promise(follower.returncode == 0, "the follower reports no loss", errors)
