@@ -1,4 +1,4 @@
-# `sync --delete` deletes the target of a link that it keeps (partly open)
+# `sync --delete` deletes the target of a link that it keeps (open)
 
 **Found by:** an independent test of the clients, by a model that wrote none of the code.
 
@@ -6,10 +6,8 @@
 
 **Cause:** the client takes the link for an unchanged object, and deletes its target.
 
-**Fix for the aws cli:** its user agent names the command. The listing of a sync records [the aliases](bug-rclone-move-by-size.md) of the listed files that its key may delete, and the sync's deletions check them.
+**Attempt for the aws cli:** its user agent names the command. The listing of a sync recorded [the aliases](bug-rclone-move-by-size.md) of the listed files that its key may delete, and the sync's deletions checked them. That stopped this case, but [refused ordinary syncs permanently](bug-link-guard-refuses-ordinary-updates.md), and was undone. The listing does not show whether the sync is a download, and the deletion does not show which tree was listed.
 
-**Cost:** a commit for each such key, also in a download. A sync that deletes both keys can fail once; a link to a directory must be deleted first.
+**Other clients:** that guard does not carry over. s5cmd's `sync --delete` sends the listing and deletion of its `rm` with a pattern, and `rclone sync --fast-list --size-only` those of a purge. Each repetition would record the aliases again, so neither client could delete a tree with a link to one of its directories.
 
-**Why the rest is open:** the same guard does not carry over. s5cmd's `sync --delete` sends the listing and deletion of its `rm` with a pattern, and `rclone sync --fast-list --size-only` those of a purge. Each repetition would record the aliases again, so neither client could delete a tree with a link to one of its directories.
-
-**Tests:** `tests/regressions/test_sync_deletes_target_of_kept_link.py`, whose case for s5cmd is expected to fail.
+**Tests:** `tests/regressions/test_sync_deletes_target_of_kept_link.py`, whose cases for the aws cli and s5cmd are expected to fail.

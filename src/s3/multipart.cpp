@@ -4,7 +4,6 @@
 #include <set>
 
 #include "io/base64.h"
-#include "s3/object_aliases.h"
 #include "s3/object_metadata.h"
 #include "s3/object_transfer.h"
 #include "s3/operations.h"
@@ -164,7 +163,6 @@ Task<Result<pb::Entry>> confirm_repeated_parts(Call& call, const std::vector<Par
 
 // Removes the parts that it consumes from `upload`.
 Task<Result<pb::Entry>> write_parts(Call& call, Upload& upload, const std::vector<Part>& parts, EntityTag tag) {
-  CO_RETURN_IF_ERROR(co_await check_replacement(call));
   pb::Mutation mutation;
   pb::WriteFile& write = *mutation.mutable_write_file();
   write.set_path(call.get_path());

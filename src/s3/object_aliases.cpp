@@ -28,11 +28,6 @@ bool may_delete_with_aliases(const Call& call, std::string_view path) {
   return supports_aliases(call) && call.session->principal->has_permission(pb::PERMISSION_DELETE, path);
 }
 
-// With --delete, it can keep an alias as unchanged and delete its target.
-bool is_aws_sync(const Call& call) {
-  return call.get_fields().get_value("user-agent").find("s3.sync") != std::string_view::npos;
-}
-
 // s5cmd 2.3 has the user agent of version 1 of the AWS SDK for Go.
 bool may_move_onto_itself(const Call& call) {
   const std::string_view user_agent = call.get_fields().get_value("user-agent");
@@ -92,11 +87,7 @@ Task<Status> record_listed_alias(const Call& call, const ListingQuery& query, Li
   for (const std::string& path : list_dependencies(call, trail, target)) {
     // Each attempt of a purge lists both keys recursively, which must not cancel the release of the alias. If a move's
     // destination contains its source, both keys end with the same relative path.
-    const bool may_be_purge =
-        query.delimiter.empty() && path.starts_with(listed_prefix) && !path.ends_with(relative_path);
-    // A sync deletes only what the same listing shows.
-    const bool may_delete = path.starts_with(listed_prefix) && may_delete_with_aliases(call, path);
-    if (is_aws_sync(call) ? !may_delete : may_be_purge) continue;
+    if (query.delimiter.empty() && path.starts_with(listed_prefix) && !path.ends_with(relative_path)) continue;
     const std::set<std::string> paths{path};
     const Status status = co_await update_alias(call, alias_path, paths, /*removes_alias=*/false);
     // The object may have been deleted since.
@@ -106,13 +97,12 @@ Task<Status> record_listed_alias(const Call& call, const ListingQuery& query, Li
   co_return Status{};
 }
 
-Task<Status> check_object_has_no_alias(const Call& call, const std::string& path, const pb::LookUp::Response& object) {
-  CO_ASSIGN_OR_RETURN(const auto session,
-                      co_await call.gateway.sessions.open_server_session(call.gateway.server_credentials));
+Task<Status> check_object_has_no_alias(const Call& call, Client& server_client, const std::string& path,
+                                       const pb::LookUp::Response& object) {
   const pb::DeletionGuard& guard = object.deletion_guard();
   for (const std::string& alias_path : object.alias_paths()) {
     if (guard.has_refused_deletion() && std::ranges::count(guard.released_alias_paths(), alias_path) > 0) continue;
-    LinkResolver resolver(*session->client);
+    LinkResolver resolver(server_client);
     LinkTrail trail;
     const Result<pb::Entry> target = co_await resolver.resolve_path(alias_path, trail);
     if (!target.is_ok() && is_server_error(target.get_error())) co_return target.get_error();
@@ -121,8 +111,8 @@ Task<Status> check_object_has_no_alias(const Call& call, const std::string& path
     const std::string& link_path = trail.link_paths.front();
     const bool shows_link = call.session->principal->has_permission(pb::PERMISSION_READ, link_path);
     co_return make_error(kObjectHasAlias,
-                         "the symbolic link {} leads to {} and is not a copy of it; delete the link first, or use "
-                         "`paldera rm` or `paldera put`",
+                         "the symbolic link {} leads to {} and is not a copy of it; delete the link first, or delete "
+                         "the file with `paldera rm`",
                          shows_link ? link_path : "outside this key's grants", path);
   }
   // The destination of a move may have been displaced. Its next attempt compares that again.
@@ -144,31 +134,6 @@ Status check_object_has_no_self_copy(const Call& call, std::string_view path, co
                     path, kSelfCopyGuardDuration.count());
 }
 
-// Empty if `path` has no entry.
-Task<Result<pb::LookUp::Response>> look_up_guards(const Call& call, std::string path) {
-  CO_ASSIGN_OR_RETURN(const auto session,
-                      co_await call.gateway.sessions.open_server_session(call.gateway.server_credentials));
-  Client& client = *session->client;
-  pb::LookUp::Request request;
-  request.set_shard_id(
-      to_integer(get_dataset_shard(client.get_settings(), get_entry_dataset(client.get_settings(), path))));
-  request.set_path(path);
-  auto object =
-      co_await client.get_router().call_leader<pb::LookUp>(request, call.gateway.clock.get_deadline(kCallTimeout));
-  if (!object.is_ok() && !is_server_error(object.get_error())) co_return pb::LookUp::Response();
-  co_return object;
-}
-
-// Records `status` if it is a refusal, and returns it.
-Task<Status> conclude_check(const Call& call, std::string path, const pb::DeletionGuard& guard, Status status) {
-  const bool is_refused = status.has_error(kObjectHasAlias) || status.has_error(kObjectMovedOntoItself);
-  if (is_refused && supports_deletion_guards(call) && !guard.has_refused_deletion()) {
-    // After a failure the next deletion is refused too.
-    static_cast<void>(co_await record_refused_deletion(call, std::move(path)));
-  }
-  co_return status;
-}
-
 }  // namespace
 
 Task<Status> record_alias(const Call& call, const LinkTrail& trail, const pb::Entry& target) {
@@ -176,7 +141,7 @@ Task<Status> record_alias(const Call& call, const LinkTrail& trail, const pb::En
 }
 
 Task<Status> record_listed_aliases(const Call& call, const ListingQuery& query, const ListingPage& page) {
-  if (!supports_aliases(call) || !(requires_md5(call.get_fields()) || is_aws_sync(call))) co_return Status{};
+  if (!supports_aliases(call) || !requires_md5(call.get_fields())) co_return Status{};
   LinkResolver resolver(call.get_client(), /*is_for_listing=*/true);
   for (auto object = page.files.begin(); object != page.files.end();) {
     std::vector<Task<Status>> records;
@@ -201,22 +166,28 @@ Task<Status> record_self_copy(const Call& call) {
 }
 
 Task<Status> check_single_deletion(const Call& call, std::string path) {
-  // The move of any other client copies an object before it deletes it, even if the destination seems equal.
-  const bool checks_aliases = requires_md5(call.get_fields()) || is_aws_sync(call);
+  // Other clients than rclone copy an object before they delete it, even if the destination seems equal.
+  const bool checks_aliases = requires_md5(call.get_fields());
   const bool checks_self_copy = may_move_onto_itself(call);
   if (!(checks_aliases || checks_self_copy) || !may_delete_with_aliases(call, path)) co_return Status{};
-  CO_ASSIGN_OR_RETURN(const auto object, co_await look_up_guards(call, path));
-  Status status = checks_self_copy ? check_object_has_no_self_copy(call, path, object.deletion_guard()) : Status{};
-  if (status.is_ok() && checks_aliases) status = co_await check_object_has_no_alias(call, path, object);
-  co_return co_await conclude_check(call, std::move(path), object.deletion_guard(), std::move(status));
-}
-
-Task<Status> check_replacement(const Call& call) {
-  if (!supports_aliases(call) || !requires_md5(call.get_fields())) co_return Status{};
-  CO_ASSIGN_OR_RETURN(const auto object, co_await look_up_guards(call, call.get_path()));
-  if (!object.entry().has_staged() || call.get_fields().has_field("if-none-match")) co_return Status{};
-  Status status = co_await check_object_has_no_alias(call, call.get_path(), object);
-  co_return co_await conclude_check(call, call.get_path(), object.deletion_guard(), std::move(status));
+  CO_ASSIGN_OR_RETURN(const auto session,
+                      co_await call.gateway.sessions.open_server_session(call.gateway.server_credentials));
+  Client& client = *session->client;
+  pb::LookUp::Request request;
+  request.set_shard_id(
+      to_integer(get_dataset_shard(client.get_settings(), get_entry_dataset(client.get_settings(), path))));
+  request.set_path(path);
+  const auto object =
+      co_await client.get_router().call_leader<pb::LookUp>(request, call.gateway.clock.get_deadline(kCallTimeout));
+  if (!object.is_ok()) co_return is_server_error(object.get_error()) ? to_status(object) : Status{};
+  Status status = checks_self_copy ? check_object_has_no_self_copy(call, path, object->deletion_guard()) : Status{};
+  if (status.is_ok() && checks_aliases) status = co_await check_object_has_no_alias(call, client, path, *object);
+  const bool is_refused = status.has_error(kObjectHasAlias) || status.has_error(kObjectMovedOntoItself);
+  if (is_refused && supports_deletion_guards(call) && !object->deletion_guard().has_refused_deletion()) {
+    // After a failure the next deletion is refused too.
+    static_cast<void>(co_await record_refused_deletion(call, std::move(path)));
+  }
+  co_return status;
 }
 
 }  // namespace paldera::s3

@@ -24,8 +24,5 @@ Task<Status> record_self_copy(const Call& call);
 // For a request that deletes only `path`. kObjectHasAlias or kObjectMovedOntoItself if that may be the last step of a
 // move whose destination depends on `path`.
 Task<Status> check_single_deletion(const Call& call, std::string path);
-// Call it just before an upload or a copy is published. kObjectHasAlias if it would replace a staged entry whose alias
-// rclone may have taken for the copy of a file that it moves.
-Task<Status> check_replacement(const Call& call);
 
 }  // namespace paldera::s3

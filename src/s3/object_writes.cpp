@@ -94,7 +94,6 @@ Task<Result<pb::Entry>> copy_file(Call& call, FileReader& source, pb::Attributes
   }));
   for (auto& [name, digest] : digests) store_fields({{name, encode_base64(digest.take_value())}}, metadata);
   writer->set_attributes(metadata);
-  CO_RETURN_IF_ERROR(co_await check_replacement(call));
   co_return co_await conclude_close(call, co_await writer->close_file(), std::move(metadata));
 }
 
@@ -223,7 +222,6 @@ Task<Status> put_object(Call& call) {
   }));
   store_fields(checksums, attributes);
   writer->set_attributes(attributes);
-  CO_RETURN_IF_ERROR(co_await check_replacement(call));
   CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await conclude_close(call, co_await writer->close_file(), attributes));
   // rclone asks for the digest next, and receive_payload() has verified this one.
   if (const auto md5 = call.get_fields().find_value("content-md5"); md5 && requires_md5(call.get_fields())) {

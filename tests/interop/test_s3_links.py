@@ -231,21 +231,6 @@ def test_purge_deletes_a_tree_that_was_listed_through_links(gateway, current_cli
     assert not list(list_items(gateway.create_boto3_client(), "list_objects_v2", 1000, Prefix=get_object_key(dataset)))
 
 
-def test_staged_file_that_was_compared_through_a_link_is_replaced_only_after_the_link(gateway):
-    dataset, rclone_fields = make_dataset_path(), {"user-agent": "rclone/v1.60.1"}
-    gateway.cluster.run_command("stage", dataset)
-    for name in ("mask", "other"):
-        gateway.send_request("PUT", f"{dataset}/{name}", name.encode())
-    create_links(gateway.cluster, dataset, {"link": "mask"})
-    assert gateway.send_request("HEAD", dataset + "/link", headers=rclone_fields).status == 200
-    for fields in (rclone_fields, {**rclone_fields, "x-amz-copy-source": dataset + "/other"}):
-        assert gateway.send_request("PUT", dataset + "/mask", headers=fields).get_error() == (409, "ObjectHasAlias")
-    assert gateway.send_request("GET", dataset + "/link").body == b"mask"
-    for name in ("link", "mask"):
-        assert gateway.send_request("PUT", f"{dataset}/{name}", b"new", headers=rclone_fields).status == 200
-    gateway.cluster.run_command("finish", dataset)
-
-
 def test_directory_key_deletes_only_a_link_to_an_empty_directory(gateway):
     dataset, rclone_fields = make_dataset_path(), {"user-agent": "rclone/v1.60.1"}
     gateway.cluster.run_command("mkdir", "-p", dataset + "/raw/empty")

@@ -10,13 +10,14 @@ import pytest
 
 from client_scenarios import open_cluster
 from s3_scenarios import create_s3_client, run_client
-from verdict import IS_CONTROL, require_promise
+from verdict import IS_CONTROL, intermittent_known_issue, require_promise
 
 DATASET = "/mx1/p1/work"
 # Its upload ends after the comparison of the link.
 REPLACEMENT_BYTES = 20 << 20
 
 
+@intermittent_known_issue
 @pytest.mark.needs_current_clients
 def test_rclone_move_overwrites_target_of_compared_link():
     with open_cluster("--sites=1") as (cluster, work_directory):

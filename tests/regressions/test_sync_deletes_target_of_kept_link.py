@@ -32,6 +32,7 @@ def check_sync(*command):
         )
 
 
+@known_issue
 @pytest.mark.needs_current_clients
 def test_aws_sync_deletes_target_of_kept_link():
     check_sync("aws", "s3", "sync")
