@@ -1,5 +1,6 @@
 #include "manager/manager_service.h"
 
+#include "base/checksum.h"
 #include "base/log.h"
 #include "manager/heartbeat_sender.h"
 #include "manager/site_manager.h"
@@ -272,13 +273,22 @@ class ManagerServiceImpl final : public ManagerService {
       }
     }
     const pb::ClusterMap& map = dependencies_.view.get_map();
-    response.set_refusal_digest(dependencies_.view.get_refusal_digest());
+    response.set_refusal_digest(get_map_digest());
     if (!request.has_known_version() || request.known_version() != map.version() ||
         (request.has_known_refusal_digest() && request.known_refusal_digest() != response.refusal_digest())) {
       *response.mutable_map() = map;
       remove_hidden_map_entries(*response.mutable_map(), *call.principal);
     }
     co_return response;
+  }
+
+  Checksum get_map_digest() {
+    const ClusterView& view = dependencies_.view;
+    const std::pair state(view.get_map().version(), view.get_refusal_digest());
+    if (std::exchange(digested_map_state_, state) != state) {
+      map_digest_ = compute_checksum(as_byte_span(view.get_map().SerializeAsString()));
+    }
+    return map_digest_;
   }
 
   Task<Result<pb::DeclareDevicesDead::Response>> declare_devices_dead(CallContext& call,
@@ -300,6 +310,8 @@ class ManagerServiceImpl final : public ManagerService {
   PeerProber prober_;
   ServerGate gate_;
   HeartbeatSender sender_;
+  std::optional<std::pair<std::uint64_t, std::uint64_t>> digested_map_state_;  // Its version and refusal digest.
+  Checksum map_digest_ = 0;
   std::vector<ManagerTask> manager_tasks_;
   std::unique_ptr<SiteManager> site_manager_;
   TaskGroup tasks_;

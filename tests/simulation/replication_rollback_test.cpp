@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/path.h"
+#include "proto/hardware.pb.h"
 #include "replication/reconciliation_client.h"
 #include "simulation/replication_fixture.h"
 #include "topology/datasets.h"
@@ -377,6 +378,34 @@ TEST_F(RollbackTest, NorthAndClientsThatKeepRunningFollowAPrimaryWhoseEpochsAndM
   store_text("/b/p/d/3", "3");
   wait_until_remote_safe("/");
   expect_text_at_both_sites("/b/p/d/3", "3");
+}
+
+TEST_F(RollbackTest, ClientReplacesItsMapIfARolledBackSiteReachesTheSameVersion) {
+  SimulatedSite& site = cluster_.get_primary();
+  const auto roll_back_primary = take_snapshot(site);
+  const auto raise_map_version = [&](std::uint64_t version) {
+    const std::unique_ptr<Client> admin = cluster_.connect_client(site);
+    for (; admin->get_view().get_map().version() < version; world_.run_for(3s)) {
+      pb::SetRebalancing::Request request;
+      request.set_is_paused(!admin->get_view().get_map().is_rebalancing_paused());
+      ASSERT_TRUE(is_ok(run_task(admin->call_site<pb::SetRebalancing>(request))));
+    }
+    ASSERT_EQ(admin->get_view().get_map().version(), version);
+  };
+  raise_map_version(primary_->get_view().get_map().version() + 10);
+  const ServerId server_id = site.get_server(0).get_id();
+  site.get_server(server_id).kill_process();
+  world_.run_for(20s);
+  const std::unique_ptr<Client> client = cluster_.connect_client(site, "paused");
+  ASSERT_TRUE(client->get_view().is_server_down(server_id));
+
+  world_.get_host("paused").get_clock().set_paused(true);
+  roll_back_primary();
+  world_.run_for(20s);
+  raise_map_version(client->get_view().get_map().version());
+  world_.get_host("paused").get_clock().set_paused(false);
+  world_.run_for(10s);
+  EXPECT_FALSE(client->get_view().is_server_down(server_id));
 }
 
 TEST_F(RollbackTest, FirstEventOfEachLeadershipHasARandomId) {
