@@ -313,6 +313,7 @@ Task<bool> DatasetMirror::wait_for_purge(DownloadItem item) {
     }
     const auto copy = co_await session_.check_dataset_copy(copy_request);
     if (copy.is_ok() && copy->is_primary_unreachable()) {
+      if (co_await is_loss_recorded(item.file_id)) co_return false;
       stall_deadline = clock.get_deadline(kReplicationStallTimeout);
       continue;
     }
@@ -320,6 +321,22 @@ Task<bool> DatasetMirror::wait_for_purge(DownloadItem item) {
         !copy.is_ok() || from_proto(copy->incompleteness()).has_error(ErrorCode::kNotReplicated);
     if (!may_have_backlog || clock.get_time() >= stall_deadline) purge_wait_sequence_ = last_sequence;
   }
+}
+
+Task<bool> DatasetMirror::is_loss_recorded(std::uint64_t file_id) {
+  pb::ReadEvents::Request request;
+  request.set_dataset_path(dataset_path_);
+  request.set_limit(kEventPageSize);
+  while (!lost_file_ids_.contains(file_id)) {
+    request.set_from_sequence(loss_search_sequence_);
+    const auto page = co_await session_.get_reader().read_events(request);
+    if (!page.is_ok() || page->next_sequence() <= loss_search_sequence_) co_return false;
+    for (const pb::Event& event : page->events()) {
+      if (event.type() == pb::EVENT_TYPE_LOST) lost_file_ids_.insert(event.file_id());
+    }
+    loss_search_sequence_ = page->next_sequence();
+  }
+  co_return true;
 }
 
 Task<Status> DatasetMirror::apply_vacating_event(pb::Event event) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cli/download.h"
 #include "cli/rename_log.h"
 
@@ -52,6 +54,8 @@ class DatasetMirror {
   // A replica site may publish a purged file without its bytes, and get the purge event only with the dataset's
   // backlog. Returns false if the file is not purged once that has arrived, or if it does not arrive.
   Task<bool> wait_for_purge(DownloadItem item);
+  // Whether this site has the event that records the file's loss. Requires purge_wait_mutex_.
+  Task<bool> is_loss_recorded(std::uint64_t file_id);
   Task<Status> apply_vacating_event(pb::Event event);
 
   Session& session_;
@@ -63,6 +67,8 @@ class DatasetMirror {
   RenameLog applied_renames_;
   Semaphore purge_wait_mutex_{1};
   std::uint64_t purge_wait_sequence_ = 0;  // wait_for_purge() has ended for the files up to this event.
+  std::set<std::uint64_t> lost_file_ids_;  // Of the events before loss_search_sequence_.
+  std::uint64_t loss_search_sequence_ = 1;
   Semaphore pending_slots_{kMaxPendingEventCount};
   AsyncQueue<PendingEvent> pending_events_;
   TransferPool& pool_;
