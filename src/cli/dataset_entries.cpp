@@ -22,8 +22,24 @@ Task<Status> rename_conflicting_entry(Client& client, pb::Entry entry) {
   co_return Status{};
 }
 
+// Returns whether an ancestor of `path` was a file or link. If a failed lookup misses one, making `path` fails.
+Task<Result<bool>> rename_conflicting_ancestor(Client& client, std::string path) {
+  for (std::string_view ancestor = get_parent_path(path); ancestor != "/"; ancestor = get_parent_path(ancestor)) {
+    const Result<pb::Entry> entry = co_await client.look_up_local_entry(std::string(ancestor));
+    if (!entry.is_ok()) continue;
+    if (entry->type() == pb::ENTRY_TYPE_DIRECTORY) break;
+    CO_RETURN_IF_ERROR(co_await rename_conflicting_entry(client, *entry));
+    co_return true;
+  }
+  co_return false;
+}
+
 Task<Status> restore_dataset_entry(Client& client, std::string path) {
-  const Result<pb::Entry> entry = co_await client.look_up_local_entry(path);
+  Result<pb::Entry> entry = co_await client.look_up_local_entry(path);
+  if (!entry.is_ok() && client.get_view().get_format_version() >= 5) {
+    CO_ASSIGN_OR_RETURN(const bool is_renamed, co_await rename_conflicting_ancestor(client, path));
+    if (is_renamed) entry = co_await client.look_up_local_entry(path);
+  }
   if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY) co_return Status{};
   if (entry.is_ok() && client.get_view().get_format_version() >= 5) {
     CO_RETURN_IF_ERROR(co_await rename_conflicting_entry(client, *entry));

@@ -149,6 +149,7 @@ Task<void> FileSystem::reopen_staged_file(Worker& worker, NodeState node, ReadGr
   } else if (fallback == ReadGrantFallback::kAwaitTruncation && lacks_read_grant(to_status(writer)) &&
              worker.get_client().get_view().get_format_version() >= 5) {
     options.awaits_truncation = true;
+    file->disable_write_queue();  // The writer refuses writes before the truncation.
     writer = co_await worker.get_client().open_staged_file(node.path, options);
   }
   // A truncation ends the kernel's size and pages, whichever version they are from.
@@ -171,6 +172,7 @@ Task<void> FileSystem::reopen_staged_file(Worker& worker, NodeState node, ReadGr
   const Status status = to_status(writer);
   std::optional<NodeState> successor;
   if (writer.is_ok()) successor = add_leased_file(worker, node.parent_id, get_base_name(node.path), *std::move(writer));
+  if (successor && options.awaits_truncation) successor->file->disable_write_queue();
   nodes_.detach_file(node.id);
   lease_closed_version(node.id);
   path_lock.reset();

@@ -212,7 +212,8 @@ void WritableFile::write_data(Request request, WriteHandle& handle, pid_t thread
   const TimePoint arrival_time = get_monotonic_time();
   shared_.oldest_unsaved_time = std::min(shared_.oldest_unsaved_time, arrival_time);
   const bool may_be_overdue = arrival_time - shared_.oldest_unsaved_time >= kMaxUnsavedTime;
-  const bool is_queued = !shared_.has_failed && !may_be_overdue && worker_.reserve_write_queue(charged_bytes);
+  const bool is_queued =
+      shared_.queues_writes && !shared_.has_failed && !may_be_overdue && worker_.reserve_write_queue(charged_bytes);
   lock.unlock();
   const std::size_t size = data.size();
   nodes_.change_attributes(node_id_, [&](NodeAttributes& attributes) {
@@ -230,6 +231,11 @@ void WritableFile::write_data(Request request, WriteHandle& handle, pid_t thread
     }
   });
   if (is_queued) fuse_reply_write(request.get_handle(), size);
+}
+
+void WritableFile::disable_write_queue() {
+  const std::lock_guard lock(mutex_);
+  shared_.queues_writes = false;
 }
 
 void WritableFile::refuse_write(const Request& request, pid_t thread_id, const Status& status) {

@@ -39,6 +39,8 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   // These may be called from any thread. Those with a request reply to it.
   Worker& get_worker() const { return worker_; }
   bool is_closing();
+  // From now on, the reply to each write waits for the writer's status.
+  void disable_write_queue();
   void set_creator_peers(std::shared_ptr<PeerSnapshot> peers);
   // Declines if the file no longer accepts writes.
   std::optional<WriteHandle> add_handle(pid_t thread_id, int open_flags);
@@ -139,6 +141,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
     bool has_unsaved_attributes = false;
     bool is_closing = false;
     bool has_failed = false;
+    bool queues_writes = true;
   };
 
   // Requires mutex_. Returns the process of the thread, or 0.

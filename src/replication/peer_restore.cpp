@@ -87,6 +87,16 @@ Task<Result<bool>> is_segment_still_lost(Client& client, SegmentId segment_id) {
   co_return !response.segments().empty() && needs_restore(response.segments(0), client.get_view());
 }
 
+Task<Result<bool>> is_file_purged(Client& client, std::string dataset_path, std::uint64_t file_id) {
+  pb::ReadEvents::Request request;
+  request.set_dataset_path(std::move(dataset_path));
+  request.set_from_sequence(file_id);
+  request.set_limit(1);
+  request.set_includes_layouts(true);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await read_history(client, std::move(request)));
+  co_return !response.layouts().empty() && response.events(0).sequence() == file_id && response.layouts(0).is_purged();
+}
+
 }  // namespace
 
 // The shard accepts the new extents only if their size and checksum are those of its own record.
@@ -116,9 +126,12 @@ Task<Status> restore_missing_files_at_peer(Client& local_client, Client& peer_cl
     const auto next = std::ranges::upper_bound(dataset.missing_file_ids(), last_file_id);
     if (next == dataset.missing_file_ids().end()) co_return Status{};
     for (const std::uint64_t file_id : std::vector(next, dataset.missing_file_ids().end())) {
+      last_file_id = file_id;
+      // A server can open a purged file until the purge is acknowledged.
+      CO_ASSIGN_OR_RETURN(const bool is_purged, co_await is_file_purged(source, dataset_path, file_id));
+      if (is_purged) continue;
       const Status status = co_await restore_file_from_peer(destination, source, dataset_path, file_id);
       if (!status.is_ok() && is_transient(status.get_error().code)) co_return status;
-      last_file_id = file_id;
     }
   }
 }

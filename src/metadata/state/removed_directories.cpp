@@ -3,6 +3,14 @@
 #include "base/path.h"
 
 namespace paldera::metadata {
+namespace {
+
+// Exists if the record of `path` is of an earlier directory than the one that was removed last.
+std::string make_superseded_key(std::uint64_t dataset_id, std::string_view path) {
+  return make_key(Table::kRemovedDirectory, dataset_id, std::string(path) + "/");
+}
+
+}  // namespace
 
 void record_removed_directory(ShardUpdate& update, std::uint64_t dataset_id, std::string_view path,
                               const pb::Entry& entry) {
@@ -11,7 +19,14 @@ void record_removed_directory(ShardUpdate& update, std::uint64_t dataset_id, std
   access.clear_modification_unix_ns();
   access.clear_access_unix_ns();
   access.clear_extended();
-  if (access.ByteSizeLong() > 0) update.put_record(make_key(Table::kRemovedDirectory, dataset_id, path), access);
+  const std::string key = make_key(Table::kRemovedDirectory, dataset_id, path);
+  if (access.ByteSizeLong() > 0) update.put_record(key, access);
+  if (update.get_format_version() < 5) return;
+  if (access.ByteSizeLong() > 0) {
+    update.erase_key(make_superseded_key(dataset_id, path));
+  } else if (read_record<pb::Attributes>(update.get_store(), key)) {
+    update.put_record(make_superseded_key(dataset_id, path), access);
+  }
 }
 
 void restore_directory_access(const ShardUpdate& update, std::uint64_t dataset_id, pb::Event& event) {
@@ -21,11 +36,14 @@ void restore_directory_access(const ShardUpdate& update, std::uint64_t dataset_i
 }
 
 void restore_missing_directories(ShardUpdate& update, DatasetWriter& writer, std::string_view path,
-                                 PathLocation& location) {
+                                 PathLocation& location, SupersededAccess superseded_access) {
   for (; location.missing_directory_count > 0; --location.missing_directory_count) {
     pb::Event event = make_event(pb::EVENT_TYPE_MAKE_DIRECTORY,
                                  get_path_prefix(path, get_path_depth(path) - location.missing_directory_count));
-    restore_directory_access(update, writer.get_id(), event);
+    if (superseded_access == SupersededAccess::kRestore ||
+        !read_record<pb::Attributes>(update.get_store(), make_superseded_key(writer.get_id(), event.path()))) {
+      restore_directory_access(update, writer.get_id(), event);
+    }
     const PathLocation parent{.directory_id = location.directory_id};
     location.directory_id = writer.create_entry(std::move(event), parent, std::nullopt, true).entry().sequence();
   }

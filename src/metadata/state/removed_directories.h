@@ -6,6 +6,10 @@
 // may be all that kept other users from the file. In format 5 the close of a mount's file does the same.
 namespace paldera::metadata {
 
+// Whether to use a record if a directory without attributes was removed at its path later. A deleted file may be from
+// the earlier directory, whereas an open file must not get the owner of that one.
+enum class SupersededAccess { kRestore, kIgnore };
+
 // Call it when the directory `entry` loses `path`, by a removal or a rename. Other entries are ignored.
 void record_removed_directory(ShardUpdate& update, std::uint64_t dataset_id, std::string_view path,
                               const pb::Entry& entry);
@@ -13,6 +17,7 @@ void record_removed_directory(ShardUpdate& update, std::uint64_t dataset_id, std
 void restore_directory_access(const ShardUpdate& update, std::uint64_t dataset_id, pb::Event& event);
 // Makes the missing ancestors of `path`, and updates its `location`.
 void restore_missing_directories(ShardUpdate& update, DatasetWriter& writer, std::string_view path,
-                                 PathLocation& location);
+                                 PathLocation& location,
+                                 SupersededAccess superseded_access = SupersededAccess::kRestore);
 
 }  // namespace paldera::metadata

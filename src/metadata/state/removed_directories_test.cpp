@@ -23,5 +23,12 @@ TEST_F(RemovedDirectoriesTest, NewDirectoryOfTheSamePathGetsNoMode) {
   EXPECT_FALSE(require_value(admin_.look_up_entry("/b/p/d/s")).entry().attributes().has_mode());
 }
 
+TEST_F(RemovedDirectoriesTest, RestoreKeepsTheModeAfterTheRemovalOfALaterDirectoryWithoutOne) {
+  admin_.require_mutations({make_close("/b/p/d/s/f"), make_chmod("/b/p/d/s", 0700), make_delete("/b/p/d/s/f"),
+                            make_rmdir("/b/p/d/s"), make_mkdir("/b/p/d/s"), make_rmdir("/b/p/d/s"),
+                            make_restore("/b/p/d/s/f")});
+  EXPECT_EQ(require_value(admin_.look_up_entry("/b/p/d/s")).entry().attributes().mode(), 0700U);
+}
+
 }  // namespace
 }  // namespace paldera::metadata

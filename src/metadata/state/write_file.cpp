@@ -161,7 +161,9 @@ class FileWrite {
     RETURN_IF_ERROR(save_draft());
     release_name(update_, draft_);
     draft_.clear_reserved_name_key();
-    if (creates_directory) restore_missing_directories(update_, writer, write_.path(), *location);
+    if (creates_directory) {
+      restore_missing_directories(update_, writer, write_.path(), *location, SupersededAccess::kIgnore);
+    }
     if (location) reserve_name(update_, writer, write_.path(), *location, write_.draft_id(), draft_);
     update_.put_draft(write_.draft_id(), draft_);
     return {};
@@ -267,7 +269,7 @@ class FileWrite {
     pb::FileContent content = shares_content ? share_content(writer, std::move(*deleted)) : take_content();
     // Only a mount's file has an inode number, and its directories existed when it was created.
     if (write_.inode_number() != 0 && update_.get_format_version() >= 5) {
-      restore_missing_directories(update_, writer, write_.path(), location);
+      restore_missing_directories(update_, writer, write_.path(), location, SupersededAccess::kIgnore);
     }
     context_.set_entry(writer, writer.create_entry(make_close_event(), location, std::move(content)), write_.path());
     return {};
