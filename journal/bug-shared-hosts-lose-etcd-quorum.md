@@ -15,3 +15,5 @@
 **Cost:** the manager lists the etcd members every four failure timeouts at every site, not only at those with shared hosts or racks. A site with five voters left needs 120 failure timeouts for a cold start from three directories.
 
 **Tests:** `tests/regressions/test_status_ignores_etcd_members_on_one_host.py`, `test_failed_etcd_voters_stay_without_replacement.py`, and `test_shared_hosts_lose_etcd_quorum.py`, which now injects its faults at once and is expected to fail.
+
+**The tests' set-up** assigns new hosts, after which the site spreads its shards again. That took 4.7 to 6.4 s in ten runs, and was incomplete after the fixed 10 s in a run at a load average of 100. No promise bounds it, so the set-up now polls for up to 30 s more before the first fault.

@@ -9,13 +9,14 @@ import contextlib
 import time
 
 from core_scenarios import fail_file_system, open_cluster, open_state_file_system
-from local_cluster import kill_servers
+from local_cluster import kill_servers, wait_until
 from operator_scenarios import describe_result, run_client
 from verdict import IS_CONTROL, intermittent_known_issue, require_promise
 
 SITE_OPTIONS = ("--sites", 1, "--servers", 7, "--code", "2+3", "--disks-per-server", 1, "--shards", 4)
 DEVICE_OPTIONS = ("--flash-size", "64MiB", "--disk-size", "256MiB")
 HOST_NAMES = ("a", "b", "c", "d", "e", "f", "a")
+SPREAD_TIMEOUT_S = 30
 FILE_PATH = "/mx/p1/scan/frame"
 
 
@@ -37,7 +38,11 @@ def check_host_crash_after_directory_failures(wait_before_crash):
         cluster.start_cluster()
         time.sleep(10)
         cluster.put_bytes(FILE_PATH, b"frame")
-        assert b"any host and 2 disks" in cluster.run_command("status").stdout
+        wait_until(
+            lambda: b"any host and 2 disks" in cluster.run_command("status").stdout,
+            "the shards are spread over the new hosts",
+            SPREAD_TIMEOUT_S,
+        )
         servers = cluster.get_servers()
         for server in servers[1:3]:
             fail_file_system(server.state_directory)
