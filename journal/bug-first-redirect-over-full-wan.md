@@ -14,6 +14,8 @@
 
 **Cost of that:** up to three small calls per server and second.
 
-**Remaining:** North's question to the primary still ends after six failure timeouts, so the test fails for 8 of 30 seeds. Left to try: allow six times `SiteClients::get_link_latency()` in `MissResolver::ask_primary`. The WAN emulator queues each connection separately, and twelve redirects behind a backlog at 1 MB/s and 100 kB/s all succeeded without the fix, so only the simulation shows the bug.
+**Third fix:** North's question to the primary still ended after six failure timeouts, and the test failed for 8 of 30 seeds. Adding six times the links' latency changed nothing by itself, because a server began to read that latency only with its first call to the primary. It now reads it before its first question, and 32 of 32 seeds pass. Just after a cut of full links, a refusal can come that much later.
+
+The WAN emulator queues each connection separately, and twelve redirects behind a backlog at 1 MB/s and 100 kB/s all succeeded without the fix, so only the simulation shows the bug.
 
 **Tests:** `RedirectTest.FirstRedirectOfAClientSucceedsOverFullLinks`. `tests/cluster/test_site_rollback.py` expects the bytes again.

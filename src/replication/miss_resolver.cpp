@@ -85,7 +85,10 @@ MissResolver::MissResolver(Clock& clock, ClusterView& view, RpcServer& rpc_serve
 // Only the primary's own "not found" is passed on.
 template <typename T>
 Task<Result<T>> MissResolver::ask_primary(Task<Result<T>> call, std::string unknown_fact) {
-  const Duration timeout = kTimeoutInFailureTimeouts * view_.get_failure_timeout();
+  const Duration link_latency = co_await clients_.get_link_latency();
+  // The call may need a new connection over links that replication keeps full.
+  const Duration timeout =
+      kTimeoutInFailureTimeouts * view_.get_failure_timeout() + kFirstCallRoundTripCount * link_latency;
   Result<T> answer = co_await run_with_deadline(clock_, clock_.get_deadline(timeout), std::move(call));
   if (answer.is_ok() || answer.has_error(ErrorCode::kNotFound) || answer.has_error(ErrorCode::kNotDirectory) ||
       answer.has_error(ErrorCode::kPrimaryUnreachable))

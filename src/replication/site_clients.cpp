@@ -57,12 +57,21 @@ Task<Result<pb::GetLinkLatency::Response>> SiteClients::fetch_link_latency() {
       request, runtime_.clock.get_deadline(kLatencyPollInterval));
 }
 
+Task<void> SiteClients::update_link_latency() {
+  const auto response = co_await fetch_link_latency();
+  link_latency_ = std::min(Duration(response.is_ok() ? response->latency_ns() : 0), kMaxLinkLatency);
+  has_link_latency_ = true;
+}
+
+// The polling starts only with this server's first call to the peer site.
+Task<Duration> SiteClients::get_link_latency() {
+  if (!has_link_latency_) co_await update_link_latency();
+  co_return link_latency_;
+}
+
 Task<void> SiteClients::poll_link_latency() {
   const ScopeExit reset([this] { link_latency_ = {}; });
-  for (;; co_await runtime_.clock.sleep_for(kLatencyPollInterval)) {
-    const auto response = co_await fetch_link_latency();
-    link_latency_ = std::min(Duration(response.is_ok() ? response->latency_ns() : 0), kMaxLinkLatency);
-  }
+  for (;; co_await runtime_.clock.sleep_for(kLatencyPollInterval)) co_await update_link_latency();
 }
 
 Task<Result<Client*>> SiteClients::connect_once(LazyClient& lazy_client, ClientOptions options) {

@@ -26,7 +26,7 @@ class SiteClients {
   Task<Result<Client*>> get_local_client();
   Task<Result<Client*>> get_peer_client();
   // At a replica site: the round-trip time of the links with replication's queue, or zero without a backlog.
-  Duration get_link_latency() const { return link_latency_; }
+  Task<Duration> get_link_latency();
   // While `has_transfers` returns true, replies show the peer client which links work, so it keeps its short timeouts.
   void set_transfer_check(std::function<bool()> has_transfers) { has_transfers_ = std::move(has_transfers); }
 
@@ -41,6 +41,7 @@ class SiteClients {
 
   Task<Result<Client*>> connect_once(LazyClient& lazy_client, ClientOptions options);
   Task<Result<pb::GetLinkLatency::Response>> fetch_link_latency();
+  Task<void> update_link_latency();
   Task<void> poll_link_latency();
 
   Runtime runtime_;
@@ -52,6 +53,7 @@ class SiteClients {
   LazyClient peer_;
   std::vector<std::unique_ptr<Client>> replaced_peer_clients_;
   Duration link_latency_{};
+  bool has_link_latency_ = false;
   std::function<bool()> has_transfers_;
   TaskGroup latency_task_;
 };
