@@ -181,7 +181,9 @@ TEST_F(SiteLossTest, DatasetOfWhichNorthHasOnlyTheEntryIsReportedAndUnknown) {
     EXPECT_EQ(datasets.at(path).state(), pb::DATASET_STATE_OPEN) << path;
     EXPECT_TRUE(has_error(check_copy_at_north(path), ErrorCode::kPrimaryUnreachable)) << path;
     EXPECT_TRUE(has_error(run_task(north_->look_up_entry(path + "/frame")), ErrorCode::kPrimaryUnreachable)) << path;
-    EXPECT_TRUE(has_error(run_task(north_->look_up_name(path + "/frame")), ErrorCode::kPrimaryUnreachable)) << path;
+    EXPECT_TRUE(has_error(run_task(north_->look_up_name(path + "/frame", LookupPurpose::kExistenceCheck)),
+                          ErrorCode::kPrimaryUnreachable))
+        << path;
   }
 }
 
