@@ -11,7 +11,7 @@ from core_scenarios import open_cluster
 from local_cluster import copy_sparse, wait_until
 from site_checks import count_outcomes
 from test_unmarked_foreign_state_directory_is_accepted import start_without_marks
-from test_unmarked_store_of_another_server_is_accepted import SITE, list_replica_names
+from test_unmarked_store_of_another_server_is_accepted import SITE, list_replica_names, stop_initialized_cluster
 from verdict import IS_CONTROL, require_promise
 
 FILES = {"/mx/p1/scan/frame": b"frame"}
@@ -23,7 +23,7 @@ def test_unmarked_store_without_saved_map_is_accepted():
         foreign_store = Path(directory, "metadata")
         with open_cluster(*SITE) as other_cluster:
             foreign_names = list_replica_names(other_cluster)
-            other_cluster.stop_cluster()
+            stop_initialized_cluster(other_cluster)
             copy_sparse(other_cluster.get_server(min(foreign_names)).state_directory / "metadata", foreign_store)
 
         with open_cluster(*SITE) as cluster:
@@ -31,7 +31,7 @@ def test_unmarked_store_without_saved_map_is_accepted():
                 cluster.put_bytes(path, content)
             other_names = {server.name for server in cluster.get_servers()} - foreign_names
             server = cluster.get_server(min(list_replica_names(cluster) if IS_CONTROL else other_names))
-            cluster.stop_cluster()
+            stop_initialized_cluster(cluster)
             store = server.state_directory / "metadata"
             (server.state_directory / "cluster-map").unlink()
             if not IS_CONTROL:
