@@ -5,6 +5,6 @@
 namespace paldera {
 
 // The newest format of stored data and of shard commands that this program reads and writes.
-inline constexpr std::uint32_t kProgramFormatVersion = 5;
+inline constexpr std::uint32_t kProgramFormatVersion = 6;
 
 }  // namespace paldera

@@ -59,7 +59,7 @@ def test_stored_cluster_is_read_whole_and_accepts_writes(version, fixture_ports,
         assert cluster.run_json_command("verify", "/", site=site)["damaged_cell_count"] == 0
         cluster.run_command("admin", "fsck", site=site)
         assert cluster.get_status(site)["failed_device_count"] == 0
-        assert cluster.get_status(site)["format_version"] == 5
+        assert cluster.get_status(site)["format_version"] == 6
     assert not any("repair start" in server.read_log() for server in cluster.get_all_servers())
 
     cluster.run_command("ls", "/tomo", environment=make_key_variables(expected["keys"]["valid"]))
