@@ -9,7 +9,7 @@ from create_format_fixture import DRAFT_CONTENT, DRAFT_DATASET, FIXTURE_DIRECTOR
 from create_format_fixture import describe_site, list_proposal_rules, lock_fixture_ports
 from local_cluster import make_key_variables, wait_until
 
-FORMAT_VERSIONS = [1, 2, 3, 4]
+FORMAT_VERSIONS = [1, 2, 3, 4, 5]
 
 
 @pytest.fixture
