@@ -31,4 +31,4 @@ An unmarked store whose records do not name the server, or beside failed devices
 
 **Tests:** `tests/regressions/test_foreign_state_directory_destroys_shard.py`, `test_flash_of_former_site_replaces_shard_log.py`, `test_unmarked_foreign_state_directory_is_accepted.py`, `test_unmarked_store_is_used_beside_blank_devices.py`, `test_unmarked_store_of_another_server_is_accepted.py`, `test_unmarked_store_without_saved_map_is_accepted.py`, `test_own_store_is_set_aside_beside_unmounted_volumes.py`, `test_state_directory_of_another_cluster_is_refused_by_a_running_server`, `StateIdentityTest`, `DeviceSetTest.RefusesDeviceOfAnotherInstallationOfTheSite`, `StaleStateTest.IgnoresLogChunkWithTheSameIdOnAnotherDevice`.
 
-One of these tests failed once under load. It had stopped its new site after 0.35 s, probably before the server had saved a map with device ids; a server without one defers the check until it reaches etcd. The set-up now waits for that map.
+One of these tests failed once under load. It had stopped its new site after 0.35 s, probably before the server had saved a map with device ids; a server without one defers the check until it reaches etcd. The set-up now writes one file, so that the stores have data, and waits for that map.

@@ -79,11 +79,11 @@ def test_follower_at_north_reports_lost_file():
 
 
 def test_follower_reports_purged_file_as_lost_during_wan_cut():
-    with open_cluster("--wan-rate", "8MB/s", base_options=CODE_4_3_SITES + DEVICES) as (cluster, output_directory):
+    with open_cluster("--wan-rate", "2MB/s", base_options=CODE_4_3_SITES + DEVICES) as (cluster, output_directory):
         follower = start_follower_of_purged_file(cluster, output_directory)
         wait_until(lambda: PURGED_PATH in list_entries(cluster, "north"), "North has the file's event", 120)
         cluster.cut_wan()
-        select.select([follower.stderr], [], [], 15)
+        select.select([follower.stderr], [], [], 30 if IS_CONTROL else 120)
         cluster.heal_wan()
         errors = follower.communicate(timeout=180)[1].decode()
         require_promise(follower.returncode == 0, "the follower reports no loss", errors)

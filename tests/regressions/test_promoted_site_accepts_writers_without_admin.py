@@ -111,10 +111,29 @@ def test_mount_of_earlier_format_writes_at_promoted_site():
         assert cluster.get_bytes("/mx1/p/continued/frame", site="north") == b"frame"
 
 
-@known_issue
-def test_promoted_site_denies_lost_file_to_head_request():
+def check_lost_file_is_unavailable(operation_name):
     """With --control the key has no write grant."""
     with open_promoted_site() as (cluster, reader_key, writer_key):
         client = create_s3_client(cluster, "north", key=reader_key if IS_CONTROL else writer_key)
-        http_status = get_http_status(client.head_object, Bucket="mx1", Key=LOST_KEY)
+        http_status = get_http_status(getattr(client, operation_name), Bucket="mx1", Key=LOST_KEY)
         require_promise(http_status == 503, "status 503 for an acknowledged file", f"{http_status=}")
+
+
+@known_issue
+def test_promoted_site_denies_lost_file_to_head_request():
+    check_lost_file_is_unavailable("head_object")
+
+
+@known_issue
+def test_promoted_site_denies_lost_file_to_get_request():
+    check_lost_file_is_unavailable("get_object")
+
+
+@known_issue
+def test_promoted_site_denies_lost_file_to_mount():
+    """With --control the key has no write grant."""
+    with open_promoted_site() as (cluster, reader_key, writer_key):
+        environment = os.environ | make_key_variables(reader_key if IS_CONTROL else writer_key)
+        with open_mount(cluster, site="north", env=environment) as mount, pytest.raises(OSError) as failure:
+            mount.get_path(LOST_PATH).read_bytes()
+        require_promise(failure.value.errno == errno.EHOSTUNREACH, "EHOSTUNREACH", str(failure.value))
