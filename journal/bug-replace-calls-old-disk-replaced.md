@@ -6,8 +6,8 @@
 
 **Cause:** an absent device has no id, so any device without chunks counted as its blank replacement.
 
-**Fix:** a device with an evacuation mark is no replacement. The command says that it can be pulled, and keeps waiting.
+**Fix:** a device is a replacement only if the server's process has formatted it at that path, and it has no evacuation mark. Any other is evacuated, and the command says that it can be pulled and keeps waiting. A first fix checked only the mark, and missed an old device that had never held a chunk. The server reports this in the field that said "attached with chunks", so a command line of version 0.5.0 gets the fix too.
 
-**Open:** an old device that has neither chunks nor a mark still counts as blank. The command says "was replaced" and the old hardware stays in use; nothing is lost. The server does not report whether it has just formatted a device, so a fix needs a new field, and was not tried.
+**Cost:** if the server restarts between the formatting and the command's next poll, the command fails with the device's new id, or waits for another blank device.
 
-**Test:** `tests/regressions/test_replace_calls_old_disk_replaced.py`; its `test_replace_calls_unused_disk_replaced` is expected to fail.
+**Test:** `tests/regressions/test_replace_calls_old_disk_replaced.py`.

@@ -260,6 +260,7 @@ Task<Status> DeviceSet::format_device(Slot& slot) {
   superblock.set_site_name(settings.site_name());
   superblock.set_server_id(to_integer(server_id_));
   superblock.set_device_id(std::max<std::uint64_t>(1, runtime_.random.generate_uint64()));
+  slot.formatted_device_id = superblock.device_id();
   if (is_site_id_confirmed_) superblock.set_site_id(site_id_);
   superblock.set_tier(slot.configured_tier);
   choose_geometry(superblock, slot.device->get_size_bytes(), settings.chunk_size_bytes());
@@ -281,13 +282,15 @@ Task<Status> DeviceSet::attach_device(Slot& slot) {
   slot.info.set_device_id(slot.superblock->device_id());
   slot.info.set_tier(slot.superblock->tier());
   slot.info.set_size_bytes(slot.superblock->size_bytes());
-  slot.info.set_was_attached_with_chunks(!copies.empty());
+  slot.info.set_was_used_before_attachment(!copies.empty() || slot.info.device_id() != slot.formatted_device_id);
   if (!std::exchange(slot.failure_message, {}).empty()) {
     log_info("attached device {} ({}) with {} chunks", slot.info.path(), volume->get_device_id(), copies.size());
   }
   // A device that has moved to this path is no longer the failed device of its previous path.
   for (Slot& other : slots_) {
-    if (!other.volume && other.info.device_id() == slot.info.device_id()) other.info.clear_device_id();
+    if (other.volume || other.info.device_id() != slot.info.device_id()) continue;
+    other.info.clear_device_id();
+    other.formatted_device_id = 0;
   }
   index_volumes();
   co_return Status{};

@@ -39,7 +39,8 @@ class DeviceSet {
   struct Slot {
     pb::DeviceInfo info;  // Keeps the id and the tier of a device that has failed.
     pb::Tier configured_tier = pb::TIER_FLASH;
-    bool may_format_block_device = false;  // Until the next formatting.
+    bool may_format_block_device = false;   // Until the next formatting.
+    std::uint64_t formatted_device_id = 0;  // Of the last formatting at this path.
     std::shared_ptr<MonitoredDevice> device;
     std::optional<pb::DeviceSuperblock> superblock;  // Of `device`; absent if it is blank.
     VolumePointer volume;

@@ -72,7 +72,7 @@ class DeviceChange {
 
   Task<Status> replace_device() {
     CO_RETURN_IF_ERROR(co_await find_device());
-    // A device that returns with chunks or an evacuation mark is no replacement, and is evacuated first.
+    // A device that returns, with or without chunks, is no replacement, and is evacuated first.
     for (bool is_replaced = false; !is_replaced;) {
       const std::uint64_t old_id = device_->info().device_id();
       bool is_empty = false;
@@ -90,10 +90,10 @@ class DeviceChange {
             co_return std::string(
                 is_awaited ? "put a blank device at that path; repeat this command if the server restarts" : "");
           }));
-      if (old_id != 0 && device_->info().device_id() != old_id && device_->info().was_attached_with_chunks()) {
+      if (old_id != 0 && device_->info().device_id() != old_id && device_->info().was_used_before_attachment()) {
         co_return make_device_changed_error(old_id);
       }
-      is_replaced = device_->info().device_id() != old_id && !device_->info().was_attached_with_chunks() &&
+      is_replaced = device_->info().device_id() != old_id && !device_->info().was_used_before_attachment() &&
                     !device_->is_evacuating();
     }
     co_await print_outcome("replaced", "was replaced");

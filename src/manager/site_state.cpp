@@ -32,7 +32,7 @@ double compute_increase(std::uint64_t previous, std::uint64_t present) {
 // Paths would be most of the map's size, so it has them only where an operator needs them.
 pb::DeviceInfo make_map_device(pb::DeviceInfo device) {
   if (!device.is_failed() && !device.is_slow()) device.clear_path();
-  device.clear_was_attached_with_chunks();
+  device.clear_was_used_before_attachment();
   return device;
 }
 
@@ -268,8 +268,9 @@ SiteUsage SiteState::compute_usage() const {
   const pb::SiteSettings& settings = view_.get_settings();
   SiteUsage usage{compute_site_usage(flash_spaces, settings), compute_site_usage(capacity_spaces, settings)};
   usage.unreadable_backlog_bytes = unreadable_backlog_bytes_;
-  const auto diverged_backlog = usage.unreadable_backlog_bytes.extract(kDivergedBacklogName);
+  const auto peer_report = usage.unreadable_backlog_bytes.extract(kDivergedBacklogName);
   bool has_diverged_dataset = false;
+  std::uint64_t diverged_backlog_bytes = 0;
   usage.writable_server_count = writable_server_count;
   usage.has_too_many_full_state_directories = has_too_many_full_state_directories(view_);
   for (const pb::BeamlineSettings& beamline : settings.beamlines()) {
@@ -278,6 +279,7 @@ SiteUsage SiteState::compute_usage() const {
   for (const auto& [shard_id, summary] : shard_summaries_) {
     usage.backlog_bytes += summary.backlog_bytes();
     has_diverged_dataset |= summary.diverged_dataset_count() > 0;
+    diverged_backlog_bytes += summary.diverged_backlog_bytes();
     if (usage.quota_used_bytes.empty()) continue;
     for (const pb::BeamlineUsage& beamline : summary.beamlines()) {
       const auto found = usage.quota_used_bytes.find(beamline.name());
@@ -286,10 +288,12 @@ SiteUsage SiteState::compute_usage() const {
       usage.quota_draft_bytes[beamline.name()] += beamline.draft_bytes();
     }
   }
-  // A diverged dataset counts with its replicated bytes too, and cannot grow.
-  if (diverged_backlog && has_diverged_dataset) {
-    usage.backlog_bytes -= std::min(diverged_backlog.mapped(), usage.backlog_bytes);
+  // Leaders before format 6 do not set diverged_backlog_bytes, and a new leader may still be searching.
+  if (peer_report && has_diverged_dataset) {
+    diverged_backlog_bytes = std::max(diverged_backlog_bytes, peer_report.mapped());
   }
+  // A diverged dataset counts with its replicated bytes too, and cannot grow.
+  usage.backlog_bytes -= std::min(diverged_backlog_bytes, usage.backlog_bytes);
   return usage;
 }
 

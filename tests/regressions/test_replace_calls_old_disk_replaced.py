@@ -7,7 +7,7 @@ import json
 
 from local_cluster import kill_servers
 from operator_scenarios import SMALL_SITE, open_cluster
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 
 def get_device_status(cluster, path):
@@ -45,6 +45,5 @@ def test_replace_calls_old_disk_replaced():
     check_replacement_of_late_disk(is_evacuated=True)
 
 
-@known_issue
 def test_replace_calls_unused_disk_replaced():
     check_replacement_of_late_disk(is_evacuated=False)
