@@ -8,8 +8,8 @@
 
 **Fix:** North reports the backlog of diverged datasets beside that of unreadable files, and admission subtracts it while the primary has a diverged dataset. It needs no limit, because such a dataset accepts no writes. Counting it as unreadable was rejected, since that refuses the dataset's own beamline. `status` still shows the whole backlog.
 
-**Cost:** the refusal lasts until North's report arrives, which takes a few seconds.
+**A new manager:** that report is only in the manager's memory. A new manager got none during a WAN cut, and refused every beamline until the cut ended. Each shard's leader now reports the diverged backlog in its summary. Admission subtracts the larger of the two values, because older leaders report none. A stored counter was rejected: it would lack the datasets that diverged before format 6.
 
-**Open:** the report is only in the manager's memory. A new manager gets none during a WAN cut, counts the diverged bytes again, and can refuse every beamline until the cut ends. The primary's shards should report those bytes themselves, which needs a new field in their summaries and was not tried.
+**Cost:** while a shard has a diverged dataset, its leader reads the record of each dataset with a backlog once, 1,024 for each summary. The refusal can last until that scan ends.
 
-**Test:** `tests/regressions/test_diverged_dataset_fills_backlog.py`; its `test_diverged_dataset_fills_backlog_of_new_manager` is expected to fail.
+**Tests:** `tests/regressions/test_diverged_dataset_fills_backlog.py` and `DivergedBacklogTest`.

@@ -12,6 +12,8 @@
 
 **The same with a stored map:** an independent test of that fix partitioned one server during a promotion or switch, and used it as the only seed. The guards saw a replica, and the purge succeeded after the client had refreshed its map. A purge now ends at once if the map that the guards use has a read-only role. The only writable role with fewer guards than its successor is `standalone`, which the manager must confirm. A check in the shard was rejected, because it cannot tell an unchecked purge from `--force`.
 
+**The same with a deposed manager:** a manager that was cut off from etcd and the other servers while the site became a primary still confirmed `standalone`, and the source of a move was purged. The command now also asks the leader of the path's shard for its role. A leader confirms its leadership before it answers; one of a version before 0.6.0 reports no role.
+
 **Cost:** a purge at a standalone site needs the manager, and one through such a server is refused as read-only. While no server has read the map, the other `admin` commands fail after `operation_timeout`.
 
-**Tests:** `tests/regressions/test_purge_at_starting_site_skips_its_guards.py` and `test_purge_through_isolated_server_skips_its_guards.py`.
+**Tests:** `tests/regressions/test_purge_at_starting_site_skips_its_guards.py`, `test_purge_through_isolated_server_skips_its_guards.py` and `test_purge_through_deposed_manager_skips_its_guard.py`.

@@ -18,6 +18,7 @@ namespace paldera {
 namespace {
 
 constexpr Duration kCopySearchTimeout = 60s;
+constexpr Duration kRoleCheckTimeout = 30s;
 
 struct AdminOptions {
   std::string path;
@@ -99,7 +100,7 @@ Task<Result<std::optional<DeletionSequences>>> check_moved_files(Client& client,
 }
 
 // The checks of a purge depend on the role in the client's map, whose server may have missed a change of roles.
-Task<Status> check_role_for_purge(Client& client) {
+Task<Status> check_role_for_purge(Client& client, std::string path) {
   const pb::SiteRole role = client.get_view().get_map().role();
   if (is_read_only_site(role)) {
     co_return make_error(ErrorCode::kReadOnlySite, "site {} is read-only: {}", client.get_settings().site_name(),
@@ -107,12 +108,18 @@ Task<Status> check_role_for_purge(Client& client) {
   }
   if (role != pb::SITE_ROLE_STANDALONE) co_return Status{};
   CO_ASSIGN_OR_RETURN(const auto response, co_await client.call_site<pb::GetStatus>({}));
-  if (response.status().role() == role) co_return Status{};
+  // An isolated manager does not know that it was replaced. A shard's leader confirms its leadership.
+  pb::GetShardSummary::Request request;
+  request.set_shard_id(
+      to_integer(get_dataset_shard(client.get_settings(), get_entry_dataset(client.get_settings(), path))));
+  CO_ASSIGN_OR_RETURN(const auto shard, co_await client.get_router().call_leader<pb::GetShardSummary>(
+                                            request, client.get_runtime().clock.get_deadline(kRoleCheckTimeout)));
+  if (response.status().role() == role && !shard.has_peer_site()) co_return Status{};
   co_return Error{ErrorCode::kUnavailable, "the site's role has changed; nothing was purged, so repeat the command"};
 }
 
 Task<Status> purge_files(Session& session, const AdminOptions& options) {
-  CO_RETURN_IF_ERROR(co_await check_role_for_purge(session.get_client()));
+  CO_RETURN_IF_ERROR(co_await check_role_for_purge(session.get_client(), options.path));
   if (are_purges_suspended(session.get_client().get_view().get_map())) {
     co_return Error{ErrorCode::kConflict,
                     "purges are suspended because this site was promoted: check 'ls -r --deleted /', then run "

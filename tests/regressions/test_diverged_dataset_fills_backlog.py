@@ -7,7 +7,7 @@ import random
 import time
 
 from two_site_scenarios import format_result, open_cluster, snapshot_site, try_command, wait_until_remote_safe
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 FRAME_COUNT = 2 if IS_CONTROL else 12
 
@@ -37,7 +37,6 @@ def test_diverged_dataset_fills_backlog():
         )
 
 
-@known_issue
 def test_diverged_dataset_fills_backlog_of_new_manager():
     with open_cluster("--backlog-limit", "50MB") as (cluster, scratch_directory):
         create_diverged_dataset(cluster, scratch_directory)

@@ -78,6 +78,7 @@ pb::ShardSummary read_shard_summary(ShardSession& session) {
     *summary.add_beamlines() = parse_record<pb::BeamlineUsage>(value);
     return true;
   });
+  session.diverged_backlog.fill_summary(session.get_state(), summary);
   session.proposal_usage.fill_summary(session.get_state(), session.get_proposal_table(), summary);
   session.draft_usage.add_to_summary(session.get_state(), session.get_settings(), session.get_proposal_table(),
                                      session.get_key_ring(), summary);
@@ -223,6 +224,7 @@ Task<Result<pb::GetShardSummary::Response>> serve_get_shard_summary(ShardSession
   }
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
   pb::GetShardSummary::Response response;
+  response.set_has_peer_site(session.get_role() != pb::SITE_ROLE_STANDALONE);
   *response.mutable_summary() = read_shard_summary(session);
   co_return response;
 }

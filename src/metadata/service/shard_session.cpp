@@ -199,6 +199,7 @@ void ShardSession::record_effects(const CommandEffects& effects) {
   }
   for (const std::string& dataset_path : effects.changed_datasets) {
     proposal_usage.record_dataset_change(dataset_path);
+    diverged_backlog.record_dataset_change(dataset_path);
     notify_dataset_waiters(dataset_path);
   }
   if (effects.has_new_backlog) backlog_condition_.notify_all();

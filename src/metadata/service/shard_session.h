@@ -11,6 +11,7 @@
 
 #include "io/clock.h"
 #include "io/runtime.h"
+#include "metadata/service/diverged_backlog.h"
 #include "metadata/service/draft_usage.h"
 #include "metadata/service/follower_pacer.h"
 #include "metadata/service/proposal_usage.h"
@@ -118,6 +119,7 @@ class ShardSession {
   FollowerPacer follower_pacer;
   ProposalUsageCache proposal_usage;
   DraftUsageCache draft_usage;
+  DivergedBacklogCache diverged_backlog;
   pb::CrowdingSummary crowding;
   std::uint64_t crowded_placement_count = 0;  // Of new segments and moved chunks, in this leadership.
 
