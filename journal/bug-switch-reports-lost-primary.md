@@ -10,6 +10,8 @@
 
 **Not a bug:** a read of an absent name can still get 503 with "neither site is the primary" while servers of both sites have the role of a replica: 2 to 38 of about 5,000 reads in each of four runs. The old primary becomes a replica before the new one takes its role, so that both never accept writes. A server in that state cannot know whether the other site has begun to accept them, so "not found" could be wrong. 503 is the documented answer for an unknown name without a reachable primary, and a retry succeeds.
 
-**Open:** about one of those reads gets a 307 to the other site, which means "not yet replicated", although neither site has the name. A shard of the former primary gives that error to a client that still takes its site for the primary. The client refreshes its map once, and passes the error on if that server's map is old too (from reading `SiteClient::call_with_expected_role`). No fix was tried: a diverged dataset gives the same error code, so the client cannot wait for a newer map on that code alone.
+**A redirect for an absent name:** about one of those reads got a 307 to the other site, which means "not yet replicated". A shard with the role of a replica gives that error to a client that takes its site for the primary. The client refreshed its map once, and passed the error on if that server's map was old too. Other causes have the same error code, so the client now repeats the request without `expects_primary`. If the error disappears, the roles differ: it asks the next server for the map and starts again. After 6 failure timeouts it returns a transient error.
 
-**Test:** `tests/regressions/test_switch_reports_lost_primary_for_absent_name.py`; its `test_switch_redirects_read_of_absent_name` is expected to fail in some runs.
+**Cost:** a "not yet replicated" from a fenced site takes one more request.
+
+**Tests:** `tests/regressions/test_switch_reports_lost_primary_for_absent_name.py`, and `OutdatedRoleTest`, in which a server misses the switch.

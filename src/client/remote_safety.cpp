@@ -225,7 +225,9 @@ Task<Status> RemoteSafety::wait_for_path(std::string path, Deadline deadline) {
   if (pending.is_absent()) {
     // Only a lookup tells whether the site was superseded, which the client's map may not show yet.
     const Result<pb::Entry> entry = co_await run_query(client_.look_up_entry(path), path, deadline);
-    if (entry.has_error(ErrorCode::kNotReplicated)) co_return entry.get_error();
+    if (!entry.is_ok() && !entry.has_error(ErrorCode::kNotFound) && !entry.has_error(ErrorCode::kNotDirectory)) {
+      co_return entry.get_error();
+    }
     co_return make_error(ErrorCode::kNotFound, "'{}' does not exist", path);
   }
   if (role == pb::SITE_ROLE_FENCED && !pending.targets().empty()) {

@@ -15,6 +15,8 @@
 namespace paldera {
 namespace {
 
+constexpr int kRoleChangeTimeoutFactor = 6;  // In failure timeouts.
+
 // The paths of the operation. The first one determines its dataset.
 std::vector<std::string*> list_operation_paths(pb::Mutation& mutation) {
   switch (mutation.operation_case()) {
@@ -181,13 +183,31 @@ Task<Result<pb::MutationResult>> SiteClient::apply_checked_mutation(pb::Mutation
 template <typename Method>
 Task<Result<typename Method::Response>> SiteClient::call_with_expected_role(std::string dataset_path,
                                                                             typename Method::Request request) {
-  request.set_expects_primary(has_replica_site(get_role()));
-  auto response = co_await site_->call_dataset<Method>(dataset_path, request);
-  if (!request.expects_primary() || !response.has_error(ErrorCode::kNotReplicated)) co_return response;
-  if (has_replica_site(get_role())) co_await site_->refresh_map();
-  if (has_replica_site(get_role())) co_return response;
-  request.clear_expects_primary();
-  co_return co_await site_->call_dataset<Method>(dataset_path, request);
+  std::optional<Deadline> deadline;
+  for (std::uint32_t failure_count = 1;; ++failure_count) {
+    request.set_expects_primary(has_replica_site(get_role()));
+    auto response = co_await site_->call_dataset<Method>(dataset_path, request);
+    if (!request.expects_primary() || !response.has_error(ErrorCode::kNotReplicated)) co_return response;
+    if (has_replica_site(get_role())) co_await site_->refresh_map();
+    const bool has_new_role = !has_replica_site(get_role());
+    request.clear_expects_primary();
+    response = co_await site_->call_dataset<Method>(dataset_path, request);
+    if (has_new_role || response.has_error(ErrorCode::kNotReplicated)) co_return response;
+    // The error came only from expects_primary: the map of this client or that of the shard's leader is outdated.
+    site_->select_next_server();
+    Clock& clock = site_->get_clock();
+    if (!deadline) {
+      deadline = std::min(site_->get_operation_deadline(),
+                          clock.get_deadline(kRoleChangeTimeoutFactor * get_view().get_failure_timeout()));
+    }
+    const TimePoint retry_time = clock.get_deadline(get_retry_delay(failure_count));
+    if (retry_time >= *deadline) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "cannot look up a name in dataset {} while the role of site {} changes", dataset_path,
+                           get_settings().site_name());
+    }
+    co_await clock.sleep_until(retry_time);
+  }
 }
 
 Task<Result<pb::LookUp::Response>> SiteClient::look_up_path(std::string& path, pb::LookUp::Request request) {

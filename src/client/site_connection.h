@@ -44,6 +44,7 @@ class SiteConnection {
   Task<Result<Reply<Buffer>>> call_any_server(MethodId method_id, std::string request, BufferList payload = {});
   // Asks one server. After a failure the map stays as it is.
   Task<void> refresh_map();
+  void select_next_server() { ++preferred_server_index_; }
   // kReadOnlySite if the site, as last seen, accepts no mutation from this key.
   Status check_writable() const;
   // kFull if the site, as last seen, refuses new files at `path`, or kPermissionDenied if it just closed the proposal.

@@ -12,7 +12,7 @@ import urllib.parse
 
 from history_scenarios import create_s3_client
 from two_site_scenarios import open_cluster, wait_until_remote_safe
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 SITES = ("primary", "north")
 SWITCH_COUNT = 12
@@ -50,7 +50,6 @@ def test_switch_reports_lost_primary_for_absent_name():
     )
 
 
-@intermittent_known_issue
 def test_switch_redirects_read_of_absent_name():
     counts = count_replies_during_switches()
     statuses = {status for status, _ in counts}

@@ -263,5 +263,18 @@ TEST_F(RemoteSafetyTest, FinishedDatasetGainsANameOnlyAfterNorthHasEndedItsSeal)
   EXPECT_TRUE(has_error(look_up_at_north("/a/p/e/h"), ErrorCode::kPrimaryUnreachable));
 }
 
+TEST_F(RemoteSafetyTest, WaitAtRolledBackPrimaryDoesNotCallReplicatedFileAbsent) {
+  put_file("/b/p/d/first", 1000);
+  wait_until_remote_safe("/");
+  world_.run_for(10s);
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  put_file("/b/p/d/second", 1000);
+  wait_until_remote_safe("/b/p/d/second");
+  cluster_.set_wan_cut(true);
+  roll_back_primary();
+  EXPECT_TRUE(has_error(run_task(primary_->wait_until_remote_safe("/b/p/d/second", get_deadline())),
+                        ErrorCode::kPrimaryUnreachable));
+}
+
 }  // namespace
 }  // namespace paldera

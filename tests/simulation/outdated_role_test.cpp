@@ -1,0 +1,50 @@
+#include "replication/handover_client.h"
+#include "simulation/replication_fixture.h"
+
+namespace paldera {
+namespace {
+
+class OutdatedRoleTest : public ReplicationFixture {
+ protected:
+  // Clients still reach the server.
+  void isolate_last_server(SimulatedSite& site) {
+    std::vector<std::string> host_names{site.get_etcd_host_name()};
+    for (std::size_t index = 0; index < site.get_server_count(); ++index) {
+      host_names.push_back(site.get_server(index).get_host().get_name());
+    }
+    for (std::size_t index = 0; index + 1 < host_names.size(); ++index) {
+      world_.get_network().set_blocked(host_names[index], host_names.back(), true);
+      world_.get_network().set_blocked(host_names.back(), host_names[index], true);
+    }
+    world_.run_for(10s);
+  }
+
+  bool try_switch_roles() {
+    HandoverClient handover(*primary_, false,
+                            [](std::string, pb::ReconcileDataset::Response) -> Task<void> { co_return; });
+    for (const Deadline deadline = get_deadline(); world_.get_clock().get_time() < deadline; world_.run_for(100ms)) {
+      const Result<std::string> wait_reason = run_task(handover.advance_handover());
+      if (wait_reason.is_ok() && wait_reason->empty()) return true;
+    }
+    return false;
+  }
+};
+
+TEST_F(OutdatedRoleTest, AbsentNameIsNotFoundIfMapServerHasMissedSwitch) {
+  put_file("/b/p/d/first", 1000);
+  // Each client refreshes its map from a random server.
+  std::vector<std::unique_ptr<Client>> clients(4 * cluster_.get_primary().get_server_count());
+  for (auto& client : clients) client = cluster_.connect_client(cluster_.get_primary());
+  isolate_last_server(cluster_.get_primary());
+  ASSERT_TRUE(try_switch_roles());
+  world_.run_for(5s);
+  std::erase_if(clients,
+                [](const auto& client) { return client->get_view().get_map().role() != pb::SITE_ROLE_PRIMARY; });
+  ASSERT_FALSE(clients.empty());
+  for (const auto& client : clients) {
+    EXPECT_TRUE(has_error(run_task(client->look_up_entry("/b/p/d/absent")), ErrorCode::kNotFound));
+  }
+}
+
+}  // namespace
+}  // namespace paldera
