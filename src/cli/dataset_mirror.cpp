@@ -116,6 +116,21 @@ Task<Status> DatasetMirror::load_checkpoint() {
                        directory_.get_display_path(""), sequence, dataset_path_, is_behind ? "is missing" : "differs");
 }
 
+Task<Status> DatasetMirror::adopt_root_mode() {
+  while (true) {
+    const Result<pb::Entry> root = co_await session_.get_reader().look_up_entry(dataset_path_);
+    if (root.is_ok()) {
+      if (root->type() != pb::ENTRY_TYPE_DIRECTORY) co_return Status{};
+      co_return co_await session_.get_loop().run_blocking([attributes = root->attributes(), directory = directory_] {
+        return directory.set_writable_mode("", attributes);
+      });
+    }
+    // The dataset may have been removed, and the key may have grants only below its root.
+    if (!is_transient(root.get_error().code)) co_return Status{};
+    co_await session_.get_clock().sleep_for(kRetryDelay);
+  }
+}
+
 Task<Error> DatasetMirror::visit_applied_events(const Client::EventVisitor& visitor) {
   std::optional<PendingEvent> next;  // Taken from the queue and not yet applied.
   while (true) {
@@ -157,6 +172,7 @@ Task<void> DatasetMirror::wait_for_pending_events() { co_await pending_slots_.ac
 Task<Status> DatasetMirror::start_event(pb::Event event) {
   // Any other event may refer to a file that is still being downloaded.
   if (!is_file_event(event) && event.type() != pb::EVENT_TYPE_MAKE_DIRECTORY) co_await wait_for_pending_events();
+  if (!checkpoint_sequence_ && directory_.is_new()) CO_RETURN_IF_ERROR(co_await adopt_root_mode());
   const bool is_after_checkpoint = event.sequence() > checkpoint_sequence_.value_or(0);
   if (is_vacating_event(event) && is_after_checkpoint) {
     CO_RETURN_IF_ERROR(co_await apply_vacating_event(event));

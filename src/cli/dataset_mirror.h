@@ -38,6 +38,8 @@ class DatasetMirror {
   };
 
   Task<Status> load_checkpoint();
+  // The mode of the dataset's root is not among its events.
+  Task<Status> adopt_root_mode();
   Task<Error> visit_applied_events(const Client::EventVisitor& visitor);
   Task<Status> sync_directories(const std::vector<PendingEvent>& events);
   Task<void> wait_for_pending_events();

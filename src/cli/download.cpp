@@ -85,6 +85,10 @@ Task<Status> download_missing_file(Session& session, TransferPool& pool, OutputD
                    FileSource{item.dataset_path, item.file_id, item.creation_unix_ns} &&
                directory.has_content(item.local_path, item.content);
       })) {
+    if (item.attributes.ByteSizeLong() > 0) {
+      CO_RETURN_IF_ERROR(
+          co_await loop.run_blocking([=] { return directory.set_attributes(item.local_path, item.attributes); }));
+    }
     pool.count_skipped_file();
     co_return Status{};
   }

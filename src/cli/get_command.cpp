@@ -106,9 +106,7 @@ class TreeDownloader {
   // root.
   Status adopt_root(const pb::Attributes& attributes) {
     directory_attributes_.emplace_back("", attributes);
-    pb::Attributes writable;
-    if (attributes.has_mode()) writable.set_mode(attributes.mode() | S_IRWXU);
-    return directory_.set_attributes("", writable);
+    return directory_.set_writable_mode("", attributes);
   }
 
   Task<Status> download_tree() {
@@ -147,13 +145,14 @@ class TreeDownloader {
                         .content = {entry.size(), entry.checksum()},
                         .store_path = entry.path(),
                         .local_path = local_path,
-                        .creation_unix_ns = entry.creation_unix_ns()};
+                        .creation_unix_ns = entry.creation_unix_ns(),
+                        .attributes = entry.attributes()};
       co_await pool_.start_transfer(entry.size(), download_listed_file(std::move(item)));
       co_return Status{};
     }
     const bool is_directory = entry.type() == pb::ENTRY_TYPE_DIRECTORY;
     const Status status = co_await session_.get_loop().run_blocking([=, directory = directory_] {
-      return is_directory ? directory.make_directory(local_path)
+      return is_directory ? directory.make_directory(local_path, entry.attributes())
                           : directory.make_symlink(local_path, entry.symlink_target(), entry.attributes());
     });
     session_.report_status(status);

@@ -37,12 +37,12 @@ Status apply_entry_event(const OutputDirectory& directory, const pb::Event& crea
   switch (creation.type()) {
     case pb::EVENT_TYPE_MAKE_DIRECTORY:
       if (type != S_IFDIR) RETURN_IF_ERROR(directory.set_aside(path));
-      return directory.make_directory(path);
+      return directory.make_directory(path, creation.attributes());
     case pb::EVENT_TYPE_SYMLINK:
       if (directory.find_link_target(path) != creation.symlink_target()) RETURN_IF_ERROR(directory.set_aside(path));
       return directory.make_symlink(path, creation.symlink_target(), creation.attributes());
     case pb::EVENT_TYPE_SET_ATTRIBUTES:
-      // A directory stays writable for the files to come.
+      if (type == S_IFDIR) return directory.set_writable_mode(path, creation.attributes());
       if (type != S_IFREG) return {};
       return directory.set_attributes(path, creation.attributes());
     default:

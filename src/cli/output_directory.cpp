@@ -208,6 +208,7 @@ Status PendingFile::publish_file(const pb::Attributes& attributes) {
 
 Result<OutputDirectory> OutputDirectory::open_root(const std::string& path, bool creates_root) {
   std::error_code error;
+  const bool is_new = creates_root && !std::filesystem::exists(path, error);
   if (creates_root) std::filesystem::create_directories(path, error);
   if (error) return make_system_error(error.value(), path);
   FileDescriptor root(open(path.c_str(), kDirectoryFlags));
@@ -215,6 +216,7 @@ Result<OutputDirectory> OutputDirectory::open_root(const std::string& path, bool
   OutputDirectory directory;
   directory.root_ = std::make_shared<FileDescriptor>(std::move(root));
   directory.root_path_ = path;
+  directory.is_new_ = is_new;
   return directory;
 }
 
@@ -225,6 +227,7 @@ Result<OutputDirectory> OutputDirectory::open_subdirectory(const std::string& pa
   OutputDirectory directory;
   directory.root_ = std::make_shared<FileDescriptor>(std::move(root));
   directory.root_path_ = get_display_path(path);
+  directory.is_new_ = is_new_ && path.empty();
   return directory;
 }
 
@@ -268,10 +271,10 @@ Result<OutputDirectory::Location> OutputDirectory::resolve_path(const std::strin
   return location;
 }
 
-Status OutputDirectory::make_directory(const std::string& path) const {
+Status OutputDirectory::make_directory(const std::string& path, const pb::Attributes& attributes) const {
   ASSIGN_OR_RETURN(const Location location, resolve_path(path, true));
   const int directory = location.directory.get();
-  if (mkdirat(directory, location.name.c_str(), ACCESSPERMS) == 0) return {};
+  if (mkdirat(directory, location.name.c_str(), ACCESSPERMS) == 0) return set_writable_mode(path, attributes);
   struct stat status{};
   if (errno != EEXIST || fstatat(directory, location.name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) {
     return make_system_error(errno, get_display_path(path));
@@ -279,10 +282,19 @@ Status OutputDirectory::make_directory(const std::string& path) const {
   if (!S_ISDIR(status.st_mode)) return make_system_error(ENOTDIR, get_display_path(path));
   if (has_other_spelling(location.directory, location.name)) return make_collision_error(get_display_path(path));
   // An earlier run may have given it a stored mode that forbids writing. If this fails, so do the writes.
-  if (!path.empty() && (status.st_mode & S_IRWXU) != S_IRWXU) {
-    fchmodat(directory, location.name.c_str(), (status.st_mode & ALLPERMS) | S_IRWXU, AT_SYMLINK_NOFOLLOW);
+  const mode_t removed_bits = attributes.has_mode() ? ~attributes.mode() & (S_IRWXG | S_IRWXO) : 0;
+  const mode_t mode = (status.st_mode & ALLPERMS & ~removed_bits) | S_IRWXU;
+  if (!path.empty() && mode != (status.st_mode & ALLPERMS)) {
+    fchmodat(directory, location.name.c_str(), mode, AT_SYMLINK_NOFOLLOW);
   }
   return {};
+}
+
+Status OutputDirectory::set_writable_mode(const std::string& path, const pb::Attributes& attributes) const {
+  if (!attributes.has_mode()) return {};
+  pb::Attributes writable;
+  writable.set_mode(attributes.mode() | S_IRWXU);
+  return set_attributes(path, writable);
 }
 
 Status OutputDirectory::sync_directory(const std::string& path) const {
@@ -301,11 +313,12 @@ Status OutputDirectory::make_symlink(const std::string& path, const std::string&
   ASSIGN_OR_RETURN(const Location location, resolve_path(path, true));
   const int directory = location.directory.get();
   if (has_other_spelling(location.directory, location.name)) return make_collision_error(get_display_path(path));
-  // The mount replaces no link, and would publish a temporary name.
   if (find_link_target(path) == target || symlinkat(target.c_str(), directory, location.name.c_str()) == 0) {
     return set_attributes(path, attributes);
   }
   if (errno != EEXIST) return make_system_error(errno, get_display_path(path));
+  // The mount replaces no link, and would publish a temporary name.
+  if (is_write_once_directory(directory)) return make_system_error(EPERM, get_display_path(path));
   const std::string temporary_name = generate_temporary_name();
   if (symlinkat(target.c_str(), directory, temporary_name.c_str()) != 0 ||
       renameat(directory, temporary_name.c_str(), directory, location.name.c_str()) != 0) {
@@ -377,6 +390,12 @@ Status OutputDirectory::set_attributes(const std::string& path, const pb::Attrib
     return make_system_error(errno, get_display_path(path));
   // A local directory's set-group-ID bit decides the group of the files to come.
   const mode_t mode = get_local_mode(attributes) | (S_ISDIR(status.st_mode) ? status.st_mode & S_ISGID : 0);
+  // On the mount each change is an event, so a repeated download must make none.
+  if (S_ISREG(status.st_mode) && (!attributes.has_mode() || mode == (status.st_mode & ALLPERMS)) &&
+      (!attributes.has_modification_unix_ns() ||
+       attributes.modification_unix_ns() == get_modification_unix_ns(status))) {
+    return {};
+  }
   if (is_attribute_error(utimensat(directory, name, make_file_times(attributes).data(), AT_SYMLINK_NOFOLLOW)) ||
       (attributes.has_mode() && is_attribute_error(fchmodat(directory, name, mode, AT_SYMLINK_NOFOLLOW)))) {
     return make_system_error(errno, get_display_path(path));

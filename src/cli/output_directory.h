@@ -77,7 +77,13 @@ class OutputDirectory {
   Result<OutputDirectory> open_subdirectory(const std::string& path) const;
   // Excludes other followers from the root while the result is open.
   Result<FileDescriptor> lock_root() const;
-  Status make_directory(const std::string& path) const;
+  // True if open_root() has created the root.
+  bool is_new() const { return is_new_; }
+  // A new directory gets set_writable_mode(). An existing one only loses the permissions for group and others that
+  // `attributes` lacks, because it may have a later mode.
+  Status make_directory(const std::string& path, const pb::Attributes& attributes = {}) const;
+  // Applies the permission bits, if they are set, to a directory whose owner must still create entries in it.
+  Status set_writable_mode(const std::string& path, const pb::Attributes& attributes) const;
   // Makes the names in the directory `path` durable, if it exists.
   Status sync_directory(const std::string& path) const;
   Status make_symlink(const std::string& path, const std::string& target, const pb::Attributes& attributes) const;
@@ -121,6 +127,7 @@ class OutputDirectory {
 
   std::shared_ptr<const FileDescriptor> root_;
   std::string root_path_;
+  bool is_new_ = false;
 };
 
 }  // namespace paldera
