@@ -8,6 +8,8 @@
 
 **Fix:** the mount raises its limit to the hard one. If the inspection of an opener, writer or closer still fails with `EMFILE`, `ENFILE` or `ENOMEM`, the file is marked incomplete and its `close` fails with `EIO`.
 
+A review found that this missed the polling of inherited mappings, which dropped a child that it could not inspect and so missed its signal. The check now covers that, `pidfd_open` and the netlink socket, and an incomplete scan for the owners of sockets is not cached.
+
 **Cost:** such a file is marked even if it is whole.
 
-**Tests:** `tests/regressions/test_mount_without_descriptors_publishes_partial_file.py`.
+**Tests:** `tests/regressions/test_mount_without_descriptors_publishes_partial_file.py`; `src/fuse/exhaustion_check_test.cpp`.

@@ -6,15 +6,19 @@
 
 **Cause:** the publication and the reservation made the missing parents without attributes, as [a restore](bug-restore-exposes-private-directory.md) once did.
 
-**Fix, in part:** in format 5 both give them the mode and owner that their removal has recorded. A mount's file is recognized by its inode number, so this also covers mounts of earlier versions.
+**Fix:** in format 5 both give them the mode and owner that their removal has recorded. A mount's file is recognized by its inode number, so this also covers mounts of earlier versions.
 
-**Not fixed:** the removal of the whole dataset, which is possible only while the file has saved nothing. The dataset returns with the first segment allocation, which names no file, so the site cannot tell it from a new dataset of another user. Likewise, a directory that another client has created again keeps that client's attributes.
+That left two cases. A removed dataset returns with the first segment allocation, which names no file, so the site cannot tell it from a new dataset of another user. And a directory that another client has created again keeps that client's attributes.
+
+If an ancestor of the file denies search to its group or others, the reservation and the publication therefore name the dataset's root as an expected entry, which needs no further request and works from format 3. When the root or the file's directory turns out to be removed, the mount looks up the ancestors that denied search. Unless each still exists, has a successor with the same owner and mode, or will be restored, the file keeps only its owner's permissions.
 
 | Not built | Why |
 |---|---|
 | Every re-created dataset gets the old attributes, or the mount sets them afterwards | The previous owner would get the files of another user's new dataset |
-| The file loses its group's and others' permissions | Every close would have to check the dataset's identity, and readers whom the old directory permitted would be locked out |
+| Every file of a removed directory is restricted | It would lock out the group of a proposal that still protects the file |
 
-**Cost:** one key lookup for each directory that is made again.
+**Cost:** one key lookup for each directory that is made again. Readers whom the removed directory permitted need a `chmod` by the file's owner.
 
-**Tests:** `tests/regressions/test_recreated_directory_exposes_private_file.py`, whose `test_recreated_dataset_exposes_private_file` is expected to fail.
+**Limit:** the lookups and the repeated commit are separate requests, so a directory that another client creates between them is not compared.
+
+**Tests:** `tests/regressions/test_recreated_directory_exposes_private_file.py`.

@@ -31,6 +31,9 @@ class BufferedFileWriter final : public FileWriter {
   void set_directory(pb::EntryIdentity directory) override { committer_.set_directory(std::move(directory)); }
   bool is_directory_removed() const override { return committer_.is_directory_removed(); }
   Task<Result<SavedDraft>> save_draft(pb::DraftKind kind) override;
+  void set_access_check(std::uint64_t root_sequence, AccessCheck check_access) override {
+    committer_.set_access_check(root_sequence, std::move(check_access));
+  }
   void keep_draft_current(std::function<void()> before_commit) override;
   TimePoint find_oldest_unsaved_time() override;
   Task<Status> set_path_reservation(bool is_reserved) override;

@@ -19,6 +19,10 @@ struct SavedDraft {
   Checksum checksum = 0;
 };
 
+// Called when a commit has found the file's directory or dataset removed. Unless it returns true, the file is stored
+// with only its owner's permissions from then on.
+using AccessCheck = std::function<Task<bool>(bool is_dataset_removed)>;
+
 // An open file, private to its writer. Full rows are encoded and sent in the background; calls wait when the client's
 // memory budget is used up or admission control throttles. One call at a time. After an error in storing data, every
 // later call returns that error. Destroying the writer publishes nothing.
@@ -44,6 +48,8 @@ class FileWriter {
   virtual void set_directory(pb::EntryIdentity directory) = 0;
   // Whether a reservation or the publication has found that directory removed.
   virtual bool is_directory_removed() const = 0;
+  // In format 3. `root_sequence` is that of the dataset's entry in its parent; with 0 its removal is not detected.
+  virtual void set_access_check(std::uint64_t root_sequence, AccessCheck check_access) = 0;
 
   // Makes everything written so far durable and leaves it invisible. The writer stays usable, and renews the lease.
   virtual Task<Result<SavedDraft>> save_draft(pb::DraftKind kind) = 0;

@@ -4,6 +4,7 @@
 #include "base/scope_exit.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
+#include "topology/private_mode.h"
 
 namespace paldera {
 namespace {
@@ -266,9 +267,16 @@ pb::Mutation RowCommitter::make_commit(pb::WriteFile write, const RowList& rows)
   }
   if (has_draft_ || !write.publishes()) write.set_draft_id(draft_id_);
   write.set_min_change_count(draft_change_count_);
+  if (is_restricted_to_owner_) restrict_to_owner(*write.mutable_attributes());
   pb::Mutation mutation;
   mutation.set_dataset_path(dataset_path_);
-  if ((write.publishes() || write.reserves_path()) && directory_.sequence() != 0 && !is_directory_removed_) {
+  const bool binds_name = write.publishes() || write.reserves_path();
+  if (binds_name && expects_root()) {
+    pb::ExpectedEntry& expected = *mutation.add_expected_entries();
+    expected.set_path(dataset_path_);
+    expected.mutable_identity()->set_sequence(root_sequence_);
+  }
+  if (binds_name && directory_.sequence() != 0 && !is_directory_removed_) {
     pb::ExpectedEntry& expected = *mutation.add_expected_entries();
     expected.set_path(std::string(get_parent_path(write.path())));
     *expected.mutable_identity() = directory_;
@@ -288,12 +296,21 @@ Task<Status> RowCommitter::follow_directory() {
   if (!response.has_error(ErrorCode::kNotFound) && !may_be_earlier_version) CO_RETURN_IF_ERROR(response);
   is_directory_removed_ = !response.is_ok() || response->entry().creation_unix_ns() != directory_.creation_unix_ns();
   moved_directory_path_ = is_directory_removed_ ? "" : response->entry().path();
+  if (is_directory_removed_) co_await run_access_check();
   co_return Status{};
+}
+
+Task<void> RowCommitter::run_access_check() {
+  if (!check_access_ || is_restricted_to_owner_) co_return;
+  const AccessCheck check_access = check_access_;  // The member can be replaced during the call.
+  const bool keeps_mode = co_await check_access(removed_root_sequence_ != 0);
+  is_restricted_to_owner_ = !keeps_mode;
 }
 
 Task<std::optional<Result<pb::Entry>>> RowCommitter::send_commit(pb::WriteFile write, RowList rows) {
   const bool publishes = write.publishes();
   const std::uint64_t size = write.size();
+  const std::uint64_t expected_root_sequence = expects_root() ? root_sequence_ : 0;
   CallerCheck check_caller = publishes ? check_caller_ : CallerCheck{};
   auto result =
       co_await context_.mutations.submit_mutation(make_commit(std::move(write), rows), std::move(check_caller));
@@ -304,6 +321,11 @@ Task<std::optional<Result<pb::Entry>>> RowCommitter::send_commit(pb::WriteFile w
   const Status outcome = from_proto(result->status());
   if (outcome.has_error(ErrorCode::kSealed) && !rows.empty()) {
     rewrite_sealed_rows(context_.row_store, dataset_path_, rows, *result);
+    co_return std::nullopt;
+  }
+  if (result->has_unexpected_entry_index() && result->unexpected_entry_index() == 0 && expected_root_sequence != 0) {
+    removed_root_sequence_ = expected_root_sequence;
+    co_await run_access_check();
     co_return std::nullopt;
   }
   if (result->has_unexpected_entry_index() && directory_.sequence() != 0 && ++directory_move_count_ <= kMaxMoveCount) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include "client/file_writer.h"
 #include "client/write_context.h"
 
 namespace paldera {
@@ -26,6 +27,11 @@ class RowCommitter {
   // See FileWriter::set_directory().
   void set_directory(pb::EntryIdentity directory);
   bool is_directory_removed() const { return is_directory_removed_; }
+  // See FileWriter::set_access_check().
+  void set_access_check(std::uint64_t root_sequence, AccessCheck check_access) {
+    root_sequence_ = root_sequence;
+    check_access_ = std::move(check_access);
+  }
   void set_caller_check(CallerCheck check_caller) { check_caller_ = std::move(check_caller); }
   const std::string& get_dataset_path() const { return dataset_path_; }
   // 0 until a commit into a draft has been sent.
@@ -110,6 +116,8 @@ class RowCommitter {
   pb::Mutation make_commit(pb::WriteFile write, const RowList& rows);
   // Finds the present path of directory_, which a commit has not found at its expected path.
   Task<Status> follow_directory();
+  bool expects_root() const { return root_sequence_ != 0 && root_sequence_ != removed_root_sequence_; }
+  Task<void> run_access_check();
   // The stored fragments that `row` replaces, apart from one at its own offset.
   std::vector<std::uint64_t> list_replaced_fragments(const PendingRow& row) const;
   void record_committed_rows(const RowList& rows, std::uint64_t size);
@@ -123,6 +131,10 @@ class RowCommitter {
   std::string moved_directory_path_;  // If it is set, it replaces the directory in path_.
   bool is_directory_removed_ = false;
   int directory_move_count_ = 0;
+  AccessCheck check_access_;
+  std::uint64_t root_sequence_ = 0;
+  std::uint64_t removed_root_sequence_ = 0;
+  bool is_restricted_to_owner_ = false;
   std::string dataset_path_;
   std::shared_ptr<BeamlineActivity> activity_;
   std::function<void(std::uint64_t)> on_progress_;

@@ -1,9 +1,24 @@
 #include "fuse/draft_file.h"
 
+#include <algorithm>
+
 #include "base/log.h"
+#include "fuse/directory_access.h"
 #include "fuse/expected_entries.h"
+#include "topology/map_entries.h"
+#include "topology/private_mode.h"
 
 namespace paldera::mount {
+namespace {
+
+// A role switch recovers the drafts, so a change that first reads saved bytes back finds its draft expired.
+Status translate_expired_draft(Worker& worker, Status status) {
+  const pb::SiteRole role = worker.get_client().get_view().get_map().role();
+  if (!status.has_error(ErrorCode::kExpired) || !is_read_only_site(role)) return status;
+  return make_error(ErrorCode::kReadOnlySite, "this site is read-only: {}", status.get_error().message);
+}
+
+}  // namespace
 
 DraftFile::DraftFile(const Dependencies& dependencies, NodeId node_id, FileIdentity identity,
                      std::unique_ptr<FileWriter> writer)
@@ -15,27 +30,52 @@ DraftFile::DraftFile(const Dependencies& dependencies, NodeId node_id, FileIdent
 Task<Status> DraftFile::store_data(std::uint64_t offset, Buffer data) {
   is_written_ = true;
   is_saved_ = false;
-  return writer_->write_data(offset, std::move(data));
+  co_return translate_expired_draft(get_worker(), co_await writer_->write_data(offset, std::move(data)));
 }
 
 Task<Status> DraftFile::store_size(std::uint64_t size) {
   is_written_ |= size != writer_->get_size();
   is_saved_ = false;
-  return writer_->truncate_file(size);
+  co_return translate_expired_draft(get_worker(), co_await writer_->truncate_file(size));
 }
 
 Status DraftFile::prepare_commit() {
   RETURN_IF_ERROR(final_status_);
-  const auto [node, directory] = get_node_and_directory();
+  const auto [node, ancestors] = get_node_and_ancestors();
+  const NodeState& directory = ancestors.front();
   pb::Attributes attributes = to_stored_attributes(node.attributes);
   attributes.MergeFrom(extended_attributes_);
   writer_->set_attributes(std::move(attributes));
+  const std::string dataset_path(get_worker().get_dataset_path(node.path));
+  const bool can_expect_entries = checks_expected_entries(get_worker().get_client());
   // The root of a dataset keeps its path.
-  const bool can_move =
-      directory.path != get_worker().get_dataset_path(node.path) && checks_expected_entries(get_worker().get_client());
+  const bool can_move = directory.path != dataset_path && can_expect_entries;
   writer_->set_directory(can_move ? expect_entry(directory.path, directory.attributes).identity()
                                   : pb::EntryIdentity{});
+  const auto root = std::ranges::find(ancestors, dataset_path, &NodeState::path);
+  const bool expects_root =
+      can_expect_entries && root != ancestors.end() && std::ranges::any_of(ancestors, restricts_access);
+  writer_->set_access_check(expects_root ? root->attributes.sequence : 0,
+                            std::bind_front(&DraftFile::check_directory_access, this));
   return writer_->set_path(node.path);
+}
+
+// The site forgets the directories of a removed dataset when it trims its history.
+Task<bool> DraftFile::check_directory_access(bool is_dataset_removed) {
+  const bool restores_directories =
+      !is_dataset_removed && get_worker().get_client().get_view().get_format_version() >= 5;
+  const bool keeps_mode = co_await keeps_access_restrictions(get_worker(), get_node_table(),
+                                                             get_node_and_ancestors().second, restores_directories);
+  if (keeps_mode) co_return true;
+  // Other users of this mount can reach the file before its close.
+  const NodeState node = get_node();
+  pb::Attributes change;
+  change.set_mode(node.attributes.mode & ALLPERMS);
+  restrict_to_owner(change);
+  change_node_attributes(change);
+  log_warning("{} keeps only its owner's permissions: another client has removed a directory that protected it",
+              node.path);
+  co_return false;
 }
 
 Task<Status> DraftFile::save_changes() {
@@ -59,7 +99,7 @@ Task<Status> DraftFile::save_with_reservation(bool is_reserved) {
 
 // After a failed lookup the file keeps its path, and the next reservation repeats this.
 Task<void> DraftFile::adopt_recreated_directory() {
-  const NodeState directory = get_node_and_directory().second;
+  const NodeState directory = get_node_and_ancestors().second.front();
   const Result<pb::Entry> entry = co_await get_worker().get_client().look_up_local_entry(directory.path);
   if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY) replace_removed_parent(directory.id, *entry);
 }

@@ -9,7 +9,7 @@ namespace paldera::mount {
 // happened on the calling thread since its construction, so it must not be kept across a co_await.
 class ExhaustionCheck {
  public:
-  // Call it after a file of /proc has failed to open. Keeps errno.
+  // Call it after a call has failed to return a descriptor. Keeps errno.
   static void record_error() { failure_count_ += errno == EMFILE || errno == ENFILE || errno == ENOMEM ? 1 : 0; }
   bool has_failure() const { return failure_count_ != initial_failure_count_; }
 

@@ -151,6 +151,7 @@ void FileSystem::create_file(Request request, NodeId parent_id, std::string name
 
 // GNU tar creates a file with mknod() to set its extended attributes, and then opens it for writing.
 void FileSystem::make_empty_file(Request request, NodeId parent_id, std::string name, mode_t mode) {
+  if (request.get_caller().pid == 0) return refuse_foreign_writer(request, get_child_path(parent_id, name));
   Worker& worker = choose_writing_worker(parent_id);
   worker.post_task([=, this, &worker]() -> Task<void> {
     const std::shared_ptr<PeerSnapshot> peers =

@@ -58,9 +58,13 @@ NodeState NodeTable::get_node(NodeId id) const {
   return make_state(id);
 }
 
-std::pair<NodeState, NodeState> NodeTable::get_node_and_parent(NodeId id) const {
+std::pair<NodeState, std::vector<NodeState>> NodeTable::get_node_and_ancestors(NodeId id) const {
   const std::lock_guard lock(mutex_);
-  return {make_state(id), make_state(nodes_.at(id).parent_id)};
+  std::vector<NodeState> ancestors;
+  for (NodeId ancestor_id = nodes_.at(id).parent_id; ancestor_id != 0; ancestor_id = ancestors.back().parent_id) {
+    ancestors.push_back(make_state(ancestor_id));
+  }
+  return {make_state(id), std::move(ancestors)};
 }
 
 std::shared_ptr<WritableFile> NodeTable::find_file(NodeId id) const {

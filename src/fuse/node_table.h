@@ -64,7 +64,9 @@ class NodeTable {
   NodeTable(const NodeAttributes& root_attributes, std::size_t node_limit, const InheritanceOptions& inheritance = {});
 
   NodeState get_node(NodeId id) const;
-  std::pair<NodeState, NodeState> get_node_and_parent(NodeId id) const;
+  // The ancestors begin with the node's directory, and end with the root.
+  std::pair<NodeState, std::vector<NodeState>> get_node_and_ancestors(NodeId id) const;
+  const InheritanceOptions& get_inheritance_options() const { return inheritance_; }
   std::shared_ptr<WritableFile> find_file(NodeId id) const;
   // The same by the key of a staged entry.
   std::shared_ptr<WritableFile> find_staged_file(std::uint64_t entry_key) const;

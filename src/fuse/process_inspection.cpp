@@ -201,7 +201,9 @@ std::optional<std::uint64_t> read_second_call_argument(pid_t thread_id) {
 }
 
 ProcessWatch::ProcessWatch(pid_t process_id)
-    : process_id_(process_id), descriptor_(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0))) {}
+    : process_id_(process_id), descriptor_(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0))) {
+  if (!descriptor_.is_open()) ExhaustionCheck::record_error();
+}
 
 std::optional<ExitState> ProcessWatch::read_reaped_state() const {
   ProcessInformation information{.mask = kExitInformationMask};

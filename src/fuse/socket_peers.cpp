@@ -12,6 +12,8 @@
 #include <cstring>
 #include <utility>
 
+#include "fuse/exhaustion_check.h"
+
 namespace paldera::mount {
 namespace {
 
@@ -53,6 +55,7 @@ std::set<std::uint64_t> read_peer_inodes(const std::vector<std::uint64_t>& socke
   std::set<std::uint64_t> peer_inodes;
   if (socket_inodes.empty()) return peer_inodes;
   const FileDescriptor diagnostics(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  if (!diagnostics.is_open()) ExhaustionCheck::record_error();
   for (const std::uint64_t inode : std::set(socket_inodes.begin(), socket_inodes.end())) {
     if (const std::uint32_t peer_inode = read_peer_inode(diagnostics, inode)) peer_inodes.insert(peer_inode);
   }
@@ -100,6 +103,7 @@ std::optional<std::set<pid_t>> SocketPeers::find_receivers(const std::vector<std
 
 std::set<pid_t> SocketPeers::find_owners(const std::set<std::uint64_t>& socket_inodes) {
   const std::lock_guard lock(mutex_);
+  const ExhaustionCheck exhaustion;
   const bool scans_all = added_owner_count_ > kMaxAddedOwnerCount ||
                          !std::ranges::all_of(socket_inodes, [this](auto inode) { return owner_ids_.contains(inode); });
   if (scans_all) {
@@ -121,6 +125,8 @@ std::set<pid_t> SocketPeers::find_owners(const std::set<std::uint64_t>& socket_i
     std::erase_if(owner_ids_[inode], [](pid_t id) { return kill(id, 0) != 0 && errno == ESRCH; });
     ids.insert(owner_ids_[inode].begin(), owner_ids_[inode].end());
   }
+  // The scan may have missed owners, so the next call repeats it.
+  if (exhaustion.has_failure()) owner_ids_.clear();
   return ids;
 }
 

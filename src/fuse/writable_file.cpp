@@ -426,13 +426,17 @@ Task<void> WritableFile::poll_inherited_mappings() {
 
 Task<void> WritableFile::check_inherited_mappings(bool finds_new_mappers) {
   const auto inspect = [=, mappings = inherited_mappings_, users = get_users()]() -> Result<std::optional<pid_t>> {
+    const ExhaustionCheck exhaustion;
     if (finds_new_mappers) mappings->find_new_mappers(users);
-    return mappings->find_killed_mapper(users.file);
+    const std::optional<pid_t> mapper_id = mappings->find_killed_mapper(users.file);
+    if (exhaustion.has_failure()) return Error{ErrorCode::kLimitExceeded, "the mount has no free descriptor"};
+    return mapper_id;
   };
   Clock& clock = worker_.get_clock();
   const Result<std::optional<pid_t>> killed_id = co_await run_with_deadline(
       clock, clock.get_deadline(kInspectionTimeout), worker_.get_loop().run_blocking(inspect));
   const std::lock_guard lock(mutex_);
+  if (killed_id.has_error(ErrorCode::kLimitExceeded)) shared_.history.record_failed_inspection();
   if (killed_id.is_ok() && *killed_id) shared_.history.record_kill({.process_id = **killed_id, .can_map = true});
 }
 

@@ -103,7 +103,10 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   virtual Task<void> recover_file(std::string reason) = 0;
 
   NodeState get_node() const { return nodes_.get_node(node_id_); }
-  std::pair<NodeState, NodeState> get_node_and_directory() const { return nodes_.get_node_and_parent(node_id_); }
+  std::pair<NodeState, std::vector<NodeState>> get_node_and_ancestors() const {
+    return nodes_.get_node_and_ancestors(node_id_);
+  }
+  const NodeTable& get_node_table() const { return nodes_; }
   Task<PathLocks::Lock> lock_path() { return path_locks_.lock_shared(worker_.get_loop(), {node_id_}); }
   void adopt_permissions(const pb::Entry& entry);
   // See NodeTable::replace_removed_parent().

@@ -11,7 +11,7 @@ import time
 from guard_scenarios import open_cluster
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 OWNER_ID, OTHER_USER_ID = 1000, 1001
 NAME_CACHE_EXPIRY_S = 1.2
@@ -22,7 +22,7 @@ def read_as_other_user(directory, relative_path):
     return subprocess.run(["cat", relative_path], cwd=directory, capture_output=True, timeout=60, **identity).stdout
 
 
-def check_file_stays_private(cluster, mount, directory, reserves_name):
+def check_file_stays_private(cluster, mount, directory, reserves_name, is_replaced=False):
     os.umask(0o022)
     (directory.parent / "public").write_bytes(b"public")
     (directory / "results").mkdir(parents=True)
@@ -31,9 +31,14 @@ def check_file_stays_private(cluster, mount, directory, reserves_name):
     with open(directory / "results/table", "wb", buffering=0) as file:
         if not IS_CONTROL:
             cluster.run_command("rm", "-r", mount.get_store_path(directory))
+        if is_replaced:
+            cluster.run_command("mkdir", "-p", mount.get_store_path(directory))
         file.write(b"private")
         if reserves_name:
             os.close(os.dup(file.fileno()))
+            time.sleep(NAME_CACHE_EXPIRY_S)
+            content = read_as_other_user(directory.parent, f"{directory.name}/results/table")
+            require_promise(content == b"", "another user cannot read the open file", content)
     time.sleep(NAME_CACHE_EXPIRY_S)
     assert read_as_other_user(directory.parent, "public") == b"public"
     assert (directory / "results/table").read_bytes() == b"private"
@@ -48,9 +53,29 @@ def test_recreated_directory_exposes_private_file():
             check_file_stays_private(cluster, mount, directory, reserves_name)
             status = directory.stat()
             assert (status.st_uid, status.st_gid, stat.S_IMODE(status.st_mode)) == (OWNER_ID, OWNER_ID, 0o700)
+            assert stat.S_IMODE((directory / "results/table").stat().st_mode) == 0o644
 
 
-@known_issue
 def test_recreated_dataset_exposes_private_file():
     with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
-        check_file_stays_private(cluster, mount, mount.create_dataset(), reserves_name=False)
+        for reserves_name in (False, True):
+            check_file_stays_private(cluster, mount, mount.create_dataset(), reserves_name)
+
+
+def test_directory_of_another_client_exposes_private_file():
+    with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
+        for directory in (mount.create_dataset(), mount.create_dataset() / "private"):
+            check_file_stays_private(cluster, mount, directory, reserves_name=False, is_replaced=True)
+
+
+def test_file_keeps_its_mode_if_the_private_directory_remains():
+    with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
+        dataset = mount.create_dataset()
+        dataset.chmod(0o755)
+        dataset.parent.chmod(0o750)
+        with open(dataset / "table", "wb", buffering=0) as file:
+            os.fchmod(file.fileno(), 0o644)
+            cluster.run_command("rm", "-r", mount.get_store_path(dataset))
+            file.write(b"shared")
+        time.sleep(NAME_CACHE_EXPIRY_S)
+        assert stat.S_IMODE((dataset / "table").stat().st_mode) == 0o644
