@@ -78,14 +78,23 @@ class HistoryMerge {
         add_unrepeated_note(event.path(), format_enum_name(pb::EventType_Name(event.type()), "EVENT_TYPE_"));
       }
       if (purged_ids_.contains(event.file_id())) continue;
-      if (is_file_event(event)) merges.push_back(merge_file(event));
+      if (is_file_event(event)) merges.push_back(run_in_file_slot(merge_file(event)));
       if (event.type() == pb::EVENT_TYPE_SYMLINK && event.sequence() > common_sequence_ &&
           !merged_link_ids_.contains(event.sequence())) {
-        merges.push_back(merge_deleted_link(event));
+        merges.push_back(run_in_file_slot(merge_deleted_link(event)));
       }
     }
     for (const Status& status : co_await wait_for_all(std::move(merges))) CO_RETURN_IF_ERROR(status);
     co_return Status{};
+  }
+
+  // During an outage, each remaining file would wait for its own timeout.
+  Task<Status> run_in_file_slot(Task<Status> merge) {
+    const Semaphore::Permit permit = co_await file_slots_.acquire_permit();
+    CO_RETURN_IF_ERROR(transient_failure_);
+    const Status status = co_await merge;
+    if (!status.is_ok() && is_transient(status.get_error().code)) transient_failure_ = status;
+    co_return status;
   }
 
   // A later entry is stored as it is now, so only the changes of common entries and of the dataset are missing.
@@ -147,7 +156,6 @@ class HistoryMerge {
   }
 
   Task<Status> merge_deleted_link(pb::Event event) {
-    const Semaphore::Permit permit = co_await file_slots_.acquire_permit();
     pb::Entry entry;
     entry.set_path(event.path());
     entry.set_type(pb::ENTRY_TYPE_SYMLINK);
@@ -169,7 +177,6 @@ class HistoryMerge {
   }
 
   Task<Status> merge_file(pb::Event event) {
-    const Semaphore::Permit permit = co_await file_slots_.acquire_permit();
     const bool is_common = event.sequence() <= common_sequence_;
     // The event that created the file has the same effect.
     if (event.type() == pb::EVENT_TYPE_RESTORE && (is_common || event.file_id() > common_sequence_)) co_return Status{};
@@ -254,6 +261,7 @@ class HistoryMerge {
   std::set<std::uint64_t> restored_ids_;  // After the last common event.
   std::set<std::uint64_t> merged_link_ids_;
   std::set<std::string> set_aside_datasets_;
+  Status transient_failure_;
   Semaphore file_slots_{kMaxConcurrentFileCount};
 };
 

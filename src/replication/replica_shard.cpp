@@ -11,6 +11,7 @@ namespace paldera {
 namespace {
 
 constexpr Duration kExpediteInterval = 1s;
+constexpr Duration kReconciliationRetryTimeout = 60s;
 
 }  // namespace
 
@@ -31,6 +32,22 @@ Task<void> ReplicaShard::wait_for_takeover() {
 Task<Error> ReplicaShard::run_replication() {
   tasks_.spawn_task(replicator_.replicate_shard());
   co_return co_await comparer_.run_requested_comparisons();
+}
+
+// The caller's router repeats a request that fails with kUnavailable, which starts the next attempt. kTimeout ends
+// that.
+Task<Status> ReplicaShard::attempt_reconciliation(std::string dataset_path, pb::ReconcileDataset::Response& progress) {
+  if (resources_.clock.get_time() - last_failure_time_ >= kReconciliationRetryTimeout) first_failure_time_.reset();
+  const Status status = co_await reconcile_dataset(dataset_path, progress);
+  last_failure_time_ = resources_.clock.get_time();
+  const TimePoint first_failure_time = std::exchange(first_failure_time_, std::nullopt).value_or(last_failure_time_);
+  if (!status.has_error(ErrorCode::kUnavailable)) co_return status;
+  if (last_failure_time_ - first_failure_time >= kReconciliationRetryTimeout) {
+    co_return make_error(ErrorCode::kTimeout, "repeated attempts to reconcile dataset {} have failed: {}", dataset_path,
+                         status.get_error().message);
+  }
+  first_failure_time_ = first_failure_time;
+  co_return status;
 }
 
 // This site discards its history only after the primary has saved everything of it, and, in format 4, after it has

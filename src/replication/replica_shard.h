@@ -28,13 +28,17 @@ class ReplicaShard {
   Task<Error> run_replication();
 
  private:
+  Task<Status> attempt_reconciliation(std::string dataset_path, pb::ReconcileDataset::Response& progress);
   Task<Status> reconcile_dataset(std::string dataset_path, pb::ReconcileDataset::Response& progress);
 
   ReplicationResources resources_;
   ShardId shard_id_;
   HistoryComparer comparer_;
   ShardReplicator replicator_;
-  ReconciliationRunner reconciliation_runner_{std::bind_front(&ReplicaShard::reconcile_dataset, this)};
+  // Of the consecutive attempts at a reconciliation that have failed with kUnavailable.
+  std::optional<TimePoint> first_failure_time_;
+  TimePoint last_failure_time_;
+  ReconciliationRunner reconciliation_runner_{std::bind_front(&ReplicaShard::attempt_reconciliation, this)};
   TaskGroup tasks_;
 };
 

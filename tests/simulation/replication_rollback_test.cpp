@@ -310,6 +310,36 @@ TEST_F(RollbackTest, FileOfAFinishedDatasetReplicatesWhileAnotherBeamlineHoldsBa
   EXPECT_EQ(require_value(read_text(*north_, "/reconciled/b/p/d/later")), "north");
 }
 
+TEST_F(RollbackTest, ReconciliationReportsALastingWanCutAndSurvivesAShortOne) {
+  constexpr int kFileCount = 200;
+  store_text("/b/p/d/common", "common");
+  wait_until_remote_safe("/");
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  for (int index = 0; index < kFileCount; ++index) store_text(fmt::format("/b/p/d/{}", index), "north");
+  wait_until_remote_safe("/");
+  roll_back_primary();
+  wait_for_diverged_datasets({"/b/p/d"});
+
+  Clock& clock = world_.get_clock();
+  const auto reconcile_during_cut = [&](Duration cut_duration) {
+    TaskGroup fault;
+    bool has_started_cut = false;
+    return run_task(run_reconciliation(*north_, "/b/p/d", [&](const auto& progress) {
+      if (progress.merged_count() == 0 || std::exchange(has_started_cut, true)) return;
+      fault.spawn_task([&]() -> Task<void> {
+        cluster_.set_wan_cut(true);
+        co_await clock.sleep_for(cut_duration);
+        cluster_.set_wan_cut(false);
+      });
+    }));
+  };
+  EXPECT_TRUE(has_error(reconcile_during_cut(4min), ErrorCode::kTimeout));
+  cluster_.set_wan_cut(false);
+  EXPECT_TRUE(is_ok(reconcile_during_cut(20s)));
+  reconcile_and_replicate();
+  for (int index = 0; index < kFileCount; ++index) expect_text_at_both_sites(fmt::format("/b/p/d/{}", index), "north");
+}
+
 TEST_F(RollbackTest, FileThatIsLostAtThePrimaryDoesNotBlockAReconciliation) {
   store_text("/b/p/d/common", "common");
   wait_until_remote_safe("/");
