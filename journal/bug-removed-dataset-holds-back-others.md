@@ -14,7 +14,7 @@ Found by three independent tests, by models that wrote none of the code.
 
 **Cost and limits.** Reading the file at North is an error instead of a redirect until North has copied it, and `wait --remote-safe` for it or an ancestor fails instead of waiting. A dataset lists at most 4,096 files, because the list is a part of every write of its record. In format 4 further ones hold it back as before. In format 5 North publishes them too, but [does not acknowledge them](bug-rollback-makes-skipped-file-remote-safe.md). A later dataset then starts about 5 s late, when North has compared the parent's history itself (`UnlistedFileTest`).
 
-**Thousands of unreadable files (open).** North reads about 2,000 files at once, and retries each for 6 s. With 8,300 damaged files those reads overflow the queues of the primary's disks, and fail with a transient error, which does not permit a publication. North then publishes one file in about 15 s. An attempt limited the reads to 128 after a missing file, and reached only 25 files/s, because of the retries. Ending the retries at the first `kDataLoss` was rejected on paper: a reconciliation would then discard North's copy of a file that is unreadable only briefly. Left to try: both together, but only for a history that is not a replacement. `test_missing_file_limit.py` shows it.
+**Thousands of unreadable files (open).** North reads about 2,000 files at once, and retries each for 6 s. With 8,300 damaged files those reads overflow the queues of the primary's disks, and fail with a transient error, which does not permit a publication. North then publishes one file in about 15 s. An attempt limited the reads to 128 after a missing file, and reached only 25 files/s, because of the retries. Ending the retries at the first `kDataLoss` was rejected on paper: a reconciliation would then discard North's copy of a file that is unreadable only briefly. A second attempt kept the 6 s, but waited 3 s between the retries after `kDataLoss`, which leaves 4 reads of a file. The test passed once. With three clusters at once on a machine with a load average of 80, North published only 338 to 1,826 files in 114 s, so the change was not kept. Left to try: the limit and the end of the retries together, but only for a history that is not a replacement. `test_missing_file_limit.py` shows it.
 
 **Servers that are down (open).** A file with more than m chunks on servers that are down still holds others back, because that error is also the one of a WAN fault. An attempt listed the file at the second failure if its layout showed a negative margin. It was undone: an independent test showed that the intact file then counted as lost at North, and stayed so after a promotion and a rejoin (`test_deferred_file_stays_lost_after_rejoin.py`). By the code, a reconciliation could also have discarded North's only readable copy. The delay ends when the servers return, and `test_down_servers_hold_back_later_datasets.py` shows it.
 

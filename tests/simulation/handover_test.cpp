@@ -90,6 +90,13 @@ class HandoverTest : public ReplicationFixture {
     }
   }
 
+  void record_lost_file(Client& client, const std::string& path) {
+    pb::Mutation loss;
+    loss.set_dataset_path(std::string(get_entry_dataset(client.get_settings(), path)));
+    loss.mutable_record_lost_file()->set_file_id(require_value(run_task(client.look_up_entry(path))).sequence());
+    ASSERT_TRUE(is_ok(run_task(client.apply_mutation(loss))));
+  }
+
   std::uint64_t count_wan_bytes() {
     std::uint64_t size_bytes = 0;
     for (const std::size_t index : {0, 1}) {
@@ -247,6 +254,68 @@ TEST_F(HandoverTest, ClientWithAnOutdatedMapDoesNotCallTheNewPrimarysFileAbsent)
   request.set_expects_primary(true);
   EXPECT_TRUE(has_error(run_task(primary_->get_router().call_leader<pb::LookUp>(request, get_deadline())),
                         ErrorCode::kNotReplicated));
+}
+
+TEST_F(HandoverTest, FileRecordedAsLostIsRemoteSafeOnlyAfterFormerPrimaryHasRestoredIt) {
+  const std::vector<std::string> paths{"/b/p/d/first", "/b/p/d/second"};
+  for (const std::string& path : paths) put_file(path, kLargeFileBytes);
+  wait_for_replica(*primary_);
+  record_lost_file(*primary_, paths[1]);
+  record_lost_file(*primary_, paths[0]);
+  TaskGroup tasks;
+  tasks.spawn_task([&]() -> Task<void> { EXPECT_TRUE(is_ok(co_await complete_handover(*primary_, false))); });
+  for (const Deadline deadline = get_deadline(); const std::string& path : paths) {
+    while (primary_->get_view().get_map().role() != pb::SITE_ROLE_REPLICA ||
+           !require_value(run_task(north_->look_up_entry(path))).is_remote_safe()) {
+      ASSERT_LT(world_.get_clock().get_time(), deadline);
+      world_.run_for(10ms);
+    }
+    EXPECT_TRUE(is_ok(check_file(*primary_, path)));
+  }
+  run_task(tasks.join_tasks());
+  world_.run_for(5s);
+  wait_for_replica(*north_);
+}
+
+TEST_F(HandoverTest, FileThatNeitherSiteHasDelaysNoSwitch) {
+  put_file("/b/p/d/first", 0);
+  wait_for_replica(*primary_);
+  cluster_.set_wan_cut(true);
+  put_file("/b/p/d/lost", 1000);
+  destroy_stored_data(cluster_.get_primary());
+  record_lost_file(*primary_, "/b/p/d/lost");
+  cluster_.set_wan_cut(false);
+  for (Client* client : {primary_.get(), north_.get()}) {
+    switch_roles(*client);
+    EXPECT_FALSE(require_value(run_task(north_->look_up_entry("/b/p/d/lost"))).is_remote_safe());
+  }
+  EXPECT_TRUE(cluster_.wait_for_status(cluster_.get_primary(),
+                                       [](const auto& status) { return status.backlog_event_count() == 0; }));
+}
+
+TEST_F(HandoverTest, RejoinRestoresFileThatPromotedSiteRecordedAsLost) {
+  put_file("/b/p/d/lost", 1000);
+  wait_for_replica(*primary_);
+  cluster_.set_wan_cut(true);
+  promote_site(*north_);
+  record_lost_file(*north_, "/b/p/d/lost");
+  rejoin_primary();
+  expect_files_at_both_sites({"/b/p/d/lost"});
+}
+
+TEST_F(HandoverTest, RejoinEndsIfBothSitesRecordedFileAsLost) {
+  put_file("/b/p/d/lost", 1000);
+  wait_for_replica(*primary_);
+  record_lost_file(*primary_, "/b/p/d/lost");
+  put_file("/b/p/d/intact", 1000);
+  wait_until_remote_safe("/b/p/d/intact");
+  promote_site(*north_);
+  record_lost_file(*north_, "/b/p/d/lost");
+  ASSERT_TRUE(is_ok(hand_over(*primary_, true)));
+  world_.run_for(30s);
+  expect_files_at_both_sites({"/b/p/d/intact"});
+  ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::ResumePurges>({}))));
+  switch_roles(*north_);
 }
 
 TEST_F(HandoverTest, FormerPrimaryThatIsPromotedKnowsThatItsOwnDatasetsMayLackFiles) {

@@ -383,7 +383,12 @@ void DatasetWriter::record_lost_file(pb::Event event, LocatedFile file) {
   const bool announces_rewrite = event.announces_rewrite() && update_.get_format_version() >= 2;
   append_entry_event(std::move(event), file.record.entry());
   if (update_.get_format_version() >= 2) record_.mutable_dataset()->set_has_unreplicated_loss(true);
-  remove_missing_file(update_, record_, file.record.entry().sequence());
+  if (is_local && update_.get_format_version() >= kListedLossFormatVersion &&
+      update_.get_role() != pb::SITE_ROLE_STANDALONE) {
+    insert_missing_file(update_, record_, file.record.entry().sequence());
+  } else {
+    remove_missing_file(update_, record_, file.record.entry().sequence());
+  }
   if (announces_rewrite) {
     file.record.set_rewrite_announcement_sequence(get_last_sequence());
     store_file_entry(file);

@@ -28,6 +28,11 @@ bool may_be_unlisted(const pb::Dataset& dataset, std::uint64_t file_id) {
   return dataset.first_unlisted_file_id() != 0 && file_id >= dataset.first_unlisted_file_id();
 }
 
+void add_unlisted_file(ShardUpdate& update, pb::DatasetRecord& record, std::uint64_t file_id) {
+  update.put_marker(make_key(Table::kUnlistedFile, record.dataset_id(), file_id));
+  if (!may_be_unlisted(record.dataset(), file_id)) record.mutable_dataset()->set_first_unlisted_file_id(file_id);
+}
+
 void remove_unlisted_file(ShardUpdate& update, pb::DatasetRecord& record, std::uint64_t file_id) {
   const std::string key = make_key(Table::kUnlistedFile, record.dataset_id(), file_id);
   update.erase_key(key);
@@ -64,9 +69,18 @@ Status add_missing_file(ShardUpdate& update, pb::DatasetRecord& record, std::uin
     return make_error(ErrorCode::kLimitExceeded, "dataset '{}' has more than {} files that the primary cannot read",
                       dataset.path(), kMaxMissingFileCount);
   }
-  update.put_marker(make_key(Table::kUnlistedFile, record.dataset_id(), file_id));
-  if (dataset.first_unlisted_file_id() == 0) dataset.set_first_unlisted_file_id(file_id);
+  add_unlisted_file(update, record, file_id);
   return {};
+}
+
+void insert_missing_file(ShardUpdate& update, pb::DatasetRecord& record, std::uint64_t file_id) {
+  if (is_file_missing(update.get_store(), record, file_id)) return;
+  auto& file_ids = *record.mutable_dataset()->mutable_missing_file_ids();
+  file_ids.Add(file_id);
+  std::sort(file_ids.begin(), file_ids.end());
+  if (file_ids.size() <= kMaxMissingFileCount) return;
+  add_unlisted_file(update, record, file_ids[kMaxMissingFileCount]);
+  file_ids.RemoveLast();
 }
 
 // The list stays full while a file is unlisted.

@@ -11,6 +11,9 @@ inline constexpr std::uint32_t kMissingFileFormatVersion = 4;
 // From this format on, the list also has files that are lost or purged at the primary, until the replica publishes that
 // event, because a rollback of the primary may undo it.
 inline constexpr std::uint32_t kSkippedFileFormatVersion = 5;
+// From this format on, a site lists the files that it has recorded as lost. The peer may have their bytes, and would
+// take them for remote-safe after a change of roles.
+inline constexpr std::uint32_t kListedLossFormatVersion = 6;
 // The list is a part of the dataset's record and of every acknowledgement.
 inline constexpr int kMaxMissingFileCount = 4096;
 
@@ -22,6 +25,8 @@ inline bool may_have_unreplicated_loss(const pb::Dataset& dataset) {
 }
 // For the file of the next event. In format 4, kLimitExceeded if missing_file_ids is full.
 Status add_missing_file(ShardUpdate& update, pb::DatasetRecord& record, std::uint64_t file_id);
+// For any existing file. Needs kSkippedFileFormatVersion.
+void insert_missing_file(ShardUpdate& update, pb::DatasetRecord& record, std::uint64_t file_id);
 // For a file whose bytes have arrived, or never will.
 void remove_missing_file(ShardUpdate& update, pb::DatasetRecord& record, std::uint64_t file_id);
 // Updates peer_missing_file_ids, and the files' lacks_remote_copy, for the events up to request.sequence.
