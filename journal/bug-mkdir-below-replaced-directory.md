@@ -10,6 +10,6 @@
 
 **Not fixed:** the error stays `ESTALE` instead of `EEXIST` if the new directory has the name. A request does not say whether its name is the path's last component, so `EEXIST` could be false, and returning the entry would skip the permission check of the new directory. It also stays if the mount may not trace the caller. Not caching directories would fix both, at the cost of a request for each component of every path.
 
-**Cost:** one inspection and one lookup for each such call. For 1 s, such a call through a subdirectory of a renamed working directory can fail with `ENOENT` instead of `ESTALE`.
+**Cost:** one inspection and one lookup for each such call. At first it [gave `ENOENT` for other components too](bug-link-in-renamed-directory-gives-enoent.md).
 
 **Tests:** `tests/regressions/test_mkdir_below_replaced_directory_gives_estale.py`, whose `test_mkdir_of_taken_name_gives_estale` is expected to fail.

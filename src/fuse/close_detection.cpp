@@ -110,27 +110,32 @@ class HolderSearch {
       return is_held_by_thread(closer.thread_id, closer.status) || is_held_by_thread(closer.thread_id, closer.status);
     }
     if (is_table_small) return is_held_by_thread(closer.thread_id, closer.status);
-    return has_reference(
-        closer.thread_id, closer.status,
-        cache_->find_writable_descriptor(closer.table_id, closer.thread_id, users_.file, &socket_inodes_));
+    return has_reference(closer.thread_id, closer.status,
+                         cache_->find_writable_descriptor(closer.table_id, closer.thread_id, users_.file,
+                                                          &socket_inodes_, &ring_numbers_));
   }
 
   bool is_held_by_thread(pid_t thread_id, const ThreadStatus& status) {
     const bool may_have_sent = is_writer(status.process_id) || status.process_id == closer_process_id_;
-    return has_reference(
-        thread_id, status,
-        find_writable_descriptor(thread_id, users_.file, nullptr, may_have_sent ? &socket_inodes_ : nullptr));
+    return has_reference(thread_id, status,
+                         find_writable_descriptor(thread_id, users_.file, nullptr,
+                                                  may_have_sent ? &socket_inodes_ : nullptr, &ring_numbers_));
   }
 
   bool has_reference(pid_t thread_id, const ThreadStatus& status, Reference descriptor) {
+    const std::vector<std::size_t> ring_numbers = std::exchange(ring_numbers_, {});
     // Another user's process can have the descriptor only from a writer that started a set-user-ID program.
     if (descriptor == Reference::kInaccessible) return is_writer(status.process_id) || is_writer(status.parent_id);
     if (descriptor == Reference::kPresent) {
       verdict_.is_held_by_closer = status.process_id == closer_process_id_;
       return true;
     }
-    if (!users_.may_be_mapped || find_shared_mapping(thread_id, users_.file) == Reference::kAbsent) return false;
-    verdict_.has_mapping = true;
+    verdict_.has_mapping = users_.may_be_mapped && find_shared_mapping(thread_id, users_.file) != Reference::kAbsent;
+    // Reading the table of an io_uring can wait for its lock.
+    const auto is_registered = [&](std::size_t number) {
+      return !may_block() || has_registered_file(thread_id, number, users_.name);
+    };
+    if (!verdict_.has_mapping && std::ranges::none_of(ring_numbers, is_registered)) return false;
     if (is_writer(status.process_id)) verdict_.watched_ids.push_back(status.process_id);
     return true;
   }
@@ -141,6 +146,7 @@ class HolderSearch {
   SocketPeers* peers_;
   pid_t closer_process_id_ = 0;
   std::vector<std::uint64_t> socket_inodes_;  // The UNIX domain sockets of the closer and the writers.
+  std::vector<std::size_t> ring_numbers_;     // Of the thread whose descriptors were searched last.
   std::set<pid_t> new_ids_;
   std::set<pid_t> lineage_ids_;  // The closer, the writers and their ancestors.
   bool has_unknown_ancestors_ = users_.has_unknown_ancestors;

@@ -21,6 +21,7 @@ struct FileUsers {
   std::set<pid_t> writer_parent_ids;
   bool has_unknown_ancestors = false;           // Exited processes were removed from `writer_parent_ids`.
   std::shared_ptr<PeerSnapshot> creator_peers;  // May be null.
+  std::string name;                             // The last component of its path.
 };
 
 struct CloseVerdict {

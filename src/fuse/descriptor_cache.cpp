@@ -17,8 +17,8 @@ void remove_inodes(DescriptorInodes& inodes, std::vector<std::uint64_t> closed_i
 }  // namespace
 
 Reference DescriptorCache::find_writable_descriptor(DescriptorTableId table_id, pid_t thread_id,
-                                                    const FileIdentity& file,
-                                                    std::vector<std::uint64_t>* socket_inodes) {
+                                                    const FileIdentity& file, std::vector<std::uint64_t>* socket_inodes,
+                                                    std::vector<std::size_t>* ring_numbers) {
   const auto is_previous = [&](const Table& table) { return table.id == table_id && table.is_complete; };
   std::unique_lock lock(mutex_);
   const auto found = std::ranges::find_if(tables_, is_previous);
@@ -27,7 +27,8 @@ Reference DescriptorCache::find_writable_descriptor(DescriptorTableId table_id, 
   lock.unlock();
 
   remove_inodes(previous.inodes, std::move(previous.closed_inodes));
-  const Reference reference = mount::find_writable_descriptor(thread_id, file, &previous.inodes, socket_inodes);
+  const Reference reference =
+      mount::find_writable_descriptor(thread_id, file, &previous.inodes, socket_inodes, ring_numbers);
 
   lock.lock();
   std::size_t table_count = 0;

@@ -16,7 +16,8 @@ class DescriptorCache {
  public:
   // As the free function, for a thread that has the table `table_id`.
   Reference find_writable_descriptor(DescriptorTableId table_id, pid_t thread_id, const FileIdentity& file,
-                                     std::vector<std::uint64_t>* socket_inodes = nullptr);
+                                     std::vector<std::uint64_t>* socket_inodes = nullptr,
+                                     std::vector<std::size_t>* ring_numbers = nullptr);
   // Must precede the reply to every FLUSH.
   void record_close(DescriptorTableId table_id, std::uint64_t inode_number);
   // Must precede the failure of a write-back, which the kernel reports to the next close() instead of sending FLUSH.

@@ -2,6 +2,9 @@
 
 #include <sys/syscall.h>
 
+#include <algorithm>
+#include <filesystem>
+
 #include "fuse/process_inspection.h"
 
 namespace paldera::mount {
@@ -33,29 +36,64 @@ Task<SystemCall> wait_for_system_call(Worker& worker, pid_t thread_id) {
   co_return SystemCall{};
 }
 
+struct PathAddresses {
+  std::uint64_t new_path = 0;
+  std::uint64_t source_path = 0;  // Of link().
+};
+
+// Unset unless the call creates a name.
+std::optional<PathAddresses> find_path_addresses(const SystemCall& call) {
+  switch (call.number) {
+#ifdef SYS_mkdir
+    case SYS_mkdir:
+    case SYS_mknod:
+      return PathAddresses{call.arguments[0]};
+    case SYS_link:
+      return PathAddresses{call.arguments[1], call.arguments[0]};
+    case SYS_symlink:
+#endif
+    case SYS_mkdirat:
+    case SYS_mknodat:
+      return PathAddresses{call.arguments[1]};
+    case SYS_symlinkat:
+      return PathAddresses{call.arguments[2]};
+    case SYS_linkat:
+      return PathAddresses{call.arguments[3], call.arguments[1]};
+    default:
+      return std::nullopt;
+  }
+}
+
+// A relative path can begin in a renamed directory, whose entries still exist, so `name` must be none of its others.
+bool is_new_name(const std::filesystem::path& name, std::filesystem::path new_path,
+                 const std::filesystem::path& source_path) {
+  const auto may_name_entry = [&](const std::filesystem::path& path) {
+    return path.is_relative() && std::ranges::find(path, name) != path.end();
+  };
+  if (!new_path.has_filename()) new_path = new_path.parent_path();
+  return new_path.filename() == name && !may_name_entry(new_path.parent_path()) && !may_name_entry(source_path);
+}
+
 }  // namespace
 
 Task<LookupPurpose> read_lookup_purpose(Worker& worker, pid_t thread_id) {
   co_return classify_system_call(co_await wait_for_system_call(worker, thread_id));
 }
 
-Task<bool> is_creating_name(Worker& worker, pid_t thread_id) {
-  const SystemCall call = co_await wait_for_system_call(worker, thread_id);
-  switch (call.number) {
-#ifdef SYS_mkdir
-    case SYS_mkdir:
-    case SYS_mknod:
-    case SYS_symlink:
-    case SYS_link:
-#endif
-    case SYS_mkdirat:
-    case SYS_mknodat:
-    case SYS_symlinkat:
-    case SYS_linkat:
-      co_return true;
-    default:
-      co_return false;
-  }
+Task<bool> is_creating_name(Worker& worker, pid_t thread_id, std::string name) {
+  const std::optional<PathAddresses> addresses = find_path_addresses(co_await wait_for_system_call(worker, thread_id));
+  if (!addresses) co_return false;
+  const auto inspect_paths = [=]() -> Result<bool> {
+    const std::optional<std::string> new_path = read_path_argument(thread_id, addresses->new_path);
+    const std::optional<std::string> source_path = addresses->source_path == 0
+                                                       ? std::optional<std::string>("")
+                                                       : read_path_argument(thread_id, addresses->source_path);
+    return new_path && source_path && is_new_name(name, *new_path, *source_path);
+  };
+  Clock& clock = worker.get_clock();
+  const Result<bool> is_creating = co_await run_with_deadline(clock, clock.get_deadline(kPurposeInspectionTimeout),
+                                                              worker.get_loop().run_blocking(inspect_paths));
+  co_return is_creating.is_ok() && *is_creating;
 }
 
 }  // namespace paldera::mount

@@ -68,7 +68,7 @@ Task<void> FileSystem::look_up_at_site(Worker& worker, Request request, NodeId p
   }
   repeated_opens_.record_link_lookup(request.get_caller().pid, {parent_id, name}, state.is_ok() && state->entry);
   // The kernel does not repeat these calls after ESTALE from the lookup of the new name, but after the next request's.
-  if (state.has_error(ErrorCode::kExpired) && co_await is_creating_name(worker, request.get_caller().pid)) {
+  if (state.has_error(ErrorCode::kExpired) && co_await is_creating_name(worker, request.get_caller().pid, name)) {
     const Result<NameState> present_state = co_await worker.get_client().look_up_name(path);
     if (present_state.is_ok() && !present_state->entry) co_return request.reply_error_number(ENOENT);
   }

@@ -14,6 +14,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <climits>
 #include <cstddef>
 #include <ctime>
 #include <memory>
@@ -147,6 +148,25 @@ bool is_unix_socket(pid_t thread_id, std::size_t number) {
          std::string_view(protocol.data()).starts_with("UNIX");
 }
 
+bool is_ring(int directory, const std::string& name) {
+  std::array<char, 32> target{};
+  return readlinkat(directory, name.c_str(), target.data(), target.size() - 1) > 0 &&
+         std::string_view(target.data()) == "anon_inode:[io_uring]";
+}
+
+// The offsets of the permissions of the file's shared mappings. A line is "BEGIN-END rwxs OFFSET DEVICE INODE PATH".
+std::vector<std::size_t> list_shared_mappings(const std::string& mappings, const FileIdentity& file) {
+  const std::string pattern =
+      fmt::format(" {:02x}:{:02x} {} ", major(file.device), minor(file.device), file.inode_number);
+  std::vector<std::size_t> offsets;
+  for (std::size_t position = mappings.find(pattern); position != std::string::npos;
+       position = mappings.find(pattern, position + 1)) {
+    const std::size_t end_offset = mappings.rfind(' ', position - 1);
+    if (mappings[end_offset - 1] == 's') offsets.push_back(end_offset - 4);
+  }
+  return offsets;
+}
+
 }  // namespace
 
 std::optional<ThreadStatus> read_thread_status(pid_t thread_id) {
@@ -160,7 +180,8 @@ std::optional<ThreadStatus> read_thread_status(pid_t thread_id) {
                       .sleep_count = get_status_value(*status, "\nvoluntary_ctxt_switches:"),
                       .is_zombie = status->find("\nState:\tZ") != std::string::npos,
                       .has_memory = program_size >= 0,
-                      .is_in_exec = program_size == 0};
+                      .is_in_exec = program_size == 0,
+                      .is_ring_worker = status->starts_with("Name:\tiou-")};
 }
 
 ExitState read_exit_state(pid_t thread_id) {
@@ -198,6 +219,21 @@ std::optional<SystemCall> read_system_call(pid_t thread_id) {
 std::optional<std::uint64_t> read_second_call_argument(pid_t thread_id) {
   const std::optional<SystemCall> call = read_system_call(thread_id);
   return call ? std::optional(call->arguments[1]) : std::nullopt;
+}
+
+std::optional<std::string> read_path_argument(pid_t thread_id, std::uint64_t address) {
+  const FileDescriptor memory = open_descriptor(fmt::format("/proc/{}/mem", thread_id));
+  const auto page_size = static_cast<std::uint64_t>(sysconf(_SC_PAGESIZE));
+  // A page after the path could map a file of this mount, so each read ends with its page.
+  for (std::string path; path.size() < PATH_MAX;) {
+    const std::uint64_t offset = address + path.size();
+    std::string block(page_size - offset % page_size, '\0');
+    if (pread(memory.get(), block.data(), block.size(), static_cast<off_t>(offset)) != std::ssize(block)) break;
+    const std::size_t length = block.find('\0');
+    path.append(block, 0, length);
+    if (length != std::string::npos) return path;
+  }
+  return std::nullopt;
 }
 
 ProcessWatch::ProcessWatch(pid_t process_id)
@@ -271,7 +307,7 @@ std::optional<FileIdentity> read_file_identity(int directory_descriptor, const c
 }
 
 Reference find_writable_descriptor(pid_t thread_id, const FileIdentity& file, DescriptorInodes* known_inodes,
-                                   std::vector<std::uint64_t>* socket_inodes) {
+                                   std::vector<std::uint64_t>* socket_inodes, std::vector<std::size_t>* ring_numbers) {
   const FileDescriptor directory = open_descriptor(fmt::format("/proc/{}/fd", thread_id));
   if (directory.get() < 0) return classify_inspection_error();
   const auto is_skipped = [&](std::size_t number) {
@@ -298,6 +334,10 @@ Reference find_writable_descriptor(pid_t thread_id, const FileIdentity& file, De
       if (socket_inodes != nullptr && identity && identity->type == S_IFSOCK && is_unix_socket(thread_id, number)) {
         socket_inodes->push_back(identity->inode_number);
       }
+      // An anonymous inode has no type.
+      if (ring_numbers != nullptr && identity && identity->type == 0 && is_ring(directory.get(), name)) {
+        ring_numbers->push_back(number);
+      }
       if (!identity || identity->device != file.device || identity->type != S_IFREG) continue;
       if (identity == file) {
         if ((read_access_mode(directory.get(), name) & S_IWUSR) != 0) return Reference::kPresent;
@@ -312,15 +352,38 @@ Reference find_writable_descriptor(pid_t thread_id, const FileIdentity& file, De
   return has_refused_link && !has_followed_link ? Reference::kInaccessible : Reference::kAbsent;
 }
 
+// A line is "INDEX: PATH" with octal escapes, and in older kernels "INDEX: NAME".
+bool has_registered_file(pid_t thread_id, std::size_t ring_number, std::string_view name) {
+  const std::string text = read_text(fmt::format("/proc/{}/fdinfo/{}", thread_id, ring_number)).value_or("");
+  const std::size_t begin_offset = text.find("\nUserFiles:");
+  if (begin_offset == std::string::npos) return false;
+  const std::string files = text.substr(begin_offset, text.find("\nUserBufs:") - begin_offset) + "\n";
+  std::string escaped_name;
+  for (const char character : name) {
+    const bool is_escaped = std::string_view(" \t\n\\").find(character) != std::string_view::npos;
+    escaped_name += is_escaped ? fmt::format("\\{:03o}", static_cast<int>(character)) : std::string(1, character);
+  }
+  return files.find(fmt::format("/{}\n", escaped_name)) != std::string::npos ||
+         files.find(fmt::format(": {}\n", name)) != std::string::npos;
+}
+
 Reference find_shared_mapping(pid_t thread_id, const FileIdentity& file) {
   const std::optional<std::string> mappings = read_text(fmt::format("/proc/{}/maps", thread_id));
   if (!mappings) return classify_inspection_error();
-  const std::string pattern =
-      fmt::format(" {:02x}:{:02x} {} ", major(file.device), minor(file.device), file.inode_number);
-  // A private mapping cannot change the file. A line is "BEGIN-END rwxs OFFSET DEVICE INODE PATH".
-  for (std::size_t position = mappings->find(pattern); position != std::string::npos;
-       position = mappings->find(pattern, position + 1)) {
-    if ((*mappings)[mappings->rfind(' ', position - 1) - 1] == 's') return Reference::kPresent;
+  const std::vector<std::size_t> offsets = list_shared_mappings(*mappings, file);
+  if (offsets.empty()) return Reference::kAbsent;
+  if (std::ranges::any_of(offsets, [&](std::size_t offset) { return (*mappings)[offset + 1] == 'w'; })) {
+    return Reference::kPresent;
+  }
+  // Only this slower file tells whether mprotect() may make a mapping writable.
+  const std::optional<std::string> details = read_text(fmt::format("/proc/{}/smaps", thread_id));
+  if (!details) return Reference::kPresent;
+  for (const std::size_t offset : list_shared_mappings(*details, file)) {
+    const std::size_t flags_offset = details->find("\nVmFlags:", offset);
+    if (flags_offset == std::string::npos ||
+        details->find(" mw ", flags_offset) < details->find('\n', flags_offset + 1)) {
+      return Reference::kPresent;
+    }
   }
   return Reference::kAbsent;
 }

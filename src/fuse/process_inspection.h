@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/file_descriptor.h"
@@ -22,8 +23,9 @@ struct ThreadStatus {
   int descriptor_capacity = 0;   // Above its highest descriptor.
   std::int64_t sleep_count = 0;  // Its voluntary context switches.
   bool is_zombie = false;
-  bool has_memory = false;  // False once it is exiting.
-  bool is_in_exec = false;  // It has a new address space without a program yet.
+  bool has_memory = false;      // False once it is exiting.
+  bool is_in_exec = false;      // It has a new address space without a program yet.
+  bool is_ring_worker = false;  // It runs the requests of an io_uring.
 };
 
 // Unset if the thread does not exist.
@@ -39,12 +41,14 @@ bool is_killed_before_exec(pid_t process_id);
 
 struct SystemCall {
   std::int64_t number = -1;
-  std::array<std::uint64_t, 3> arguments{};
+  std::array<std::uint64_t, 4> arguments{};
 };
 
 // The system call in which the thread sleeps. Unset while it runs, and the default value if it may not be inspected.
 std::optional<SystemCall> read_system_call(pid_t thread_id);
 std::optional<std::uint64_t> read_second_call_argument(pid_t thread_id);
+// The path at `address` in the thread's memory. Unset if it cannot be read.
+std::optional<std::string> read_path_argument(pid_t thread_id, std::uint64_t address);
 
 // Reports how a process ended, on Linux 6.15 and later also after it has been reaped.
 class ProcessWatch {
@@ -95,9 +99,14 @@ using DescriptorInodes = std::vector<std::uint64_t>;
 
 // Whether the thread has a descriptor of the file that is open for writing. Skips the descriptors that `known_inodes`
 // assigns to other files, and adds to it those that it finds on the file's device.
-// Adds the inode numbers of the UNIX domain sockets that it passes to `socket_inodes`.
+// Adds the inode numbers of the UNIX domain sockets that it passes to `socket_inodes`, and the descriptors of
+// io_uring instances to `ring_numbers`.
 Reference find_writable_descriptor(pid_t thread_id, const FileIdentity& file, DescriptorInodes* known_inodes = nullptr,
-                                   std::vector<std::uint64_t>* socket_inodes = nullptr);
+                                   std::vector<std::uint64_t>* socket_inodes = nullptr,
+                                   std::vector<std::size_t>* ring_numbers = nullptr);
+// Whether a file of this base name is registered with the io_uring. The kernel shows no inode numbers there.
+bool has_registered_file(pid_t thread_id, std::size_t ring_number, std::string_view name);
+// Only a mapping that is writable, or can be made so, counts.
 Reference find_shared_mapping(pid_t thread_id, const FileIdentity& file);
 std::vector<pid_t> list_threads(pid_t process_id);
 

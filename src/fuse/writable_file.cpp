@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/log.h"
+#include "base/path.h"
 #include "fuse/exhaustion_check.h"
 #include "io/monotonic_time.h"
 #include "topology/datasets.h"
@@ -61,6 +62,7 @@ pid_t WritableFile::add_writer(pid_t thread_id) {
     users.writer_parent_ids.insert(status->parent_id);
   }
   if (exhaustion.has_failure()) shared_.history.record_failed_inspection();
+  shared_.is_last_writer_ring_worker = status && status->is_ring_worker;
   shared_.last_writing_process_id = status ? status->process_id : 0;
   return shared_.last_writing_process_id;
 }
@@ -102,7 +104,9 @@ std::optional<WriteHandle> WritableFile::add_handle(pid_t thread_id, int open_fl
   shared_.users.may_be_mapped |= can_map;
   const pid_t process_id = add_writer(thread_id);
   shared_.history.record_open(process_id);
-  return WriteHandle{.opener_id = process_id, .can_map = can_map};
+  WriteHandle handle{.opener_id = process_id, .can_map = can_map};
+  if (shared_.is_last_writer_ring_worker) handle.ring_watch = std::make_shared<ProcessWatch>(process_id);
+  return handle;
 }
 
 std::shared_ptr<void> WritableFile::keep_open() {
@@ -126,6 +130,11 @@ void WritableFile::release_handle(Request request, const WriteHandle& handle) {
   {
     const std::lock_guard lock(mutex_);
     if (!handle.is_flushed) --shared_.unflushed_handle_count;
+    if (!handle.is_flushed && handle.ring_watch && !handle.ring_watch->is_running()) {
+      shared_.watched_processes[handle.opener_id] = {
+          .watch = handle.ring_watch,
+          .exited_holder = FileHolder{handle.opener_id, handle.is_written_by_opener, handle.can_map}};
+    }
     if (--shared_.handle_count > 0 && !shared_.watched_processes.empty()) {
       worker_.post_task([self = shared_from_this()] { return self->end_unneeded_watches(); });
     }
@@ -319,8 +328,9 @@ Task<Status> WritableFile::handle_flush(std::optional<Closer> closer, bool is_ev
   const bool can_inspect = closer && !closer->status.is_in_exec;
   if (can_inspect && !is_evidently_last) {
     Clock& clock = worker_.get_clock();
-    const auto inspect = [users = get_users(), closer, &cache = descriptors_,
-                          &peers = socket_peers_]() -> Result<CloseVerdict> {
+    FileUsers users = get_users();
+    users.name = get_base_name(get_node().path);
+    const auto inspect = [users, closer, &cache = descriptors_, &peers = socket_peers_]() -> Result<CloseVerdict> {
       const ExhaustionCheck exhaustion;
       CloseVerdict result = inspect_close(users, *closer, cache, peers);
       result.is_unreliable = exhaustion.has_failure();

@@ -18,6 +18,8 @@ struct WriteHandle {
   bool can_map = false;
   bool is_written_by_opener = false;
   bool is_flushed = false;
+  // Of the opener, if it has used an io_uring. The file may then have no descriptor, and gets no FLUSH.
+  std::shared_ptr<const ProcessWatch> ring_watch;
 };
 
 // A file from its first open for writing until its last close. It lives on one worker, where its operations run one at
@@ -134,6 +136,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
     std::uint64_t last_watch_serial_number = 0;
     pid_t last_writing_thread_id = 0;
     pid_t last_writing_process_id = 0;
+    bool is_last_writer_ring_worker = false;
     std::size_t handle_count = 0;
     // Such a handle is open, also while its descriptor is not yet in /proc.
     std::size_t unflushed_handle_count = 0;

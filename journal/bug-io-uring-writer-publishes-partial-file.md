@@ -1,0 +1,15 @@
+# The mount published the partial file of an io_uring writer as complete
+
+**Found by:** an independent test of the clients, by a model that wrote none of them.
+
+**Symptom:** a writer registered its file with a ring and closed the descriptor. The close published the prefix, and later writes got `EPERM`. A writer that had opened its file directly into the ring's table was killed, and its partial file appeared unmarked.
+
+**Cause:** a ring's table is not in `/proc/PID/fd`, and sends no FLUSH when it drops a file.
+
+**Fix:** a close reads the `fdinfo` of each ring that it passes, and treats a registered file like a mapping: RELEASE publishes it, and the writer is watched until then. An open from a ring's worker thread watches its process from the start, and the RELEASE of a handle that had no FLUSH checks how that ended. A watch for every open was rejected, because it costs a descriptor for each file.
+
+**Cost:** one `readlink` for each anonymous descriptor at a close. `fdinfo` has no inode numbers, and in older kernels only base names, so another registered file of the same base name delays the publication until just after the close.
+
+**Limit:** older kernels omit the table from `fdinfo` while another thread has the ring's lock. A ring without a descriptor is not seen either.
+
+**Tests:** `tests/regressions/test_io_uring_writer_publishes_partial_file.py`.
