@@ -6,8 +6,12 @@
 
 **Cause:** the mirror applied no attribute to a directory, in order to keep it writable. `get -r` set a subdirectory's mode only at its end, and skipped an unchanged file without comparing attributes.
 
-**Fix:** both commands give a new directory its stored mode plus its owner's permissions. An existing one only loses permissions at that step, because a repeated follower sees the creation before a later `chmod`. The mirror applies a directory's `set_attributes` events, and gives a root that it has created the dataset's mode before the first event. `get -r` applies mode and time to a skipped file if they differ.
+**Fix:** both commands create a directory without the permissions for group and others that its stored mode lacks. An existing one only loses permissions at that step, because a repeated follower sees the creation before a later `chmod`. The mirror applies a directory's `set_attributes` events, and gives a root that it has created the dataset's mode before the first event, every 5 s and at its end. Parents that precede `--from` get their present modes, and those in `.paldera-superseded` the restrictions of the local ones. `get -r` applies mode and time to a skipped file if they differ.
 
-**Cost:** a repeated `get -r` undoes a local `chmod` or `touch`. A later `chmod` of a dataset's root is an event of its proposal, so only a follower of that applies it.
+**The first version** had three regressions, which a test by a model that wrote none of it found. It called `chmod` with the exact mode after `mkdir`, which overrode a umask of 077, and cleared an inherited set-group-ID bit for a user outside the group. It also read the root's mode only once, and so kept the temporary 0700 of `cp -a`.
 
-**Tests:** `tests/regressions/test_download_ignores_stored_modes.py`.
+**Cost:** a repeated `get -r` undoes a local `chmod` or `touch`. A `chmod` of a dataset's root is an event of its proposal, so after the first run only a follower of that applies it.
+
+**Limit:** a parent that precedes `--from`, and has since lost its path, gets the default mode.
+
+**Tests:** `tests/regressions/test_download_ignores_stored_modes.py` and `test_follow_applies_wrong_directory_modes.py`.

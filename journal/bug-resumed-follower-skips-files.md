@@ -8,10 +8,12 @@
 
 **Fix.** `--resume` loads the event's time from the log too. A feed's event id is `SEQUENCE-TIME`. Both fail if the history has another event there. `--resume` also accepts a single dataset, and Python's `follow` takes the time as `previous_time_unix_ns`; their users had only the bare number.
 
-**Cost.** A program that parses the `id` field as a number must use `sequence` in the data. A gateway of an earlier version refuses the new ids with 400.
+With `--output-directory`, the downloads record their events' times, so `--from N` compares the last one before N with the site. The checkpoint alone missed a rollback to after the last rename or deletion. Advancing it with every event was rejected: a follower could no longer continue at a replica that is behind.
 
-**What cannot be fixed.** `follow --from N`, `from=N` and a bare `Last-Event-ID` carry only a number. A caller that saw the events before N in the replaced history sends the same request as one that saw them in the current one, and a site that was rolled back has no record that there was another. The only error that covers this case would refuse every N above 1, which is documented use.
+**Cost.** `--from` with `--output-directory` first walks the directory. A program that parses the `id` field as a number must use `sequence` in the data. A gateway of an earlier version refuses the new ids with 400.
+
+**What cannot be fixed.** `follow --from N` without such downloads, `from=N` and a bare `Last-Event-ID` carry only a number. A caller that saw the events before N in the replaced history sends the same request as one that saw them in the current one, and a site that was rolled back has no record that there was another. The only error that covers this case would refuse every N above 1, which is documented use.
 
 Two narrower errors were considered, and not built. Refusing a number only if its event followed a restart of the whole site would pass the test, but refuse every later dataset after the site's first power cut. Recording each rejoin and reconciliation would not cover the test's rollback, and would refuse valid numbers of those datasets for good.
 
-**Tests.** `tests/regressions/test_follow_resume_skips_files_after_rejoin.py`, `test_dataset_follower_cannot_resume_safely.py`, and the ids in `tests/interop/test_s3_feed.py`. `test_follow_from_skips_files_of_replaced_history.py` shows what remains, and is expected to fail.
+**Tests.** `tests/regressions/test_follow_resume_skips_files_after_rejoin.py`, `test_dataset_follower_cannot_resume_safely.py`, and the ids in `tests/interop/test_s3_feed.py`. In `test_follow_from_skips_files_of_replaced_history.py`, the test with an output directory passes, and the other is expected to fail.

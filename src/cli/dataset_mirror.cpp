@@ -10,12 +10,14 @@
 #include "cli/mirror_changes.h"
 #include "cli/renamed_entries.h"
 #include "rpc/conversions.h"
+#include "topology/event_identity.h"
 
 namespace paldera {
 namespace {
 
 constexpr std::uint32_t kEventPageSize = 1000;
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kRootModePollInterval = 5s;
 constexpr Duration kReplicationWait = 10s;
 constexpr Duration kReplicationStallTimeout = 60s;
 
@@ -49,6 +51,24 @@ bool keeps_readable_entries(const pb::Event& rename) {
   return rename.digest() != 0 || rename.size() != 0 || rename.is_old_path_readable();
 }
 
+// Empty if the directory has lost that path, or the key has grants only below it.
+Task<pb::Attributes> fetch_directory_attributes(Session& session, std::string path) {
+  while (true) {
+    const Result<pb::Entry> entry = co_await session.get_reader().look_up_entry(path);
+    if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY) co_return entry->attributes();
+    if (entry.is_ok() || !is_transient(entry.get_error().code)) co_return pb::Attributes{};
+    co_await session.get_clock().sleep_for(kRetryDelay);
+  }
+}
+
+Task<Result<pb::ReadEvents::Response>> read_events_with_retry(Session& session, pb::ReadEvents::Request request) {
+  while (true) {
+    auto page = co_await session.get_reader().read_events(request);
+    if (page.is_ok() || !is_transient(page.get_error().code)) co_return page;
+    co_await session.get_clock().sleep_for(kRetryDelay);
+  }
+}
+
 }  // namespace
 
 Task<Result<pb::DatasetState>> DatasetMirror::mirror_events(EventSource source, std::uint64_t from_sequence,
@@ -63,9 +83,35 @@ Task<Result<pb::DatasetState>> DatasetMirror::mirror_events(EventSource source, 
     const Result<pb::DatasetState> state =
         co_await source(from_sequence, [this](pb::Event event) { return start_event(std::move(event)); });
     co_await wait_for_pending_events();
-    result.set_value(state);
+    const Status status = follows_root_mode_ && state.is_ok() ? co_await adopt_root_mode() : Status{};
+    result.set_value(status.is_ok() ? state : Result<pb::DatasetState>(status.get_error()));
   });
+  tasks.spawn_task([&]() -> Task<void> { result.set_value(co_await poll_root_mode()); });
   co_return co_await result.take_value();
+}
+
+Task<Status> DatasetMirror::check_skipped_history(std::uint64_t from_sequence) {
+  if (from_sequence <= 1) co_return Status{};
+  const std::vector<FileSource> sources =
+      co_await session_.get_loop().run_blocking([from_sequence, directory = directory_, dataset_path = dataset_path_] {
+        std::vector<FileSource> last_sources;
+        collect_last_sources(directory, "", dataset_path, from_sequence, last_sources);
+        return last_sources;
+      });
+  if (sources.empty()) co_return Status{};
+  // After a run from the start, the directory can have that file id of both histories.
+  for (const FileSource& source : sources) {
+    pb::ReadEvents::Request request;
+    request.set_dataset_path(dataset_path_);
+    request.set_from_sequence(source.file_id + 1);
+    request.set_limit(1);
+    *request.mutable_expected_event() = make_event_identity(source.file_id, source.creation_unix_ns);
+    const auto page = co_await read_events_with_retry(session_, request);
+    if (!page.has_error(ErrorCode::kConflict)) co_return Status{};
+  }
+  co_return make_error(ErrorCode::kConflict,
+                       "{} has file {} of a replaced history of dataset {}: repeat the command without --from",
+                       directory_.get_display_path(""), sources.front().file_id, dataset_path_);
 }
 
 // Ignores the checkpoint of another dataset.
@@ -82,7 +128,7 @@ Task<Status> DatasetMirror::load_checkpoint() {
   request.set_from_sequence(1);
   request.set_limit(kEventPageSize);
   for (RenameLog renames; request.from_sequence() <= sequence;) {
-    const auto page = co_await session_.get_reader().read_events(request);
+    const auto page = co_await read_events_with_retry(session_, request);
     if (page.has_error(ErrorCode::kNotFound)) break;
     CO_RETURN_IF_ERROR(page);
     for (const pb::Event& event : page->events()) {
@@ -117,18 +163,34 @@ Task<Status> DatasetMirror::load_checkpoint() {
 }
 
 Task<Status> DatasetMirror::adopt_root_mode() {
+  const Semaphore::Permit lock = co_await root_mode_mutex_.acquire_permit();
+  const pb::Attributes attributes = co_await fetch_directory_attributes(session_, dataset_path_);
+  if (!attributes.has_mode() || std::exchange(root_mode_, attributes.mode()) == attributes.mode()) co_return Status{};
+  co_return co_await session_.get_loop().run_blocking(
+      [attributes, directory = directory_] { return directory.set_writable_mode("", attributes); });
+}
+
+Task<Error> DatasetMirror::poll_root_mode() {
   while (true) {
-    const Result<pb::Entry> root = co_await session_.get_reader().look_up_entry(dataset_path_);
-    if (root.is_ok()) {
-      if (root->type() != pb::ENTRY_TYPE_DIRECTORY) co_return Status{};
-      co_return co_await session_.get_loop().run_blocking([attributes = root->attributes(), directory = directory_] {
-        return directory.set_writable_mode("", attributes);
-      });
-    }
-    // The dataset may have been removed, and the key may have grants only below its root.
-    if (!is_transient(root.get_error().code)) co_return Status{};
-    co_await session_.get_clock().sleep_for(kRetryDelay);
+    co_await session_.get_clock().sleep_for(kRootModePollInterval);
+    if (follows_root_mode_) CO_RETURN_IF_ERROR(co_await adopt_root_mode());
   }
+}
+
+Task<Status> DatasetMirror::make_skipped_parents(std::string local_path) {
+  const std::size_t separator_offset = local_path.rfind('/');
+  if (from_sequence_ <= 1 || separator_offset == std::string::npos) co_return Status{};
+  const std::string parent_path = local_path.substr(0, separator_offset);
+  EventLoop& loop = session_.get_loop();
+  CO_ASSIGN_OR_RETURN(const std::optional<mode_t> type,
+                      co_await loop.run_blocking(
+                          [parent_path, directory = directory_] { return directory.find_file_type(parent_path); }));
+  if (type) co_return Status{};
+  CO_RETURN_IF_ERROR(co_await make_skipped_parents(parent_path));
+  const pb::Attributes attributes =
+      co_await fetch_directory_attributes(session_, join_path(dataset_path_, parent_path));
+  co_return co_await loop.run_blocking(
+      [=, directory = directory_] { return directory.make_directory(parent_path, attributes); });
 }
 
 Task<Error> DatasetMirror::visit_applied_events(const Client::EventVisitor& visitor) {
@@ -172,7 +234,10 @@ Task<void> DatasetMirror::wait_for_pending_events() { co_await pending_slots_.ac
 Task<Status> DatasetMirror::start_event(pb::Event event) {
   // Any other event may refer to a file that is still being downloaded.
   if (!is_file_event(event) && event.type() != pb::EVENT_TYPE_MAKE_DIRECTORY) co_await wait_for_pending_events();
-  if (!checkpoint_sequence_ && directory_.is_new()) CO_RETURN_IF_ERROR(co_await adopt_root_mode());
+  if (!checkpoint_sequence_ && directory_.is_new()) {
+    follows_root_mode_ = true;
+    CO_RETURN_IF_ERROR(co_await adopt_root_mode());
+  }
   const bool is_after_checkpoint = event.sequence() > checkpoint_sequence_.value_or(0);
   if (is_vacating_event(event) && is_after_checkpoint) {
     CO_RETURN_IF_ERROR(co_await apply_vacating_event(event));
@@ -246,6 +311,10 @@ Task<Status> DatasetMirror::start_entry_change(pb::Event event, std::uint64_t se
     outcome.set_value(Status{});
     co_return Status{};
   }
+  if (is_file_event(creation) || creation.type() == pb::EVENT_TYPE_MAKE_DIRECTORY ||
+      creation.type() == pb::EVENT_TYPE_SYMLINK) {
+    CO_RETURN_IF_ERROR(co_await make_skipped_parents(local_path));
+  }
   if (is_file_event(creation)) {
     DownloadItem item{.dataset_path = dataset_path_,
                       .file_id = event.file_id(),
@@ -272,14 +341,8 @@ Task<Result<pb::Event>> DatasetMirror::find_creation_event(pb::Event event) {
   request.set_dataset_path(dataset_path_);
   request.set_from_sequence(event.file_id());
   request.set_limit(1);
-  while (true) {
-    const auto page = co_await session_.get_reader().read_events(request);
-    if (page.is_ok()) {
-      co_return !page->events().empty() && page->events(0).sequence() == event.file_id() ? page->events(0) : event;
-    }
-    if (!is_transient(page.get_error().code)) co_return page.get_error();
-    co_await session_.get_clock().sleep_for(kRetryDelay);
-  }
+  CO_ASSIGN_OR_RETURN(const auto page, co_await read_events_with_retry(session_, request));
+  co_return !page.events().empty() && page.events(0).sequence() == event.file_id() ? page.events(0) : event;
 }
 
 Task<void> DatasetMirror::download_event_file(DownloadItem item, Promise<Status> outcome,
@@ -358,6 +421,10 @@ Task<bool> DatasetMirror::is_loss_recorded(std::uint64_t file_id) {
 Task<Status> DatasetMirror::apply_vacating_event(pb::Event event) {
   CO_ASSIGN_OR_RETURN(const std::optional<std::string> path, find_local_path(event.path()));
   CO_ASSIGN_OR_RETURN(const std::optional<std::string> old_path, find_local_path(event.old_path()));
+  if (path && old_path) {
+    CO_ASSIGN_OR_RETURN(const std::optional<mode_t> type, directory_.find_file_type(*old_path));
+    if (type) CO_RETURN_IF_ERROR(co_await make_skipped_parents(*path));
+  }
   const auto change_directory = [=, directory = directory_, dataset_path = dataset_path_,
                                  has_earlier_events = has_earlier_events_]() -> Status {
     if (event.type() == pb::EVENT_TYPE_RENAME) {

@@ -25,6 +25,8 @@ class DatasetMirror {
   // checkpoint and `from_sequence` are applied too, but not visited.
   Task<Result<pb::DatasetState>> mirror_events(EventSource source, std::uint64_t from_sequence,
                                                Client::EventVisitor visitor);
+  // Fails if the last download before `from_sequence` belongs to a history that the site has replaced.
+  Task<Status> check_skipped_history(std::uint64_t from_sequence);
   // True if an earlier run has applied the deletion of the entry that `event` creates.
   bool is_deletion_applied(const pb::Event& event) const;
 
@@ -40,6 +42,9 @@ class DatasetMirror {
   Task<Status> load_checkpoint();
   // The mode of the dataset's root is not among its events.
   Task<Status> adopt_root_mode();
+  Task<Error> poll_root_mode();
+  // Makes the missing parents, whose events precede from_sequence_, with their present modes.
+  Task<Status> make_skipped_parents(std::string local_path);
   Task<Error> visit_applied_events(const Client::EventVisitor& visitor);
   Task<Status> sync_directories(const std::vector<PendingEvent>& events);
   Task<void> wait_for_pending_events();
@@ -67,6 +72,9 @@ class DatasetMirror {
   std::optional<std::uint64_t> checkpoint_sequence_;
   bool has_earlier_events_ = false;  // Then a trimmed event stands for deletions that the directory has missed.
   RenameLog applied_renames_;
+  bool follows_root_mode_ = false;
+  std::optional<std::uint32_t> root_mode_;  // The last stored one that was applied.
+  Semaphore root_mode_mutex_{1};
   Semaphore purge_wait_mutex_{1};
   std::uint64_t purge_wait_sequence_ = 0;  // wait_for_purge() has ended for the files up to this event.
   std::set<std::uint64_t> lost_file_ids_;  // Of the events before loss_search_sequence_.

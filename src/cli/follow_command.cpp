@@ -113,6 +113,7 @@ Task<Result<pb::DatasetState>> follow_dataset(Session& session, const FollowOpti
   if (!directory) co_return co_await source(options.from_sequence, visitor);
   TransferPool pool(session);
   DatasetMirror mirror(session, pool, *std::move(directory), options.dataset_path);
+  CO_RETURN_IF_ERROR(co_await mirror.check_skipped_history(options.from_sequence));
   co_return co_await mirror.mirror_events(source, options.from_sequence, visitor);
 }
 

@@ -106,7 +106,9 @@ class TreeDownloader {
   // root.
   Status adopt_root(const pb::Attributes& attributes) {
     directory_attributes_.emplace_back("", attributes);
-    return directory_.set_writable_mode("", attributes);
+    pb::Attributes writable;
+    if (attributes.has_mode()) writable.set_mode(attributes.mode() | S_IRWXU);
+    return directory_.set_attributes("", writable);
   }
 
   Task<Status> download_tree() {

@@ -28,6 +28,14 @@ constexpr const char* kCheckpointFileName = ".paldera-checkpoint";
 constexpr const char* kSourceAttribute = "user.paldera.source";
 constexpr const char* kSupersededDirectoryName = ".paldera-superseded";
 constexpr std::size_t kMaxCheckpointBytes = 256;
+constexpr mode_t kSharingBits = S_IRWXG | S_IRWXO;
+
+// Reading the umask changes it, so this precedes all threads.
+const mode_t kUmask = []() noexcept {
+  const mode_t mask = umask(0);
+  umask(mask);
+  return mask;
+}();
 
 std::atomic<std::size_t> cancellable_file_count = 0;
 std::atomic<bool> are_files_cancelled = false;
@@ -274,7 +282,8 @@ Result<OutputDirectory::Location> OutputDirectory::resolve_path(const std::strin
 Status OutputDirectory::make_directory(const std::string& path, const pb::Attributes& attributes) const {
   ASSIGN_OR_RETURN(const Location location, resolve_path(path, true));
   const int directory = location.directory.get();
-  if (mkdirat(directory, location.name.c_str(), ACCESSPERMS) == 0) return set_writable_mode(path, attributes);
+  const mode_t removed_bits = attributes.has_mode() ? ~attributes.mode() & kSharingBits : 0;
+  if (mkdirat(directory, location.name.c_str(), ACCESSPERMS & ~removed_bits) == 0) return {};
   struct stat status{};
   if (errno != EEXIST || fstatat(directory, location.name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) {
     return make_system_error(errno, get_display_path(path));
@@ -282,7 +291,6 @@ Status OutputDirectory::make_directory(const std::string& path, const pb::Attrib
   if (!S_ISDIR(status.st_mode)) return make_system_error(ENOTDIR, get_display_path(path));
   if (has_other_spelling(location.directory, location.name)) return make_collision_error(get_display_path(path));
   // An earlier run may have given it a stored mode that forbids writing. If this fails, so do the writes.
-  const mode_t removed_bits = attributes.has_mode() ? ~attributes.mode() & (S_IRWXG | S_IRWXO) : 0;
   const mode_t mode = (status.st_mode & ALLPERMS & ~removed_bits) | S_IRWXU;
   if (!path.empty() && mode != (status.st_mode & ALLPERMS)) {
     fchmodat(directory, location.name.c_str(), mode, AT_SYMLINK_NOFOLLOW);
@@ -292,9 +300,23 @@ Status OutputDirectory::make_directory(const std::string& path, const pb::Attrib
 
 Status OutputDirectory::set_writable_mode(const std::string& path, const pb::Attributes& attributes) const {
   if (!attributes.has_mode()) return {};
-  pb::Attributes writable;
-  writable.set_mode(attributes.mode() | S_IRWXU);
-  return set_attributes(path, writable);
+  return change_mode(path, ~attributes.mode() & kSharingBits, attributes.mode() & kSharingBits & ~kUmask);
+}
+
+Result<mode_t> OutputDirectory::read_mode(const std::string& path) const {
+  ASSIGN_OR_RETURN(const Location location, resolve_path(path, false));
+  struct stat status{};
+  if (fstatat(location.directory.get(), location.name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) {
+    return make_system_error(errno, get_display_path(path));
+  }
+  return status.st_mode & ALLPERMS;
+}
+
+Status OutputDirectory::change_mode(const std::string& path, mode_t removed_bits, mode_t added_bits) const {
+  ASSIGN_OR_RETURN(const mode_t mode, read_mode(path));
+  pb::Attributes change;
+  change.set_mode((mode & ~removed_bits) | added_bits);
+  return change.mode() == mode ? Status{} : set_attributes(path, change);
 }
 
 Status OutputDirectory::sync_directory(const std::string& path) const {
@@ -468,6 +490,14 @@ Status OutputDirectory::set_aside(const std::string& path) const {
     const std::uint64_t number = std::midpoint(used_number, free_number);
     ASSIGN_OR_RETURN(const bool is_free, is_name_free(get_target(number)));
     (is_free ? free_number : used_number) = number;
+  }
+  // The entry's parents may be all that keeps other users from it.
+  RETURN_IF_ERROR(resolve_path(get_target(free_number), true));
+  std::filesystem::path target_parent = std::filesystem::path(get_target(free_number)).parent_path();
+  for (std::filesystem::path parent = std::filesystem::path(path).parent_path(); !parent.empty();
+       parent = parent.parent_path(), target_parent = target_parent.parent_path()) {
+    ASSIGN_OR_RETURN(const mode_t mode, read_mode(parent));
+    RETURN_IF_ERROR(change_mode(target_parent, ~mode & kSharingBits, 0));
   }
   return rename_entry(path, get_target(free_number));
 }

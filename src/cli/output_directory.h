@@ -79,10 +79,9 @@ class OutputDirectory {
   Result<FileDescriptor> lock_root() const;
   // True if open_root() has created the root.
   bool is_new() const { return is_new_; }
-  // A new directory gets set_writable_mode(). An existing one only loses the permissions for group and others that
-  // `attributes` lacks, because it may have a later mode.
+  // The directory, new or existing, has no permission for group and others that the mode of `attributes` lacks.
   Status make_directory(const std::string& path, const pb::Attributes& attributes = {}) const;
-  // Applies the permission bits, if they are set, to a directory whose owner must still create entries in it.
+  // Applies a directory's permissions for group and others, if they are set, but adds none that the umask excludes.
   Status set_writable_mode(const std::string& path, const pb::Attributes& attributes) const;
   // Makes the names in the directory `path` durable, if it exists.
   Status sync_directory(const std::string& path) const;
@@ -123,6 +122,9 @@ class OutputDirectory {
 
   // Sets `is_absent`, if given, when it fails because a parent does not exist or is not a directory.
   Result<Location> resolve_path(const std::string& path, bool creates_parents, bool* is_absent = nullptr) const;
+  Result<mode_t> read_mode(const std::string& path) const;
+  // Only if that changes the mode, because chmod() clears the set-group-ID bit for a user outside the group.
+  Status change_mode(const std::string& path, mode_t removed_bits, mode_t added_bits) const;
   Result<bool> is_name_free(const std::string& path) const;
 
   std::shared_ptr<const FileDescriptor> root_;
