@@ -1,8 +1,10 @@
 #include "fuse/directory_access.h"
 
+#include "topology/private_mode.h"
+
 namespace paldera::mount {
 
-bool restricts_access(const NodeState& directory) { return (~directory.attributes.mode & (S_IXGRP | S_IXOTH)) != 0; }
+bool restricts_access(const NodeState& directory) { return is_private_directory_mode(directory.attributes.mode); }
 
 Task<bool> keeps_access_restrictions(Worker& worker, const NodeTable& nodes, std::vector<NodeState> ancestors,
                                      bool restores_directories) {

@@ -6,20 +6,27 @@
 
 #include "base/log.h"
 #include "base/path.h"
-#include "base/semaphore.h"
 #include "base/text_format.h"
 #include "replication/dataset_positions.h"
 #include "replication/depth_replication.h"
+#include "replication/merge_order.h"
 #include "replication/merge_target.h"
 #include "replication/peer_restore.h"
 #include "topology/datasets.h"
+#include "topology/private_mode.h"
 
 namespace paldera {
 namespace {
 
 constexpr std::uint32_t kEventsPerPage = 256;
-constexpr std::uint64_t kMaxConcurrentFileCount = 16;
 constexpr int kMaxNoteCount = 256;
+
+// Whether `directory` keeps some users from its entries, and `replacement` has another owner, group or mode.
+bool loses_restrictions(const pb::Attributes& directory, const pb::Attributes& replacement) {
+  return directory.has_mode() && is_private_directory_mode(directory.mode()) &&
+         (directory.mode() != replacement.mode() || directory.user_id() != replacement.user_id() ||
+          directory.group_id() != replacement.group_id());
+}
 
 class HistoryMerge {
  public:
@@ -30,7 +37,8 @@ class HistoryMerge {
         dataset_path_(std::move(dataset_path)),
         progress_(progress),
         second_copy_(std::move(second_copy)),
-        target_(primary_client, dataset_path_, are_users_refused, std::bind_front(&HistoryMerge::add_note, this)) {}
+        target_(primary_client, dataset_path_, are_users_refused, std::bind_front(&HistoryMerge::add_note, this),
+                std::bind_front(&MergeOrder::wait_for_earlier_merges, &order_)) {}
 
   // Directories come first, so that they get their own attributes and not those of a missing parent.
   Task<Result<MergeOutcome>> run_merge(std::uint64_t min_common_sequence) {
@@ -42,7 +50,8 @@ class HistoryMerge {
     CO_RETURN_IF_ERROR(co_await visit_event_pages(&HistoryMerge::record_deletion_outcomes));
     if (dataset.state() != pb::DATASET_STATE_REMOVED) CO_RETURN_IF_ERROR(co_await merge_directory(dataset_path_));
     CO_RETURN_IF_ERROR(co_await visit_event_pages(&HistoryMerge::merge_events));
-    CO_RETURN_IF_ERROR(co_await target_.finish_staging(dataset.state() == pb::DATASET_STATE_ABORTED));
+    // An open history can be a prefix of the files that a finish has published.
+    CO_RETURN_IF_ERROR(co_await target_.finish_staging(dataset.state() != pb::DATASET_STATE_FINISHED));
     co_return MergeOutcome{common_sequence_, std::move(set_aside_datasets_)};
   }
 
@@ -78,23 +87,14 @@ class HistoryMerge {
         add_unrepeated_note(event.path(), format_enum_name(pb::EventType_Name(event.type()), "EVENT_TYPE_"));
       }
       if (purged_ids_.contains(event.file_id())) continue;
-      if (is_file_event(event)) merges.push_back(run_in_file_slot(merge_file(event)));
+      if (is_file_event(event)) merges.push_back(order_.run_merge(event.sequence(), merge_file(event)));
       if (event.type() == pb::EVENT_TYPE_SYMLINK && event.sequence() > common_sequence_ &&
           !merged_link_ids_.contains(event.sequence())) {
-        merges.push_back(run_in_file_slot(merge_deleted_link(event)));
+        merges.push_back(order_.run_merge(event.sequence(), merge_deleted_link(event)));
       }
     }
     for (const Status& status : co_await wait_for_all(std::move(merges))) CO_RETURN_IF_ERROR(status);
     co_return Status{};
-  }
-
-  // During an outage, each remaining file would wait for its own timeout.
-  Task<Status> run_in_file_slot(Task<Status> merge) {
-    const Semaphore::Permit permit = co_await file_slots_.acquire_permit();
-    CO_RETURN_IF_ERROR(transient_failure_);
-    const Status status = co_await merge;
-    if (!status.is_ok() && is_transient(status.get_error().code)) transient_failure_ = status;
-    co_return status;
   }
 
   // A later entry is stored as it is now, so only the changes of common entries and of the dataset are missing.
@@ -232,9 +232,33 @@ class HistoryMerge {
     add_note(std::move(note));
   }
 
+  // Either site can have renamed, removed or changed a common directory. Makes `path` and its ancestors in the dataset
+  // with their attributes where the primary lacks them. False if one that is private here has another owner or mode
+  // there.
+  Task<Result<bool>> prepare_directory(std::string path) {
+    if (path == dataset_path_) co_return true;
+    if (keeps_restrictions_by_directory_.contains(path)) co_return keeps_restrictions_by_directory_.at(path);
+    CO_ASSIGN_OR_RETURN(bool keeps_restrictions, co_await prepare_directory(std::string(get_parent_path(path))));
+    CO_ASSIGN_OR_RETURN(const pb::Entry directory, co_await local_.look_up_local_entry(path));
+    const Result<pb::Entry> existing = co_await primary_.look_up_local_entry(path);
+    if (existing.has_error(ErrorCode::kNotFound)) {
+      CO_RETURN_IF_ERROR(co_await target_.store_entry(directory, nullptr, true));
+    } else if (!existing.has_error(ErrorCode::kNotDirectory)) {
+      CO_RETURN_IF_ERROR(existing);
+      keeps_restrictions &= !loses_restrictions(directory.attributes(), existing->attributes());
+    }
+    keeps_restrictions_by_directory_.emplace(std::move(path), keeps_restrictions);
+    co_return keeps_restrictions;
+  }
+
   Task<Status> store_entry(pb::Entry entry, FileReader* reader, bool tries_own_path) {
     if (second_copy_ && entry.type() == pb::ENTRY_TYPE_DIRECTORY) co_return Status{};
     tries_own_path &= !sets_all_aside();
+    if (tries_own_path) {
+      CO_ASSIGN_OR_RETURN(const bool keeps_restrictions,
+                          co_await prepare_directory(std::string(get_parent_path(entry.path()))));
+      if (!keeps_restrictions && entry.type() == pb::ENTRY_TYPE_FILE) restrict_to_owner(*entry.mutable_attributes());
+    }
     CO_ASSIGN_OR_RETURN(std::string path, co_await target_.store_entry(entry, reader, tries_own_path));
     if (path == entry.path()) {
       if (!second_copy_) progress_.set_merged_count(progress_.merged_count() + 1);
@@ -261,8 +285,8 @@ class HistoryMerge {
   std::set<std::uint64_t> restored_ids_;  // After the last common event.
   std::set<std::uint64_t> merged_link_ids_;
   std::set<std::string> set_aside_datasets_;
-  Status transient_failure_;
-  Semaphore file_slots_{kMaxConcurrentFileCount};
+  std::map<std::string, bool> keeps_restrictions_by_directory_;
+  MergeOrder order_;
 };
 
 }  // namespace

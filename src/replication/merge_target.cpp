@@ -75,6 +75,14 @@ Task<Result<bool>> MergeTarget::is_staging_path(std::string path) {
 
 Task<Result<pb::Entry>> MergeTarget::make_symlink(pb::Entry entry, std::string path) {
   CO_RETURN_IF_ERROR(co_await primary_.make_directory(std::string(get_parent_path(path)), true));
+  if (accepts_staging(path)) {
+    const Result<pb::Entry> staged = co_await primary_.look_up_local_entry(path);
+    if (!staged.has_error(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(staged);
+    if (staged.is_ok() && staged->has_staged() && staged->type() != pb::ENTRY_TYPE_DIRECTORY &&
+        staged->symlink_target() != entry.symlink_target()) {
+      CO_RETURN_IF_ERROR(co_await move_staged_file_aside(*staged));
+    }
+  }
   const Result<pb::Entry> link = co_await primary_.make_symlink(path, entry.symlink_target(), entry.attributes());
   if (link.is_ok() || !is_name_conflict(link.get_error().code)) co_return link;
   const Result<pb::Entry> existing = co_await primary_.look_up_local_entry(path);
@@ -108,7 +116,7 @@ Task<Result<pb::Entry>> MergeTarget::confirm_copy(FileReader& reader, pb::Entry 
 }
 
 // Succeeds if `path` already has the same bytes.
-Task<Result<pb::Entry>> MergeTarget::copy_file(FileReader& reader, std::string path) {
+Task<Result<pb::Entry>> MergeTarget::copy_file(FileReader& reader, std::string path, pb::Attributes attributes) {
   const Result<pb::Entry> existing = co_await primary_.look_up_local_entry(path);
   if (!existing.has_error(ErrorCode::kNotFound)) {
     CO_RETURN_IF_ERROR(existing);
@@ -120,11 +128,12 @@ Task<Result<pb::Entry>> MergeTarget::copy_file(FileReader& reader, std::string p
     CO_RETURN_IF_ERROR(co_await move_staged_file_aside(*existing));
   }
   CreateOptions options{
-      .attributes = reader.get_entry().attributes(), .accepts_identical = false, .recovers_after_finish = false};
+      .attributes = std::move(attributes), .accepts_identical = false, .recovers_after_finish = false};
   if (path != reader.get_entry().path()) restrict_to_owner(options.attributes);
   CO_ASSIGN_OR_RETURN(const auto writer, co_await primary_.create_file(path, std::move(options)));
   if (reader.get_entry().is_incomplete() && primary_.get_view().get_format_version() >= 3) writer->mark_incomplete();
   CO_RETURN_IF_ERROR(co_await copy_file_content(reader, *writer));
+  if (before_publication_) CO_RETURN_IF_ERROR(co_await before_publication_(reader.get_entry().sequence()));
   const Result<pb::Entry> stored = co_await writer->close_file();
   if (!stored.has_error(ErrorCode::kAlreadyExists)) co_return stored;
   const Result<pb::Entry> concurrent = co_await primary_.look_up_local_entry(path);
@@ -136,12 +145,20 @@ Task<Status> MergeTarget::store_at_path(pb::Entry entry, FileReader* reader, std
     CO_ASSIGN_OR_RETURN(const bool is_staging, co_await is_staging_path(path));
     if (is_staging) co_return make_staging_conflict_error(path);
   }
-  Task<Result<pb::Entry>> write = entry.type() == pb::ENTRY_TYPE_FILE ? copy_file(*reader, path)
+  Task<Result<pb::Entry>> write = entry.type() == pb::ENTRY_TYPE_FILE ? copy_file(*reader, path, entry.attributes())
                                   : entry.type() == pb::ENTRY_TYPE_SYMLINK
                                       ? make_symlink(entry, path)
                                       : primary_.make_directory(path, true, entry.attributes());
   CO_ASSIGN_OR_RETURN(const pb::Entry stored, co_await write);
-  if (!stored.has_staged() || accepts_staging(path)) co_return Status{};
+  if (!stored.has_staged()) co_return Status{};
+  if (accepts_staging(path)) {
+    // A staged entry that the primary already had can have outdated attributes.
+    const std::string attributes = entry.attributes().SerializeAsString();
+    if (path == entry.path() && !attributes.empty() && attributes != stored.attributes().SerializeAsString()) {
+      CO_RETURN_IF_ERROR(co_await primary_.set_attributes(path, entry.attributes()));
+    }
+    co_return Status{};
+  }
   // The dataset was staged after the check.
   is_staging_by_dataset_[std::string(get_entry_dataset(primary_.get_settings(), path))] = true;
   co_return make_staging_conflict_error(path);

@@ -16,14 +16,18 @@ inline constexpr std::string_view kSetAsideRoot = "/reconciled";
 class MergeTarget {
  public:
   using NoteConsumer = std::function<void(pb::ReconciliationNote)>;
+  // Precedes the publication of a file's copy, which an error prevents.
+  using PublicationBarrier = std::function<Task<Status>(std::uint64_t file_id)>;
 
   // With `are_users_refused`, the dataset itself may be a staging dataset. Its staged files then give way to the
   // copies, which `on_displacement` reports, and finish_staging() must follow.
-  MergeTarget(Client& primary_client, std::string dataset_path, bool are_users_refused, NoteConsumer on_displacement)
+  MergeTarget(Client& primary_client, std::string dataset_path, bool are_users_refused, NoteConsumer on_displacement,
+              PublicationBarrier before_publication = nullptr)
       : primary_(primary_client),
         dataset_path_(std::move(dataset_path)),
         are_users_refused_(are_users_refused),
-        on_displacement_(std::move(on_displacement)) {}
+        on_displacement_(std::move(on_displacement)),
+        before_publication_(std::move(before_publication)) {}
 
   // Returns the path that the entry has at the primary: its own, or one below /reconciled. `reader` is for a file.
   Task<Result<std::string>> store_entry(pb::Entry entry, FileReader* reader, bool tries_own_path);
@@ -36,7 +40,7 @@ class MergeTarget {
   Task<Status> store_at_path(pb::Entry entry, FileReader* reader, std::string path);
   // These return the entry that has `path` afterwards.
   Task<Result<pb::Entry>> make_symlink(pb::Entry entry, std::string path);
-  Task<Result<pb::Entry>> copy_file(FileReader& reader, std::string path);
+  Task<Result<pb::Entry>> copy_file(FileReader& reader, std::string path, pb::Attributes attributes);
   Task<Result<pb::Entry>> confirm_copy(FileReader& reader, pb::Entry existing);
   Task<Status> move_staged_file_aside(pb::Entry existing);
 
@@ -44,6 +48,7 @@ class MergeTarget {
   std::string dataset_path_;
   bool are_users_refused_;
   NoteConsumer on_displacement_;
+  PublicationBarrier before_publication_;
   std::map<std::string, bool> is_staging_by_dataset_;
   bool has_used_own_path_ = false;
 };

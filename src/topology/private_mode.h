@@ -6,6 +6,8 @@
 
 namespace paldera {
 
+inline bool is_private_directory_mode(mode_t mode) { return (~mode & (S_IXGRP | S_IXOTH)) != 0; }
+
 // For a file that is stored under another path than its writer chose, where the modes of its directories no longer
 // protect it.
 inline void restrict_to_owner(pb::Attributes& attributes) {

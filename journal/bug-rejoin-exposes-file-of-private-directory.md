@@ -1,0 +1,15 @@
+# A rejoin exposed a file of a private directory
+
+**Found by:** an independent test of the operator's tools, by a model that wrote none of the code.
+
+**Symptom:** a replicated directory with mode 0700 was renamed during a WAN cut, and got a file. After the rejoin another user could read that file.
+
+**Cause:** the merge skipped directories of the common history, whatever their paths and attributes had become at either site. The file's copy made the new name as an implicit parent. A `chmod 700` during the cut, which a merge reports and does not repeat, had the same effect.
+
+**Fix:** before an entry gets its own path, its missing ancestors in the dataset are made with their attributes. If a private ancestor has another owner, group or mode at the other site, the file keeps only its owner's permissions. Copying all common directories was rejected, because it would bring back those that the other site has removed.
+
+**Cost:** one lookup at each site for each directory that gets an entry.
+
+**Open:** the attributes of the dataset's own directory, and of those above it, belong to other datasets, which the rejoin may have merged and discarded already. They are not compared; no fix was built.
+
+**Tests:** `tests/regressions/test_rejoin_exposes_file_of_renamed_private_directory.py`. Its `test_rejoin_exposes_file_of_dataset_made_private_during_cut` is expected to fail.
