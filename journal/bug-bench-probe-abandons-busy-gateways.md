@@ -4,10 +4,23 @@
 
 **How it showed.** About 700 errors and no violation, where 0.1.0 had none.
 
-**Cause.** The benchmark's S3 client probes a gateway whose answer is overdue, with a fixed timeout of half the failure timeout. On two cores every gateway missed it, and the abandoned requests were repeated at the next one, which added load.
+**Cause.** The benchmark's S3 client probes a gateway whose answer is overdue, and repeats all of its requests at the next gateway if the probe expires. Each waiting request began a TLS handshake of its own, so hundreds arrived there together, and the next probe waited behind them. A profile had 31% of the CPU time in libcrypto.
 
-**Fix.** The timeout doubles with each expiry, and halves towards its first value after a fast answer.
+**Insufficient fix.** The probe's timeout doubles with each expiry, and halves towards its first value after a fast answer.
 
-**Cost.** After several silent gateways, the benchmark leaves the next one later. The stalls of about 20 s on two cores have another cause, which is not traced.
+**Fix.** A client also runs at most four handshakes with one gateway, and the waiting requests take the connections that become free. An expired probe abandons a gateway only if it has sent no response and completed no TLS handshake meanwhile. The two changes were not measured apart.
 
-**Tests.** `test_beamtime_through_s3_survives_failures_and_a_wan_cut` under `taskset -c 0,1`, which needs an idle machine and has not been run with this fix.
+All runs had two reserved cores of a busy virtual machine, and 945 files. The host took more CPU time from the first three than from any run with the fix, so the rows overstate the gain.
+
+| Client | Run | Time that the host took | Errors | Longest stall, s |
+|---|---|---|---|---|
+| Only the doubling | The test | Not sampled | 918 | |
+| | Its load and faults, in a script | 17% in one sample | 592 | 89 |
+| | The same with devices in memory | 10 to 50%; 5% in one sample | 415; 0 | 94; 35 |
+| The fix | The test | 0%; 6%; 5% | 0; 0; 0 | |
+| | The script | 0%; 0% | 0; 0 | 16; 11 |
+| | With devices in memory | Under 3% | 0 | 12 |
+
+**Cost.** After several silent gateways, the benchmark leaves the next one later. A client of a distant gateway opens many connections more slowly. [The remaining stall](bug-untraced-stalls.md) comes with exhausted cores.
+
+**Tests.** `GatewayConnectionTest`, and `test_beamtime_through_s3_survives_failures_and_a_wan_cut` under `taskset -c 0,1`.

@@ -1,5 +1,6 @@
 #include "s3/gateway_connection.h"
 
+#include "base/semaphore.h"
 #include "s3/errors.h"
 #include "s3/protocol_extensions.h"
 #include "s3/signature.h"
@@ -9,6 +10,8 @@ namespace {
 
 constexpr Duration kRetryDelay = 100ms;
 constexpr std::size_t kMaxIdleConnectionCount = 64;
+// Without this limit, the handshakes of waiting requests would keep a busy gateway from answering any request.
+constexpr std::uint64_t kMaxHandshakeCount = 4;
 constexpr std::size_t kMaxErrorBodyBytes = 64 * kKiB;
 
 Error parse_error(const http::Response& response, std::string_view authority) {
@@ -21,6 +24,13 @@ Error parse_error(const http::Response& response, std::string_view authority) {
 }
 
 }  // namespace
+
+struct GatewayConnection::GatewayState {
+  Task<Result<Semaphore::Permit>> acquire_handshake_permit() { co_return co_await handshake_slots.acquire_permit(); }
+
+  Semaphore handshake_slots{kMaxHandshakeCount};
+  TimePoint answer_time;  // Of its last response or TLS handshake.
+};
 
 Result<GatewayConnection> GatewayConnection::create(EventLoop& loop, GatewayClientOptions options) {
   std::vector<http::Url> endpoints;
@@ -93,7 +103,9 @@ Task<void> GatewayConnection::probe_endpoint() {
       co_await run_with_deadline(get_clock(), start_time + probe_timeout_, send_once(request));
   // Abandoned requests are repeated, so with a fixed timeout busy gateways would only become busier.
   if (response.has_error(ErrorCode::kTimeout)) {
-    silent_end_index_ = std::max(silent_end_index_, endpoint_index + 1);
+    if (get_gateway_state(endpoints_[endpoint_index % endpoints_.size()].authority)->answer_time < start_time) {
+      silent_end_index_ = std::max(silent_end_index_, endpoint_index + 1);
+    }
     probe_timeout_ = std::min(2 * probe_timeout_, options_.operation_timeout);
   } else if (response.is_ok() && get_clock().get_time() - start_time < probe_timeout_ / 8) {
     probe_timeout_ = std::max(probe_timeout_ / 2, options_.probe_timeout);
@@ -127,13 +139,28 @@ Task<Result<GatewayResponse>> GatewayConnection::send_once(const GatewayRequest&
   co_return error;
 }
 
+std::shared_ptr<GatewayConnection::GatewayState> GatewayConnection::get_gateway_state(const std::string& authority) {
+  std::shared_ptr<GatewayState>& state = gateway_states_[authority];
+  if (!state) state = std::make_shared<GatewayState>();
+  return state;
+}
+
 Task<Result<GatewayResponse>> GatewayConnection::exchange_headers(http::Url url, http::Request request, Buffer body) {
+  const std::shared_ptr<GatewayState> gateway = get_gateway_state(url.authority);
   while (true) {
+    Semaphore::Permit handshake_permit;
+    if (!idle_connections_.contains(url.authority)) {
+      const Deadline deadline = get_clock().get_deadline(options_.connect_options.timeout);
+      CO_ASSIGN_OR_RETURN(handshake_permit,
+                          co_await run_with_deadline(get_clock(), deadline, gateway->acquire_handshake_permit()));
+    }
     auto idle = idle_connections_.extract(url.authority);
     std::unique_ptr<http::Connection> connection = idle ? std::move(idle.mapped()) : nullptr;
     if (!idle) {
       CO_ASSIGN_OR_RETURN(connection, co_await http::Connection::connect(loop_, url, options_.connect_options));
+      if (url.uses_tls) gateway->answer_time = get_clock().get_time();
     }
+    handshake_permit.reset();
     // A server that refuses a request answers before it has read the body, and the write then fails.
     const Status written = co_await connection->write_request(request, body);
     if (written.has_error(ErrorCode::kTimeout)) co_return written.get_error();
@@ -141,6 +168,7 @@ Task<Result<GatewayResponse>> GatewayConnection::exchange_headers(http::Url url,
     // The server closes connections that are idle.
     if (idle && header.has_error(ErrorCode::kUnavailable)) continue;
     CO_RETURN_IF_ERROR(header);
+    gateway->answer_time = get_clock().get_time();
     if (header->status >= 300) static_cast<void>(co_await connection->read_whole_body(kMaxErrorBodyBytes));
     co_return GatewayResponse{*std::move(header), std::move(connection), url.authority};
   }

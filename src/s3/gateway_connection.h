@@ -12,8 +12,8 @@ struct GatewayClientOptions {
   Credentials credentials;
   http::ConnectOptions connect_options;
   Duration operation_timeout = 60s;  // How long an operation retries without progress.
-  // A gateway that has sent no response for this long is probed, and its requests go to the next endpoint if the probe
-  // takes as long again. 0: never, which suits a slow or distant link.
+  // A gateway that has sent no response for this long is probed, and its requests go to the next endpoint if it then
+  // answers nothing for as long again. 0: never, which suits a slow or distant link.
   Duration probe_timeout{};
 };
 
@@ -50,11 +50,14 @@ class GatewayConnection {
   Task<bool> prepare_retry(Deadline deadline);
 
  private:
+  struct GatewayState;
+
   GatewayConnection(EventLoop& loop, GatewayClientOptions options, std::vector<http::Url> endpoints);
 
   Task<Result<GatewayResponse>> send_until_silent(const GatewayRequest& request);
   Task<void> probe_endpoint();
   Task<Result<GatewayResponse>> send_once(const GatewayRequest& request);
+  std::shared_ptr<GatewayState> get_gateway_state(const std::string& authority);
   Task<Result<GatewayResponse>> exchange_headers(http::Url url, http::Request request, Buffer body);
 
   EventLoop& loop_;
@@ -64,6 +67,7 @@ class GatewayConnection {
   std::size_t endpoint_index_ = 0;
   std::size_t silent_end_index_ = 0;  // Requests sent at a lower endpoint_index_ are abandoned once they are overdue.
   TimePoint next_probe_time_;
+  std::map<std::string, std::shared_ptr<GatewayState>> gateway_states_;             // By authority.
   std::multimap<std::string, std::unique_ptr<http::Connection>> idle_connections_;  // By authority.
 };
 
