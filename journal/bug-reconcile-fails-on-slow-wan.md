@@ -1,13 +1,15 @@
-# `admin reconcile` fails on a WAN of 200 kB/s (open)
+# `admin reconcile` failed on a WAN of 200 kB/s
 
 **Found by:** an earlier report that had no test; a model then reproduced it.
 
-**Symptom:** the command stalls, or fails with "chunk does not exist". The dataset stays diverged, and both sites keep their files.
+**Symptom:** the command stalled, or failed with "chunk does not exist". The dataset stayed diverged, and both sites kept their files.
 
-**Cause:** North writes coded rows to the primary's chunk servers. A full row of 1.25 to 3.5 MiB then takes 6 s or more to arrive, and the leader seals a segment after a few seconds without a commit. The append also times out after 5 s, and its repetition shares the link with it.
+**Cause:** North writes coded rows to the primary's chunk servers. A full row of 1.25 to 3.5 MiB then takes 6 s or more to arrive, and the leader seals a segment after 5 s without a commit. The append also timed out after 5 s, and its repetition shared the link with it.
 
-**Failed attempt:** an append timeout that grows with the bytes on the wire. In the simulator the segments were still sealed before their first row.
+**Failed attempt:** only an append timeout that grows with the bytes on the wire. In the simulator the segments were still sealed before their first row.
 
-**Left to try:** a request that keeps a segment open while an append is in flight, together with that timeout. Smaller rows would need neither, but multiply the extents of every merged file, also on a fast WAN.
+**Fix:** a client that writes to the peer site sends `ExtendSegment` with a length of 0 each second while a segment has uncommitted rows, and the leader counts that as activity. Such a client repeats an append only if a call fails, or if half of the chunks have acknowledged it and the others are late. Smaller rows would need neither change, but multiply the extents of every merged file, also on a fast WAN.
 
-**Test:** `tests/regressions/test_reconcile_fails_on_slow_wan.py`, expected to fail intermittently.
+**Cost:** a merge notices a silent majority of a segment's servers by its connection probes, in 3 to 17 s instead of at most 5 s. A row must still cross the link within the 60 s of a call. A primary before 0.6.0 ignores the keepalive.
+
+**Tests:** `tests/regressions/test_reconcile_fails_on_slow_wan.py`, and `SegmentAllocatorTest.KeepalivesDeferTheSealUntilTheMaximumAge`.

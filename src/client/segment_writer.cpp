@@ -4,6 +4,11 @@
 #include "base/scope_exit.h"
 
 namespace paldera {
+namespace {
+
+constexpr Duration kKeepaliveInterval = 1s;
+
+}  // namespace
 
 PendingRow::~PendingRow() {
   for (const std::shared_ptr<SegmentWriter>& attempted : attempted_segments) attempted->remove_row();
@@ -184,6 +189,8 @@ Task<void> SegmentWriter::send_chunk_append(Append& append, std::uint32_t chunk_
 }
 
 Deadline SegmentWriter::get_straggler_deadline(const Append& append) const {
+  // The transfer time on a WAN is unknown, and a repetition would share the link. Calls to a silent server still fail.
+  if (!append.median_time && site_.get_options().remote_site) return kNoDeadline;
   const Duration failure_timeout = site_.get_view().get_failure_timeout();
   const int backoff_factor = 1 << std::min(append.failure_count / 2, 4U);
   if (append.acknowledged_count == 0) {
@@ -295,8 +302,23 @@ void SegmentWriter::remove_row() {
   if (--row_count_ == 0 && is_retired_) became_releasable_.notify_all();
 }
 
+// A row can take longer to cross a WAN than the leader keeps a segment without commits open.
+Task<void> SegmentWriter::send_keepalives() {
+  Clock& clock = site_.get_clock();
+  pb::ExtendSegment::Request request;
+  request.set_shard_id(release_request_.shard_id());
+  while (true) {
+    co_await clock.sleep_for(kKeepaliveInterval);
+    if (row_count_ == 0) continue;
+    *request.mutable_capability() = get_capability();
+    (void)co_await site_.get_router().call_leader<pb::ExtendSegment>(request, site_.get_operation_deadline());
+  }
+}
+
 Task<void> SegmentWriter::run_until_released() {
   {
+    TaskGroup keepalive_task;
+    if (site_.get_options().remote_site) keepalive_task.spawn_task(send_keepalives());
     const ScopeExit cancel_appends([this] { appends_.cancel_tasks(); });
     while (!is_retired_ || row_count_ > 0) co_await became_releasable_.wait();
   }

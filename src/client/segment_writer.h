@@ -94,6 +94,7 @@ class SegmentWriter : public std::enable_shared_from_this<SegmentWriter> {
  private:
   struct Append;
 
+  Task<void> send_keepalives();
   Task<void> run_append(std::unique_ptr<Append> append);
   Task<void> send_chunk_append(Append& append, std::uint32_t chunk_index);
   Deadline get_straggler_deadline(const Append& append) const;

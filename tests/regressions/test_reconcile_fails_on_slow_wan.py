@@ -1,4 +1,4 @@
-"""On a WAN of 200 kB/s, a row that `admin reconcile` writes to the primary arrives after its segment has been sealed.
+"""On a WAN of 200 kB/s, a row of `admin reconcile` takes longer than an idle segment stays open.
 
 With --control the WAN has 25 MB/s.
 """
@@ -7,12 +7,11 @@ import random
 import subprocess
 
 from two_site_scenarios import format_result, open_cluster, snapshot_site, try_command, wait_until_remote_safe
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 RECONCILE_TIMEOUT_S = 100  # The coded rows need 25 s.
 
 
-@intermittent_known_issue
 def test_reconcile_fails_on_slow_wan():
     contents = {f"/b/p/scan/frame{index}": random.randbytes(1_000_000) for index in range(2)}
     with open_cluster("--wan-rate", "25MB/s" if IS_CONTROL else "200kB/s") as (cluster, scratch_directory):

@@ -332,6 +332,7 @@ Task<Result<pb::ExtendSegment::Response>> SegmentAllocator::extend_segment(Shard
     *response.mutable_capability() = capability;
     co_return response;
   }
+  if (request.requested_length() == 0) state->second.activity_time = session.get_clock().get_time();  // A keepalive.
   // A repeated request covers a range that is already paid for.
   const std::uint64_t paid_end = std::clamp(state->second.granted_length, old_end, old_end + length);
   return_length(session, charged_path, paid_end - old_end);

@@ -114,6 +114,22 @@ TEST_F(SegmentAllocatorTest, IdleSegmentIsSealedAndAnActiveOneSurvivesATakeover)
   EXPECT_TRUE(has_error(extend_capability(location.capability()), ErrorCode::kSealed));
 }
 
+TEST_F(SegmentAllocatorTest, KeepalivesDeferTheSealUntilTheMaximumAge) {
+  pb::ExtendSegment::Request request;
+  *request.mutable_capability() = require_value(admin_.open_segment(kDataset)).capability();
+  const std::uint64_t charged_bytes = site_.gate.charged_bytes;
+  const auto send_keepalives = [&](Duration duration) -> Status {
+    for (; duration > 0s; duration -= 2s) {
+      world_.run_for(2s);
+      RETURN_IF_ERROR(admin_.call_method<pb::ExtendSegment>(kDataset, request));
+    }
+    return {};
+  };
+  EXPECT_TRUE(is_ok(send_keepalives(110s)));
+  EXPECT_EQ(site_.gate.charged_bytes, charged_bytes);
+  EXPECT_TRUE(has_error(send_keepalives(20s), ErrorCode::kSealed));
+}
+
 TEST_F(SegmentAllocatorTest, AbandonedUploadReturnsItsSegmentAndChunks) {
   const auto count_open_chunks = [&] {
     std::uint32_t chunk_count = 0;
