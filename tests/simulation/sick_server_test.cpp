@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
 #include "bench/statistics.h"
@@ -275,6 +277,23 @@ TEST_P(SlowServerTest, LosesItsWritesAndShardsUntilItRecovers) {
 
 INSTANTIATE_TEST_SUITE_P(Sicknesses, SlowServerTest,
                          testing::Values(Sickness::kSlowFlash, Sickness::kDelay, Sickness::kPacketLoss));
+
+// A known issue: see journal/bug-saturated-device-is-not-marked-slow.md.
+TEST_F(SickServerTest, ServerWithSaturatedFlashIsNotMarkedSlow) {
+  constexpr std::uint32_t kServerId = 9;
+  start_writers();
+  for (const std::size_t index : {0, 1}) {
+    SimulatedMedium& flash = get_server(kServerId).get_flash(index);
+    flash.throttle_period = 100ms;
+    flash.operations_per_period = 20;
+  }
+  bool is_marked_slow = false;
+  const WriteStatistics writes = measure_writes("saturated", [&] {
+    is_marked_slow = world_.run_until([&] { return client_->get_view().is_server_slow(ServerId{kServerId}); }, 12s);
+  });
+  EXPECT_GT(writes.p99_latency, 100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_marked_slow), "is_marked_slow");
+}
 
 // The parameter is the parity of the servers that lose etcd and the client.
 class SplitSiteTest : public SickServerTest, public testing::WithParamInterface<std::size_t> {

@@ -123,6 +123,12 @@ class SimulatedDevices::OpenDevice final : public Device {
 
   Task<Status> begin_operation(std::uint64_t offset, std::uint64_t size) {
     CHECK(offset % kBlockSize == 0 && size % kBlockSize == 0);
+    if (const Duration period = medium_->throttle_period; period != Duration{}) {
+      const std::int64_t period_index = owner_.clock_.get_time().time_since_epoch() / period;
+      const std::int64_t index = std::max(medium_->next_throttle_index, period_index * medium_->operations_per_period);
+      medium_->next_throttle_index = index + 1;
+      co_await owner_.clock_.sleep_until(TimePoint(index / medium_->operations_per_period * period));
+    }
     co_await owner_.clock_.sleep_for(medium_->latency +
                                      Duration(owner_.random_.generate_below(medium_->latency.count())));
     co_return check_range(offset, size);

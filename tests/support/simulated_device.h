@@ -38,6 +38,10 @@ struct SimulatedMedium {
   bool ignores_sync = false;
   bool is_open = false;
   Contents flipped_blocks;
+  // If the period is not 0, only this many operations start in each one. Later ones wait in order.
+  Duration throttle_period{};
+  std::int64_t operations_per_period = 1;
+  std::int64_t next_throttle_index = 0;
 
   // Flips one random bit of a written block, if there is one.
   void flip_random_bit(Random& random);
