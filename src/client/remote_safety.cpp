@@ -228,9 +228,10 @@ Task<Status> RemoteSafety::wait_for_path(std::string path, Deadline deadline) {
     if (!entry.is_ok() && !entry.has_error(ErrorCode::kNotFound) && !entry.has_error(ErrorCode::kNotDirectory)) {
       co_return entry.get_error();
     }
-    co_return make_error(ErrorCode::kNotFound, "'{}' does not exist", path);
+    // At a fenced site, the entry can be in a history that a rejoin has discarded.
+    if (role != pb::SITE_ROLE_FENCED) co_return make_error(ErrorCode::kNotFound, "'{}' does not exist", path);
   }
-  if (role == pb::SITE_ROLE_FENCED && !pending.targets().empty()) {
+  if (role == pb::SITE_ROLE_FENCED && (pending.is_absent() || !pending.targets().empty())) {
     co_return make_error(ErrorCode::kInvalidArgument, "{} cannot become remote-safe: this site was declared lost",
                          path);
   }

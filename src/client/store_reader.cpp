@@ -63,6 +63,7 @@ Task<Status> StoreReader::visit_directory(std::string path, EntryVisitor visitor
 
 Task<Status> StoreReader::walk_directory(ListRequest request, const EntryVisitor& visitor,
                                          const OmissionVisitor& omission_visitor) {
+  Status deferred_status;
   Status visit_status;  // Tells the visitor's errors from those of a listing.
   const EntryVisitor visit_entry = [&](pb::Entry entry) -> Task<Status> {
     co_return visit_status = co_await visitor(std::move(entry));
@@ -92,10 +93,14 @@ Task<Status> StoreReader::walk_directory(ListRequest request, const EntryVisitor
       // Another dataset may have been removed since this one's sequence number.
       const bool is_removed = is_dataset && status.has_error(ErrorCode::kNotFound) &&
                               (co_await look_up_entry(entry_path)).has_error(ErrorCode::kNotFound);
-      if (!is_removed) CO_RETURN_IF_ERROR(status);
+      if (is_dataset && omission_visitor && status.has_error(ErrorCode::kNotReplicated)) {
+        if (deferred_status.is_ok()) deferred_status = status;
+      } else if (!is_removed) {
+        CO_RETURN_IF_ERROR(status);
+      }
     }
   }
-  co_return Status{};
+  co_return deferred_status;
 }
 
 }  // namespace paldera

@@ -61,6 +61,7 @@ class StoreReader {
   // at one sequence number.
   using EntryVisitor = std::function<Task<Status>(pb::Entry)>;
   // Gets the path of a staged directory that was removed or renamed during the walk. The walk continues after it.
+  // With this visitor it also continues after a dataset that fails with kNotReplicated, and returns that error last.
   using OmissionVisitor = std::function<Task<Status>(std::string)>;
   Task<Status> walk_tree(std::string path, EntryVisitor visitor, bool computes_directory_safety = false,
                          OmissionVisitor omission_visitor = {});

@@ -19,6 +19,8 @@ class DatasetCheck {
     if (!is_unlisted) CO_RETURN_IF_ERROR(listing);
     CO_RETURN_IF_ERROR(co_await replay_events());
     if (is_unlisted) co_return Status{};  // It was removed, so only its history remains.
+    // A fenced site lists the entries of a history that a rejoin has discarded, but not its events.
+    if (listed_sequence_ == UINT64_MAX) co_return Status{};
     // Staged entries have no events, and no snapshot that the counters could be compared with.
     if (!has_staged_entries_ && !dataset_.has_staging()) co_await compare_files();
     co_return Status{};

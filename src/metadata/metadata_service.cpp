@@ -2,6 +2,7 @@
 
 #include "base/scope_exit.h"
 #include "metadata/service/crowded_segments.h"
+#include "metadata/service/discarded_history.h"
 #include "metadata/service/draft_leases.h"
 #include "metadata/service/history_checks.h"
 #include "metadata/service/list_deleted_files.h"
@@ -71,6 +72,7 @@ class MetadataServiceImpl final : public MetadataService {
     register_method<pb::ListDatasets>(Access::kAdmin,
                                       std::bind_front(&MetadataServiceImpl::serve_dataset_listing, this));
     register_method<pb::ListReusableFiles>(Access::kServer, serve_list_reusable_files);
+    register_method<pb::ListDiscardedEvents>(Access::kServer, serve_list_discarded_events);
     register_method<pb::OpenSegment>(Access::kAnyKey, std::bind_front(&SegmentAllocator::open_segment, &allocator_));
     register_method<pb::ExtendSegment>(Access::kAnyKey,
                                        std::bind_front(&SegmentAllocator::extend_segment, &allocator_));

@@ -22,15 +22,6 @@ using Blocker = pb::HandoverBlocker;
 constexpr std::size_t kMaxBlockerCount = 1000;
 constexpr std::size_t kMaxNamedCount = 20;
 
-Task<Status> run_for_each_shard(const Client& client, std::function<Task<Status>(std::uint32_t shard_id)> function) {
-  std::vector<Task<Status>> tasks;
-  for (std::uint32_t shard_id = 0; shard_id < client.get_settings().shard_count(); ++shard_id) {
-    tasks.push_back(function(shard_id));
-  }
-  for (const Status& status : co_await wait_for_all(std::move(tasks))) CO_RETURN_IF_ERROR(status);
-  co_return Status{};
-}
-
 // What the listings show without a comparison of the digests.
 std::optional<Blocker::Cause> find_listed_cause(const DatasetPair& pair, bool is_rejoin) {
   const auto& [local, peer] = pair;
@@ -149,6 +140,15 @@ Task<Status> check_staging_datasets(Client& client) {
 }
 
 }  // namespace
+
+Task<Status> run_for_each_shard(const Client& client, std::function<Task<Status>(std::uint32_t shard_id)> function) {
+  std::vector<Task<Status>> tasks;
+  for (std::uint32_t shard_id = 0; shard_id < client.get_settings().shard_count(); ++shard_id) {
+    tasks.push_back(function(shard_id));
+  }
+  for (const Status& status : co_await wait_for_all(std::move(tasks))) CO_RETURN_IF_ERROR(status);
+  co_return Status{};
+}
 
 Task<Status> commit_role_at_shards(Client& client, std::uint64_t map_version) {
   return run_for_each_shard(client, [&client, map_version](std::uint32_t shard_id) -> Task<Status> {

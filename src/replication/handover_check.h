@@ -5,6 +5,9 @@
 
 namespace paldera {
 
+// Runs `function` for all shards concurrently, and returns the first error.
+Task<Status> run_for_each_shard(const Client& client, std::function<Task<Status>(std::uint32_t shard_id)> function);
+
 // Returns when every shard of the site applies its later commands with the role of a map of at least `map_version`.
 Task<Status> commit_role_at_shards(Client& client, std::uint64_t map_version);
 

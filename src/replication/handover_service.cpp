@@ -4,6 +4,7 @@
 #include "base/text_format.h"
 #include "manager/site_roles.h"
 #include "proto/compared_shards.pb.h"
+#include "replication/deferred_seals.h"
 #include "replication/depth_replication.h"
 #include "replication/handover_check.h"
 #include "replication/site_identity.h"
@@ -202,6 +203,10 @@ HandoverService::Outcome<pb::AdvanceHandover> HandoverService::serve_advance(Cal
   Status status = is_takeover_pending(view_.get_map()) ? co_await complete_handover(call.deadline)
                                                        : co_await check_peer_is_primary();
   if (status.is_ok()) status = co_await check_shards_are_compared();
+  if (status.is_ok() && request.is_rejoin()) {
+    CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
+    status = co_await seal_finished_datasets(*peer_client);
+  }
   // This site may have been promoted meanwhile.
   if (status.is_ok()) status = check_handover(view_.get_map(), 0);
   if (!status.is_ok()) co_return report_peer_error(status.get_error());

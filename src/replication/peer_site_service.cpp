@@ -32,7 +32,7 @@ PeerSiteService::PeerSiteService(Runtime runtime, ServerId server_id, ClusterVie
       clients_(runtime, server_id, view, key_ring),
       handover_service_(runtime, view, rpc_server, rpc_client, manager_service, clients_,
                         [this] { return copy_keys_and_proposals(); }) {
-  register_site_loss_methods(runtime.clock, view, rpc_server, manager_service, std::move(map_barrier),
+  register_site_loss_methods(runtime.clock, view, rpc_server, manager_service, clients_, std::move(map_barrier),
                              [this] { return handover_service_.wait_for_server_maps(view_.get_map()); });
   manager_service.set_peer_revocation([this](pb::AccessKey key, Deadline deadline) {
     return run_with_deadline(runtime_.clock, deadline, revoke_key_at_peer(std::move(key)));

@@ -5,6 +5,8 @@
 #include "manager/site_roles.h"
 #include "proto/replication.pb.h"
 #include "proto/site_loss.pb.h"
+#include "replication/common_event_restore.h"
+#include "replication/handover_check.h"
 #include "rpc/audited_method.h"
 #include "topology/map_entries.h"
 
@@ -36,6 +38,11 @@ bool has_succeeded_peer(const pb::ClusterMap& map) {
   return map.role() == pb::SITE_ROLE_PROMOTED || (is_primary_site(map.role()) && map.role_state().epoch() != 0);
 }
 
+// A takeover follows the replication of the events that a rejoin has discarded.
+bool may_lack_common_events(const pb::ClusterMap& map) {
+  return is_takeover_pending(map) && get_site_format_version(map) >= kCommonEventRestoreFormatVersion;
+}
+
 }  // namespace
 
 Task<void> run_in_role(ClusterView& view, pb::SiteRole role, std::function<Task<void>()> create_task) {
@@ -48,7 +55,7 @@ Task<void> run_in_role(ClusterView& view, pb::SiteRole role, std::function<Task<
 }
 
 void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_server, ManagerService& manager_service,
-                                MapBarrier map_barrier, const SiteMapBarrier& site_barrier) {
+                                SiteClients& clients, MapBarrier map_barrier, const SiteMapBarrier& site_barrier) {
   const auto change_role = [&clock, &view, &manager_service, barrier = std::move(map_barrier)](
                                MapStore::MapChange change, bool is_needed, Deadline deadline) -> Task<Status> {
     const pb::SiteRole old_role = view.get_map().role();
@@ -60,9 +67,18 @@ void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_
   };
   register_audited_method<pb::DeclarePrimaryLost>(
       rpc_server,
-      [&clock, &view, change_role, site_barrier](CallContext& call,
-                                                 auto) -> Task<Result<pb::DeclarePrimaryLost::Response>> {
-        const auto promote = [&](pb::ClusterMap& map) {
+      [&clock, &view, &clients, change_role, site_barrier](CallContext& call,
+                                                           auto) -> Task<Result<pb::DeclarePrimaryLost::Response>> {
+        const bool restores_events = may_lack_common_events(view.get_map());
+        if (restores_events) {
+          CO_ASSIGN_OR_RETURN(Client* const client, co_await clients.get_local_client());
+          CO_RETURN_IF_ERROR(co_await run_with_deadline(clock, call.deadline,
+                                                        restore_common_events(*client, view.get_map().version())));
+        }
+        const auto promote = [&](pb::ClusterMap& map) -> Status {
+          if (!restores_events && may_lack_common_events(map)) {
+            return Error{ErrorCode::kUnavailable, "this server's cluster map precedes the site's last handover"};
+          }
           return promote_site(map, to_unix_nanoseconds(clock.get_wall_time()));
         };
         CO_RETURN_IF_ERROR(

@@ -19,7 +19,7 @@ using SiteMapBarrier = std::function<Task<void>()>;
 
 // Serves DeclarePrimaryLost, FencePrimary and ResumePurges.
 void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_server, ManagerService& manager_service,
-                                MapBarrier map_barrier, const SiteMapBarrier& site_barrier);
+                                SiteClients& clients, MapBarrier map_barrier, const SiteMapBarrier& site_barrier);
 
 // For the manager. While this site has the primary role after a promotion or a handover, keeps trying to fence the
 // former primary, which may return at any time, also from a backup.

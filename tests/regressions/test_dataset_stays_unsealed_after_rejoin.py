@@ -13,12 +13,11 @@ from two_site_scenarios import (
     wait_for_role,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET_PATH = "/b/p/scan2"
 
 
-@known_issue
 def test_dataset_stays_unsealed_after_rejoin():
     with open_cluster() as (cluster, output_directory):
         cluster.put_bytes("/b/p/scan1/frame", b"first")

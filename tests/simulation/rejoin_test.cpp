@@ -41,6 +41,18 @@ class RejoinTest : public ReplicationFixture {
     return Error{ErrorCode::kTimeout, "the handover has not ended"};
   }
 
+  void cut_wan_at_commit(HandoverClient handover) {
+    TaskGroup commit;
+    commit.spawn_task([&]() -> Task<void> { (void)co_await handover.advance_handover(); });
+    const ClusterView& view = cluster_.get_primary().get_server(0).get_node()->get_view();
+    for (const Deadline deadline = get_deadline(); view.get_map().role() != pb::SITE_ROLE_REPLICA;
+         world_.run_for(1ms)) {
+      ASSERT_LT(world_.get_clock().get_time(), deadline);
+    }
+    cluster_.set_wan_cut(true);
+    run_task(commit.join_tasks());
+  }
+
   std::vector<std::string> notes_;
 };
 
@@ -65,6 +77,101 @@ class InterruptedReconciliationTest : public RejoinTest {
     }
   }
 };
+
+// North is lost after a rejoin has discarded the histories of /b/p and its datasets.
+class InterruptedRejoinTest : public RejoinTest {
+ protected:
+  void put_and_purge_file(const std::string& path) {
+    put_file(path, 1000);
+    ASSERT_TRUE(is_ok(run_task(primary_->delete_file(path))));
+    pb::Mutation purge;
+    purge.mutable_purge_files()->set_path(path);
+    ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(purge))));
+  }
+
+  void discard_histories() {
+    put_and_purge_file("/b/p/trimmed/purged");
+    ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/b/p/trimmed"))));
+    world_.run_for(3min);
+    ASSERT_NE(read_primary_dataset("/b/p/trimmed").trimmed_sequence(), 0);
+    put_and_purge_file("/b/p/d/purged");
+    for (const auto& [path, size] : common_sizes_) put_file(path, size);
+    wait_until_remote_safe("/");
+    world_.run_for(5s);
+    cluster_.set_wan_cut(true);
+    for (const char* path : {"/b/p/d/late", "/b/p/trimmed/late", "/b/p/new/late"}) put_file(path, 1000);
+    promote_north();
+    cluster_.set_wan_cut(false);
+    world_.run_for(20s);
+    ASSERT_NE(require_value(run_task(HandoverClient(*primary_, true).advance_handover())), "");
+  }
+
+  pb::Dataset read_primary_dataset(const std::string& path) {
+    return require_value(run_task(read_dataset(*connect_as_server(cluster_.get_primary()), path)));
+  }
+
+  void expect_common_files(Client& client) {
+    for (const auto& [path, size] : common_sizes_) EXPECT_TRUE(is_ok(check_file(client, path))) << path;
+  }
+
+  const std::vector<std::string> merged_paths_ = {"/b/p", "/b/p/d", "/b/p/trimmed"};
+  const std::map<std::string, std::size_t> common_sizes_ = {{"/b/p/notes", 1000},
+                                                            {"/b/p/d/empty", 0},
+                                                            {"/b/p/d/a/b/large", 5'000'000},
+                                                            {"/b/p/idle/file", 1000},
+                                                            {"/b/p/trimmed/file", 1000}};
+};
+
+TEST_F(InterruptedRejoinTest, AdminReadsDiscardedHistoriesAtTheFencedSite) {
+  ASSERT_NO_FATAL_FAILURE(discard_histories());
+  cluster_.set_wan_cut(true);
+  world_.run_for(3min);
+  for (const std::string& path : merged_paths_) ASSERT_EQ(read_primary_dataset(path).last_sequence(), 0) << path;
+  expect_common_files(*primary_);
+  EXPECT_EQ(require_value(run_task(primary_->list_directory({.path = "/b/p/d"}))).entries_size(), 3);
+  EXPECT_TRUE(has_error(run_task(primary_->look_up_entry("/b/p/d/unknown")), ErrorCode::kNotReplicated));
+}
+
+TEST_F(InterruptedRejoinTest, PromotionRestoresTheCommonEvents) {
+  ASSERT_NO_FATAL_FAILURE(discard_histories());
+  ASSERT_NO_FATAL_FAILURE(cut_wan_at_commit(HandoverClient(*primary_, true)));
+  for (const std::string& path : merged_paths_) {
+    const pb::Dataset dataset = read_primary_dataset(path);
+    ASSERT_LT(dataset.last_sequence(), dataset.reusable_sequence()) << path;
+  }
+  ASSERT_TRUE(is_ok(run_task(primary_->call_site<pb::DeclarePrimaryLost>({}))));
+  world_.run_for(3min);
+  // North may have bound the name to other bytes.
+  EXPECT_TRUE(has_error(check_file(*primary_, "/b/p/d/a/b/large"), ErrorCode::kPrimaryUnreachable));
+  for (const std::string& path : merged_paths_) {
+    EXPECT_THAT(read_primary_dataset(path).missing_file_ids(), testing::IsEmpty()) << path;
+    ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset(path, false)))) << path;
+  }
+  expect_common_files(*primary_);
+}
+
+TEST_F(InterruptedRejoinTest, NorthRejoinsTheSiteThatHasRestoredTheCommonEvents) {
+  ASSERT_NO_FATAL_FAILURE(discard_histories());
+  ASSERT_NO_FATAL_FAILURE(cut_wan_at_commit(HandoverClient(*primary_, true)));
+  ASSERT_TRUE(is_ok(run_task(primary_->call_site<pb::DeclarePrimaryLost>({}))));
+  std::swap(primary_, north_);
+  ASSERT_TRUE(is_ok(rejoin_primary()));
+  ASSERT_TRUE(is_ok(run_task(north_->wait_until_remote_safe("/", get_deadline()))));
+  world_.run_for(3min);
+  for (Client* client : {primary_.get(), north_.get()}) {
+    expect_common_files(*client);
+    EXPECT_TRUE(is_ok(check_file(*client, "/b/p/d/late")));
+  }
+}
+
+TEST_F(RejoinTest, RepeatedFinishLeavesAnOpenDatasetOpen) {
+  put_file("/b/p/d/first", 1000);
+  pb::Mutation finish;
+  finish.set_dataset_path("/b/p/d");
+  finish.mutable_finish_dataset()->set_requires_repetition(true);
+  EXPECT_TRUE(has_error(run_task(primary_->apply_mutation(finish)), ErrorCode::kConflict));
+  EXPECT_EQ(require_value(run_task(read_dataset(*primary_, "/b/p/d"))).state(), pb::DATASET_STATE_OPEN);
+}
 
 TEST_F(InterruptedReconciliationTest, DatasetDoesNotWaitForADiscardedEventOfItsParent) {
   put_file("/b/p/common", 1000);
@@ -245,14 +352,7 @@ TEST_F(RejoinTest, SiteThatIsPromotedDuringItsCatchUpReplicatesAnotherHistoryLat
   // The first step merges the dataset, and the second commits the rejoin. The WAN fails at the commit.
   HandoverClient handover(*primary_, true);
   ASSERT_NE(require_value(run_task(handover.advance_handover())), "");
-  TaskGroup commit;
-  commit.spawn_task([&]() -> Task<void> { (void)co_await handover.advance_handover(); });
-  const ClusterView& view = cluster_.get_primary().get_server(0).get_node()->get_view();
-  for (const Deadline deadline = get_deadline(); view.get_map().role() != pb::SITE_ROLE_REPLICA; world_.run_for(1ms)) {
-    ASSERT_LT(world_.get_clock().get_time(), deadline);
-  }
-  cluster_.set_wan_cut(true);
-  run_task(commit.join_tasks());
+  ASSERT_NO_FATAL_FAILURE(cut_wan_at_commit(handover));
   ASSERT_EQ(require_value(run_task(read_dataset(*connect_as_server(cluster_.get_primary()), "/b/p/d"))).last_sequence(),
             0);
   ASSERT_TRUE(is_ok(run_task(primary_->call_site<pb::DeclarePrimaryLost>({}))));
@@ -261,6 +361,9 @@ TEST_F(RejoinTest, SiteThatIsPromotedDuringItsCatchUpReplicatesAnotherHistoryLat
   restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, false);
   restart_site(cluster_.get_primary(), pb::SITE_ROLE_PRIMARY, false);
   ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/b/p/d", true))));
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_TRUE(is_ok(run_task(primary_->delete_file(fmt::format("/b/p/d/common{}", index)))));
+  }
   ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/b/p/d"))));
   for (const char* path : {"/", "/b", "/b/p"}) ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset(path, false))));
   ASSERT_TRUE(is_ok(run_task(primary_->call_site<pb::ResumePurges>({}))));

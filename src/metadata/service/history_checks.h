@@ -82,6 +82,10 @@ auto add_history_checks(const ReadGate& gate, const MissGate& miss_gate, Handler
       // The datasets below a directory may be unaffected.
       if (response.is_ok() && response->entry().type() == pb::ENTRY_TYPE_DIRECTORY) co_return response;
     }
+    if constexpr (std::is_same_v<Method, pb::GetLayout>) {
+      // The file may be in a discarded history, whose dataset has no events.
+      if (response.is_ok() && session.get_role() == pb::SITE_ROLE_FENCED) co_return response;
+    }
     if (response.is_ok()) CO_RETURN_IF_ERROR(check_fenced_site_read(session, *call.principal, target));
     CO_RETURN_IF_ERROR(check_history_marks(session, target, to_status(response)));
     co_return response;

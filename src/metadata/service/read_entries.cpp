@@ -1,5 +1,6 @@
 #include "base/path.h"
 #include "metadata/service/authorization.h"
+#include "metadata/service/discarded_history.h"
 #include "metadata/service/file_writers.h"
 #include "metadata/service/identity_checks.h"
 #include "metadata/service/layout_builder.h"
@@ -21,9 +22,10 @@ namespace {
 
 constexpr std::size_t kMaxScanKeyCount = 1024;
 
-Result<pb::DatasetRecord> read_dataset(const ShardSession& session, std::string_view dataset_path,
-                                       std::string_view path, bool accepts_removed = false) {
-  std::optional<pb::DatasetRecord> record = session.read_dataset(dataset_path);
+Result<pb::DatasetRecord> read_dataset(const ShardSession& session, const Principal& principal,
+                                       std::string_view dataset_path, std::string_view path,
+                                       bool accepts_removed = false) {
+  std::optional<pb::DatasetRecord> record = read_visible_history(session, principal, dataset_path);
   if (record && (accepts_removed || is_live_dataset(*record))) return std::move(*record);
   return make_error(ErrorCode::kNotFound, "'{}' does not exist", path);
 }
@@ -59,7 +61,7 @@ Result<bool> extend_listing(const ShardSession& session, const Principal& princi
                             pb::ListDirectory::Request& request, pb::ListDirectory::Response& response) {
   // The snapshots of a dataset outlive its removal.
   ASSIGN_OR_RETURN(pb::DatasetRecord dataset,
-                   read_dataset(session, dataset_path, request.path(), request.has_at_sequence()));
+                   read_dataset(session, principal, dataset_path, request.path(), request.has_at_sequence()));
   RETURN_IF_ERROR(check_expected_directory(session, dataset, request));
   // Staged entries have no snapshots. A listing that began with them continues with what the finish made of them.
   const bool is_staged = serves_staged_entries(dataset, session.get_role());
@@ -192,7 +194,7 @@ Task<Result<pb::LookUp::Response>> look_up_entry(ShardSession& session, const Ca
     co_return response;
   }
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
-  CO_ASSIGN_OR_RETURN(pb::DatasetRecord dataset, read_dataset(session, dataset_path, path));
+  CO_ASSIGN_OR_RETURN(pb::DatasetRecord dataset, read_dataset(session, principal, dataset_path, path));
   CO_RETURN_IF_ERROR(check_expected_directory(session, dataset, request));
   const bool is_staged = serves_staged_entries(dataset, session.get_role());
   if (is_staged) dataset = make_staged_tree(dataset);
@@ -268,7 +270,7 @@ Task<Result<pb::GetLayout::Response>> serve_get_layout(ShardSession& session, co
   if (request.directory_id() != 0) co_return locate_directory(session, principal, request);
   if (request.has_staged()) co_return read_staged_layout(session, principal, request);
 
-  const std::optional<pb::DatasetRecord> dataset = session.read_dataset(dataset_path);
+  const std::optional<pb::DatasetRecord> dataset = read_visible_history(session, principal, dataset_path);
   if (!dataset) co_return make_error(ErrorCode::kNotFound, "dataset '{}' does not exist", dataset_path);
   const DatasetReader reader(session.get_state(), *dataset);
   CO_ASSIGN_OR_RETURN(const LocatedFile file, reader.find_file(request.file_id()));

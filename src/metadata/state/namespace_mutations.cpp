@@ -185,8 +185,14 @@ Status check_files_closed(const pb::DatasetRecord& record) {
 // A repetition succeeds, and seals the names if they are not sealed. The other outcome does not succeed, because
 // followers have already been told the first. If files are still open, the recovery of the last one seals the names.
 Status finish_dataset(const MutationContext& context, DatasetWriter& writer, pb::DatasetRecord& record,
-                      bool is_aborted) {
+                      const Mutation::FinishDataset& request) {
+  const bool is_aborted = request.is_aborted();
   const pb::DatasetState state = is_aborted ? pb::DATASET_STATE_ABORTED : pb::DATASET_STATE_FINISHED;
+  if (request.requires_repetition() && context.get_update().get_format_version() >= 6 &&
+      record.dataset().state() != state) {
+    return make_error(ErrorCode::kConflict, "dataset '{}' has no finish with is_aborted={} to repeat",
+                      writer.get_path(), is_aborted);
+  }
   if (record.dataset().state() != state && record.dataset().staging().final_state() != state) {
     RETURN_IF_ERROR(check_dataset_open(record));
     if (!is_aborted && context.get_update().get_format_version() >= 2) RETURN_IF_ERROR(check_files_closed(record));
@@ -270,7 +276,7 @@ Status change_live_dataset(const MutationContext& context, const Mutation& mutat
     case Mutation::kDeleteFile:
       return delete_file(writer, mutation.delete_file().path());
     case Mutation::kFinishDataset:
-      return finish_dataset(context, writer, *dataset, mutation.finish_dataset().is_aborted());
+      return finish_dataset(context, writer, *dataset, mutation.finish_dataset());
     default:
       return Error{ErrorCode::kInvalidArgument, "the mutation has no known operation"};
   }

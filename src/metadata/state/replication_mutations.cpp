@@ -260,7 +260,10 @@ Status apply_replicated_event(const MutationContext& context, const pb::ApplyEve
   if (event.sequence() <= dataset.last_sequence()) return check_published_event(context, record, request);
   if (event.type() == pb::EVENT_TYPE_TRIMMED) {
     dataset.set_is_replicated_from_peer(true);
-    retire_reusable_files(update, record);
+    // A dataset that was created again has common files after its trimmed event.
+    if (update.get_format_version() < 6 || event.sequence() >= dataset.reusable_sequence()) {
+      retire_reusable_files(update, record);
+    }
     replace_history(update, record, event);
     store_copy();
     return {};

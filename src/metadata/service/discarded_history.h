@@ -1,0 +1,18 @@
+#pragma once
+
+#include "metadata/service/shard_session.h"
+
+// A history that a rejoin has discarded is the site's only copy of its files until the common events are published
+// again. These reads keep the files available if the peer site is lost meanwhile.
+namespace paldera::metadata {
+
+// The history whose files `principal` reads: the discarded one for an admin key at a fenced site, and otherwise the
+// current one. A discarded history has only the snapshot kLatestSequence, and no remote-safe entry.
+std::optional<pb::DatasetRecord> read_visible_history(const ShardSession& session, const Principal& principal,
+                                                      std::string_view dataset_path);
+
+Task<Result<pb::ListDiscardedEvents::Response>> serve_list_discarded_events(ShardSession& session,
+                                                                            const CallContext& call,
+                                                                            pb::ListDiscardedEvents::Request request);
+
+}  // namespace paldera::metadata
