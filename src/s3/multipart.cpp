@@ -67,6 +67,7 @@ Task<Status> copy_part(Call& call, Part& part, FileWriter& writer) {
                          "x-amz-copy-source-range {} is not bytes=first-last within the source's {} bytes", *text,
                          size);
   }
+  part.has_incomplete_source = source->get_entry().is_incomplete();
   // For a link, the key differs from the path of the source's entry.
   CO_ASSIGN_OR_RETURN(const Resource source_key, parse_copy_source(call));
   if (source_key.path == call.get_path() || source->get_entry().path() == call.get_path()) {
@@ -170,6 +171,8 @@ Task<Result<pb::Entry>> write_parts(Call& call, Upload& upload, const std::vecto
   write.set_checksum(tag.checksum);
   write.set_publishes(true);
   write.set_creates_parents(true);
+  // An upload that adds other bytes is a new write, as an append on the mount is.
+  write.set_is_incomplete(!parts.empty() && std::ranges::all_of(parts, &Part::has_incomplete_source));
   const bool accepts_identical = !call.get_fields().has_field("if-none-match");
   // Over an empty file, the shard would discard the parts before record_completion() has run.
   write.set_accepts_identical(accepts_identical && tag.size > 0);

@@ -10,6 +10,7 @@
 #include "s3/object_transfer.h"
 #include "s3/operations.h"
 #include "topology/datasets.h"
+#include "topology/entry_identity.h"
 
 namespace paldera::s3 {
 namespace {
@@ -70,6 +71,24 @@ std::vector<std::string> list_copy_algorithms(const Call& call, const pb::Entry&
   return names;
 }
 
+// Metadata such as rclone's modification time describes the bytes of `file`, so a later staged version must not get it.
+Task<Result<pb::Entry>> set_version_attributes(const Call& call, const pb::Entry& file, pb::Attributes change) {
+  pb::Mutation mutation;
+  mutation.mutable_set_attributes()->set_path(file.path());
+  *mutation.mutable_set_attributes()->mutable_attributes() = std::move(change);
+  if (file.has_staged()) {
+    pb::ExpectedEntry expected = make_expected_entry(file.path(), file);
+    expected.mutable_identity()->set_staged_version(file.staged().version());
+    *mutation.add_expected_entries() = std::move(expected);
+  }
+  const auto result = co_await call.apply_mutation(std::move(mutation));
+  if (file.has_staged() && result.has_error(ErrorCode::kExpired)) {
+    co_return make_error(ErrorCode::kConflict, "{} is open for writing, or has changed during the copy", file.path());
+  }
+  CO_RETURN_IF_ERROR(result);
+  co_return result->entry();
+}
+
 Task<Result<pb::Entry>> copy_file(Call& call, FileReader& source, pb::Attributes metadata) {
   const pb::Entry& entry = source.get_entry();
   if (entry.path() == call.get_path() && !call.get_fields().has_field("if-none-match")) {
@@ -80,7 +99,7 @@ Task<Result<pb::Entry>> copy_file(Call& call, FileReader& source, pb::Attributes
     std::optional<pb::Attributes> change = plan_metadata_change(entry.attributes(), metadata);
     if (!change) co_return entry;
     CO_RETURN_IF_ERROR(call.exchange.check_client_connected());
-    co_return co_await call.get_client().set_attributes(call.get_path(), *std::move(change));
+    co_return co_await set_version_attributes(call, entry, *std::move(change));
   }
   std::vector<std::pair<std::string, Digest>> digests;
   for (const std::string& name : list_copy_algorithms(call, entry)) {
@@ -89,6 +108,7 @@ Task<Result<pb::Entry>> copy_file(Call& call, FileReader& source, pb::Attributes
     digests.emplace_back(std::string(kChecksumFieldPrefix) + name, *algorithm);
   }
   CO_ASSIGN_OR_RETURN(const auto writer, co_await create_object(call, metadata));
+  if (entry.is_incomplete()) writer->mark_incomplete();
   CO_RETURN_IF_ERROR(co_await stream_copy(call, source, {0, entry.size()}, *writer, [&](const Buffer& data) {
     for (auto& [name, digest] : digests) digest.add_bytes(data);
   }));

@@ -14,8 +14,9 @@ struct Part {
   EntityTag tag;
   std::int64_t upload_unix_ns = 0;
   http::Fields checksums;
-  std::uint64_t list_id = 0;     // Orders the uploads. 0 from a shard of an older version.
-  std::string self_copy_source;  // Empty unless the part was copied from the object that the upload writes.
+  std::uint64_t list_id = 0;           // Orders the uploads. 0 from a shard of an older version.
+  std::string self_copy_source;        // Empty unless the part was copied from the object that the upload writes.
+  bool has_incomplete_source = false;  // The part was copied from a file with the mark `incomplete`.
 };
 
 struct Upload {
