@@ -88,11 +88,15 @@ class BlockerSearch {
     std::optional<Blocker::Cause> cause = find_listed_cause(pair, is_rejoin_);
     const bool is_acknowledged = peer.acknowledged_sequence() == local.last_sequence() &&
                                  peer.last_digest() == local.last_digest() && (peer.is_sealed() || !local.is_sealed());
-    if (!cause && local.last_sequence() != 0 && !is_acknowledged) {
-      // The peer compares the digest.
-      const Status status =
-          co_await acknowledge_position(local_client_, peer_client_, local.path(), local.last_sequence(),
-                                        local.last_digest(), false, local.is_sealed());
+    const bool has_missing_files = !local.missing_file_ids().empty();
+    if (!cause && local.last_sequence() != 0 && (!is_acknowledged || has_missing_files)) {
+      // The peer compares the digest. The list comes first, so that its files are at no time remote-safe there.
+      Status status;
+      if (has_missing_files) status = co_await acknowledge_dataset(local_client_, peer_client_, local);
+      if (status.is_ok()) {
+        status = co_await acknowledge_position(local_client_, peer_client_, local.path(), local.last_sequence(),
+                                               local.last_digest(), false, local.is_sealed());
+      }
       if (!status.has_error(ErrorCode::kConflict)) co_return status;
       cause = Blocker::CAUSE_OTHER_HISTORY;
     }

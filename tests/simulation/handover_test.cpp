@@ -277,6 +277,20 @@ TEST_F(HandoverTest, FileRecordedAsLostIsRemoteSafeOnlyAfterFormerPrimaryHasRest
   wait_for_replica(*north_);
 }
 
+TEST_F(HandoverTest, FileRecordedAsLostIsNotRemoteSafeIfWanFailsAtHandover) {
+  put_file("/b/p/d/lost", 1000);
+  wait_for_replica(*primary_);
+  record_lost_file(*primary_, "/b/p/d/lost");
+  TaskGroup tasks;
+  tasks.spawn_task([&]() -> Task<void> { std::ignore = co_await complete_handover(*primary_, false); });
+  const Deadline deadline = get_deadline();
+  while (require_value(run_task(read_dataset(*north_, "/b/p/d"))).acknowledged_sequence() == 0) {
+    ASSERT_LT(world_.get_clock().get_time(), deadline);
+  }
+  cluster_.set_wan_cut(true);
+  EXPECT_FALSE(require_value(run_task(north_->look_up_entry("/b/p/d/lost"))).is_remote_safe());
+}
+
 TEST_F(HandoverTest, FileThatNeitherSiteHasDelaysNoSwitch) {
   put_file("/b/p/d/first", 0);
   wait_for_replica(*primary_);
