@@ -9,6 +9,7 @@
 #include "metadata/service/list_packed_segments.h"
 #include "metadata/service/mutate_method.h"
 #include "metadata/service/pending_events.h"
+#include "metadata/service/purged_reusable_files.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/service/relocation_methods.h"
 #include "metadata/service/segment_methods.h"
@@ -72,6 +73,7 @@ class MetadataServiceImpl final : public MetadataService {
     register_method<pb::ListDatasets>(Access::kAdmin,
                                       std::bind_front(&MetadataServiceImpl::serve_dataset_listing, this));
     register_method<pb::ListReusableFiles>(Access::kServer, serve_list_reusable_files);
+    register_method<pb::FindPurgedReusableFiles>(Access::kServer, serve_find_purged_reusable_files);
     register_method<pb::ListDiscardedEvents>(Access::kServer, serve_list_discarded_events);
     register_method<pb::OpenSegment>(Access::kAnyKey, std::bind_front(&SegmentAllocator::open_segment, &allocator_));
     register_method<pb::ExtendSegment>(Access::kAnyKey,

@@ -6,6 +6,7 @@
 #include "metadata/state/missing_files.h"
 #include "metadata/state/site_role_checks.h"
 #include "proto/monitoring.pb.h"
+#include "proto/purged_files.pb.h"
 #include "replication/dataset_positions.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
@@ -26,6 +27,7 @@ constexpr std::size_t kPublicationBytes = kMiB;
 constexpr Duration kIdleTimeout = 5s;
 constexpr Duration kRequestTimeout = 30s;
 constexpr Duration kBacklogTimeout = 5s;
+constexpr std::uint32_t kPurgedFileSearchFormatVersion = 6;
 
 bool has_content(const pb::Event& event) {
   return (event.type() == pb::EVENT_TYPE_FILE || event.type() == pb::EVENT_TYPE_RECOVERED) && event.size() > 0;
@@ -44,6 +46,31 @@ Task<bool> has_capacity_for_purged_files(ReplicationResources resources, std::ui
   const TierUsage usage = compute_site_usage(spaces, view.get_settings());
   co_return usage.size_bytes == 0 ||
       2 * static_cast<double>(backlog_bytes) <= (kCapacityPolicy.refusal_level - usage.level) * usage.size_bytes;
+}
+
+bool has_stored_content(const pb::Layout& layout) { return layout.end_offset() > 0 || layout.is_purged(); }
+
+// A discarded history keeps the content of a file whose purge was not acknowledged. If the peer has skipped that
+// content, reusing it would revive the file with one copy, and fill the peer after a change of roles.
+Task<Status> exclude_skipped_purged_files(Client& local_client, const pb::ReadEvents::Response& peer_page,
+                                          std::set<std::uint64_t>& reusable_sequences) {
+  if (local_client.get_view().get_format_version() < kPurgedFileSearchFormatVersion) co_return Status{};
+  pb::FindPurgedReusableFiles::Request request;
+  for (int index = 0; index < peer_page.events_size(); ++index) {
+    const pb::Event& event = peer_page.events(index);
+    if (has_content(event) && !has_stored_content(peer_page.layouts(index)) &&
+        reusable_sequences.contains(event.sequence())) {
+      request.add_sequences(event.sequence());
+    }
+  }
+  if (request.sequences().empty()) co_return Status{};
+  request.set_dataset_path(peer_page.dataset().path());
+  request.set_shard_id(to_integer(get_dataset_shard(local_client.get_settings(), request.dataset_path())));
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await local_client.get_router().call_leader<pb::FindPurgedReusableFiles>(
+                          request, local_client.get_runtime().clock.get_deadline(kRequestTimeout)));
+  for (const std::uint64_t sequence : response.sequences()) reusable_sequences.erase(sequence);
+  co_return Status{};
 }
 
 }  // namespace
@@ -141,6 +168,7 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
     if (request.from_sequence() <= reusable_sequence_) {
       CO_ASSIGN_OR_RETURN(reusable_sequences, co_await list_reusable_files(resources_.local_client, dataset_path_,
                                                                            request.from_sequence(), request.limit()));
+      CO_RETURN_IF_ERROR(co_await exclude_skipped_purged_files(resources_.local_client, response, reusable_sequences));
     }
     CO_ASSIGN_OR_RETURN(const auto move_targets, co_await move_target_finder_.find_move_targets(response));
     bool skips_purged_files = last_failure_ == ErrorCode::kFull;
@@ -171,7 +199,7 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
       const bool skips_content = skips_purged_files && response.layouts(index).is_purged();
       const bool reuses_content = reusable_sequences.contains(pending.event.sequence());
       pending.copy.publication.set_reuses_content(reuses_content);
-      pending.has_peer_content = response.layouts(index).end_offset() > 0 || response.layouts(index).is_purged();
+      pending.has_peer_content = has_stored_content(response.layouts(index));
       pending.precedes_loss_or_purge = has_content(pending.event) && skips_content && !reuses_content;
       if (has_content(pending.event) && !skips_content && !reuses_content) {
         has_started_copy = true;

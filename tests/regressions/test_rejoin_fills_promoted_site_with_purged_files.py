@@ -4,6 +4,7 @@ copies the purged files to North, which then has no space for the unreplicated f
 With --control the purge events replicate before the primary fails.
 """
 
+import contextlib
 import os
 import random
 
@@ -34,7 +35,8 @@ def purge_frames(cluster):
     cluster.run_command("admin", "purge", "--yes", "/")
 
 
-def test_rejoin_fills_promoted_site_with_purged_files():
+@contextlib.contextmanager
+def open_cluster_after_promotion():
     with open_cluster("--wan-rate", "10MB/s", base_options=CODE_4_3_SITES + DEVICES) as (cluster, _):
         cluster.kill_site("north")
         erase_site(cluster, "north")
@@ -57,6 +59,11 @@ def test_rejoin_fills_promoted_site_with_purged_files():
         wait_until(lambda: f"{DATASET}/marker" in list_entries(cluster, "north"), "the marker replicates", 90)
         lose_primary(cluster)
         assert f"{DATASET}/kept" not in list_entries(cluster, "north")
+        yield cluster
+
+
+def test_rejoin_fills_promoted_site_with_purged_files():
+    with open_cluster_after_promotion() as cluster:
         cluster.put_bytes("/tomo/p/new/before", b"frame", site="north")
         restart_lost_primary(cluster)
         rejoin = try_command(cluster, "admin", "rejoin", "--yes", "--timeout", 60)
