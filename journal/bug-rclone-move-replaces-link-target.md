@@ -12,6 +12,20 @@
 
 **Why it is open:** `--dump headers` shows the same methods and URLs for that move and that copy: HEAD of the directory, the listing, and PUT of `mask`. No rule by key, client or age can refuse only the move. A plain move adds a HEAD of the link, as does a copy of a downloaded tree. A refusal that expires only delays the loss: the local file is already deleted, and the repeated move replaces the target.
 
-**Not tried:** keeping the replaced version of a staged file that has an alias. That refuses nothing, but needs stored state with a retention period.
+**Third attempt:** before rclone's PUT replaced a staged file that had an alias, the gateway gave that file the hard link `.replaced.ID.NAME` in its directory. That keeps its owner and mode, and refuses nothing. The prototype ran once for each case, and was dropped:
+
+| Case | Result |
+|---|---|
+| Plain move | The first bytes were kept under the new name. `applied_mask` still had the other bytes in one of two cases, with exit status 0 |
+| Move with `--fast-list --size-only` | Still lost, because its listing records no alias. The second attempt's records would cover it |
+| Ten downloads and updates with `rclone copy` | Ten additional files, which later downloads fetched and `finish` made immutable |
+| `rclone sync`, then `rclone check` | The sync exited with 0 and the check with 1. Without the prototype both exit with 0 |
+
+So it makes ordinary updates publish bytes that their owner has overwritten. One name for each file would bound the space, but the next update would then drop the only copy.
+
+**Not built:**
+
+- Keeping the version outside the namespace for the retention period. It avoids those files, but staged files have no retention or restore, and the finish, purges and quotas would all have to cover it. The link would still have the wrong bytes, and nothing would tell the user to restore.
+- Another time, size or digest for a link. A downloaded file has whatever time the gateway reported, `--size-only` ignores it, and a wrong size or digest fails every download.
 
 **Tests:** `tests/regressions/test_rclone_move_overwrites_target_of_compared_link.py` and `test_rclone_fast_list_move_replaces_link_target.py`, which are expected to fail. The first passes if the upload ends before the comparison.
