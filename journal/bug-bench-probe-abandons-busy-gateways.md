@@ -10,15 +10,15 @@
 
 **Fix.** A client also runs at most four handshakes with one gateway, and the waiting requests take the connections that become free. An expired probe abandons a gateway only if it has sent no response and completed no TLS handshake meanwhile. The two changes were not measured apart.
 
-All runs had two reserved cores of a busy virtual machine, and 945 files. The host took more CPU time from the first three than from any run with the fix, so the rows overstate the gain.
+All runs had two reserved cores of a busy virtual machine. Steal time decides much: the earlier client passed at up to 5%, and no run with the fix had the 17% or more at which the earlier one failed.
 
-| Client | Run | Time that the host took | Errors | Longest stall, s |
+| Client | Run | Steal time | Errors | Longest stall, s |
 |---|---|---|---|---|
-| Only the doubling | The test | Not sampled | 918 | |
-| | Its load and faults, in a script | 17% in one sample | 592 | 89 |
-| | The same with devices in memory | 10 to 50%; 5% in one sample | 415; 0 | 94; 35 |
-| The fix | The test | 0%; 6%; 5% | 0; 0; 0 | |
-| | The script | 0%; 0% | 0; 0 | 16; 11 |
+| Only the doubling | The test | Not sampled; 21%; 4% | 918; 203; 0 | |
+| | Its load and faults, in a script | 17% in one sample; 3% | 592; 0 | 89; 30 |
+| | The same with devices in memory | 7 to 50%; 5% in one sample | 415; 0 | 94; 35 |
+| The fix | The test, six times | 0 to 8% | 0 | |
+| | The script | 0%; 0%; 12% | 0; 0; 0 | 16; 11; 24 |
 | | With devices in memory | Under 3% | 0 | 12 |
 
 **Cost.** After several silent gateways, the benchmark leaves the next one later. A client of a distant gateway opens many connections more slowly. [The remaining stall](bug-untraced-stalls.md) comes with exhausted cores.
