@@ -6,6 +6,6 @@
 
 **Cause:** a shard with the role of a replica refuses `GetPendingEvents` with `kInvalidArgument`. A client whose map still calls that site the primary passes the error on. This is from reading the code.
 
-**Open:** the wait should refresh the map and start again while the roles differ, as [a lookup does](bug-switch-reports-lost-primary.md). No fix was tested in time for this version.
+**Fix:** the wait asks another server for the map and starts again, as [a lookup does](bug-switch-reports-lost-primary.md). After 6 failure timeouts it returns a transient error.
 
-**Test:** `tests/regressions/test_wait_denies_replica_during_switch.py` is expected to fail in some runs.
+**Test:** `tests/regressions/test_wait_denies_replica_during_switch.py`.

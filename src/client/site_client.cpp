@@ -180,6 +180,19 @@ Task<Result<pb::MutationResult>> SiteClient::apply_checked_mutation(pb::Mutation
   co_return result;
 }
 
+Task<bool> SiteClient::wait_after_role_mismatch(std::uint32_t failure_count, std::optional<Deadline>& deadline) {
+  site_->select_next_server();
+  Clock& clock = site_->get_clock();
+  if (!deadline) {
+    deadline = std::min(site_->get_operation_deadline(),
+                        clock.get_deadline(kRoleChangeTimeoutFactor * get_view().get_failure_timeout()));
+  }
+  const TimePoint retry_time = clock.get_deadline(get_retry_delay(failure_count));
+  if (retry_time >= *deadline) co_return false;
+  co_await clock.sleep_until(retry_time);
+  co_return true;
+}
+
 template <typename Method>
 Task<Result<typename Method::Response>> SiteClient::call_with_expected_role(std::string dataset_path,
                                                                             typename Method::Request request) {
@@ -194,19 +207,11 @@ Task<Result<typename Method::Response>> SiteClient::call_with_expected_role(std:
     response = co_await site_->call_dataset<Method>(dataset_path, request);
     if (has_new_role || response.has_error(ErrorCode::kNotReplicated)) co_return response;
     // The error came only from expects_primary: the map of this client or that of the shard's leader is outdated.
-    site_->select_next_server();
-    Clock& clock = site_->get_clock();
-    if (!deadline) {
-      deadline = std::min(site_->get_operation_deadline(),
-                          clock.get_deadline(kRoleChangeTimeoutFactor * get_view().get_failure_timeout()));
-    }
-    const TimePoint retry_time = clock.get_deadline(get_retry_delay(failure_count));
-    if (retry_time >= *deadline) {
+    if (!co_await wait_after_role_mismatch(failure_count, deadline)) {
       co_return make_error(ErrorCode::kUnavailable,
                            "cannot look up a name in dataset {} while the role of site {} changes", dataset_path,
                            get_settings().site_name());
     }
-    co_await clock.sleep_until(retry_time);
   }
 }
 

@@ -54,6 +54,8 @@ class SiteClient final : public Client {
   Task<Status> join_staged_parts(std::string path);
   // Normalizes `path` in place.
   Task<Result<pb::LookUp::Response>> look_up_path(std::string& path, pb::LookUp::Request request = {});
+  // Selects another server for the map, and delays the next attempt. Sets `deadline` if unset; returns false at it.
+  Task<bool> wait_after_role_mismatch(std::uint32_t failure_count, std::optional<Deadline>& deadline);
   // Repeats a call that has failed because this site no longer has the role of the client's map.
   template <typename Method>
   Task<Result<typename Method::Response>> call_with_expected_role(std::string dataset_path,

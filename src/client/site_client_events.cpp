@@ -3,6 +3,7 @@
 #include "client/site_client.h"
 #include "topology/datasets.h"
 #include "topology/event_identity.h"
+#include "topology/map_entries.h"
 #include "topology/staging_prefixes.h"
 
 namespace paldera {
@@ -86,7 +87,19 @@ Task<Result<pb::DatasetState>> SiteClient::follow_dataset(std::string dataset_pa
 Task<Status> SiteClient::wait_until_remote_safe(std::string path, Deadline deadline) {
   // The former primary may have rejoined since the last refresh.
   if (get_role() == pb::SITE_ROLE_PROMOTED) co_await site_->refresh_map();
-  co_return co_await remote_safety_.wait_for_path(std::move(path), deadline);
+  CO_ASSIGN_OR_RETURN(path, normalize_path(path));
+  std::optional<Deadline> role_deadline;
+  for (std::uint32_t failure_count = 1;; ++failure_count) {
+    const bool expects_primary = is_primary_site(get_role());
+    Status status = co_await remote_safety_.wait_for_path(path, deadline);
+    // A shard refuses a valid path with kInvalidArgument only if it does not have the primary role.
+    if (!expects_primary || !status.has_error(ErrorCode::kInvalidArgument)) co_return status;
+    if (!co_await wait_after_role_mismatch(failure_count, role_deadline)) {
+      co_return make_error(ErrorCode::kUnavailable, "cannot wait for {} while the role of site {} changes", path,
+                           get_settings().site_name());
+    }
+    co_await site_->refresh_map();
+  }
 }
 
 }  // namespace paldera

@@ -9,14 +9,13 @@ import threading
 import time
 
 from two_site_scenarios import open_cluster, try_command, wait_until_remote_safe
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 SITES = ("primary", "north")
 SWITCH_COUNT = 16
 PATH = "/mx/p1/scan/frame"
 
 
-@intermittent_known_issue
 def test_wait_denies_replica_during_switch():
     with open_cluster() as (cluster, _), concurrent.futures.ThreadPoolExecutor(4) as pool:
         cluster.put_bytes(PATH, b"frame")
