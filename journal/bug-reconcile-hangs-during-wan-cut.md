@@ -8,8 +8,10 @@
 
 **Wrong guess:** that a wait inside the merge had no deadline. Each has one.
 
-**Fix:** once attempts have failed for 60 s, North answers `kTimeout` with the last cause. A merge starts no further file after a transient error. `admin rejoin` still waits, up to its `--timeout`.
+**Fix:** once attempts have failed for 60 s, North answers `kTimeout` with the last cause. A merge starts no further file after an error. `admin rejoin` still waits, up to its `--timeout`.
+
+**First attempt:** the 60 s also counted an attempt that had advanced. An independent test cut the WAN twice for 75 s, and the command failed, which version 0.5.0 does not. An attempt that stores more entries than the one before now restarts the timeout.
 
 **Cost:** after a longer cut, the operator must repeat the command. On real processes it failed after 184 s, and survived cuts of 8 and 20 s.
 
-**Test:** `RollbackTest.ReconciliationReportsALastingWanCutAndSurvivesAShortOne`.
+**Tests:** `RollbackTest.ReconciliationReportsALastingWanCutAndSurvivesAShortOne`, `tests/regressions/test_reconcile_fails_at_second_short_wan_cut.py`.

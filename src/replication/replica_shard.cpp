@@ -40,6 +40,8 @@ Task<Status> ReplicaShard::attempt_reconciliation(std::string dataset_path, pb::
   if (resources_.clock.get_time() - last_failure_time_ >= kReconciliationRetryTimeout) first_failure_time_.reset();
   const Status status = co_await reconcile_dataset(dataset_path, progress);
   last_failure_time_ = resources_.clock.get_time();
+  const std::uint64_t stored_count = progress.merged_count() + progress.set_aside_count();
+  if (stored_count > std::exchange(last_stored_count_, stored_count)) first_failure_time_.reset();
   const TimePoint first_failure_time = std::exchange(first_failure_time_, std::nullopt).value_or(last_failure_time_);
   if (!status.has_error(ErrorCode::kUnavailable)) co_return status;
   if (last_failure_time_ - first_failure_time >= kReconciliationRetryTimeout) {
