@@ -10,6 +10,6 @@
 
 **Rejected:** copying one file at a time, which would also serialize the lookups and the transfers.
 
-**Cost:** a dataset's closes cross the WAN one after the other, so a merge of small files can take up to 16 times as long (not measured). The files after an unreadable one wait until it is recorded as lost.
+**Cost:** a dataset's closes cross the WAN one after the other, so a rejoin of 2,000 files of 4 kB took 68 and 74 s instead of 9.4 s (one run), on a loaded machine. The files after an unreadable one wait until it is recorded as lost.
 
 **Test:** `tests/regressions/test_rejoin_publishes_files_out_of_close_order.py`.

@@ -21,11 +21,11 @@ namespace {
 constexpr std::uint32_t kEventsPerPage = 256;
 constexpr int kMaxNoteCount = 256;
 
-// Whether `directory` keeps some users from its entries, and `replacement` has another owner, group or mode.
+// Whether `directory` keeps some users from its entries, whom `replacement` may admit.
 bool loses_restrictions(const pb::Attributes& directory, const pb::Attributes& replacement) {
   return directory.has_mode() && is_private_directory_mode(directory.mode()) &&
-         (directory.mode() != replacement.mode() || directory.user_id() != replacement.user_id() ||
-          directory.group_id() != replacement.group_id());
+         (!replacement.has_mode() || (replacement.mode() & ~directory.mode() & (S_IXGRP | S_IXOTH)) != 0 ||
+          directory.user_id() != replacement.user_id() || directory.group_id() != replacement.group_id());
 }
 
 class HistoryMerge {
@@ -257,7 +257,10 @@ class HistoryMerge {
     if (tries_own_path) {
       CO_ASSIGN_OR_RETURN(const bool keeps_restrictions,
                           co_await prepare_directory(std::string(get_parent_path(entry.path()))));
-      if (!keeps_restrictions && entry.type() == pb::ENTRY_TYPE_FILE) restrict_to_owner(*entry.mutable_attributes());
+      if (!keeps_restrictions && entry.type() == pb::ENTRY_TYPE_FILE) {
+        restrict_to_owner(*entry.mutable_attributes());
+        add_unrepeated_note(entry.path(), "group_and_other_permissions");
+      }
     }
     CO_ASSIGN_OR_RETURN(std::string path, co_await target_.store_entry(entry, reader, tries_own_path));
     if (path == entry.path()) {

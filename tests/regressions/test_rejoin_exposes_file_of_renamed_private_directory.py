@@ -61,10 +61,11 @@ def check_file_after_chmod_during_cut(directory):
             assert run_as_user(OWNER_ID, "sh", "-c", 'echo private > "$0"', mount.get_path(path)).returncode == 0
         lose_primary(cluster)
         restart_lost_primary(cluster)
-        cluster.run_command("admin", "rejoin", "--yes")
+        report = cluster.run_command("admin", "rejoin", "--yes").stdout.decode()
         with open_mount(cluster, site="north") as mount:
             contents = [run_as_user(user_id, "cat", mount.get_path(path)).stdout for user_id in (OWNER_ID, OTHER_ID)]
         require_promise(contents[0] and not contents[1], "only the owner reads the file", contents)
+        assert IS_CONTROL or f"{path}: not repeated: group_and_other_permissions" in report, report
 
 
 def test_rejoin_exposes_file_of_directory_made_private_during_cut():
