@@ -8,6 +8,8 @@
 
 **Fix:** the change requires the staged version that the copy has read, and is 409 `OperationAborted` otherwise, as a PUT over an open file is. Removing the time at the close was rejected: `cp -a` on a mount sets that attribute between its last write and its close.
 
+**The first version** omitted the copy in parts, which rclone uses above 4.656 GiB. A test by a model that wrote none of it found that.
+
 **Cost:** S3 cannot change a staged file's metadata between a writer's first change and its close.
 
-**Test:** `tests/regressions/test_rclone_skips_staged_file_changed_during_copy.py`.
+**Tests:** `tests/regressions/test_rclone_skips_staged_file_changed_during_copy.py` and `test_multipart_self_copy_changes_later_version.py`.

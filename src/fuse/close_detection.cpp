@@ -133,7 +133,7 @@ class HolderSearch {
     verdict_.has_mapping = users_.may_be_mapped && find_shared_mapping(thread_id, users_.file) != Reference::kAbsent;
     // Reading the table of an io_uring can wait for its lock.
     const auto is_registered = [&](std::size_t number) {
-      return !may_block() || has_registered_file(thread_id, number, users_.name);
+      return !may_block() || has_registered_file(thread_id, number, users_.file, users_.name);
     };
     if (!verdict_.has_mapping && std::ranges::none_of(ring_numbers, is_registered)) return false;
     if (is_writer(status.process_id)) verdict_.watched_ids.push_back(status.process_id);

@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/openat2.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
@@ -165,6 +166,32 @@ std::vector<std::size_t> list_shared_mappings(const std::string& mappings, const
     if (mappings[end_offset - 1] == 's') offsets.push_back(end_offset - 4);
   }
   return offsets;
+}
+
+std::string decode_octal_escapes(std::string text) {
+  for (std::size_t offset = 0; offset + 3 < text.size(); ++offset) {
+    if (text[offset] != '\\') continue;
+    const auto character = static_cast<char>(std::strtol(text.substr(offset + 1, 3).c_str(), nullptr, 8));
+    text.replace(offset, 4, 1, character);
+  }
+  return text;
+}
+
+// The device of `path` below the thread's root. Unset unless the kernel's cache resolves it, because a lookup could
+// wait for this mount.
+std::optional<dev_t> find_cached_device(pid_t thread_id, const std::string& path) {
+  constexpr int kMaxAttemptCount = 3;  // Any concurrent mount() or umount() fails an attempt.
+  const FileDescriptor root(open(fmt::format("/proc/{}/root", thread_id).c_str(), O_PATH | O_CLOEXEC));
+  const open_how options{.flags = O_PATH | O_CLOEXEC,
+                         .resolve = RESOLVE_CACHED | RESOLVE_IN_ROOT | RESOLVE_NO_SYMLINKS};
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const FileDescriptor file(
+        static_cast<int>(syscall(SYS_openat2, root.get(), path.c_str(), &options, sizeof(options))));
+    if (!file.is_open()) continue;
+    const auto identity = read_file_identity(AT_FDCWD, fmt::format("/proc/self/fd/{}", file.get()).c_str());
+    if (identity) return identity->device;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -353,18 +380,18 @@ Reference find_writable_descriptor(pid_t thread_id, const FileIdentity& file, De
 }
 
 // A line is "INDEX: PATH" with octal escapes, and in older kernels "INDEX: NAME".
-bool has_registered_file(pid_t thread_id, std::size_t ring_number, std::string_view name) {
+bool has_registered_file(pid_t thread_id, std::size_t ring_number, const FileIdentity& file, std::string_view name) {
   const std::string text = read_text(fmt::format("/proc/{}/fdinfo/{}", thread_id, ring_number)).value_or("");
   const std::size_t begin_offset = text.find("\nUserFiles:");
   if (begin_offset == std::string::npos) return false;
   const std::string files = text.substr(begin_offset, text.find("\nUserBufs:") - begin_offset) + "\n";
-  std::string escaped_name;
-  for (const char character : name) {
-    const bool is_escaped = std::string_view(" \t\n\\").find(character) != std::string_view::npos;
-    escaped_name += is_escaped ? fmt::format("\\{:03o}", static_cast<int>(character)) : std::string(1, character);
+  const std::string suffix = fmt::format("/{}", name);
+  for (std::size_t offset = files.find(": /"); offset != std::string::npos; offset = files.find(": /", offset)) {
+    offset += 2;
+    const std::string path = decode_octal_escapes(files.substr(offset, files.find('\n', offset) - offset));
+    if (path.ends_with(suffix) && find_cached_device(thread_id, path).value_or(file.device) == file.device) return true;
   }
-  return files.find(fmt::format("/{}\n", escaped_name)) != std::string::npos ||
-         files.find(fmt::format(": {}\n", name)) != std::string::npos;
+  return files.find(fmt::format(": {}\n", name)) != std::string::npos;
 }
 
 Reference find_shared_mapping(pid_t thread_id, const FileIdentity& file) {

@@ -104,8 +104,9 @@ using DescriptorInodes = std::vector<std::uint64_t>;
 Reference find_writable_descriptor(pid_t thread_id, const FileIdentity& file, DescriptorInodes* known_inodes = nullptr,
                                    std::vector<std::uint64_t>* socket_inodes = nullptr,
                                    std::vector<std::size_t>* ring_numbers = nullptr);
-// Whether a file of this base name is registered with the io_uring. The kernel shows no inode numbers there.
-bool has_registered_file(pid_t thread_id, std::size_t ring_number, std::string_view name);
+// Whether a file of this base name is registered with the io_uring. The kernel shows no inode numbers there, so only a
+// path that is known to be on another device than `file` is excluded.
+bool has_registered_file(pid_t thread_id, std::size_t ring_number, const FileIdentity& file, std::string_view name);
 // Only a mapping that is writable, or can be made so, counts.
 Reference find_shared_mapping(pid_t thread_id, const FileIdentity& file);
 std::vector<pid_t> list_threads(pid_t process_id);

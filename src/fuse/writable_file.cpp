@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "base/path.h"
 #include "fuse/exhaustion_check.h"
@@ -31,6 +33,16 @@ Error make_closed_error() { return {ErrorCode::kAlreadyExists, "the last close o
 bool has_process_ended(pid_t process_id) {
   const std::optional<ThreadStatus> status = read_thread_status(process_id);
   return !status || !status->has_memory;
+}
+
+// Blocks. Whether the process may have a reference that ends without a FLUSH.
+bool has_mapping_or_registration(pid_t process_id, const FileIdentity& file, std::string_view name) {
+  if (find_shared_mapping(process_id, file) != Reference::kAbsent) return true;
+  std::vector<std::size_t> ring_numbers;
+  // If a descriptor ends this search early, its FLUSH starts another watch.
+  find_writable_descriptor(process_id, file, nullptr, nullptr, &ring_numbers);
+  return std::ranges::any_of(ring_numbers,
+                             [&](std::size_t number) { return has_registered_file(process_id, number, file, name); });
 }
 
 }  // namespace
@@ -381,13 +393,15 @@ Status WritableFile::check_inspections() {
 
 // A process needs a descriptor to map the file again, and the FLUSH of that starts another watch.
 Task<void> WritableFile::end_unneeded_watches() {
+  if (!is_open()) co_return;
+  const std::string name(get_base_name(get_node().path));
   std::unique_lock lock(mutex_);
   const std::map<pid_t, WatchedProcess> processes = shared_.watched_processes;
   const FileIdentity file = shared_.users.file;
   lock.unlock();
   for (const auto& [id, process] : processes) {
-    const auto is_unmapped = [file, watch = process.watch]() -> Result<bool> {
-      return find_shared_mapping(watch->get_process_id(), file) == Reference::kAbsent && watch->is_running();
+    const auto is_unmapped = [file, name, watch = process.watch]() -> Result<bool> {
+      return !has_mapping_or_registration(watch->get_process_id(), file, name) && watch->is_running();
     };
     Clock& clock = worker_.get_clock();
     const Result<bool> is_unneeded = co_await run_with_deadline(clock, clock.get_deadline(kInspectionTimeout),

@@ -162,7 +162,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   Task<Status> handle_flush(std::optional<Closer> closer, bool is_evidently_last, FileHolder holder,
                             std::uint64_t change_count);
   void record_verdict(const CloseVerdict& verdict, const FileHolder& holder);
-  // Ends the watches of running processes that no longer have the file mapped.
+  // Ends the watches of running processes that no longer have the file mapped, or registered with an io_uring.
   Task<void> end_unneeded_watches();
   bool begin_closing(std::uint64_t change_count);
   Task<Status> close_file();

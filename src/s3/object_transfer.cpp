@@ -4,6 +4,7 @@
 #include "erasure/row_layout.h"
 #include "s3/object_metadata.h"
 #include "s3/protocol_extensions.h"
+#include "topology/entry_identity.h"
 
 namespace paldera::s3 {
 namespace {
@@ -166,6 +167,23 @@ Task<Result<std::shared_ptr<FileReader>>> open_copy_source(Call& call) {
   co_return std::move(object.reader);
 }
 
+Task<Result<pb::Entry>> set_version_attributes(const Call& call, const pb::Entry& file, pb::Attributes change) {
+  pb::Mutation mutation;
+  mutation.mutable_set_attributes()->set_path(file.path());
+  *mutation.mutable_set_attributes()->mutable_attributes() = std::move(change);
+  if (file.has_staged()) {
+    pb::ExpectedEntry expected = make_expected_entry(file.path(), file);
+    expected.mutable_identity()->set_staged_version(file.staged().version());
+    *mutation.add_expected_entries() = std::move(expected);
+  }
+  const auto result = co_await call.apply_mutation(std::move(mutation));
+  if (file.has_staged() && result.has_error(ErrorCode::kExpired)) {
+    co_return make_error(ErrorCode::kConflict, "{} is open for writing, or has changed during the copy", file.path());
+  }
+  CO_RETURN_IF_ERROR(result);
+  co_return result->entry();
+}
+
 Task<Result<pb::Entry>> conclude_close(Call& call, Result<pb::Entry> entry, pb::Attributes metadata,
                                        bool replaces_metadata) {
   if (entry.has_error(ErrorCode::kAlreadyExists) && call.get_fields().has_field("if-none-match")) {
@@ -178,6 +196,9 @@ Task<Result<pb::Entry>> conclude_close(Call& call, Result<pb::Entry> entry, pb::
   std::optional<pb::Attributes> change = plan_metadata_change(entry->attributes(), metadata);
   if (!change || !(has_user_metadata || replaces_metadata)) co_return entry;
   CO_RETURN_IF_ERROR(call.exchange.check_client_connected());
+  if (replaces_metadata && entry->has_staged()) {
+    co_return co_await set_version_attributes(call, *entry, *std::move(change));
+  }
   co_return co_await call.get_client().set_attributes(call.get_path(), *std::move(change));
 }
 

@@ -41,4 +41,7 @@ Task<Result<std::shared_ptr<FileReader>>> open_copy_source(Call& call);
 Task<Result<pb::Entry>> conclude_close(Call& call, Result<pb::Entry> entry, pb::Attributes metadata,
                                        bool replaces_metadata = false);
 
+// Metadata such as rclone's modification time describes the bytes of `file`, so a later staged version must not get it.
+Task<Result<pb::Entry>> set_version_attributes(const Call& call, const pb::Entry& file, pb::Attributes change);
+
 }  // namespace paldera::s3

@@ -10,7 +10,6 @@
 #include "s3/object_transfer.h"
 #include "s3/operations.h"
 #include "topology/datasets.h"
-#include "topology/entry_identity.h"
 
 namespace paldera::s3 {
 namespace {
@@ -69,24 +68,6 @@ std::vector<std::string> list_copy_algorithms(const Call& call, const pb::Entry&
     if (name && find_algorithm(*name)) names.emplace_back(*name);
   }
   return names;
-}
-
-// Metadata such as rclone's modification time describes the bytes of `file`, so a later staged version must not get it.
-Task<Result<pb::Entry>> set_version_attributes(const Call& call, const pb::Entry& file, pb::Attributes change) {
-  pb::Mutation mutation;
-  mutation.mutable_set_attributes()->set_path(file.path());
-  *mutation.mutable_set_attributes()->mutable_attributes() = std::move(change);
-  if (file.has_staged()) {
-    pb::ExpectedEntry expected = make_expected_entry(file.path(), file);
-    expected.mutable_identity()->set_staged_version(file.staged().version());
-    *mutation.add_expected_entries() = std::move(expected);
-  }
-  const auto result = co_await call.apply_mutation(std::move(mutation));
-  if (file.has_staged() && result.has_error(ErrorCode::kExpired)) {
-    co_return make_error(ErrorCode::kConflict, "{} is open for writing, or has changed during the copy", file.path());
-  }
-  CO_RETURN_IF_ERROR(result);
-  co_return result->entry();
 }
 
 Task<Result<pb::Entry>> copy_file(Call& call, FileReader& source, pb::Attributes metadata) {
