@@ -319,6 +319,11 @@ Task<Status> return_fenced_dataset(Client& local_client, Client& peer_client, st
   pb::Mutation::MarkHistory mark;
   mark.set_discarded_digest(local.last_digest());
   mark.set_reusable_sequence(outcome.common_sequence);
+  if (outcome.common_sequence == 0 && local_client.get_view().get_format_version() >= 6) {
+    // The history may have the target of a move, or the entries of unmerged datasets. Only a peer's event releases it.
+    CO_ASSIGN_OR_RETURN(const pb::Dataset merged, co_await read_dataset(peer_client, dataset_path));
+    mark.set_starts_replacement(merged.last_sequence() != 0);
+  }
   co_return co_await mark_history(local_client, std::move(dataset_path), std::move(mark));
 }
 

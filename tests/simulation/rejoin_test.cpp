@@ -128,6 +128,8 @@ TEST_F(InterruptedRejoinTest, AdminReadsDiscardedHistoriesAtTheFencedSite) {
   world_.run_for(3min);
   for (const std::string& path : merged_paths_) ASSERT_EQ(read_primary_dataset(path).last_sequence(), 0) << path;
   expect_common_files(*primary_);
+  ASSERT_EQ(read_primary_dataset("/b/p/new").last_sequence(), 0);
+  EXPECT_TRUE(is_ok(check_file(*primary_, "/b/p/new/late")));
   EXPECT_EQ(require_value(run_task(primary_->list_directory({.path = "/b/p/d"}))).entries_size(), 3);
   EXPECT_TRUE(has_error(run_task(primary_->look_up_entry("/b/p/d/unknown")), ErrorCode::kNotReplicated));
 }

@@ -230,7 +230,10 @@ Status discard_history(ShardUpdate& update, pb::DatasetRecord& record, const pb:
   end_staging(update, record);
   pb::DatasetRecord empty = make_next_history(update, record, request.reusable_sequence());
   empty.set_reusable_dataset_id(record.dataset_id());
-  if (request.reusable_sequence() == 0) retire_reusable_files(update, empty);
+  // At a fenced site, starts_replacement retains a history without common events until the peer's first event arrives.
+  const bool retains_history =
+      update.get_format_version() >= 6 && update.get_role() == pb::SITE_ROLE_FENCED && request.starts_replacement();
+  if (request.reusable_sequence() == 0 && !retains_history) retire_reusable_files(update, empty);
   record = std::move(empty);
   return {};
 }
