@@ -290,7 +290,9 @@ Task<Status> FileSystem::rename_open_file(Worker& worker, const NodeState& node,
   if (worker.get_dataset_path(node.path) != worker.get_dataset_path(new_path)) {
     co_return make_error(ErrorCode::kCrossDataset, "{} is in another dataset", new_path);
   }
-  CO_RETURN_IF_ERROR(co_await check_creation(worker, target.node_id, target.name));
+  const Status name_status = to_status(co_await check_creation(worker, target.node_id, target.name));
+  // A rename adds no file, so the proposal's quota does not apply.
+  if (!name_status.is_ok() && !name_status.has_error(ErrorCode::kFull)) co_return name_status;
   CO_RETURN_IF_ERROR(node.file->change_attributes({}));
   nodes_.move_unpublished_file(node.id, target.node_id, target.name);
   const Status status = co_await node.file->update_name_reservation();

@@ -30,6 +30,9 @@ bool starts_file(const pb::Mutation& mutation) {
          (write.creates_draft() || (write.draft_id() == 0 && write.part_draft_ids().empty()));
 }
 
+// A finish makes each hard link a file.
+bool adds_file(const pb::Mutation& mutation) { return starts_file(mutation) || mutation.has_make_hard_link(); }
+
 bool creates_dataset_entry(const pb::Mutation& mutation) {
   if (mutation.has_write_file()) return mutation.write_file().creates_parents() || !mutation.write_file().publishes();
   return mutation.has_restore_file() || mutation.make_directory().creates_parents() ||
@@ -248,12 +251,11 @@ class MutateCall {
                                      !principal_.has_permission(pb::PERMISSION_READ, get_target_path(mutation)));
       operation.set_waits_for_name(is_polling(mutation) ||
                                    (waits_for_name && !expired_serials_.contains(mutation.request_serial())));
-      if (!refusals_.empty() && starts_file(mutation)) {
-        *operation.mutable_refusal() = to_proto(
-            check_refusals(refusals_, get_target_path(mutation), session_.is_staging_dataset(mutation.dataset_path())));
+      if (!refusals_.empty() && adds_file(mutation)) {
+        const bool is_staged = mutation.has_make_hard_link() || is_new_file_staged(session_, mutation.dataset_path());
+        *operation.mutable_refusal() = to_proto(check_refusals(refusals_, get_target_path(mutation), is_staged));
       }
-      if (const Status status = check_proposal_accepts_mutation(session_, principal_, mutation,
-                                                                starts_file(mutation) || mutation.has_make_hard_link());
+      if (const Status status = check_proposal_accepts_mutation(session_, principal_, mutation, adds_file(mutation));
           !status.is_ok()) {
         *operation.mutable_refusal() = to_proto(status);
       }
@@ -371,7 +373,7 @@ Task<Result<std::string>> serve_mutate(ShardSession& session, DatasetLifecycle& 
   }
   // Replication and relocation continue at a full site (I12).
   std::vector<pb::WriteRefusal> refusals;
-  if (!call.principal->is_server() && std::ranges::any_of(request.mutations(), starts_file)) {
+  if (!call.principal->is_server() && std::ranges::any_of(request.mutations(), adds_file)) {
     refusals =
         co_await admission_gate.list_refusals(kRefusalNoticeFactor * session.get_failure_timeout(), call.deadline);
   }

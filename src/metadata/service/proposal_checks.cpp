@@ -56,6 +56,17 @@ bool is_accepted_when_closed(const Principal& principal, const pb::Mutation& mut
   }
 }
 
+// Scans the drafts of the shard.
+bool has_draft(const KeyValueReader& state, std::string_view dataset_path) {
+  bool is_found = false;
+  scan_prefix(state, make_key(Table::kDraft), {}, [&](std::string_view key, std::string_view) {
+    const auto draft = read_record<pb::DraftRecord>(state, make_key(Table::kDraft, take_key_integer(key)));
+    is_found = draft && draft->dataset_path() == dataset_path;
+    return !is_found;
+  });
+  return is_found;
+}
+
 }  // namespace
 
 Status check_proposal_accepts_file(const ShardSession& session, const Principal& principal, std::string_view path) {
@@ -67,9 +78,10 @@ Status check_proposal_accepts_rows(const ShardSession& session, const Principal&
                                    std::string_view dataset_path) {
   const std::optional<pb::ProposalRefusal> refusal = find_refusal(session, principal, dataset_path);
   if (!refusal || !has_notice_ended(session, *refusal)) return {};
-  // The draft of an open file has created its dataset.
+  // A draft without rows does not create the record of its dataset.
   const std::optional<pb::DatasetRecord> dataset = session.read_dataset(dataset_path);
-  const bool may_have_open_files = dataset && is_live_dataset(*dataset);
+  const bool may_have_open_files =
+      (dataset && is_live_dataset(*dataset)) || has_draft(session.get_state(), dataset_path);
   if (may_have_open_files && !exceeds_hard_limit(refusal->size_bytes(), refusal->quota_bytes())) return {};
   return make_proposal_error(*refusal, dataset_path);
 }

@@ -7,6 +7,7 @@
 #include "metadata/service/proposal_checks.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/service/staged_reads.h"
+#include "metadata/service/staging_maintenance.h"
 #include "metadata/state/digest_concealment.h"
 #include "metadata/state/drafts.h"
 #include "metadata/state/expected_entries.h"
@@ -15,7 +16,6 @@
 #include "metadata/state/site_role_checks.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
-#include "topology/staging_prefixes.h"
 
 namespace paldera::metadata {
 namespace {
@@ -154,13 +154,14 @@ Result<pb::GetLayout::Response> locate_directory(const ShardSession& session, co
   return response;
 }
 
-// What publishing a file of unknown bytes under the free name `path` would fail with.
+// What publishing a file of unknown bytes under the free name `path` would fail with, disregarding quotas.
 Status check_file_creation(const ShardSession& session, const Principal& principal, std::string_view path) {
   const std::optional<pb::DatasetRecord> dataset =
       session.read_dataset(get_entry_dataset(session.get_settings(), path));
   RETURN_IF_ERROR(check_site_accepts_data(session.get_role(), dataset ? &*dataset : nullptr, false));
   RETURN_IF_ERROR(principal.check_permission(pb::PERMISSION_WRITE, path));
-  RETURN_IF_ERROR(check_proposal_accepts_file(session, principal, path));
+  const Status proposal_status = check_proposal_accepts_file(session, principal, path);
+  if (!proposal_status.has_error(ErrorCode::kFull)) RETURN_IF_ERROR(proposal_status);
   if (!dataset) return {};
   if (is_live_dataset(*dataset)) RETURN_IF_ERROR(check_dataset_open(*dataset));
   if (dataset->dataset().has_staging()) {
@@ -239,13 +240,13 @@ Task<Result<pb::LookUp::Response>> serve_look_up(ShardSession& session, const Ca
   Result<pb::LookUp::Response> found = co_await look_up_entry(session, call, request);
   if (!request.checks_creation() || !found.has_error(ErrorCode::kNotFound)) co_return found;
   pb::LookUp::Response response;
-  const Status creation_status = check_file_creation(session, *call.principal, request.path());
+  Status creation_status = check_file_creation(session, *call.principal, request.path());
+  // The quota is checked last, because the rename of an open file ignores kFull.
+  if (creation_status.is_ok()) creation_status = check_proposal_accepts_file(session, *call.principal, request.path());
   *response.mutable_creation_status() = to_proto(creation_status);
   const std::string_view dataset_path = get_entry_dataset(session.get_settings(), request.path());
   const auto dataset = session.read_dataset(dataset_path);
-  response.set_is_staging(dataset && is_live_dataset(*dataset)
-                              ? dataset->dataset().has_staging()
-                              : is_staged_by_default(session.get_view(), dataset_path));
+  response.set_is_staging(is_new_file_staged(session, dataset_path));
   if (!creation_status.has_error(ErrorCode::kNameNotReleased)) co_return response;
   if (auto file =
           dataset ? DatasetReader(session.get_state(), *dataset).find_vacating_file(request.path()) : std::nullopt) {

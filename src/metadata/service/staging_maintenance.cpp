@@ -1,8 +1,10 @@
 #include "metadata/service/staging_maintenance.h"
 
 #include "metadata/service/authorization.h"
+#include "metadata/state/dataset_reader.h"
 #include "metadata/state/staged_reader.h"
 #include "metadata/state/staged_writer.h"
+#include "topology/staging_prefixes.h"
 
 namespace paldera::metadata {
 namespace {
@@ -73,6 +75,12 @@ Status check_finish_backlog(const ShardSession& session, std::string_view datase
                     "dataset '{}' no longer changes, but {} of its files wait for the replication of {} bytes before "
                     "them; the site completes the finish by itself",
                     dataset_path, dataset.staging().file_count(), dataset.backlog_bytes());
+}
+
+bool is_new_file_staged(const ShardSession& session, std::string_view dataset_path) {
+  const std::optional<pb::DatasetRecord> dataset = session.read_dataset(dataset_path);
+  return dataset && is_live_dataset(*dataset) ? dataset->dataset().has_staging()
+                                              : is_staged_by_default(session.get_view(), dataset_path);
 }
 
 }  // namespace paldera::metadata

@@ -19,4 +19,7 @@ Status check_finish_backlog(const ShardSession& session, std::string_view datase
 // site or an unreadable file lets the backlog fall only after one.
 Task<Status> force_finish(ShardSession& session, std::string dataset_path, std::string target_path, Deadline deadline);
 
+// Whether a new file in `dataset_path` would be staged. The dataset need not exist.
+bool is_new_file_staged(const ShardSession& session, std::string_view dataset_path);
+
 }  // namespace paldera::metadata
