@@ -12,6 +12,6 @@
 
 **Cost:** a repeated `get -r` undoes a local `chmod` or `touch`. A `chmod` of a dataset's root is an event of its proposal, so after the first run only a follower of that applies it.
 
-**Limit:** a parent that precedes `--from`, and has since lost its path, gets the default mode.
+**The second version** looked up a parent that precedes `--from` by its old path, so a renamed private directory got the default mode. The same kind of test found that. The mirror now reads the remaining events once to find the present path. A parent that has been removed gets 0700.
 
 **Tests:** `tests/regressions/test_download_ignores_stored_modes.py` and `test_follow_applies_wrong_directory_modes.py`.

@@ -51,6 +51,14 @@ bool keeps_readable_entries(const pb::Event& rename) {
   return rename.digest() != 0 || rename.size() != 0 || rename.is_old_path_readable();
 }
 
+void record_vacating_event(RenameLog& renames, const pb::Event& event, std::string_view dataset_path) {
+  if (event.type() == pb::EVENT_TYPE_RENAME) {
+    renames.add_rename(event.sequence(), event.old_path(), keeps_readable_entries(event) ? event.path() : "");
+  } else if (is_vacating_event(event) && event.path() != dataset_path) {
+    renames.add_rename(event.sequence(), event.path(), "");
+  }
+}
+
 // Empty if the directory has lost that path, or the key has grants only below it.
 Task<pb::Attributes> fetch_directory_attributes(Session& session, std::string path) {
   while (true) {
@@ -132,11 +140,7 @@ Task<Status> DatasetMirror::load_checkpoint() {
     if (page.has_error(ErrorCode::kNotFound)) break;
     CO_RETURN_IF_ERROR(page);
     for (const pb::Event& event : page->events()) {
-      if (event.type() == pb::EVENT_TYPE_RENAME) {
-        renames.add_rename(event.sequence(), event.old_path(), keeps_readable_entries(event) ? event.path() : "");
-      } else if (is_vacating_event(event) && event.path() != dataset_path_) {
-        renames.add_rename(event.sequence(), event.path(), "");
-      }
+      record_vacating_event(renames, event, dataset_path_);
       if (format_checkpoint(dataset_path_, event) == checkpoint || format_version_1_checkpoint(event) == checkpoint) {
         checkpoint_sequence_ = sequence;
         has_earlier_events_ = true;
@@ -177,6 +181,35 @@ Task<Error> DatasetMirror::poll_root_mode() {
   }
 }
 
+Task<void> DatasetMirror::load_later_renames(std::uint64_t applied_sequence) {
+  pb::ReadEvents::Request request;
+  request.set_dataset_path(dataset_path_);
+  request.set_limit(kEventPageSize);
+  rename_search_sequence_ = std::max(rename_search_sequence_, applied_sequence + 1);
+  for (std::uint64_t last_sequence = UINT64_MAX; rename_search_sequence_ <= last_sequence;) {
+    request.set_from_sequence(rename_search_sequence_);
+    const auto page = co_await read_events_with_retry(session_, request);
+    if (!page.is_ok() || page->next_sequence() <= rename_search_sequence_) co_return;
+    for (const pb::Event& event : page->events()) record_vacating_event(later_renames_, event, dataset_path_);
+    rename_search_sequence_ = page->next_sequence();
+    last_sequence = std::min(last_sequence, page->dataset().last_sequence());
+  }
+}
+
+Task<pb::Attributes> DatasetMirror::fetch_skipped_attributes(std::string store_path) {
+  const std::uint64_t applied_sequence = checkpoint_sequence_.value_or(from_sequence_ - 1);
+  pb::Attributes attributes;
+  // The lookup is repeated if a concurrent rename has changed the path.
+  for (std::string fetched_path;;) {
+    co_await load_later_renames(applied_sequence);
+    const std::string path = later_renames_.get_final_path(store_path, applied_sequence);
+    if (path.empty()) attributes.set_mode(S_IRWXU);
+    if (path.empty() || path == fetched_path) co_return attributes;
+    attributes = co_await fetch_directory_attributes(session_, path);
+    fetched_path = path;
+  }
+}
+
 Task<Status> DatasetMirror::make_skipped_parents(std::string local_path) {
   const std::size_t separator_offset = local_path.rfind('/');
   if (from_sequence_ <= 1 || separator_offset == std::string::npos) co_return Status{};
@@ -187,8 +220,7 @@ Task<Status> DatasetMirror::make_skipped_parents(std::string local_path) {
                           [parent_path, directory = directory_] { return directory.find_file_type(parent_path); }));
   if (type) co_return Status{};
   CO_RETURN_IF_ERROR(co_await make_skipped_parents(parent_path));
-  const pb::Attributes attributes =
-      co_await fetch_directory_attributes(session_, join_path(dataset_path_, parent_path));
+  const pb::Attributes attributes = co_await fetch_skipped_attributes(join_path(dataset_path_, parent_path));
   co_return co_await loop.run_blocking(
       [=, directory = directory_] { return directory.make_directory(parent_path, attributes); });
 }

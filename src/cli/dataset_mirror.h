@@ -43,6 +43,10 @@ class DatasetMirror {
   // The mode of the dataset's root is not among its events.
   Task<Status> adopt_root_mode();
   Task<Error> poll_root_mode();
+  // Adds the renames and deletions between `applied_sequence` and the dataset's last event to later_renames_.
+  Task<void> load_later_renames(std::uint64_t applied_sequence);
+  // Of the directory that has `store_path` at the checkpoint. The mode is 0700 if it has been removed since.
+  Task<pb::Attributes> fetch_skipped_attributes(std::string store_path);
   // Makes the missing parents, whose events precede from_sequence_, with their present modes.
   Task<Status> make_skipped_parents(std::string local_path);
   Task<Error> visit_applied_events(const Client::EventVisitor& visitor);
@@ -72,6 +76,8 @@ class DatasetMirror {
   std::optional<std::uint64_t> checkpoint_sequence_;
   bool has_earlier_events_ = false;  // Then a trimmed event stands for deletions that the directory has missed.
   RenameLog applied_renames_;
+  RenameLog later_renames_;  // Of the events before rename_search_sequence_.
+  std::uint64_t rename_search_sequence_ = 1;
   bool follows_root_mode_ = false;
   std::optional<std::uint32_t> root_mode_;  // The last stored one that was applied.
   Semaphore root_mode_mutex_{1};

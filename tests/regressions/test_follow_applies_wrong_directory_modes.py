@@ -130,3 +130,27 @@ def test_follow_from_exposes_file_of_private_directory():
         assert (output / "m/private/table").exists()
         content = read_as_other_user(output, "m/private/table")
         require_promise(content == b"", "another user cannot read the copy", content)
+
+
+def test_follow_from_exposes_file_of_renamed_directory():
+    """The directories precede --from, and lose their paths afterwards. With --control they keep them."""
+    modes = {"private": 0o700, "removed": 0o700, "public": 0o755}
+    with open_scenario() as (cluster, mount, output):
+        dataset = mount.create_dataset()
+        store_path = mount.get_store_path(dataset)
+        for name, mode in modes.items():
+            (dataset / name).mkdir(mode)
+        for name in modes:
+            (dataset / name / "table").write_text(name)
+        if not IS_CONTROL:
+            (dataset / "private").rename(dataset / "renamed")
+            (dataset / "public").rename(dataset / "private")
+            (dataset / "removed/table").unlink()
+            (dataset / "removed").rmdir()
+        cluster.run_command("finish", store_path)
+        cluster.run_command("follow", store_path, "--from", len(modes) + 1, "--output-directory", output / "mirror")
+        contents = {
+            path.read_text(): read_as_other_user(output, path.relative_to(output)) for path in output.rglob("table")
+        }
+        expected = {"private": b"", "removed": b"", "public": b"public"}
+        require_promise(contents == expected, expected, contents)
