@@ -368,6 +368,10 @@ void DatasetWriter::free_inode(pb::EventRecord creation) {
 }
 
 void DatasetWriter::store_file_entry(LocatedFile& file) {
+  // No event withdraws the announcement of a rewrite, so a replica refuses the file even after its bytes are restored.
+  if (file.record.rewrite_announcement_sequence() != 0 && update_.get_format_version() >= kListedLossFormatVersion) {
+    file.record.set_lacks_remote_copy(true);
+  }
   pb::Inode& inode = *file.creation.mutable_inode();
   if (inode.has_deletion()) {
     *inode.mutable_deletion()->mutable_entry() = file.record;
