@@ -8,10 +8,12 @@
 #include <set>
 
 #include "client/dataset_copy.h"
+#include "metadata/state/missing_files.h"
 #include "replication/dataset_positions.h"
 #include "replication/reconciliation_client.h"
 #include "replication/site_identity.h"
 #include "replication/surviving_datasets.h"
+#include "topology/map_entries.h"
 #include "topology/purge_suspension.h"
 
 namespace paldera {
@@ -93,7 +95,13 @@ class BlockerSearch {
       // The peer compares the digest. The list comes first, so that its files are at no time remote-safe there.
       Status status;
       if (has_missing_files) status = co_await acknowledge_dataset(local_client_, peer_client_, local);
-      if (status.is_ok()) {
+      if (status.is_ok() && local.first_unlisted_file_id() != 0) {
+        // An acknowledgement of the last event would make the unlisted files remote-safe.
+        pb::Event last_event;
+        last_event.set_sequence(local.last_sequence());
+        last_event.set_digest(local.last_digest());
+        status = co_await check_peer_has_event(peer_client_, local.path(), std::move(last_event));
+      } else if (status.is_ok()) {
         status = co_await acknowledge_position(local_client_, peer_client_, local.path(), local.last_sequence(),
                                                local.last_digest(), false, local.is_sealed());
       }
@@ -205,6 +213,16 @@ Task<Status> check_rejoin_preconditions(Client& peer_client, pb::ClusterMap map,
                         fmt::format("site {} was restored from an older copy. Its files are now at site {}, where the "
                                     "rejoin can end only after a finish",
                                     map.settings().site_name(), peer_map.settings().site_name()));
+}
+
+Task<Status> check_peer_accepts_missing_files(Client& local_client, pb::ClusterMap peer_map) {
+  if (get_site_format_version(peer_map) >= metadata::kMissingFileFormatVersion) co_return Status{};
+  co_return co_await visit_site_datasets(local_client, {}, [&](const pb::Dataset& dataset) -> Task<Status> {
+    if (dataset.missing_file_ids().empty()) co_return Status{};
+    co_return make_error(ErrorCode::kConflict,
+                         "dataset {} has a lost file, which site {} can record only in format {}; upgrade it first",
+                         dataset.path(), peer_map.settings().site_name(), metadata::kMissingFileFormatVersion);
+  });
 }
 
 Task<Status> check_switch_preconditions(Client& local_client, pb::ClusterMap map) {

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/text_format.h"
 #include "manager/site_roles.h"
+#include "metadata/state/missing_files.h"
 #include "proto/compared_shards.pb.h"
 #include "replication/deferred_seals.h"
 #include "replication/depth_replication.h"
@@ -146,6 +147,7 @@ Task<Status> HandoverService::check_readiness(pb::ClusterMap map, bool is_rejoin
       (peer_map->role() != pb::SITE_ROLE_REPLICA || get_site_format_version(*peer_map) < kHandoverFormatVersion)) {
     status = to_status(co_await request_takeover_token(false));
   }
+  if (status.is_ok()) status = co_await check_peer_accepts_missing_files(*client, *peer_map);
   if (status.is_ok()) co_return Status{};
   // The caller doubles the timeout of its next attempt after kTimeout.
   const bool is_final = !is_transient(status.get_error().code) || timeout == max_timeout;
@@ -185,6 +187,12 @@ HandoverService::Outcome<pb::AdvanceHandover> HandoverService::serve_advance(Cal
     if (!token.is_ok()) co_return report_peer_error(token.get_error());
     CO_ASSIGN_OR_RETURN(Client* const local_client, co_await clients_.get_local_client());
     CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
+    // The client's map of the peer may precede its upgrade.
+    if (peer_client->get_view().get_format_version() < metadata::kMissingFileFormatVersion) {
+      const Result<pb::ClusterMap> peer_map = co_await read_peer_map();
+      if (!peer_map.is_ok()) co_return report_peer_error(peer_map.get_error());
+      CO_RETURN_IF_ERROR(co_await check_peer_accepts_missing_files(*local_client, *peer_map));
+    }
     CO_ASSIGN_OR_RETURN(auto response,
                         co_await find_handover_blockers(*local_client, *peer_client, map.version(), is_rejoin));
     if (response.blocker_count() > 0) co_return response;

@@ -1,7 +1,10 @@
 #include <gmock/gmock.h>
 
+#include "metadata/state/missing_files.h"
 #include "proto/handover.pb.h"
 #include "proto/site_loss.pb.h"
+#include "replication/dataset_positions.h"
+#include "replication/handover_check.h"
 #include "replication/handover_client.h"
 #include "replication/reconciliation_client.h"
 #include "simulation/fault_injector.h"
@@ -289,6 +292,37 @@ TEST_F(HandoverTest, FileRecordedAsLostIsNotRemoteSafeIfWanFailsAtHandover) {
   }
   cluster_.set_wan_cut(true);
   EXPECT_FALSE(require_value(run_task(north_->look_up_entry("/b/p/d/lost"))).is_remote_safe());
+}
+
+TEST_F(HandoverTest, LostFileNeedsFormat4AtPeer) {
+  const auto check_peer_format = [&](std::uint32_t format_version) {
+    pb::ClusterMap peer_map = north_->get_view().get_map();
+    for (pb::ServerInfo& server : *peer_map.mutable_servers()) server.set_format_version(format_version);
+    return run_task(check_peer_accepts_missing_files(*primary_, std::move(peer_map)));
+  };
+  put_file("/b/p/d/lost", 1000);
+  EXPECT_TRUE(is_ok(check_peer_format(3)));
+  record_lost_file(*primary_, "/b/p/d/lost");
+  EXPECT_TRUE(check_peer_format(3).has_error(ErrorCode::kConflict));
+  EXPECT_TRUE(is_ok(check_peer_format(4)));
+}
+
+TEST_F(HandoverTest, UnlistedLostFileIsNotAcknowledged) {
+  const auto get_path = [](int index) { return fmt::format("/b/p/d/{}", index); };
+  for (int index = 0; index <= metadata::kMaxMissingFileCount; ++index) put_file(get_path(index), 10);
+  wait_for_replica(*primary_);
+  for (int index = 0; index <= metadata::kMaxMissingFileCount; ++index) record_lost_file(*primary_, get_path(index));
+  put_file("/b/p/d/last", 10);
+  wait_until_remote_safe("/b/p/d/last");
+  const std::uint64_t file_id = require_value(run_task(read_dataset(*primary_, "/b/p/d"))).first_unlisted_file_id();
+  TaskGroup tasks;
+  tasks.spawn_task([&]() -> Task<void> { EXPECT_TRUE(is_ok(co_await complete_handover(*primary_, false))); });
+  for (const Deadline deadline = get_deadline(); primary_->get_view().get_map().role() != pb::SITE_ROLE_REPLICA;) {
+    ASSERT_LT(world_.get_clock().get_time(), deadline);
+    EXPECT_LT(require_value(run_task(read_dataset(*north_, "/b/p/d"))).acknowledged_sequence(), file_id);
+    world_.run_for(10ms);
+  }
+  run_task(tasks.join_tasks());
 }
 
 TEST_F(HandoverTest, FileThatNeitherSiteHasDelaysNoSwitch) {
