@@ -12,6 +12,6 @@
 
 **The first version** ended the writer's watch at the RELEASE of any other handle, such as that of `touch`, because the writer had no mapping. Its partial file was then published as complete, which a test by a model that wrote none of it found. The watch now also lasts while the process has the file registered.
 
-**Limit:** older kernels omit the table from `fdinfo` while another thread has the ring's lock. A ring without a descriptor is not seen either.
+**Limit:** older kernels omit the table from `fdinfo` while another thread has the ring's lock. [A ring without a descriptor](bug-registered-ring-publishes-partial-file.md) is not seen either.
 
 **Tests:** `tests/regressions/test_io_uring_writer_publishes_partial_file.py` and `test_io_uring_close_detection_errors.py`.

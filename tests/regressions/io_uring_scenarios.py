@@ -39,6 +39,8 @@ int main(int count, char** arguments) {
     if (!strcmp(step, "register")) result = io_uring_register_files_update(&ring, 0, &descriptor, 1);
     if (!strcmp(step, "write_descriptor")) result = write(descriptor, "half", 4);
     if (!strcmp(step, "close")) result = close(descriptor);
+    if (!strcmp(step, "register_ring")) result = io_uring_register_ring_fd(&ring);
+    if (!strcmp(step, "close_ring")) result = close(ring.ring_fd);
     if (!strcmp(step, "kill")) raise(SIGKILL);
     if (!strcmp(step, "pause")) result = write(1, "\n", 1) + getchar() + 1;
     if (!strcmp(step, "open_direct")) {

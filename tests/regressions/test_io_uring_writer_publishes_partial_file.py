@@ -6,7 +6,7 @@ With --control the first writer closes its descriptor after its last write, and 
 import subprocess
 
 from io_uring_scenarios import open_scenario, wait_for_files
-from verdict import IS_CONTROL, require_promise
+from verdict import IS_CONTROL, known_issue, require_promise
 
 
 def check_writer(steps, expected_exit_status):
@@ -31,3 +31,10 @@ def test_killed_io_uring_writer_is_published_as_complete():
 
 def test_io_uring_writer_that_exits_normally_is_complete():
     check_writer(["open_direct", "write", "write"], expected_exit_status=0)
+
+
+@known_issue
+def test_registered_ring_publishes_partial_file():
+    """The ring has no descriptor at the file's close. With --control it keeps its descriptor."""
+    first_steps = ["register_ring"] if IS_CONTROL else ["register_ring", "close_ring"]
+    check_writer(["open", "register", *first_steps, "write", "close", "write"], expected_exit_status=0)
