@@ -2,6 +2,22 @@
 
 [Performance](../docs/performance.md#cost-of-the-fixes) has the commands, medians and ranges.
 
+## Version 0.6.0
+
+Commits `eddf6233` (0.2.0) and `475a37e1` (0.6.0, before its last fixes), with the method and machine type of [version 0.5.0](#version-050).
+Only `ingest` was measured: `measure_mount.py stream` did not start, because `h5py` was not installed.
+
+| Workload and metric | 0.2.0, runs 1 to 3 | 0.6.0, runs 1 to 3 |
+|---|---|---|
+| `ingest gb_per_s` | 7.3911, 7.518, 7.7432 | 7.5397, 7.6696, 7.594 |
+| `ingest files_per_s` | 3524.3, 3584.9, 3692.2 | 3595.2, 3657.2, 3621.1 |
+| `ingest p99_ms` | 28.846, 27.652, 27.87 | 33.997, 30.224, 31.004 |
+| `ingest cpu_s_per_gb` | 3.1156, 3.0975, 3.0364 | 3.0295, 2.9818, 3.105 |
+| `ingest read_gb_per_s` | 5.4008, 9.2673, 9.2682 | 10.119, 8.534, 9.0796 |
+| `ingest degraded_read_gb_per_s` | 8.743, 9.5382, 9.2928 | 9.5047, 9.2898, 9.4539 |
+
+As with 0.5.0, the ranges of `ingest` overlap except for the p99 latency, whose median rose from 27.9 to 31.0 ms.
+
 ## Version 0.5.0
 
 Commits `eddf6233` (0.2.0) and `52e88692` (0.5.0, before its last fixes) alternated for three rounds without a warm-up, on a virtual machine (AMD EPYC, 32 cores) that ran nothing else.
