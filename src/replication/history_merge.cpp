@@ -258,8 +258,12 @@ class HistoryMerge {
       CO_ASSIGN_OR_RETURN(const bool keeps_restrictions,
                           co_await prepare_directory(std::string(get_parent_path(entry.path()))));
       if (!keeps_restrictions && entry.type() == pb::ENTRY_TYPE_FILE) {
+        const std::uint32_t mode = entry.attributes().mode();
         restrict_to_owner(*entry.mutable_attributes());
-        add_unrepeated_note(entry.path(), "group_and_other_permissions");
+        const std::string directory(get_parent_path(entry.path()));
+        if (entry.attributes().mode() != mode && reported_directories_.insert(directory).second) {
+          add_unrepeated_note(directory, "group_and_other_permissions_of_files");
+        }
       }
     }
     CO_ASSIGN_OR_RETURN(std::string path, co_await target_.store_entry(entry, reader, tries_own_path));
@@ -289,6 +293,7 @@ class HistoryMerge {
   std::set<std::uint64_t> merged_link_ids_;
   std::set<std::string> set_aside_datasets_;
   std::map<std::string, bool> keeps_restrictions_by_directory_;
+  std::set<std::string> reported_directories_;  // A note says that their files are restricted.
   MergeOrder order_;
 };
 

@@ -219,6 +219,9 @@ Task<Result<pb::Entry>> publish_parts(Call& call, const std::vector<Part>& reque
   }
   // A replacement would drop the staged file's attributes, hard links and `incomplete` mark.
   const bool keeps_file = entry.is_ok() && entry->has_staged() && get_entity_tag(*entry) == source_tag;
+  if (!keeps_file && entry.is_ok() && entry->has_staged() && entry->type() == pb::ENTRY_TYPE_FILE) {
+    co_return make_error(ErrorCode::kConflict, "{} has changed since its parts were copied from it", call.get_path());
+  }
   if (!keeps_file) entry = co_await write_parts(call, upload, parts, tag);
   if (entry.has_error(ErrorCode::kExpired)) co_return Error{kNoSuchUpload, entry.get_error().message};
   // Clients change the metadata of a large object by copying it onto itself in parts.

@@ -65,7 +65,7 @@ def check_file_after_chmod_during_cut(directory):
         with open_mount(cluster, site="north") as mount:
             contents = [run_as_user(user_id, "cat", mount.get_path(path)).stdout for user_id in (OWNER_ID, OTHER_ID)]
         require_promise(contents[0] and not contents[1], "only the owner reads the file", contents)
-        assert IS_CONTROL or f"{path}: not repeated: group_and_other_permissions" in report, report
+        assert IS_CONTROL or f"{directory}: not repeated: group_and_other_permissions_of_files" in report, report
 
 
 def test_rejoin_exposes_file_of_directory_made_private_during_cut():
