@@ -5,7 +5,7 @@
 ## Version 0.6.0
 
 Commits `eddf6233` (0.2.0) and `475a37e1` (0.6.0, before its last fixes), with the method and machine type of [version 0.5.0](#version-050).
-Only `ingest` was measured: `measure_mount.py stream` did not start, because `h5py` was not installed.
+Only `ingest` and `stream` were measured, each on its own virtual machine.
 
 | Workload and metric | 0.2.0, runs 1 to 3 | 0.6.0, runs 1 to 3 |
 |---|---|---|
@@ -15,8 +15,13 @@ Only `ingest` was measured: `measure_mount.py stream` did not start, because `h5
 | `ingest cpu_s_per_gb` | 3.1156, 3.0975, 3.0364 | 3.0295, 2.9818, 3.105 |
 | `ingest read_gb_per_s` | 5.4008, 9.2673, 9.2682 | 10.119, 8.534, 9.0796 |
 | `ingest degraded_read_gb_per_s` | 8.743, 9.5382, 9.2928 | 9.5047, 9.2898, 9.4539 |
+| `stream write_gb_per_s` | 1.5517, 1.353, 1.5268 | 1.1239, 1.1368, 1.1534 |
+| `stream write_cpu_s_per_gb` | 1.1802, 1.1902, 1.0352 | 1.0052, 1.1752, 0.97518 |
+| `stream read_gb_per_s` | 1.3331, 1.261, 1.458 | 1.0932, 1.1274, 1.0633 |
+| `stream read_cpu_s_per_gb` | 0.71513, 0.74514, 0.72013 | 0.66512, 0.73513, 0.68012 |
 
 As with 0.5.0, the ranges of `ingest` overlap except for the p99 latency, whose median rose from 27.9 to 31.0 ms.
+The mount has the medians of 0.5.0. It wrote 26% and read 18% slower than 0.2.0, which was itself slower than in the measurement below.
 
 ## Version 0.5.0
 
