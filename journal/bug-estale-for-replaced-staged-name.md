@@ -25,3 +25,5 @@ A repeated hard link that loses the race again links the file that has the name 
 **Cost:** a lease that the kernel does not use lasts 1 s, and other hosts get `EBUSY` meanwhile.
 
 **Tests:** `tests/regressions/test_replaced_staged_name_gives_estale.py`, `test_link_of_replaced_staged_name_gives_estale.py`, `test_rename_in_sticky_directory_gives_estale.py` and `test_link_of_a_replaced_descriptor_never_links_the_replacement`. In `test_replacement_by_another_owner_gives_estale.py`, the test of the caller's own directory passes, and the other is expected to fail. `test_opens_for_writing_do_not_fail_while_both_hosts_replace_the_name` passed 25 of 25 times at a load average of about 60 on 32 cores. With one mount paused for 1.1 s again and again, 7 of 4,036 opens of its workload failed, so it keeps its mark, and `test_delayed_open_of_replaced_name_gives_estale.py` shows that case. A longer lifetime would only move that limit, and refuse other hosts for as long after every open that the kernel has denied.
+
+The link test failed once with `ENOENT` at a load average above 200, and passed four times at about 130. That was not traced. The same race on a local disk gave `ENOENT` in 146 of 66,743 calls.
