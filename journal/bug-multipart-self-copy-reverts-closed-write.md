@@ -6,8 +6,8 @@
 
 **Cause:** the completion kept the file only if its entity tag was still the source's, and otherwise published the parts.
 
-**Fix:** it is 409 if the staged file has another tag.
+**Fix:** it is 409 if the staged file has another tag, or if the parts are ranges of different versions. The first attempt lacked the second check, and the same test then got a mix of two versions.
 
 **Cost:** the client must start its change of metadata again.
 
-**Tests:** `tests/regressions/test_multipart_self_copy_reverts_closed_write.py`.
+**Tests:** `tests/regressions/test_multipart_self_copy_reverts_closed_write.py`, `test_self_copy_across_write_mixes_versions.py`.

@@ -30,11 +30,25 @@ std::string format_source_range(EntityTag source_tag, std::uint64_t offset) {
   return fmt::format("{} {}", format_entity_tag(source_tag), offset);
 }
 
+// Unset unless `part` is a range of the upload's own object.
+std::optional<EntityTag> parse_source_tag(const Part& part) {
+  return parse_entity_tag(part.self_copy_source.substr(0, part.self_copy_source.find(' ')));
+}
+
+bool has_mixed_source_versions(const std::vector<Part>& parts) {
+  std::optional<EntityTag> first_tag;
+  for (const Part& part : parts) {
+    const std::optional<EntityTag> tag = parse_source_tag(part);
+    if (!first_tag) first_tag = tag;
+    if (tag && tag != first_tag) return true;
+  }
+  return false;
+}
+
 // If `parts` are all ranges of one version of the upload's own object, in order, returns that version's tag.
 std::optional<EntityTag> find_self_copy_tag(const std::vector<Part>& parts) {
   if (parts.empty()) return std::nullopt;
-  const std::string& source = parts.front().self_copy_source;
-  const std::optional<EntityTag> tag = parse_entity_tag(source.substr(0, source.find(' ')));
+  const std::optional<EntityTag> tag = parse_source_tag(parts.front());
   if (!tag) return std::nullopt;
   std::uint64_t offset = 0;
   for (const Part& part : parts) {
@@ -219,7 +233,8 @@ Task<Result<pb::Entry>> publish_parts(Call& call, const std::vector<Part>& reque
   }
   // A replacement would drop the staged file's attributes, hard links and `incomplete` mark.
   const bool keeps_file = entry.is_ok() && entry->has_staged() && get_entity_tag(*entry) == source_tag;
-  if (!keeps_file && entry.is_ok() && entry->has_staged() && entry->type() == pb::ENTRY_TYPE_FILE) {
+  const bool is_outdated = !keeps_file && entry.is_ok() && entry->has_staged() && entry->type() == pb::ENTRY_TYPE_FILE;
+  if (is_outdated || has_mixed_source_versions(parts)) {
     co_return make_error(ErrorCode::kConflict, "{} has changed since its parts were copied from it", call.get_path());
   }
   if (!keeps_file) entry = co_await write_parts(call, upload, parts, tag);
