@@ -6,6 +6,10 @@
 
 **Cause:** the [check of the history](bug-resumed-follower-skips-files.md) uses the download with the highest file id below N. A download of the replaced history stays in the directory, and decides until a current one has an equal or higher id below N.
 
-**Not fixed:** no fix was built. The directory would have to record which history a run from the start has covered, and up to which event. The checkpoint cannot: if it advanced with every event, a follower could not continue at a replica that is behind. Removing the check would omit files without an error. A run without `--from` works, and fetches only what is missing.
+**Fix:** a run from the start in an existing directory records its last applied event, with that event's time, in a second extended attribute. `--from N` is accepted if that event is N - 1 or later and the site has it; such a run extends the record. Otherwise the downloads decide as before, so a missing or outdated record can only cause the refusal.
 
-**Test:** `tests/regressions/test_mirror_from_misjudges_history.py` is expected to fail.
+**Rejected on paper:** advancing the checkpoint with every event, after which a follower could not continue at a replica that is behind. Removing the check would omit files without an error. Comparing the downloads with all file events before N would miss omitted directories and links.
+
+**Cost:** one `fsetxattr` for each batch of events in those runs. A mount before 0.6.0 refuses the new attribute, for example from `rsync -X`.
+
+**Tests:** `tests/regressions/test_mirror_from_misjudges_history.py`. Its second test checks that the record of a replaced history is not accepted.

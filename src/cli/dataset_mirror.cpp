@@ -39,6 +39,12 @@ std::string format_version_1_checkpoint(const pb::Event& event) {
   return fmt::format("v1 {} {}", event.sequence(), format_checksum(event.digest()));
 }
 
+std::optional<std::uint64_t> parse_checkpoint_sequence(const std::string& checkpoint) {
+  std::uint64_t sequence = 0;
+  if (std::sscanf(checkpoint.c_str(), "v%*d %" SCNu64, &sequence) != 1) return std::nullopt;
+  return sequence;
+}
+
 // True if the event takes a name away.
 bool is_vacating_event(const pb::Event& event) {
   return event.type() == pb::EVENT_TYPE_RENAME || event.type() == pb::EVENT_TYPE_DELETE ||
@@ -98,8 +104,33 @@ Task<Result<pb::DatasetState>> DatasetMirror::mirror_events(EventSource source, 
   co_return co_await result.take_value();
 }
 
+Task<bool> DatasetMirror::has_applied_prefix(std::uint64_t sequence) {
+  const std::string prefix_end = directory_.load_applied_prefix();
+  const std::optional<std::uint64_t> last_sequence = parse_checkpoint_sequence(prefix_end);
+  if (!last_sequence || *last_sequence < sequence) co_return false;
+  pb::ReadEvents::Request request;
+  request.set_dataset_path(dataset_path_);
+  request.set_from_sequence(*last_sequence);
+  request.set_limit(1);
+  const auto page = co_await read_events_with_retry(session_, request);
+  co_return page.is_ok() && !page->events().empty() && format_checkpoint(dataset_path_, page->events(0)) == prefix_end;
+}
+
+Task<void> DatasetMirror::record_applied_prefix(const pb::Event& last_event) {
+  // After an error the earlier prefix remains, which has_applied_prefix() validates.
+  (void)co_await session_.get_loop().run_blocking(
+      [prefix_end = format_checkpoint(dataset_path_, last_event), directory = directory_] {
+        return directory.store_applied_prefix(prefix_end);
+      });
+}
+
 Task<Status> DatasetMirror::check_skipped_history(std::uint64_t from_sequence) {
-  if (from_sequence <= 1) co_return Status{};
+  if (from_sequence <= 1) {
+    records_applied_prefix_ = !directory_.is_new();  // A new directory has no download of a replaced history.
+    co_return Status{};
+  }
+  records_applied_prefix_ = co_await has_applied_prefix(from_sequence - 1);
+  if (records_applied_prefix_) co_return Status{};
   const std::vector<FileSource> sources =
       co_await session_.get_loop().run_blocking([from_sequence, directory = directory_, dataset_path = dataset_path_] {
         std::vector<FileSource> last_sources;
@@ -127,8 +158,9 @@ Task<Status> DatasetMirror::load_checkpoint() {
   CO_ASSIGN_OR_RETURN(std::string checkpoint, directory_.load_checkpoint());
   const bool is_pending = checkpoint.starts_with(kPendingPrefix);
   if (is_pending) checkpoint.erase(0, kPendingPrefix.size());
-  std::uint64_t sequence = 0;
-  if (std::sscanf(checkpoint.c_str(), "v%*d %" SCNu64, &sequence) != 1) co_return Status{};
+  const std::optional<std::uint64_t> parsed_sequence = parse_checkpoint_sequence(checkpoint);
+  if (!parsed_sequence) co_return Status{};
+  const std::uint64_t sequence = *parsed_sequence;
   const bool is_version_1 = checkpoint.starts_with("v1 ");
   if (!is_version_1 && !checkpoint.ends_with(format_dataset_tag(dataset_path_))) co_return Status{};
   pb::ReadEvents::Request request;
@@ -239,6 +271,7 @@ Task<Error> DatasetMirror::visit_applied_events(const Client::EventVisitor& visi
       }
     } while (status.is_ok() && !next && !pending_events_.empty());
     CO_RETURN_IF_ERROR(co_await sync_directories(applied_events));
+    if (records_applied_prefix_ && !applied_events.empty()) co_await record_applied_prefix(applied_events.back().event);
     for (PendingEvent& applied : applied_events) CO_RETURN_IF_ERROR(co_await visitor(std::move(applied.event)));
     CO_RETURN_IF_ERROR(status);
   }

@@ -24,6 +24,7 @@ namespace {
 
 constexpr int kDirectoryFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
 constexpr const char* kCheckpointAttribute = "user.paldera.checkpoint";
+constexpr const char* kAppliedPrefixAttribute = "user.paldera.applied_prefix";
 constexpr const char* kCheckpointFileName = ".paldera-checkpoint";
 constexpr const char* kSourceAttribute = "user.paldera.source";
 constexpr const char* kSupersededDirectoryName = ".paldera-superseded";
@@ -526,6 +527,18 @@ Result<std::string> OutputDirectory::load_checkpoint() const {
   }
   if (size < 0) return make_system_error(errno, fmt::format("cannot read the checkpoint of {}", root_path_));
   return text.substr(0, size);
+}
+
+Status OutputDirectory::store_applied_prefix(const std::string& text) const {
+  const FileDescriptor root(openat(root_->get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (root.is_open() && fsetxattr(root.get(), kAppliedPrefixAttribute, text.data(), text.size(), 0) == 0) return {};
+  return make_system_error(errno, fmt::format("cannot store the applied prefix of {}", root_path_));
+}
+
+std::string OutputDirectory::load_applied_prefix() const {
+  std::string text(kMaxCheckpointBytes, '\0');
+  text.resize(std::max<ssize_t>(getxattr(root_path_.c_str(), kAppliedPrefixAttribute, text.data(), text.size()), 0));
+  return text;
 }
 
 }  // namespace paldera

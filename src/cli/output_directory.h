@@ -113,6 +113,10 @@ class OutputDirectory {
   Status store_checkpoint(const std::string& text) const;
   // Empty if there is none.
   Result<std::string> load_checkpoint() const;
+  // Another short text that belongs to the root. It requires extended attributes, as the sources of downloads do.
+  Status store_applied_prefix(const std::string& text) const;
+  // Empty if there is none, or if it cannot be read.
+  std::string load_applied_prefix() const;
 
  private:
   struct Location {

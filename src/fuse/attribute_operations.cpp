@@ -18,11 +18,13 @@ constexpr std::string_view kComputedPrefix = "user.paldera.";
 // `get` and `follow` store these with their output, which may be copied or written to the mount.
 constexpr std::string_view kSourceAttribute = "user.paldera.source";
 constexpr std::string_view kCheckpointAttribute = "user.paldera.checkpoint";
+constexpr std::string_view kAppliedPrefixAttribute = "user.paldera.applied_prefix";
 constexpr Duration kUsageLifetime = 2s;
 
 // These are read-only. They are not listed, so that copying tools do not carry them to other files.
 bool is_computed_attribute(std::string_view name) {
-  return name.starts_with(kComputedPrefix) && name != kSourceAttribute && name != kCheckpointAttribute;
+  return name.starts_with(kComputedPrefix) && name != kSourceAttribute && name != kCheckpointAttribute &&
+         name != kAppliedPrefixAttribute;
 }
 
 // The gateways' records about the bytes of one file. They too are read-only and not listed.
