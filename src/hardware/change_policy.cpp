@@ -156,6 +156,20 @@ std::string join_counts(std::initializer_list<std::pair<std::uint64_t, std::stri
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
+// The status shows a device from its first heartbeat on, before the manager has stored it in the map.
+Status check_reported_devices_in_map(const pb::SiteStatus& status, const pb::ServerInfo& server) {
+  const auto report = std::ranges::find(status.servers(), server.server_id(), &pb::ServerStatus::server_id);
+  if (report == status.servers().end()) return {};
+  for (const pb::DeviceStatus& device : report->devices()) {
+    const pb::DeviceInfo& info = device.info();
+    if (!info.is_failed() && std::ranges::count(server.devices(), info.device_id(), &pb::DeviceInfo::device_id) == 0) {
+      return make_error(ErrorCode::kUnavailable, "the cluster map does not have device {} of server {} yet",
+                        DeviceId{info.device_id()}, server.name());
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status check_maintenance(const pb::ClusterMap& map, const SiteFacts& facts, const pb::ServerInfo& server) {
@@ -181,6 +195,7 @@ Status check_server_evacuation(const pb::ClusterMap& map, const SiteFacts& facts
 
 Status check_device_evacuation(const pb::ClusterMap& map, const SiteFacts& facts, const pb::ServerInfo& server,
                                DeviceId device_id) {
+  RETURN_IF_ERROR(check_reported_devices_in_map(facts.status, server));
   const auto device = std::ranges::find(server.devices(), to_integer(device_id), &pb::DeviceInfo::device_id);
   if (device == server.devices().end()) {
     return make_error(ErrorCode::kNotFound, "server {} has no device {}", server.name(), device_id);

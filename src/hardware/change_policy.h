@@ -21,6 +21,7 @@ struct SiteFacts {
 Status check_maintenance(const pb::ClusterMap& map, const SiteFacts& facts, const pb::ServerInfo& server);
 // Whether enough servers and space remain without it.
 Status check_server_evacuation(const pb::ClusterMap& map, const SiteFacts& facts, const pb::ServerInfo& server);
+// kUnavailable while `server` lacks an attached device that `facts` shows.
 Status check_device_evacuation(const pb::ClusterMap& map, const SiteFacts& facts, const pb::ServerInfo& server,
                                DeviceId device_id);
 

@@ -74,6 +74,17 @@ TEST_F(ChangePolicy, AnEvacuationNeedsSpaceOnTheRemainingServers) {
   EXPECT_THAT(describe_outcome(check_server_evacuation(map_, facts_, map_.servers(0))), HasSubstr("could take"));
 }
 
+TEST_F(ChangePolicy, DeviceEvacuationIsRetriedWhileTheMapLacksAnAttachedDevice) {
+  map_.mutable_servers(0)->mutable_devices()->RemoveLast();
+  // The map lacks disk 13, and has disk 12 as the server's last.
+  for (const DeviceId device_id : {DeviceId{13}, DeviceId{12}}) {
+    EXPECT_TRUE(check_device_evacuation(map_, facts_, map_.servers(0), device_id).has_error(ErrorCode::kUnavailable));
+  }
+  EXPECT_TRUE(is_ok(check_device_evacuation(map_, facts_, map_.servers(1), DeviceId{22})));
+  facts_.status.mutable_servers(0)->mutable_devices()->RemoveLast();
+  EXPECT_TRUE(check_device_evacuation(map_, facts_, map_.servers(0), DeviceId{13}).has_error(ErrorCode::kNotFound));
+}
+
 TEST_F(ChangePolicy, FreeSpaceOnServersThatHoldEverySegmentDoesNotCount) {
   fill_disks(200);
   EXPECT_TRUE(is_ok(check_device_evacuation(map_, facts_, map_.servers(0), DeviceId{12})));
