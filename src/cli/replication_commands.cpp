@@ -4,6 +4,7 @@
 #include "cli/download.h"
 #include "cli/held_back_dataset.h"
 #include "cli/session.h"
+#include "client/deleted_files.h"
 #include "metadata/state/missing_files.h"
 #include "proto/replication.pb.h"
 #include "replication/dataset_positions.h"
@@ -29,10 +30,19 @@ Task<Result<typename Method::Response>> call_status_service(Session& session, ty
                                                                session.get_clock().get_deadline(kRequestTimeout));
 }
 
+// Saves the file or link `entry` under its store path, preceded by `path_prefix`.
 Task<void> start_export(Session& session, TransferPool& pool, OutputDirectory directory, std::string dataset_path,
-                        pb::Entry entry) {
-  DownloadItem item{std::move(dataset_path), entry.sequence(),        {entry.size(), entry.checksum()}, entry.path(),
-                    entry.path().substr(1),  entry.creation_unix_ns()};
+                        pb::Entry entry, std::string path_prefix = "") {
+  const std::string local_path = path_prefix + entry.path().substr(1);
+  if (entry.type() == pb::ENTRY_TYPE_SYMLINK) {
+    session.report_status(co_await session.get_loop().run_blocking([directory, local_path, entry] {
+      return directory.make_symlink(local_path, entry.symlink_target(), entry.attributes());
+    }));
+    co_return;
+  }
+  DownloadItem item{
+      std::move(dataset_path), entry.sequence(), {entry.size(), entry.checksum()}, entry.path(), local_path,
+      entry.creation_unix_ns()};
   co_await pool.start_transfer(entry.size(), download_missing_file(session, pool, directory, std::move(item)));
 }
 
@@ -46,12 +56,8 @@ Task<Status> export_directory(Session& session, TransferPool& pool, OutputDirect
     request.select_snapshot(page);
     for (const pb::Entry& entry : page.entries()) {
       request.start_after = get_sort_key(entry);
-      if (entry.type() == pb::ENTRY_TYPE_FILE && !entry.is_remote_safe()) {
+      if (entry.type() != pb::ENTRY_TYPE_DIRECTORY && !entry.is_remote_safe()) {
         co_await start_export(session, pool, directory, dataset_path, entry);
-      } else if (entry.type() == pb::ENTRY_TYPE_SYMLINK && !entry.is_remote_safe()) {
-        session.report_status(co_await session.get_loop().run_blocking([directory, entry] {
-          return directory.make_symlink(entry.path().substr(1), entry.symlink_target(), entry.attributes());
-        }));
       } else if (entry.type() == pb::ENTRY_TYPE_DIRECTORY &&
                  get_directory_dataset(client.get_settings(), entry.path()) == dataset_path) {
         CO_RETURN_IF_ERROR(co_await export_directory(
@@ -116,6 +122,19 @@ Task<Status> export_dataset(Session& session, TransferPool& pool, OutputDirector
   co_return co_await export_deleted_files(session, pool, directory, std::move(dataset));
 }
 
+// A rejoin may have discarded the targets. The file id is part of the local path, because a store path can have several
+// deleted files and a current one.
+Task<Status> export_move_sources(Session& session, TransferPool& pool, OutputDirectory directory) {
+  Client& client = session.get_client();
+  co_return co_await visit_deleted_files(client, "/", [&](pb::DeletedFile file) -> Task<Status> {
+    const pb::Entry& entry = file.entry();
+    if (!file.has_move_target() || entry.is_lost()) co_return Status{};
+    co_await start_export(session, pool, directory, std::string(get_entry_dataset(client.get_settings(), entry.path())),
+                          entry, fmt::format(".moved/{}/", entry.sequence()));
+    co_return Status{};
+  });
+}
+
 Task<Status> export_unreplicated(Session& session, const ReplicationOptions& options) {
   CO_ASSIGN_OR_RETURN(const OutputDirectory directory, OutputDirectory::open_root(options.path, true));
   TransferPool pool(session);
@@ -127,6 +146,9 @@ Task<Status> export_unreplicated(Session& session, const ReplicationOptions& opt
           session.report_status(add_context(outcome.get_error(), "cannot export " + dataset.path()));
         co_return Status{};
       });
+  if (session.get_client().get_view().get_map().role() == pb::SITE_ROLE_FENCED) {
+    session.report_status(co_await export_move_sources(session, pool, directory));
+  }
   co_await pool.join_transfers();
   co_await session.print_result(pool.get_summary(), "");
   co_return status;

@@ -157,9 +157,9 @@ Task<Result<ReservedRows>> SiteClient::reserve_rows(std::string dataset_path, st
 
 Task<Result<pb::MutationResult>> SiteClient::apply_checked_mutation(pb::Mutation mutation, CallerCheck check_caller) {
   CO_RETURN_IF_ERROR(normalize_mutation(site_->get_settings(), mutation));
-  // A fenced site accepts the record of a lost file, and the deletion of a staged one.
-  const bool is_checked_by_shard =
-      mutation.has_record_lost_file() || (mutation.has_delete_file() && get_role() == pb::SITE_ROLE_FENCED);
+  // A fenced site accepts the records of a lost file and of a move target, and the deletion of a staged file.
+  const bool is_checked_by_shard = mutation.has_record_lost_file() || mutation.has_record_move_target() ||
+                                   (mutation.has_delete_file() && get_role() == pb::SITE_ROLE_FENCED);
   if (!is_checked_by_shard && !site_->check_writable().is_ok()) {
     co_await site_->refresh_map();
     CO_RETURN_IF_ERROR(site_->check_writable());

@@ -1,6 +1,7 @@
 #include "replication/handover_client.h"
 
 #include "proto/handover.pb.h"
+#include "replication/move_target_recording.h"
 #include "replication/reconciliation_client.h"
 
 namespace paldera {
@@ -38,6 +39,8 @@ Task<Result<std::string>> HandoverClient::advance_handover() {
                            "reconcile it, and switch again",
                            blocker.dataset_path());
     }
+    if (!has_recorded_move_targets_) CO_RETURN_IF_ERROR(co_await record_move_targets(client_));
+    has_recorded_move_targets_ = true;
     CO_ASSIGN_OR_RETURN(auto outcome, co_await run_reconciliation(client_, blocker.dataset_path(), [](const auto&) {}));
     if (observe_merge_) co_await observe_merge_(blocker.dataset_path(), std::move(outcome));
   }

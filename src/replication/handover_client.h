@@ -27,6 +27,7 @@ class HandoverClient {
   bool is_rejoin_;
   MergeObserver observe_merge_;
   std::optional<std::uint64_t> handover_id_;
+  bool has_recorded_move_targets_ = false;
 };
 
 }  // namespace paldera

@@ -1,6 +1,6 @@
 """A remote-safe file is moved to another dataset, and North gets only the deletion. North is promoted, and lost when
-the rejoin has made its peer the replica. That site has discarded the target, and its own deletion has no move_target,
-so its promotion does not copy the source to /reconciled, and an ordinary purge destroys the last copy.
+the rejoin has made its peer the replica. That site has discarded the target. Unless its own deletion has a
+move_target, its promotion does not copy the source to /reconciled, and an ordinary purge destroys the last copy.
 
 With --control North is lost after the rejoin has ended and the files are remote-safe.
 """
@@ -19,7 +19,7 @@ from two_site_scenarios import (
     wait_until,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 SOURCE_PATH = "/b/p/raw/frame"
 TARGET_PATH = "/b/p/archive/frame"
@@ -36,7 +36,6 @@ def fail_wan_at_rejoin_commit(cluster):
     rejoin.kill()
 
 
-@known_issue
 def test_promotion_during_rejoin_purges_source_of_move():
     with open_cluster("--wan-rate", "2MB/s") as (cluster, _):
         content = os.urandom(3_000_000)

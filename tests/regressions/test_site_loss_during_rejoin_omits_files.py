@@ -1,5 +1,6 @@
 """The promoted site is lost while an unreadable file has stopped a rejoin. The runbook's `get -r --replicated-prefix /`
-at the fenced site must save the targets of moves, and the datasets below a merged proposal.
+at the fenced site must save the targets of moves, and the datasets below a merged proposal. If the rejoin has
+discarded a target, `admin export-unreplicated` must save the source.
 
 With --control the file is not moved, and the new dataset is in a replicated proposal.
 """
@@ -18,10 +19,13 @@ from two_site_scenarios import (
     wait_for_contact,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 COMMON_PATH = "/b/p/raw/frame"
 COMMON_CONTENT = b"remote-safe"
+TARGET_DATASET = "/b/p/archive"
+# A rejoin merges datasets in the order of their paths, so this one is the last.
+UNREADABLE_PATH = "/b/p/scan/unreadable"
 
 
 def put_common_file_and_cut_wan(cluster):
@@ -31,11 +35,14 @@ def put_common_file_and_cut_wan(cluster):
     cluster.cut_wan()
 
 
-def lose_north_during_rejoin(cluster, unreadable_path):
+def lose_primary_with_unreadable_file(cluster, unreadable_path):
     content = os.urandom(400_000)
     cluster.put_bytes(unreadable_path, content)
     damage_file(cluster, content)
     lose_primary(cluster)
+
+
+def lose_north_during_rejoin(cluster):
     restart_lost_primary(cluster)
     cluster.run_command("admin", "rejoin", "--yes", expected_status=1)
     cluster.kill_site("north")
@@ -45,33 +52,53 @@ def list_contents(directory):
     return [path.read_bytes() for path in directory.rglob("*") if path.is_file()]
 
 
-def check_moved_file_is_saved(is_target_staged):
-    with open_cluster(base_options=CODE_4_3_SITES + SMALL_DEVICES) as (cluster, output_directory):
-        put_common_file_and_cut_wan(cluster)
-        if is_target_staged:
-            cluster.run_command("stage", "/b/p/archive")
-        cluster.put_bytes("/b/p/archive/frame", COMMON_CONTENT)
-        cluster.put_bytes("/b/p/raw/log", b"log")
-        if not IS_CONTROL:
-            cluster.run_command("rm", COMMON_PATH)
-        lose_north_during_rejoin(cluster, "/b/p/scan/unreadable")
-        commands = [
-            ("ls", "--deleted", "/b/p/raw"),
-            ("restore", COMMON_PATH),
-            ("admin", "export-unreplicated", output_directory / "export"),
-            ("get", "-r", "--replicated-prefix", "/", output_directory / "tree"),
-        ]
-        results = [format_result(try_command(cluster, *command))[:150] for command in commands]
-        require_promise(COMMON_CONTENT in list_contents(output_directory), "the remote-safe file is saved", results)
+def move_common_file(cluster):
+    cluster.put_bytes(f"{TARGET_DATASET}/frame", COMMON_CONTENT)
+    if not IS_CONTROL:
+        cluster.run_command("rm", COMMON_PATH)
+
+
+def check_common_file_is_saved(cluster, output_directory, *commands):
+    commands += (("get", "-r", "--replicated-prefix", "/", output_directory / "tree"),)
+    results = [format_result(try_command(cluster, *command))[:150] for command in commands]
+    require_promise(COMMON_CONTENT in list_contents(output_directory), "the remote-safe file is saved", results)
+
+
+def check_move_source_is_exported(cluster, output_directory):
+    assert try_command(cluster, "stat", f"{TARGET_DATASET}/frame").returncode == 4, "the target was not discarded"
+    check_common_file_is_saved(cluster, output_directory, ("admin", "export-unreplicated", output_directory / "export"))
 
 
 def test_site_loss_during_rejoin_loses_moved_file():
-    check_moved_file_is_saved(is_target_staged=False)
+    with open_cluster(base_options=CODE_4_3_SITES + SMALL_DEVICES) as (cluster, output_directory):
+        put_common_file_and_cut_wan(cluster)
+        cluster.put_bytes("/b/p/raw/log", b"log")
+        move_common_file(cluster)
+        lose_primary_with_unreadable_file(cluster, UNREADABLE_PATH)
+        lose_north_during_rejoin(cluster)
+        check_common_file_is_saved(cluster, output_directory)
 
 
-@known_issue
 def test_site_loss_during_rejoin_loses_file_moved_to_staging():
-    check_moved_file_is_saved(is_target_staged=True)
+    with open_cluster(base_options=CODE_4_3_SITES + SMALL_DEVICES) as (cluster, output_directory):
+        put_common_file_and_cut_wan(cluster)
+        cluster.run_command("stage", TARGET_DATASET)
+        cluster.put_bytes("/b/p/raw/log", b"log")
+        move_common_file(cluster)
+        lose_primary_with_unreadable_file(cluster, UNREADABLE_PATH)
+        lose_north_during_rejoin(cluster)
+        check_move_source_is_exported(cluster, output_directory)
+
+
+def test_site_loss_during_rejoin_loses_file_moved_to_set_aside_dataset():
+    """North stages TARGET_DATASET, so the rejoin sets its files aside. The source's dataset has no entry left."""
+    with open_cluster(base_options=CODE_4_3_SITES + SMALL_DEVICES) as (cluster, output_directory):
+        put_common_file_and_cut_wan(cluster)
+        move_common_file(cluster)
+        lose_primary_with_unreadable_file(cluster, UNREADABLE_PATH)
+        cluster.run_command("stage", TARGET_DATASET, site="north")
+        lose_north_during_rejoin(cluster)
+        check_move_source_is_exported(cluster, output_directory)
 
 
 def test_site_loss_during_rejoin_omits_unmerged_dataset():
@@ -79,7 +106,8 @@ def test_site_loss_during_rejoin_omits_unmerged_dataset():
     with open_cluster(base_options=CODE_4_3_SITES + SMALL_DEVICES) as (cluster, output_directory):
         put_common_file_and_cut_wan(cluster)
         cluster.put_bytes(f"{proposal}/scan2/frame", b"unmerged")
-        lose_north_during_rejoin(cluster, f"{proposal}/scan1/unreadable")
+        lose_primary_with_unreadable_file(cluster, f"{proposal}/scan1/unreadable")
+        lose_north_during_rejoin(cluster)
         assert cluster.get_bytes(f"{proposal}/scan2/frame") == b"unmerged"
         download = try_command(cluster, "get", "-r", "--replicated-prefix", "/", output_directory)
         require_promise(

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "client/deleted_files.h"
+#include "metadata/service/move_targets.h"
 #include "proto/handover.pb.h"
 #include "proto/proposals.pb.h"
 #include "proto/site_loss.pb.h"
@@ -164,6 +166,51 @@ TEST_F(InterruptedRejoinTest, NorthRejoinsTheSiteThatHasRestoredTheCommonEvents)
     expect_common_files(*client);
     EXPECT_TRUE(is_ok(check_file(*client, "/b/p/d/late")));
   }
+}
+
+// The rejoin discards the history of /b/p/merged, and keeps that of /b/p/equal.
+TEST_F(RejoinTest, PromotionDuringRejoinFindsTheMissingTargetsOfOwnDeletions) {
+  const std::map<std::string, std::string> expected_targets = {{"/b/p/equal/source", "/b/p/archive/first"},
+                                                               {"/b/p/merged/source", "/b/p/archive/second"}};
+  ASSERT_TRUE(is_ok(run_task(primary_->stage_dataset("/b/p/archive"))));
+  for (const auto& [source_path, target_path] : expected_targets) {
+    for (const std::string& path : {source_path, target_path}) {
+      ASSERT_TRUE(is_ok(run_task(primary_->put_file(path, Buffer::copy_from(source_path)))));
+    }
+    ASSERT_TRUE(is_ok(run_task(primary_->delete_file(source_path))));
+  }
+  put_file("/b/p/merged/deleted", 1000);
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/merged/deleted"))));
+  for (const char* path : {"/b/p/equal", "/b/p/merged"}) wait_until_remote_safe(path);
+  world_.run_for(5s);
+  cluster_.set_wan_cut(true);
+  put_file("/b/p/merged/late", 1000);
+  promote_north();
+  cluster_.set_wan_cut(false);
+  world_.run_for(20s);
+  ASSERT_NE(require_value(run_task(HandoverClient(*primary_, true).advance_handover())), "");
+  ASSERT_NO_FATAL_FAILURE(cut_wan_at_commit(HandoverClient(*primary_, true)));
+  ASSERT_TRUE(is_ok(run_task(primary_->call_site<pb::DeclarePrimaryLost>({}))));
+  std::vector<pb::DeletedFile> files;
+  ASSERT_TRUE(is_ok(run_task(visit_deleted_files(*primary_, "/", [&](pb::DeletedFile file) -> Task<Status> {
+    files.push_back(std::move(file));
+    co_return Status{};
+  }))));
+  ASSERT_EQ(files.size(), 3);
+  std::map<std::string, std::string> missing_targets;
+  for (const auto& [index, target_path] : require_value(run_task(
+           metadata::find_missing_move_targets(primary_->get_view(), primary_->get_router(), files, get_deadline())))) {
+    missing_targets.emplace(files[index].entry().path(), target_path);
+  }
+  EXPECT_EQ(missing_targets, expected_targets);
+}
+
+TEST_F(RejoinTest, PrimaryRefusesToRecordAMoveTarget) {
+  put_file("/b/p/d/file", 1000);
+  pb::Mutation mutation;
+  mutation.set_dataset_path("/b/p/d");
+  mutation.mutable_record_move_target()->mutable_move_target()->set_path("/b/p/archive/file");
+  EXPECT_TRUE(has_error(run_task(primary_->apply_mutation(mutation)), ErrorCode::kConflict));
 }
 
 TEST_F(RejoinTest, RepeatedFinishLeavesAnOpenDatasetOpen) {

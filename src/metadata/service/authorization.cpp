@@ -82,6 +82,7 @@ Status authorize_mutation(const Principal& principal, const pb::Mutation& mutati
       return principal.check_permission(pb::PERMISSION_DELETE, path);
     case pb::Mutation::kPurgeFiles:
     case pb::Mutation::kRecordLostFile:
+    case pb::Mutation::kRecordMoveTarget:
       return principal.check_permission(pb::PERMISSION_ADMIN, path);
     default:
       if (principal.is_server()) return {};

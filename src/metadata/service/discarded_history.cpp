@@ -30,20 +30,28 @@ pb::ApplyEvent make_publication(const DatasetReader& reader, const pb::EventReco
     publication.set_reuses_content(has_content);
     publication.set_defers_content(!has_content);
   }
+  if (event.type() == pb::EVENT_TYPE_DELETE) {
+    const pb::EventRecord creation = reader.read_event(event.file_id()).value_or(pb::EventRecord{});
+    const pb::Inode::Deletion& deletion = creation.inode().deletion();
+    if (deletion.has_move_target()) *publication.mutable_move_target() = deletion.move_target();
+  }
   return publication;
 }
 
 }  // namespace
 
 std::optional<pb::DatasetRecord> read_visible_history(const ShardSession& session, const Principal& principal,
-                                                      std::string_view dataset_path) {
+                                                      std::string_view dataset_path, bool includes_deleted_files) {
   std::optional<pb::DatasetRecord> record = session.read_dataset(dataset_path);
+  const auto has_discarded_keys = [&](Table table) {
+    return has_key_with_prefix(session.get_state(), make_key(table, record->reusable_dataset_id()));
+  };
   // A fenced site publishes no event, so no file has passed its content on. Servers must not merge the history again.
   const bool reads_discarded_history =
       record && record->reusable_dataset_id() != 0 && record->dataset().last_sequence() == 0 &&
       session.get_role() == pb::SITE_ROLE_FENCED && !principal.is_server() &&
       principal.has_permission(pb::PERMISSION_ADMIN, dataset_path) &&
-      has_key_with_prefix(session.get_state(), make_key(Table::kEntry, record->reusable_dataset_id()));
+      (has_discarded_keys(Table::kEntry) || (includes_deleted_files && has_discarded_keys(Table::kDeletedFile)));
   if (reads_discarded_history) return make_discarded_record(*record);
   return record;
 }

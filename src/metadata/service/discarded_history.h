@@ -7,9 +7,10 @@
 namespace paldera::metadata {
 
 // The history whose files `principal` reads: the discarded one for an admin key at a fenced site, and otherwise the
-// current one. A discarded history has only the snapshot kLatestSequence, and no remote-safe entry.
+// current one. A discarded history has only the snapshot kLatestSequence, and no remote-safe entry. One that has only
+// deleted files is returned only with `includes_deleted_files`.
 std::optional<pb::DatasetRecord> read_visible_history(const ShardSession& session, const Principal& principal,
-                                                      std::string_view dataset_path);
+                                                      std::string_view dataset_path, bool includes_deleted_files);
 
 Task<Result<pb::ListDiscardedEvents::Response>> serve_list_discarded_events(ShardSession& session,
                                                                             const CallContext& call,

@@ -1,6 +1,7 @@
 #include "metadata/service/list_deleted_files.h"
 
 #include "base/path.h"
+#include "metadata/service/discarded_history.h"
 #include "metadata/service/file_writers.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/state/dataset_reader.h"
@@ -14,8 +15,11 @@ constexpr std::size_t kMaxScanKeyCount = 256;
 // Builds one page.
 class DeletedFileScan {
  public:
-  DeletedFileScan(const ShardSession& session, const pb::ListDeletedFiles::Request& request)
-      : session_(session), request_(request), subtree_prefix_(request.path() == "/" ? "/" : request.path() + "/") {}
+  DeletedFileScan(const ShardSession& session, const Principal& principal, const pb::ListDeletedFiles::Request& request)
+      : session_(session),
+        principal_(principal),
+        request_(request),
+        subtree_prefix_(request.path() == "/" ? "/" : request.path() + "/") {}
 
   // Scans only keys within the path, so that no cursor contains a name that the caller may not see.
   pb::ListDeletedFiles::Response read_page() {
@@ -44,7 +48,7 @@ class DeletedFileScan {
   bool scan_dataset(std::string_view dataset_path) {
     const bool is_resumed = dataset_path == request_.cursor().dataset_path();
     if (!is_resumed && !count_key(dataset_path, {})) return false;
-    const std::optional<pb::DatasetRecord> record = session_.read_dataset(dataset_path);
+    const std::optional<pb::DatasetRecord> record = read_visible_history(session_, principal_, dataset_path, true);
     if (!record) return true;
     const std::string begin =
         make_key(Table::kDeletedFile, record->dataset_id(), is_resumed ? request_.cursor().key_suffix() : "");
@@ -67,6 +71,7 @@ class DeletedFileScan {
   }
 
   const ShardSession& session_;
+  const Principal& principal_;
   const pb::ListDeletedFiles::Request& request_;
   std::string subtree_prefix_;
   pb::ListDeletedFiles::Response response_;
@@ -96,7 +101,7 @@ Task<Result<pb::ListDeletedFiles::Response>> serve_list_deleted_files(ShardSessi
     CO_RETURN_IF_ERROR(call.principal->check_permission(pb::PERMISSION_READ, request.path()));
   }
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
-  pb::ListDeletedFiles::Response response = DeletedFileScan(session, request).read_page();
+  pb::ListDeletedFiles::Response response = DeletedFileScan(session, *call.principal, request).read_page();
   for (pb::DeletedFile& file : *response.mutable_files()) {
     conceal_digests(session, *call.principal, file.entry().path(), *file.mutable_entry());
     // A target lies in another dataset, which the key may not see.

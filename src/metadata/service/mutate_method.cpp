@@ -13,6 +13,7 @@
 #include "metadata/service/proposal_checks.h"
 #include "metadata/service/staging_maintenance.h"
 #include "metadata/state/missing_files.h"
+#include "metadata/state/move_key.h"
 #include "metadata/state/mutations.h"
 #include "rpc/conversions.h"
 #include "security/audit_log.h"
@@ -157,6 +158,9 @@ class MutateCall {
     if (!mutation.acknowledge_events().missing_file_ids().empty() &&
         session_.get_format_version() < kMissingFileFormatVersion) {
       return Error{ErrorCode::kUnsupportedVersion, "missing_file_ids needs format 4 on every server of the site"};
+    }
+    if (mutation.has_record_move_target() && session_.get_format_version() < kRecordMoveTargetFormatVersion) {
+      return Error{ErrorCode::kUnsupportedVersion, "RecordMoveTarget needs format 6 on every server of the site"};
     }
     if (mutation.has_purge_files()) RETURN_IF_ERROR(check_client_supports_purge(session_, call_));
     // `admin declare-primary-lost` restores the entries of datasets.

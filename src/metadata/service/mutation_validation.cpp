@@ -225,6 +225,8 @@ Status normalize_operation(const pb::SiteSettings& settings, pb::Mutation& mutat
     case pb::Mutation::kRelocateExtents:
       return check_limit("the number of relocated extents", mutation.relocate_extents().sources_size(),
                          kMaxStepItemCount);
+    case pb::Mutation::kRecordMoveTarget:
+      return validate_path(mutation.record_move_target().move_target().path());
     case pb::Mutation::OPERATION_NOT_SET:
       return make_invalid_error("the mutation has no known operation");
     default:

@@ -46,6 +46,7 @@ bool is_accepted_when_closed(const Principal& principal, const pb::Mutation& mut
     case pb::Mutation::kFinishDataset:
     case pb::Mutation::kPurgeFiles:
     case pb::Mutation::kRecordLostFile:
+    case pb::Mutation::kRecordMoveTarget:
       return true;
     case pb::Mutation::kDeleteFile:
     case pb::Mutation::kRemoveDirectory:

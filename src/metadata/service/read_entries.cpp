@@ -25,7 +25,7 @@ constexpr std::size_t kMaxScanKeyCount = 1024;
 Result<pb::DatasetRecord> read_dataset(const ShardSession& session, const Principal& principal,
                                        std::string_view dataset_path, std::string_view path,
                                        bool accepts_removed = false) {
-  std::optional<pb::DatasetRecord> record = read_visible_history(session, principal, dataset_path);
+  std::optional<pb::DatasetRecord> record = read_visible_history(session, principal, dataset_path, false);
   if (record && (accepts_removed || is_live_dataset(*record))) return std::move(*record);
   return make_error(ErrorCode::kNotFound, "'{}' does not exist", path);
 }
@@ -271,7 +271,7 @@ Task<Result<pb::GetLayout::Response>> serve_get_layout(ShardSession& session, co
   if (request.directory_id() != 0) co_return locate_directory(session, principal, request);
   if (request.has_staged()) co_return read_staged_layout(session, principal, request);
 
-  const std::optional<pb::DatasetRecord> dataset = read_visible_history(session, principal, dataset_path);
+  const std::optional<pb::DatasetRecord> dataset = read_visible_history(session, principal, dataset_path, true);
   if (!dataset) co_return make_error(ErrorCode::kNotFound, "dataset '{}' does not exist", dataset_path);
   const DatasetReader reader(session.get_state(), *dataset);
   CO_ASSIGN_OR_RETURN(const LocatedFile file, reader.find_file(request.file_id()));

@@ -246,8 +246,12 @@ Task<Result<std::map<std::size_t, std::string>>> find_unreplicated_copies(const 
                                                                           const std::vector<pb::DeletedFile>& files,
                                                                           std::string purged_path, Deadline deadline) {
   std::map<std::size_t, std::string> copy_paths;
-  // In format 1 a leader may lack the method.
-  if (view.get_map().role() != pb::SITE_ROLE_PRIMARY || view.get_format_version() < 2) co_return copy_paths;
+  const pb::ClusterMap& map = view.get_map();
+  // A leader may lack the method in format 1, and may refuse it at a promoted site before format 6.
+  const bool is_primary = map.role() == pb::SITE_ROLE_PRIMARY && view.get_format_version() >= 2;
+  const bool has_accepted_rejoin =
+      map.role() == pb::SITE_ROLE_PROMOTED && map.role_state().takeover_token() != 0 && view.get_format_version() >= 6;
+  if (!is_primary && !has_accepted_rejoin) co_return copy_paths;
   CO_ASSIGN_OR_RETURN(const auto targets,
                       co_await search_site_for_copies(view, router, files, std::move(purged_path), deadline));
   for (const auto& [index, target] : targets) copy_paths.emplace(index, target.path());

@@ -6,6 +6,7 @@
 #include "metadata/state/expected_entries.h"
 #include "metadata/state/extent_relocation.h"
 #include "metadata/state/file_aliases.h"
+#include "metadata/state/move_target_mutation.h"
 #include "metadata/state/mutation_context.h"
 #include "metadata/state/namespace_mutations.h"
 #include "metadata/state/replication_mutations.h"
@@ -48,6 +49,8 @@ Status dispatch_mutation(const MutationContext& context, const Mutation& mutatio
       return record_md5(context, mutation.record_md5());
     case Mutation::kRecordAlias:
       return record_alias(context, mutation.record_alias());
+    case Mutation::kRecordMoveTarget:
+      return record_move_target(context, mutation.record_move_target());
     case Mutation::kRecordLostFile:
       return record_lost_file(context, mutation.record_lost_file().file_id());
     case Mutation::kApplyEvent:
@@ -68,7 +71,7 @@ Status dispatch_mutation(const MutationContext& context, const Mutation& mutatio
 bool has_stored_outcome(const Mutation& mutation) {
   if (mutation.has_acknowledge_events()) return mutation.acknowledge_events().allows_rewind();
   return !mutation.has_apply_event() && !mutation.has_remove_dataset_entry() && !mutation.has_record_md5() &&
-         !mutation.has_record_alias();
+         !mutation.has_record_alias() && !mutation.has_record_move_target();
 }
 
 const std::string& get_target_path(const Mutation& mutation) {

@@ -79,6 +79,9 @@ Status check_site_role(const MutationContext& context, const Mutation& mutation)
     case Mutation::kAcknowledgeEvents:
       if (accepts_acknowledgement(update, mutation.acknowledge_events())) return {};
       return Error{ErrorCode::kReadOnlySite, "this site is not a primary and accepts no acknowledgements"};
+    case Mutation::kRecordMoveTarget:
+      if (role == pb::SITE_ROLE_FENCED) return {};
+      return Error{ErrorCode::kConflict, "this site is not fenced and accepts no RecordMoveTarget mutation"};
     case Mutation::kDiscardDraft:
     case Mutation::kRecordAlias:
     case Mutation::kRecordMd5:
