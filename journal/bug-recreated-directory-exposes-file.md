@@ -19,6 +19,6 @@ If an ancestor of the file denies search to its group or others, the reservation
 
 **Cost:** one key lookup for each directory that is made again. Readers whom the removed directory permitted need a `chmod` by the file's owner.
 
-**Limit:** the lookups and the repeated commit are separate requests, so a directory that another client creates between them is not compared.
+**Race:** the lookups and the repeated commit are separate requests, and at first a directory that another client created between them was not compared. A proxy that delays the commit reproduced that. The commit now expects the deepest directory that the lookups found, and the shallowest name that they found free. For directories above the dataset it expects the dataset's root. A mismatch repeats the lookups, because concurrent closes restore the directory for each other. After 8 checks the file is restricted.
 
 **Tests:** `tests/regressions/test_recreated_directory_exposes_private_file.py`.

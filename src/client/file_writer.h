@@ -19,9 +19,11 @@ struct SavedDraft {
   Checksum checksum = 0;
 };
 
-// Called when a commit has found the file's directory or dataset removed. Unless it returns true, the file is stored
-// with only its owner's permissions from then on.
-using AccessCheck = std::function<Task<bool>(bool is_dataset_removed)>;
+// At most two entries on the file's path, with which its directories protect it as they did at its creation.
+using AccessConditions = std::vector<pb::ExpectedEntry>;
+// Called when a commit has found the file's directory or dataset removed, or one of the last call's conditions false.
+// After std::nullopt, the file is stored with only its owner's permissions.
+using AccessCheck = std::function<Task<std::optional<AccessConditions>>(bool is_dataset_removed)>;
 
 // An open file, private to its writer. Full rows are encoded and sent in the background; calls wait when the client's
 // memory budget is used up or admission control throttles. One call at a time. After an error in storing data, every

@@ -17,6 +17,10 @@ constexpr Duration kCommitDelay = 100ms;
 constexpr std::size_t kMaxCommitRowCount = 48;
 // One commit follows this many renames of the file's directory, and then fails with kExpired.
 constexpr int kMaxMoveCount = 64;
+// After this many access checks for one commit, the file keeps only its owner's permissions.
+constexpr int kMaxAccessCheckCount = 8;
+
+bool is_name_binding(const pb::WriteFile& write) { return write.publishes() || write.reserves_path(); }
 
 }  // namespace
 
@@ -270,16 +274,19 @@ pb::Mutation RowCommitter::make_commit(pb::WriteFile write, const RowList& rows)
   if (is_restricted_to_owner_) restrict_to_owner(*write.mutable_attributes());
   pb::Mutation mutation;
   mutation.set_dataset_path(dataset_path_);
-  const bool binds_name = write.publishes() || write.reserves_path();
+  const bool binds_name = is_name_binding(write);
   if (binds_name && expects_root()) {
     pb::ExpectedEntry& expected = *mutation.add_expected_entries();
     expected.set_path(dataset_path_);
     expected.mutable_identity()->set_sequence(root_sequence_);
   }
-  if (binds_name && directory_.sequence() != 0 && !is_directory_removed_) {
+  if (binds_name && expects_directory()) {
     pb::ExpectedEntry& expected = *mutation.add_expected_entries();
     expected.set_path(std::string(get_parent_path(write.path())));
     *expected.mutable_identity() = directory_;
+  }
+  for (const pb::ExpectedEntry& expected : access_conditions_) {
+    if (binds_name && is_path_within(write.path(), expected.path())) *mutation.add_expected_entries() = expected;
   }
   *mutation.mutable_write_file() = std::move(write);
   return mutation;
@@ -303,14 +310,18 @@ Task<Status> RowCommitter::follow_directory() {
 Task<void> RowCommitter::run_access_check() {
   if (!check_access_ || is_restricted_to_owner_) co_return;
   const AccessCheck check_access = check_access_;  // The member can be replaced during the call.
-  const bool keeps_mode = co_await check_access(removed_root_sequence_ != 0);
-  is_restricted_to_owner_ = !keeps_mode;
+  std::optional<AccessConditions> conditions;
+  if (++access_check_count_ <= kMaxAccessCheckCount) conditions = co_await check_access(removed_root_sequence_ != 0);
+  is_restricted_to_owner_ = !conditions;
+  access_conditions_ = std::move(conditions).value_or(AccessConditions{});
 }
 
 Task<std::optional<Result<pb::Entry>>> RowCommitter::send_commit(pb::WriteFile write, RowList rows) {
   const bool publishes = write.publishes();
+  const bool binds_name = is_name_binding(write);
   const std::uint64_t size = write.size();
   const std::uint64_t expected_root_sequence = expects_root() ? root_sequence_ : 0;
+  const std::uint32_t first_condition_index = (expects_root() ? 1 : 0) + (expects_directory() ? 1 : 0);
   CallerCheck check_caller = publishes ? check_caller_ : CallerCheck{};
   auto result =
       co_await context_.mutations.submit_mutation(make_commit(std::move(write), rows), std::move(check_caller));
@@ -328,11 +339,19 @@ Task<std::optional<Result<pb::Entry>>> RowCommitter::send_commit(pb::WriteFile w
     co_await run_access_check();
     co_return std::nullopt;
   }
+  if (result->has_unexpected_entry_index() && result->unexpected_entry_index() >= first_condition_index) {
+    co_await run_access_check();
+    co_return std::nullopt;
+  }
   if (result->has_unexpected_entry_index() && directory_.sequence() != 0 && ++directory_move_count_ <= kMaxMoveCount) {
     CO_RETURN_IF_ERROR(co_await follow_directory());
     co_return std::nullopt;
   }
   directory_move_count_ = 0;
+  if (binds_name && outcome.is_ok()) {
+    access_conditions_.clear();
+    access_check_count_ = 0;
+  }
   if (result->has_finished_duration_ns()) {
     was_open_at_finish_ = context_.site.get_clock().get_time() - open_time_ >= Duration(result->finished_duration_ns());
   }

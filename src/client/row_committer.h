@@ -117,6 +117,7 @@ class RowCommitter {
   // Finds the present path of directory_, which a commit has not found at its expected path.
   Task<Status> follow_directory();
   bool expects_root() const { return root_sequence_ != 0 && root_sequence_ != removed_root_sequence_; }
+  bool expects_directory() const { return directory_.sequence() != 0 && !is_directory_removed_; }
   Task<void> run_access_check();
   // The stored fragments that `row` replaces, apart from one at its own offset.
   std::vector<std::uint64_t> list_replaced_fragments(const PendingRow& row) const;
@@ -132,6 +133,8 @@ class RowCommitter {
   bool is_directory_removed_ = false;
   int directory_move_count_ = 0;
   AccessCheck check_access_;
+  AccessConditions access_conditions_;  // Until a commit has reserved or published the name.
+  int access_check_count_ = 0;          // Since the last such commit.
   std::uint64_t root_sequence_ = 0;
   std::uint64_t removed_root_sequence_ = 0;
   bool is_restricted_to_owner_ = false;

@@ -10,10 +10,11 @@ namespace paldera::mount {
 // True if its group or others cannot pass through the directory.
 bool restricts_access(const NodeState& directory);
 
-// Whether a file that is published now lies below the restricting ones of `ancestors`, or below directories with their
-// owners and modes. False if the site does not tell. The publication makes missing directories with their last
-// attributes if `restores_directories` is set, and otherwise without any.
-Task<bool> keeps_access_restrictions(Worker& worker, const NodeTable& nodes, std::vector<NodeState> ancestors,
-                                     bool restores_directories);
+// The conditions under which a published file lies below the restricting ones of `ancestors`, or below directories with
+// their owners and modes. Unset if it would not, or if a lookup fails. The publication makes missing directories with
+// their last attributes if `restores_directories` is set, and otherwise without any.
+Task<std::optional<AccessConditions>> find_access_conditions(Worker& worker, const NodeTable& nodes,
+                                                             std::vector<NodeState> ancestors,
+                                                             bool restores_directories);
 
 }  // namespace paldera::mount

@@ -11,11 +11,19 @@
 namespace paldera::mount {
 namespace {
 
+// The client's map can be two failure timeouts old, so only a read-only role is taken from it.
+Task<pb::SiteRole> fetch_site_role(Client& client) {
+  const pb::SiteRole cached_role = client.get_view().get_map().role();
+  if (is_read_only_site(cached_role)) co_return cached_role;
+  const auto response = co_await client.call_site<pb::GetClusterMap>({});
+  co_return response.is_ok() ? response->map().role() : cached_role;
+}
+
 // A role switch recovers the drafts, so a change that first reads saved bytes back finds its draft expired.
-Status translate_expired_draft(Worker& worker, Status status) {
-  const pb::SiteRole role = worker.get_client().get_view().get_map().role();
-  if (!status.has_error(ErrorCode::kExpired) || !is_read_only_site(role)) return status;
-  return make_error(ErrorCode::kReadOnlySite, "this site is read-only: {}", status.get_error().message);
+Task<Status> translate_expired_draft(Worker& worker, Status status) {
+  if (!status.has_error(ErrorCode::kExpired)) co_return status;
+  if (!is_read_only_site(co_await fetch_site_role(worker.get_client()))) co_return status;
+  co_return make_error(ErrorCode::kReadOnlySite, "this site is read-only: {}", status.get_error().message);
 }
 
 }  // namespace
@@ -30,13 +38,15 @@ DraftFile::DraftFile(const Dependencies& dependencies, NodeId node_id, FileIdent
 Task<Status> DraftFile::store_data(std::uint64_t offset, Buffer data) {
   is_written_ = true;
   is_saved_ = false;
-  co_return translate_expired_draft(get_worker(), co_await writer_->write_data(offset, std::move(data)));
+  Status status = co_await writer_->write_data(offset, std::move(data));
+  co_return co_await translate_expired_draft(get_worker(), std::move(status));
 }
 
 Task<Status> DraftFile::store_size(std::uint64_t size) {
   is_written_ |= size != writer_->get_size();
   is_saved_ = false;
-  co_return translate_expired_draft(get_worker(), co_await writer_->truncate_file(size));
+  Status status = co_await writer_->truncate_file(size);
+  co_return co_await translate_expired_draft(get_worker(), std::move(status));
 }
 
 Status DraftFile::prepare_commit() {
@@ -61,12 +71,12 @@ Status DraftFile::prepare_commit() {
 }
 
 // The site forgets the directories of a removed dataset when it trims its history.
-Task<bool> DraftFile::check_directory_access(bool is_dataset_removed) {
+Task<std::optional<AccessConditions>> DraftFile::check_directory_access(bool is_dataset_removed) {
   const bool restores_directories =
       !is_dataset_removed && get_worker().get_client().get_view().get_format_version() >= 5;
-  const bool keeps_mode = co_await keeps_access_restrictions(get_worker(), get_node_table(),
-                                                             get_node_and_ancestors().second, restores_directories);
-  if (keeps_mode) co_return true;
+  std::optional<AccessConditions> conditions = co_await find_access_conditions(
+      get_worker(), get_node_table(), get_node_and_ancestors().second, restores_directories);
+  if (conditions) co_return conditions;
   // Other users of this mount can reach the file before its close.
   const NodeState node = get_node();
   pb::Attributes change;
@@ -75,7 +85,7 @@ Task<bool> DraftFile::check_directory_access(bool is_dataset_removed) {
   change_node_attributes(change);
   log_warning("{} keeps only its owner's permissions: another client has removed a directory that protected it",
               node.path);
-  co_return false;
+  co_return std::nullopt;
 }
 
 Task<Status> DraftFile::save_changes() {

@@ -32,7 +32,7 @@ class DraftFile final : public WritableFile {
   Task<void> recover_file(std::string reason) override;
   Status prepare_commit();
   // See AccessCheck.
-  Task<bool> check_directory_access(bool is_dataset_removed);
+  Task<std::optional<AccessConditions>> check_directory_access(bool is_dataset_removed);
   Task<Status> save_with_reservation(bool is_reserved);
   // After a reservation, which has created the removed directory of the file with a new identity.
   Task<void> adopt_recreated_directory();

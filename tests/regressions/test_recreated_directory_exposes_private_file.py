@@ -11,7 +11,8 @@ import time
 from guard_scenarios import open_cluster
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS
-from verdict import IS_CONTROL, require_promise
+from request_proxy import open_request_proxy
+from verdict import IS_CONTROL, known_issue, require_promise
 
 OWNER_ID, OTHER_USER_ID = 1000, 1001
 NAME_CACHE_EXPIRY_S = 1.2
@@ -79,3 +80,78 @@ def test_file_keeps_its_mode_if_the_private_directory_remains():
             file.write(b"shared")
         time.sleep(NAME_CACHE_EXPIRY_S)
         assert stat.S_IMODE((dataset / "table").stat().st_mode) == 0o644
+
+
+def close_with_change_before_commit(cluster, proxy, mount, directory, change_directory):
+    """Remove the private `directory` of an open file, and close the file. Return the file's mode.
+
+    change_directory() runs after the mount has looked `directory` up, and before the site gets the next commit.
+    """
+    (directory / "results").mkdir(parents=True)
+    directory.chmod(0o700)
+    with open(directory / "results/table", "wb", buffering=0) as file:
+        os.fchmod(file.fileno(), 0o644)
+        file.write(b"private")
+        os.fsync(file.fileno())
+        cluster.run_command("rm", "-r", mount.get_store_path(directory))
+        is_looked_up = is_changed = False
+
+        def inspect_request(request):
+            nonlocal is_looked_up, is_changed
+            if b"results/table" not in request:
+                is_looked_up |= mount.get_store_path(directory).encode() in request
+            elif is_looked_up and not is_changed:
+                is_changed = True
+                change_directory()
+
+        proxy.inspect_request = inspect_request
+    assert is_changed
+    time.sleep(NAME_CACHE_EXPIRY_S)
+    assert (directory / "results/table").read_bytes() == b"private"
+    return stat.S_IMODE((directory / "results/table").stat().st_mode)
+
+
+def test_directory_created_after_access_check_exposes_private_file():
+    with open_cluster("--sites=1") as cluster, open_request_proxy(cluster) as proxy:
+        with open_mount(cluster, *MOUNT_ARGUMENTS, preexec_fn=proxy.enter_namespace) as mount:
+            directory = mount.create_dataset() / "private"
+
+            def create_directory():
+                if not IS_CONTROL:
+                    cluster.run_command("mkdir", mount.get_store_path(directory))
+
+            close_with_change_before_commit(cluster, proxy, mount, directory, create_directory)
+            content = read_as_other_user(directory.parent, "private/results/table")
+            require_promise(content == b"", "another user cannot read the file", content)
+
+
+def test_file_keeps_its_mode_if_equal_directory_is_created_after_access_check():
+    with open_cluster("--sites=1") as cluster, open_request_proxy(cluster) as proxy:
+        with open_mount(cluster, *MOUNT_ARGUMENTS, preexec_fn=proxy.enter_namespace) as mount:
+            with open_mount(cluster, *MOUNT_ARGUMENTS) as other_mount:
+                directory = mount.create_dataset() / "private"
+                other_path = other_mount.get_path(mount.get_store_path(directory))
+                mode = close_with_change_before_commit(
+                    cluster, proxy, mount, directory, lambda: other_path.mkdir(0o700)
+                )
+                require_promise(mode == 0o644, "mode=0o644", oct(mode))
+
+
+@known_issue
+def test_directory_removed_twice_exposes_private_file():
+    os.umask(0o022)
+    with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
+        with open_mount(cluster, *MOUNT_ARGUMENTS) as other_mount:
+            directory = mount.create_dataset() / "private"
+            directory.mkdir(0o700)
+            other_path = other_mount.get_path(mount.get_store_path(directory))
+            with open(directory / "table", "wb", buffering=0) as file:
+                other_path.rmdir()
+                if not IS_CONTROL:
+                    other_path.mkdir(0o755)
+                    other_path.rmdir()
+                file.write(b"private")
+            time.sleep(NAME_CACHE_EXPIRY_S)
+            assert (directory / "table").read_bytes() == b"private"
+            content = read_as_other_user(directory.parent, "private/table")
+            require_promise(content == b"", "another user cannot read the file", content)
