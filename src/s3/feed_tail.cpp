@@ -21,6 +21,13 @@ constexpr Duration kLongPollDuration = 2s;
 constexpr Duration kRemoteSafeLifetime = 1s;
 constexpr Duration kMissingDatasetInterval = 50ms;
 
+// A dataset that is made again has no event for that, so a tail keeps the state `removed` until its long poll ends.
+bool has_outdated_end(const pb::Dataset& tail_dataset, const pb::Dataset& present_dataset) {
+  return tail_dataset.state() != pb::DATASET_STATE_OPEN &&
+         (tail_dataset.state() != present_dataset.state() ||
+          tail_dataset.last_sequence() != present_dataset.last_sequence());
+}
+
 }  // namespace
 
 std::uint64_t FeedBatch::get_memory_bytes() const {
@@ -154,7 +161,9 @@ std::shared_ptr<FeedTail> FeedTails::open_tail(const Call& call, const FeedBatch
   const bool reads_dataset = call.check_permission(pb::PERMISSION_READ).is_ok();
   std::weak_ptr<FeedTail>& slot = tails_[{call.get_path(), reads_dataset ? "" : call.authorization.access_key}];
   std::shared_ptr<FeedTail> tail = slot.lock();
-  if (!tail || tail->has_failed()) slot = tail = std::make_shared<FeedTail>(call, end);
+  if (!tail || tail->has_failed() || has_outdated_end(tail->get_dataset(), end.dataset)) {
+    slot = tail = std::make_shared<FeedTail>(call, end);
+  }
   return tail;
 }
 
