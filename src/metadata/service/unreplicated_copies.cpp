@@ -67,13 +67,19 @@ class CopySearch {
     CO_RETURN_IF_ERROR(co_await scanner_.scan_range(prefix, get_prefix_end(prefix), add_dataset));
     for (const std::string& path : dataset_paths) {
       const pb::DatasetRecord record = session_.read_dataset(path).value_or(pb::DatasetRecord{});
+      std::set<MoveKey> purged_keys;  // Of files that the replica site has, and destroys before the visited event.
       const auto visit_event = [&](std::string_view, std::string_view value) {
         const auto creation = parse_record<pb::EventRecord>(value);
         const pb::Event& event = creation.event();
+        if (event.type() == pb::EVENT_TYPE_PURGE && event.size() != 0 &&
+            event.file_id() <= record.dataset().remote_safe_sequence() &&
+            source_indexes_.contains(make_move_key(event))) {
+          purged_keys.insert(make_move_key(event));
+        }
         if (event.type() == pb::EVENT_TYPE_RENAME && event.size() == 0) {  // rsync closes a temporary name.
           match_renamed_file(record, event);
         } else if (may_be_copy(creation)) {
-          match_sources(record, creation, event);
+          match_sources(record, creation, event, purged_keys);
         }
         return !source_indexes_.empty();
       };
@@ -137,12 +143,17 @@ class CopySearch {
 
   // `event` is the creation, or a rename of that file.
   // Of two deleted files that are both unreplicated, only the newer holds the other back, so there is no cycle.
-  void match_sources(const pb::DatasetRecord& record, const pb::EventRecord& creation, const pb::Event& event) {
+  // A copy in the source's dataset replicates before the source's purge. It still holds back an unreplicated source
+  // with one of `purged_keys`, because the replica site may skip a purged file, and then has no such bytes until the
+  // copy.
+  void match_sources(const pb::DatasetRecord& record, const pb::EventRecord& creation, const pb::Event& event,
+                     const std::set<MoveKey>& purged_keys = {}) {
     const MoveKey key = make_move_key(event);
     if (!source_indexes_.contains(key)) return;
     const Result<LocatedFile> file = DatasetReader(session_.get_state(), record).locate_file(creation);
     add_copies(key, file.is_ok() ? file->path : "/", event.sequence(), [&](const pb::MoveSource& source) {
-      return source.dataset_path() != record.dataset().path() &&
+      return (source.dataset_path() != record.dataset().path() ||
+              (source.is_unreplicated() && purged_keys.contains(key))) &&
              !(creation.inode().has_deletion() && source.is_unreplicated() &&
                creation.event().time_unix_ns() <= source.creation_unix_ns());
     });
