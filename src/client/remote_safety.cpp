@@ -99,7 +99,8 @@ std::set<ShardId> list_path_shards(const pb::SiteSettings& settings, std::string
   return shard_ids;
 }
 
-Task<Result<std::vector<pb::PendingEvents>>> fetch_from_shards(Client& client, std::vector<std::string> paths) {
+Task<Result<std::vector<pb::PendingEvents>>> fetch_from_shards(Client& client, std::vector<std::string> paths,
+                                                               PendingTargets reached_targets) {
   std::map<ShardId, std::vector<std::size_t>> path_indexes;
   for (std::size_t index = 0; index < paths.size(); ++index) {
     for (const ShardId shard_id : list_path_shards(client.get_settings(), paths[index])) {
@@ -112,6 +113,11 @@ Task<Result<std::vector<pb::PendingEvents>>> fetch_from_shards(Client& client, s
     pb::GetPendingEvents::Request request;
     request.set_shard_id(to_integer(shard_id));
     for (const std::size_t index : indexes) request.add_paths(paths[index]);
+    for (const pb::PendingEvents::Target& target : reached_targets) {
+      if (get_dataset_shard(client.get_settings(), target.dataset_path()) == shard_id) {
+        *request.add_reached_targets() = target;
+      }
+    }
     CO_ASSIGN_OR_RETURN(const auto response, co_await client.get_router().call_leader<pb::GetPendingEvents>(
                                                  request, client.get_runtime().clock.get_deadline(kRequestTimeout)));
     if (response.results_size() != request.paths_size()) {
@@ -127,9 +133,11 @@ Task<Result<std::vector<pb::PendingEvents>>> fetch_from_shards(Client& client, s
   co_return results;
 }
 
-Task<Result<std::vector<pb::PendingEvents>>> fetch_through_replica(Client& client, std::vector<std::string> paths) {
+Task<Result<std::vector<pb::PendingEvents>>> fetch_through_replica(Client& client, std::vector<std::string> paths,
+                                                                   PendingTargets reached_targets) {
   pb::GetPendingEventsAtPrimary::Request request;
   request.mutable_paths()->Assign(paths.begin(), paths.end());
+  *request.mutable_reached_targets() = std::move(reached_targets);
   CO_ASSIGN_OR_RETURN(const auto response, co_await client.call_site<pb::GetPendingEventsAtPrimary>(request));
   if (response.results_size() != request.paths_size()) {
     co_return Error{ErrorCode::kInternal, "a GetPendingEventsAtPrimary response lacks a result"};
@@ -139,11 +147,13 @@ Task<Result<std::vector<pb::PendingEvents>>> fetch_through_replica(Client& clien
 
 }  // namespace
 
-Task<Result<std::vector<pb::PendingEvents>>> fetch_pending_events(Client& client, std::vector<std::string> paths) {
+Task<Result<std::vector<pb::PendingEvents>>> fetch_pending_events(Client& client, std::vector<std::string> paths,
+                                                                  PendingTargets reached_targets) {
   const ClusterView& view = client.get_view();
   if (view.get_map().role() == pb::SITE_ROLE_REPLICA)
-    co_return co_await fetch_through_replica(client, std::move(paths));
-  if (view.get_format_version() >= 2) co_return co_await fetch_from_shards(client, std::move(paths));
+    co_return co_await fetch_through_replica(client, std::move(paths), std::move(reached_targets));
+  if (view.get_format_version() >= 2)
+    co_return co_await fetch_from_shards(client, std::move(paths), std::move(reached_targets));
   std::vector<pb::PendingEvents> results;
   for (std::string& path : paths) {
     CO_ASSIGN_OR_RETURN(pb::PendingEvents pending, co_await fetch_in_format_1(client, std::move(path)));
@@ -162,10 +172,12 @@ Task<Result<T>> RemoteSafety::run_query(Task<Result<T>> query, std::string path,
                        result.get_error().message);
 }
 
-Task<Result<pb::PendingEvents>> RemoteSafety::fetch_path_state(std::string path, Deadline deadline) {
+Task<Result<pb::PendingEvents>> RemoteSafety::fetch_path_state(std::string path, Deadline deadline,
+                                                               PendingTargets reached_targets) {
   std::vector<std::string> paths{path};
-  CO_ASSIGN_OR_RETURN(auto results,
-                      co_await run_query(fetch_pending_events(client_, std::move(paths)), path, deadline));
+  CO_ASSIGN_OR_RETURN(
+      auto results,
+      co_await run_query(fetch_pending_events(client_, std::move(paths), std::move(reached_targets)), path, deadline));
   if (const std::string& unreadable_path = results.front().unreadable_path();
       !unreadable_path.empty() && unreadable_path == results.front().lost_path()) {
     co_return make_error(ErrorCode::kDataLoss,
@@ -241,7 +253,7 @@ Task<Status> RemoteSafety::wait_for_path(std::string path, Deadline deadline) {
       CO_RETURN_IF_ERROR(status.has_error(ErrorCode::kTimeout) ? make_wait_timeout(path) : status);
     }
     // A file that was recorded as lost meanwhile was acknowledged without its bytes, and may have been written again.
-    CO_ASSIGN_OR_RETURN(pending, co_await fetch_path_state(path, deadline));
+    CO_ASSIGN_OR_RETURN(pending, co_await fetch_path_state(path, deadline, pending.targets()));
     auto& targets = *pending.mutable_targets();
     targets.erase(
         std::remove_if(targets.begin(), targets.end(), [](const auto& target) { return !target.has_rewritten_file(); }),

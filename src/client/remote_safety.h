@@ -11,8 +11,11 @@ namespace paldera {
 // How long a wait lets the site take to answer, also if its deadline is earlier.
 inline constexpr Duration kMinQueryTimeout = 10s;
 
+using PendingTargets = google::protobuf::RepeatedPtrField<pb::PendingEvents::Target>;
+
 // What keeps each of the normalized `paths` from being remote-safe now. A client of a replica site asks the primary.
-Task<Result<std::vector<pb::PendingEvents>>> fetch_pending_events(Client& client, std::vector<std::string> paths);
+Task<Result<std::vector<pb::PendingEvents>>> fetch_pending_events(Client& client, std::vector<std::string> paths,
+                                                                  PendingTargets reached_targets = {});
 
 // The answers of a client that need more than one entry. All of them come from fetch_pending_events().
 class RemoteSafety {
@@ -27,7 +30,8 @@ class RemoteSafety {
   Task<void> mark_directories(pb::ListDirectory::Response& page);
 
  private:
-  Task<Result<pb::PendingEvents>> fetch_path_state(std::string path, Deadline deadline);
+  Task<Result<pb::PendingEvents>> fetch_path_state(std::string path, Deadline deadline,
+                                                   PendingTargets reached_targets = {});
   Task<Result<pb::Entry>> wait_for_entry(std::string path, Deadline deadline);
   // Bounds a query. Even a deadline that has passed leaves time to find that a path is already remote-safe.
   template <typename T>

@@ -118,9 +118,9 @@ Task<Result<pb::GetPendingEventsAtPrimary::Response>> MissResolver::serve_pendin
   if (view_.get_map().role() != pb::SITE_ROLE_REPLICA) {
     co_return Error{ErrorCode::kPrimaryUnreachable, "this site is not a replica and has no primary site"};
   }
-  CO_ASSIGN_OR_RETURN(
-      std::vector<pb::PendingEvents> results,
-      co_await ask_primary(fetch_pending_events_at_primary(paths), "this site may lack files below the directory"));
+  CO_ASSIGN_OR_RETURN(std::vector<pb::PendingEvents> results,
+                      co_await ask_primary(fetch_pending_events_at_primary(paths, request.reached_targets()),
+                                           "this site may lack files below the directory"));
   CO_ASSIGN_OR_RETURN(Client* const client, co_await clients_.get_local_client());
   pb::GetPendingEventsAtPrimary::Response response;
   for (std::size_t index = 0; index < results.size(); ++index) {
@@ -136,9 +136,9 @@ Task<Result<pb::GetPendingEventsAtPrimary::Response>> MissResolver::serve_pendin
 }
 
 Task<Result<std::vector<pb::PendingEvents>>> MissResolver::fetch_pending_events_at_primary(
-    std::vector<std::string> paths) {
+    std::vector<std::string> paths, PendingTargets reached_targets) {
   CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
-  co_return co_await fetch_pending_events(*peer_client, std::move(paths));
+  co_return co_await fetch_pending_events(*peer_client, std::move(paths), std::move(reached_targets));
 }
 
 Task<Result<pb::Entry>> MissResolver::look_up_at_primary(std::string path) {

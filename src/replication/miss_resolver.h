@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/remote_safety.h"
 #include "io/clock.h"
 #include "proto/remote_safety.pb.h"
 #include "replication/site_clients.h"
@@ -21,7 +22,8 @@ class MissResolver {
   Task<bool> is_name_excluded(std::string path);
   Task<Result<pb::GetPendingEventsAtPrimary::Response>> serve_pending_events(
       CallContext& call, pb::GetPendingEventsAtPrimary::Request request);
-  Task<Result<std::vector<pb::PendingEvents>>> fetch_pending_events_at_primary(std::vector<std::string> paths);
+  Task<Result<std::vector<pb::PendingEvents>>> fetch_pending_events_at_primary(std::vector<std::string> paths,
+                                                                               PendingTargets reached_targets);
   Task<Result<pb::Entry>> look_up_at_primary(std::string path);
   // At a site without a primary.
   Task<Error> resolve_locally(std::string path, bool precedes_write);

@@ -5,6 +5,7 @@
 
 #include "base/path.h"
 #include "metadata/service/authorization.h"
+#include "metadata/service/awaited_files.h"
 #include "metadata/service/identity_checks.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/service/sliced_scanner.h"
@@ -91,6 +92,41 @@ class PendingEventFinder::Search {
     co_return Status{};
   }
 
+  // Adds the files that have left `path` after `reached_targets` to `pending`, the result of search_path().
+  Task<Status> search_awaited_files(
+      std::string path, const google::protobuf::RepeatedPtrField<pb::PendingEvents::Target>& reached_targets,
+      pb::PendingEvents& pending) {
+    std::set<std::string> changed_datasets;
+    for (const pb::PendingEvents::Target& target : pending.targets()) changed_datasets.insert(target.dataset_path());
+    const std::string entry_dataset(path == "/" ? std::string_view(path)
+                                                : get_entry_dataset(session_.get_settings(), path));
+    std::set<std::string_view> searched_datasets;
+    for (const pb::PendingEvents::Target& reached : reached_targets) {
+      const std::string& dataset_path = reached.dataset_path();
+      CO_RETURN_IF_ERROR(validate_path(dataset_path));
+      if (!pending.lost_path().empty()) break;
+      if (dataset_path != entry_dataset && !is_path_within(dataset_path, path)) continue;
+      if (!searched_datasets.insert(dataset_path).second) continue;
+      const pb::DatasetRecord record = session_.read_dataset(dataset_path).value_or(pb::DatasetRecord{});
+      const pb::Dataset& dataset = record.dataset();
+      if (reached.sequence() >= dataset.last_sequence()) continue;
+      const bool may_have_purged_file =
+          (pending.is_absent() || changed_datasets.contains(dataset_path)) &&
+          session_.get_state().get_value(make_key(Table::kDeferringDataset, dataset_path)).has_value();
+      if (!may_have_purged_file && !may_have_unreplicated_loss(dataset) &&
+          record.last_rewrite_sequence() <= dataset.remote_safe_sequence()) {
+        continue;
+      }
+      CO_ASSIGN_OR_RETURN(const AwaitedFileChanges changes,
+                          co_await find_awaited_file_changes(session_, scanner_, record, path, reached.sequence()));
+      if (!changes.lost_path.empty()) report_lost_path(record, changes.lost_path, pending);
+      if (!changes.needs_later_events || dataset.last_sequence() <= dataset.remote_safe_sequence()) continue;
+      add_target(session_.get_state(), record, dataset.last_sequence(), pending);
+      pending.mutable_targets()->rbegin()->set_has_rewritten_file(true);
+    }
+    co_return Status{};
+  }
+
  private:
   // The entry itself, and what lies below it in the same dataset.
   Task<Status> search_entry(std::string dataset_path, std::string path, bool is_dataset, pb::PendingEvents& pending) {
@@ -143,9 +179,13 @@ class PendingEventFinder::Search {
     }
     const auto found = lost_paths.find(directory);
     if (found == lost_paths.end()) co_return Status{};
-    const Result<PathLocation> location = DatasetReader(session_.get_state(), record).find_entry(found->second);
-    report_lost_file(record, location.is_ok() ? *location->record : pb::EntryRecord{}, found->second, pending);
+    report_lost_path(record, found->second, pending);
     co_return Status{};
+  }
+
+  void report_lost_path(const pb::DatasetRecord& record, const std::string& path, pb::PendingEvents& pending) const {
+    const Result<PathLocation> location = DatasetReader(session_.get_state(), record).find_entry(path);
+    report_lost_file(record, location.is_ok() ? *location->record : pb::EntryRecord{}, path, pending);
   }
 
   // The last event below `directory`, if it is unacknowledged.
@@ -252,6 +292,9 @@ Task<Result<pb::GetPendingEvents::Response>> PendingEventFinder::serve_request(S
   for (const std::string& path : request.paths()) {
     pb::PendingEvents& pending = *response.add_results();
     CO_RETURN_IF_ERROR(co_await search.search_path(path, pending));
+    if (response.results_size() == 1) {
+      CO_RETURN_IF_ERROR(co_await search.search_awaited_files(path, request.reached_targets(), pending));
+    }
     redact_pending_events(*call.principal, path, pending);
   }
   CO_RETURN_IF_ERROR(co_await search_shard_for_copies(session, call, request, response));
