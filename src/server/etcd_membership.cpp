@@ -111,9 +111,10 @@ Task<Status> EtcdMembership::transfer_leadership(std::string member_id) {
                                                    std::move(request), get_call_deadline()));
 }
 
-Task<Status> EtcdMembership::probe_own_member() {
-  co_return to_status(co_await client_.call_member(server_.etcd_client_address, kEtcdRangeTarget,
-                                                   make_etcd_probe_request(), get_call_deadline()));
+Task<Result<std::string>> EtcdMembership::probe_own_member() {
+  CO_ASSIGN_OR_RETURN(const json reply, co_await client_.call_member(server_.etcd_client_address, kEtcdRangeTarget,
+                                                                     make_etcd_probe_request(), get_call_deadline()));
+  co_return get_json_string(get_json_field(reply, "header"), "member_id");
 }
 
 Task<Status> EtcdMembership::acquire_lock() {
@@ -178,6 +179,11 @@ Task<Status> EtcdMembership::start_and_promote_learner(EtcdMember& member) {
     if (!record->is_learner) co_return Status{};
 
     if (!member.is_running()) {
+      // A learner takes its member id from one peer's member list. If that list was stale, the directory now has the
+      // id of a removed member, with which a restarted process neither catches up nor exits.
+      if (member.get_state().has_directory()) {
+        co_return Error{ErrorCode::kUnavailable, "the etcd learner exited after it had stored a member id"};
+      }
       // The first start can fail because the peer that it asks has not applied the addition yet.
       if (++start_count > kMaxLearnerStartCount) co_return Error{ErrorCode::kUnavailable, "the etcd learner exits"};
       std::vector<const ServerConfig*> servers;

@@ -47,8 +47,8 @@ class EtcdMembership {
   Task<Result<std::string>> fetch_leader_id(const EtcdMemberList& list);
   // Requires that this server's member leads.
   Task<Status> transfer_leadership(std::string member_id);
-  // Succeeds if this server's own member serves a linearizable read.
-  Task<Status> probe_own_member();
+  // Succeeds if this server's etcd process serves a linearizable read. Returns the member id that it runs with.
+  Task<Result<std::string>> probe_own_member();
 
   // The lock admits one membership change at a time. It is taken over when its holder has not renewed it for a while.
   // Fails with kConflict while another server holds it.

@@ -139,4 +139,8 @@ bool has_quorum_without(const EtcdHostStates& host_states, const std::vector<Ser
   return static_cast<std::size_t>(running_count) >= get_majority(voters.size());
 }
 
+bool can_replace_misplaced_member(std::size_t running_count, std::size_t voter_count) {
+  return running_count >= get_majority(voter_count - 1) + 2;
+}
+
 }  // namespace paldera

@@ -71,4 +71,9 @@ StaleQuorumAction choose_stale_quorum_action(const EtcdHostStates& host_states, 
 bool has_quorum_without(const EtcdHostStates& host_states, const std::vector<ServerId>& voters,
                         ServerId leaving_server);
 
+// A member is misplaced if it runs with the member id of another server, after a cold start from that server's
+// directory. Its rejoin stops two processes: its own, and the one that runs with the member id that it removes.
+// True if the others of the `running_count` voters then form a quorum.
+bool can_replace_misplaced_member(std::size_t running_count, std::size_t voter_count);
+
 }  // namespace paldera

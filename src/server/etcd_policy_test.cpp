@@ -69,6 +69,15 @@ TEST(EtcdPolicy, LeavingMemberDoesNotCountTowardQuorum) {
   EXPECT_FALSE(has_quorum_without(make_host_states("rrsr"), kThreeServers, ServerId{1}));
 }
 
+TEST(EtcdPolicy, MisplacedMemberIsReplacedOnlyIfQuorumSurvivesTwoStoppedProcesses) {
+  EXPECT_FALSE(can_replace_misplaced_member(3, 3));
+  EXPECT_TRUE(can_replace_misplaced_member(4, 4));
+  EXPECT_FALSE(can_replace_misplaced_member(4, 5));
+  EXPECT_TRUE(can_replace_misplaced_member(5, 5));
+  EXPECT_FALSE(can_replace_misplaced_member(5, 7));
+  EXPECT_TRUE(can_replace_misplaced_member(6, 7));
+}
+
 std::vector<ServerId> make_ids(const std::vector<std::uint32_t>& numbers) {
   std::vector<ServerId> server_ids;
   for (const std::uint32_t number : numbers) server_ids.push_back(ServerId{number});

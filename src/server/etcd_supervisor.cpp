@@ -253,7 +253,7 @@ Task<Duration> EtcdSupervisor::supervise_with_quorum(EtcdMemberList list) {
   Status status;
   if (const EtcdMemberRecord* const own_record = list.find_member(server_.id)) {
     down_since_.clear();
-    if (!co_await must_rejoin(*own_record)) {
+    if (!co_await must_rejoin(list, *own_record)) {
       if (!is_healthy_voter_) co_return failure_timeout_ / 5;
       if (!view_.is_server_active(server_.id)) {
         status = co_await hand_over_leadership(list);
@@ -303,14 +303,24 @@ Task<bool> EtcdSupervisor::check_directory() {
   co_return true;
 }
 
-Task<bool> EtcdSupervisor::must_rejoin(const EtcdMemberRecord& own_record) {
+Task<bool> EtcdSupervisor::must_rejoin(const EtcdMemberList& list, const EtcdMemberRecord& own_record) {
+  is_misplaced_ = false;
   const bool is_replaced =
       own_record.member_id == outlier_member_id_ || own_record.server->etcd_peer_address != server_.etcd_peer_address;
   if (own_record.is_learner || is_replaced || !member_.is_running() || !co_await check_directory()) {
     is_healthy_voter_ = false;
     co_return true;
   }
-  is_healthy_voter_ = (co_await membership_.probe_own_member()).is_ok();
+  const Result<std::string> member_id = co_await membership_.probe_own_member();
+  // Two misplaced members cannot reach each other, so one receives no log entries while the other leads.
+  is_misplaced_ = member_id.is_ok() && *member_id != own_record.member_id &&
+                  std::ranges::count(list.members, *member_id, &EtcdMemberRecord::member_id) > 0;
+  const std::size_t voter_count = list.list_voters().size();
+  if (is_misplaced_ && can_replace_misplaced_member(voter_count, voter_count)) {
+    is_healthy_voter_ = false;
+    co_return true;
+  }
+  is_healthy_voter_ = member_id.is_ok();
   if (is_healthy_voter_) {
     unhealthy_since_.reset();
     co_return false;
@@ -340,6 +350,7 @@ Task<Status> EtcdSupervisor::rejoin_under_lock(std::string replaced_member_id) {
     CO_RETURN_IF_ERROR(co_await check_quorum_without(voters, leaving->get_server_id()));
   }
   if (member_.is_running()) {
+    if (is_misplaced_) CO_RETURN_IF_ERROR(co_await check_quorum_without_misplaced_members(voters));
     co_await member_.stop_process();
     CO_ASSIGN_OR_RETURN(list, co_await membership_.fetch_members());
   }
@@ -376,6 +387,16 @@ Task<Status> EtcdSupervisor::check_quorum_without(std::vector<ServerId> voters, 
   const EtcdHostStates host_states = co_await collect_host_states(voters);
   if (has_quorum_without(host_states, voters, leaving_id)) co_return Status{};
   co_return Error{ErrorCode::kUnavailable, "the other members would have no quorum"};
+}
+
+Task<Status> EtcdSupervisor::check_quorum_without_misplaced_members(std::vector<ServerId> voters) {
+  const EtcdHostStates host_states = co_await collect_host_states(voters);
+  const std::size_t running_count =
+      std::ranges::count_if(host_states, [](const auto& entry) { return entry.second.is_running(); });
+  if (can_replace_misplaced_member(running_count, voters.size())) co_return Status{};
+  co_return make_error(ErrorCode::kUnavailable,
+                       "it has the member id of another server, and {} of {} running voters are too few to replace it",
+                       running_count, voters.size());
 }
 
 // The first candidates act after increasing delays, so that one which cannot run etcd does not block the others.

@@ -77,12 +77,13 @@ class EtcdSupervisor {
 
   // See EtcdMember::check_directory(). Also saves the voter count. The member is not healthy while the check hangs.
   Task<bool> check_directory();
-  Task<bool> must_rejoin(const EtcdMemberRecord& own_record);
+  Task<bool> must_rejoin(const EtcdMemberList& list, const EtcdMemberRecord& own_record);
   Task<Status> rejoin_cluster(std::string replaced_member_id);
   Task<Status> rejoin_under_lock(std::string replaced_member_id);
   Task<Status> remove_surplus_voter();
   Task<Status> remove_surplus_voter_under_lock();
   Task<Status> check_quorum_without(std::vector<ServerId> voters, ServerId leaving_id);
+  Task<Status> check_quorum_without_misplaced_members(std::vector<ServerId> voters);
   // Returns the id of the member that this server should replace now, or an empty id to fill a vacancy.
   Task<std::optional<std::string>> find_member_to_replace(const EtcdMemberList& list);
   Task<std::optional<std::string>> find_crowded_member(const EtcdMemberList& list);
@@ -103,6 +104,7 @@ class EtcdSupervisor {
   EtcdMemberList last_list_;
   std::string outlier_member_id_;  // This server's member, if others have contradicted it.
   bool is_healthy_voter_ = false;
+  bool is_misplaced_ = false;  // As of the last must_rejoin(). See can_replace_misplaced_member().
   std::optional<TimePoint> no_quorum_since_;
   std::optional<TimePoint> unhealthy_since_;  // The site has had a quorum, but this member has not served.
   TimePoint next_warning_time_;

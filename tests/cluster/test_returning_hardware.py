@@ -126,12 +126,7 @@ def test_state_directories_swapped_between_servers_lose_nothing(create_cluster, 
     kill_servers(cluster.get_servers())
     for server in servers[2:4]:
         shutil.rmtree(server.state_directory)
-    try:
-        cluster.start_cluster()
-    except RuntimeError as error:
-        if is_cold_start and any(f"{count} of 7 etcd members are healthy" in str(error) for count in (4, 5)):
-            pytest.xfail("known issue: a hung etcd learner blocks the other members' joins")
-        raise
+    cluster.start_cluster()
     assert_files_intact(cluster, files)
 
 
