@@ -17,7 +17,6 @@ namespace {
 
 constexpr std::uint32_t kEventPageSize = 1000;
 constexpr Duration kRetryDelay = 1s;
-constexpr Duration kRootModePollInterval = 5s;
 constexpr Duration kReplicationWait = 10s;
 constexpr Duration kReplicationStallTimeout = 60s;
 
@@ -65,15 +64,8 @@ void record_vacating_event(RenameLog& renames, const pb::Event& event, std::stri
   }
 }
 
-// Empty if the directory has lost that path, or the key has grants only below it.
-Task<pb::Attributes> fetch_directory_attributes(Session& session, std::string path) {
-  while (true) {
-    const Result<pb::Entry> entry = co_await session.get_reader().look_up_entry(path);
-    if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY) co_return entry->attributes();
-    if (entry.is_ok() || !is_transient(entry.get_error().code)) co_return pb::Attributes{};
-    co_await session.get_clock().sleep_for(kRetryDelay);
-  }
-}
+// The key of an entry's mode in a RenameLog: it is renamed with `path`, and a change of the mode deletes it.
+std::string make_mode_key(const std::string& path) { return path + "/."; }
 
 Task<Result<pb::ReadEvents::Response>> read_events_with_retry(Session& session, pb::ReadEvents::Request request) {
   while (true) {
@@ -97,10 +89,12 @@ Task<Result<pb::DatasetState>> DatasetMirror::mirror_events(EventSource source, 
     const Result<pb::DatasetState> state =
         co_await source(from_sequence, [this](pb::Event event) { return start_event(std::move(event)); });
     co_await wait_for_pending_events();
-    const Status status = follows_root_mode_ && state.is_ok() ? co_await adopt_root_mode() : Status{};
+    const Status status = root_mode_ != nullptr && state.is_ok() ? co_await root_mode_->adopt_mode() : Status{};
     result.set_value(status.is_ok() ? state : Result<pb::DatasetState>(status.get_error()));
   });
-  tasks.spawn_task([&]() -> Task<void> { result.set_value(co_await poll_root_mode()); });
+  if (root_mode_ != nullptr) {
+    tasks.spawn_task([&]() -> Task<void> { result.set_value(co_await root_mode_->poll_mode()); });
+  }
   co_return co_await result.take_value();
 }
 
@@ -198,21 +192,6 @@ Task<Status> DatasetMirror::load_checkpoint() {
                        directory_.get_display_path(""), sequence, dataset_path_, is_behind ? "is missing" : "differs");
 }
 
-Task<Status> DatasetMirror::adopt_root_mode() {
-  const Semaphore::Permit lock = co_await root_mode_mutex_.acquire_permit();
-  const pb::Attributes attributes = co_await fetch_directory_attributes(session_, dataset_path_);
-  if (!attributes.has_mode() || std::exchange(root_mode_, attributes.mode()) == attributes.mode()) co_return Status{};
-  co_return co_await session_.get_loop().run_blocking(
-      [attributes, directory = directory_] { return directory.set_writable_mode("", attributes); });
-}
-
-Task<Error> DatasetMirror::poll_root_mode() {
-  while (true) {
-    co_await session_.get_clock().sleep_for(kRootModePollInterval);
-    if (follows_root_mode_) CO_RETURN_IF_ERROR(co_await adopt_root_mode());
-  }
-}
-
 Task<void> DatasetMirror::load_later_renames(std::uint64_t applied_sequence) {
   pb::ReadEvents::Request request;
   request.set_dataset_path(dataset_path_);
@@ -222,27 +201,36 @@ Task<void> DatasetMirror::load_later_renames(std::uint64_t applied_sequence) {
     request.set_from_sequence(rename_search_sequence_);
     const auto page = co_await read_events_with_retry(session_, request);
     if (!page.is_ok() || page->next_sequence() <= rename_search_sequence_) co_return;
-    for (const pb::Event& event : page->events()) record_vacating_event(later_renames_, event, dataset_path_);
+    for (const pb::Event& event : page->events()) {
+      record_vacating_event(later_renames_, event, dataset_path_);
+      if (event.type() == pb::EVENT_TYPE_SET_ATTRIBUTES && event.attributes().has_mode() &&
+          event.sequence() >= from_sequence_) {
+        later_renames_.add_rename(event.sequence(), make_mode_key(event.path()), "");
+      }
+    }
     rename_search_sequence_ = page->next_sequence();
     last_sequence = std::min(last_sequence, page->dataset().last_sequence());
   }
 }
 
-Task<pb::Attributes> DatasetMirror::fetch_skipped_attributes(std::string store_path) {
+Task<pb::Attributes> DatasetMirror::fetch_skipped_attributes(std::string store_path, std::uint64_t sequence) {
   const std::uint64_t applied_sequence = checkpoint_sequence_.value_or(from_sequence_ - 1);
   pb::Attributes attributes;
   // The lookup is repeated if a concurrent rename has changed the path.
   for (std::string fetched_path;;) {
     co_await load_later_renames(applied_sequence);
     const std::string path = later_renames_.get_final_path(store_path, applied_sequence);
-    if (path.empty()) attributes.set_mode(S_IRWXU);
-    if (path.empty() || path == fetched_path) co_return attributes;
+    const bool is_mode_unknown =
+        path.empty() ||
+        later_renames_.get_final_path(make_mode_key(store_path), std::max(applied_sequence, sequence)).empty();
+    if (is_mode_unknown) attributes.set_mode(S_IRWXU);
+    if (is_mode_unknown || path == fetched_path) co_return attributes;
     attributes = co_await fetch_directory_attributes(session_, path);
     fetched_path = path;
   }
 }
 
-Task<Status> DatasetMirror::make_skipped_parents(std::string local_path) {
+Task<Status> DatasetMirror::make_skipped_parents(std::string local_path, std::uint64_t sequence) {
   const std::size_t separator_offset = local_path.rfind('/');
   if (from_sequence_ <= 1 || separator_offset == std::string::npos) co_return Status{};
   const std::string parent_path = local_path.substr(0, separator_offset);
@@ -251,8 +239,8 @@ Task<Status> DatasetMirror::make_skipped_parents(std::string local_path) {
                       co_await loop.run_blocking(
                           [parent_path, directory = directory_] { return directory.find_file_type(parent_path); }));
   if (type) co_return Status{};
-  CO_RETURN_IF_ERROR(co_await make_skipped_parents(parent_path));
-  const pb::Attributes attributes = co_await fetch_skipped_attributes(join_path(dataset_path_, parent_path));
+  CO_RETURN_IF_ERROR(co_await make_skipped_parents(parent_path, sequence));
+  const pb::Attributes attributes = co_await fetch_skipped_attributes(join_path(dataset_path_, parent_path), sequence);
   co_return co_await loop.run_blocking(
       [=, directory = directory_] { return directory.make_directory(parent_path, attributes); });
 }
@@ -299,10 +287,7 @@ Task<void> DatasetMirror::wait_for_pending_events() { co_await pending_slots_.ac
 Task<Status> DatasetMirror::start_event(pb::Event event) {
   // Any other event may refer to a file that is still being downloaded.
   if (!is_file_event(event) && event.type() != pb::EVENT_TYPE_MAKE_DIRECTORY) co_await wait_for_pending_events();
-  if (!checkpoint_sequence_ && directory_.is_new()) {
-    follows_root_mode_ = true;
-    CO_RETURN_IF_ERROR(co_await adopt_root_mode());
-  }
+  if (root_mode_ != nullptr) CO_RETURN_IF_ERROR(co_await root_mode_->start_following());
   const bool is_after_checkpoint = event.sequence() > checkpoint_sequence_.value_or(0);
   if (is_vacating_event(event) && is_after_checkpoint) {
     CO_RETURN_IF_ERROR(co_await apply_vacating_event(event));
@@ -378,7 +363,7 @@ Task<Status> DatasetMirror::start_entry_change(pb::Event event, std::uint64_t se
   }
   if (is_file_event(creation) || creation.type() == pb::EVENT_TYPE_MAKE_DIRECTORY ||
       creation.type() == pb::EVENT_TYPE_SYMLINK) {
-    CO_RETURN_IF_ERROR(co_await make_skipped_parents(local_path));
+    CO_RETURN_IF_ERROR(co_await make_skipped_parents(local_path, sequence));
   }
   if (is_file_event(creation)) {
     DownloadItem item{.dataset_path = dataset_path_,
@@ -488,7 +473,7 @@ Task<Status> DatasetMirror::apply_vacating_event(pb::Event event) {
   CO_ASSIGN_OR_RETURN(const std::optional<std::string> old_path, find_local_path(event.old_path()));
   if (path && old_path) {
     CO_ASSIGN_OR_RETURN(const std::optional<mode_t> type, directory_.find_file_type(*old_path));
-    if (type) CO_RETURN_IF_ERROR(co_await make_skipped_parents(*path));
+    if (type) CO_RETURN_IF_ERROR(co_await make_skipped_parents(*path, event.sequence()));
   }
   const auto change_directory = [=, directory = directory_, dataset_path = dataset_path_,
                                  has_earlier_events = has_earlier_events_]() -> Status {

@@ -4,6 +4,7 @@
 
 #include "cli/download.h"
 #include "cli/rename_log.h"
+#include "cli/root_mode_follower.h"
 
 namespace paldera {
 
@@ -16,8 +17,14 @@ class DatasetMirror {
   // Passes the events from a sequence number on to a visitor, as StoreReader::follow_dataset() does.
   using EventSource = std::function<Task<Result<pb::DatasetState>>(std::uint64_t, Client::EventVisitor)>;
 
-  DatasetMirror(Session& session, TransferPool& pool, OutputDirectory directory, std::string dataset_path)
-      : session_(session), directory_(std::move(directory)), dataset_path_(std::move(dataset_path)), pool_(pool) {}
+  // `root_mode` is null if the events of a parent dataset set the mode of `directory`.
+  DatasetMirror(Session& session, TransferPool& pool, OutputDirectory directory, std::string dataset_path,
+                RootModeFollower* root_mode)
+      : session_(session),
+        directory_(std::move(directory)),
+        dataset_path_(std::move(dataset_path)),
+        root_mode_(root_mode),
+        pool_(pool) {}
 
   // Files download concurrently, but `visitor` gets an event only when it and all earlier ones have been applied.
   // Stops at the first event that cannot be applied, except for a file that is damaged, purged or outside the key's
@@ -44,15 +51,13 @@ class DatasetMirror {
   Task<bool> has_applied_prefix(std::uint64_t sequence);
   Task<void> record_applied_prefix(const pb::Event& last_event);
   Task<Status> load_checkpoint();
-  // The mode of the dataset's root is not among its events.
-  Task<Status> adopt_root_mode();
-  Task<Error> poll_root_mode();
-  // Adds the renames and deletions between `applied_sequence` and the dataset's last event to later_renames_.
+  // Adds the renames, deletions and mode changes after `applied_sequence` to later_renames_.
   Task<void> load_later_renames(std::uint64_t applied_sequence);
-  // Of the directory that has `store_path` at the checkpoint. The mode is 0700 if it has been removed since.
-  Task<pb::Attributes> fetch_skipped_attributes(std::string store_path);
-  // Makes the missing parents, whose events precede from_sequence_, with their present modes.
-  Task<Status> make_skipped_parents(std::string local_path);
+  // Of the directory that has `store_path` at the checkpoint. The mode is 0700 if it has been removed since, or
+  // if an event after `sequence` will set its mode.
+  Task<pb::Attributes> fetch_skipped_attributes(std::string store_path, std::uint64_t sequence);
+  // Makes the missing parents, whose events precede from_sequence_, for the event `sequence`.
+  Task<Status> make_skipped_parents(std::string local_path, std::uint64_t sequence);
   Task<Error> visit_applied_events(const Client::EventVisitor& visitor);
   Task<Status> sync_directories(const std::vector<PendingEvent>& events);
   Task<void> wait_for_pending_events();
@@ -76,6 +81,7 @@ class DatasetMirror {
   Session& session_;
   OutputDirectory directory_;
   std::string dataset_path_;
+  RootModeFollower* root_mode_;
   std::uint64_t from_sequence_ = 1;
   std::optional<std::uint64_t> checkpoint_sequence_;
   bool has_earlier_events_ = false;  // Then a trimmed event stands for deletions that the directory has missed.
@@ -83,9 +89,6 @@ class DatasetMirror {
   RenameLog applied_renames_;
   RenameLog later_renames_;  // Of the events before rename_search_sequence_.
   std::uint64_t rename_search_sequence_ = 1;
-  bool follows_root_mode_ = false;
-  std::optional<std::uint32_t> root_mode_;  // The last stored one that was applied.
-  Semaphore root_mode_mutex_{1};
   Semaphore purge_wait_mutex_{1};
   std::uint64_t purge_wait_sequence_ = 0;  // wait_for_purge() has ended for the files up to this event.
   std::set<std::uint64_t> lost_file_ids_;  // Of the events before loss_search_sequence_.

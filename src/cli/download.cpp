@@ -11,9 +11,10 @@ constexpr std::uint64_t kMinResumableBytes = 16 * kMiB;
 
 // Creates the file if `file` is null.
 Result<std::shared_ptr<PendingFile>> write_batch(const OutputDirectory& directory, const std::string& local_path,
-                                                 std::shared_ptr<PendingFile> file, const BufferList& batch) {
+                                                 const pb::Attributes& attributes, std::shared_ptr<PendingFile> file,
+                                                 const BufferList& batch) {
   if (file == nullptr) {
-    ASSIGN_OR_RETURN(file, directory.create_file(local_path));
+    ASSIGN_OR_RETURN(file, directory.create_file(local_path, attributes));
   }
   RETURN_IF_ERROR(file->append_data(batch));
   return file;
@@ -32,11 +33,12 @@ Task<Status> download_file(EventLoop& loop, TransferPool& pool, FileReader& read
   const std::string& local_path = item.local_path;
   if (has_download_state_name(local_path)) co_return make_reserved_name_error(reader.get_entry().path());
   const ContentSummary expected{reader.get_entry().size(), reader.get_entry().checksum()};
+  const pb::Attributes attributes = reader.get_entry().attributes();
   std::shared_ptr<PendingFile> file;
   BufferList batch;
   const auto flush_batch = [&]() -> Task<Status> {
     CO_ASSIGN_OR_RETURN(file, co_await loop.run_blocking([=, buffers = std::exchange(batch, {})] {
-      return write_batch(directory, local_path, file, buffers);
+      return write_batch(directory, local_path, attributes, file, buffers);
     }));
     co_return Status{};
   };
@@ -48,7 +50,7 @@ Task<Status> download_file(EventLoop& loop, TransferPool& pool, FileReader& read
   if (expected.size >= kMinResumableBytes) {
     CO_ASSIGN_OR_RETURN(
         file, co_await loop.run_blocking([=, identity = format_identity(item.dataset_path, reader.get_entry())] {
-          return directory.create_resumable_file(local_path, identity);
+          return directory.create_resumable_file(local_path, identity, attributes);
         }));
   }
   const std::uint64_t resumed_size = file == nullptr ? 0 : file->get_resumed_content().size;
@@ -66,7 +68,8 @@ Task<Status> download_file(EventLoop& loop, TransferPool& pool, FileReader& read
   if (resumed_size == 0 || is_damaged)
     CO_RETURN_IF_ERROR(co_await reader.stream_range(0, expected.size, consume_buffer));
   CO_RETURN_IF_ERROR(co_await loop.run_blocking([=, entry = reader.get_entry()]() -> Status {
-    ASSIGN_OR_RETURN(const std::shared_ptr<PendingFile> complete_file, write_batch(directory, local_path, file, batch));
+    ASSIGN_OR_RETURN(const std::shared_ptr<PendingFile> complete_file,
+                     write_batch(directory, local_path, attributes, file, batch));
     complete_file->record_source({item.dataset_path, entry.sequence(), entry.creation_unix_ns()});
     if (item.keeps_superseded && !complete_file->equals_existing_file()) {
       RETURN_IF_ERROR(complete_file->check_name_collision());

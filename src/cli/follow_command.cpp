@@ -112,7 +112,8 @@ Task<Result<pb::DatasetState>> follow_dataset(Session& session, const FollowOpti
   const auto source = std::bind_front(&StoreReader::follow_dataset, &session.get_reader(), options.dataset_path);
   if (!directory) co_return co_await source(options.from_sequence, visitor);
   TransferPool pool(session);
-  DatasetMirror mirror(session, pool, *std::move(directory), options.dataset_path);
+  RootModeFollower root_mode(session, *directory, options.dataset_path);
+  DatasetMirror mirror(session, pool, *std::move(directory), options.dataset_path, &root_mode);
   CO_RETURN_IF_ERROR(co_await mirror.check_skipped_history(options.from_sequence));
   co_return co_await mirror.mirror_events(source, options.from_sequence, visitor);
 }

@@ -58,6 +58,11 @@ std::array<timespec, 2> make_file_times(const pb::Attributes& attributes) {
 // Set-user-ID and set-group-ID bits are dropped, because the local owner differs from the writer.
 mode_t get_local_mode(const pb::Attributes& attributes) { return attributes.mode() & (ACCESSPERMS | S_ISVTX); }
 
+// The permissions for group and others that the mode of `attributes` lacks.
+mode_t get_denied_bits(const pb::Attributes& attributes) {
+  return attributes.has_mode() ? ~attributes.mode() & kSharingBits : 0;
+}
+
 // Some file systems, such as FAT and CIFS, refuse attributes. The data is still right.
 bool is_attribute_error(int result) { return result != 0 && errno != EPERM && errno != EOPNOTSUPP; }
 
@@ -99,20 +104,20 @@ bool has_download_state_name(std::string_view path) {
 bool is_superseded_path(std::string_view path) { return path.substr(0, path.find('/')) == kSupersededDirectoryName; }
 
 Result<std::shared_ptr<PendingFile>> PendingFile::create(FileDescriptor directory, std::string name,
-                                                         std::string display_path) {
+                                                         std::string display_path, mode_t mode) {
   // linkat() needs /proc to name a file that was opened with O_TMPFILE.
   static const bool has_proc = access("/proc/self/fd", X_OK) == 0;
   auto pending = std::make_shared<PendingFile>();
   if (has_proc) {
-    pending->file_ = FileDescriptor(openat(directory.get(), ".", O_TMPFILE | O_RDWR | O_CLOEXEC, DEFFILEMODE));
+    pending->file_ = FileDescriptor(openat(directory.get(), ".", O_TMPFILE | O_RDWR | O_CLOEXEC, mode));
   }
   if (!pending->file_.is_open()) {
     pending->is_cancellable_ = true;
     ++cancellable_file_count;
     RETURN_IF_ERROR(pending->check_cancellation());
     const std::string temporary_name = generate_temporary_name();
-    pending->file_ = FileDescriptor(
-        openat(directory.get(), temporary_name.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, DEFFILEMODE));
+    pending->file_ =
+        FileDescriptor(openat(directory.get(), temporary_name.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, mode));
     if (!pending->file_.is_open()) return make_system_error(errno, display_path);
     pending->temporary_name_ = temporary_name;
   }
@@ -283,7 +288,7 @@ Result<OutputDirectory::Location> OutputDirectory::resolve_path(const std::strin
 Status OutputDirectory::make_directory(const std::string& path, const pb::Attributes& attributes) const {
   ASSIGN_OR_RETURN(const Location location, resolve_path(path, true));
   const int directory = location.directory.get();
-  const mode_t removed_bits = attributes.has_mode() ? ~attributes.mode() & kSharingBits : 0;
+  const mode_t removed_bits = get_denied_bits(attributes);
   if (mkdirat(directory, location.name.c_str(), ACCESSPERMS & ~removed_bits) == 0) return {};
   struct stat status{};
   if (errno != EEXIST || fstatat(directory, location.name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) {
@@ -352,16 +357,19 @@ Status OutputDirectory::make_symlink(const std::string& path, const std::string&
   return set_attributes(path, attributes);
 }
 
-Result<std::shared_ptr<PendingFile>> OutputDirectory::create_file(const std::string& path) const {
+Result<std::shared_ptr<PendingFile>> OutputDirectory::create_file(const std::string& path,
+                                                                  const pb::Attributes& attributes) const {
   ASSIGN_OR_RETURN(Location location, resolve_path(path, true));
-  return PendingFile::create(std::move(location.directory), std::move(location.name), get_display_path(path));
+  return PendingFile::create(std::move(location.directory), std::move(location.name), get_display_path(path),
+                             DEFFILEMODE & ~get_denied_bits(attributes));
 }
 
 Result<std::shared_ptr<PendingFile>> OutputDirectory::create_resumable_file(const std::string& path,
-                                                                            const std::string& identity) const {
+                                                                            const std::string& identity,
+                                                                            const pb::Attributes& attributes) const {
   ASSIGN_OR_RETURN(Location location, resolve_path(path, true));
   return PendingFile::create_resumable(std::move(location.directory), std::move(location.name), get_display_path(path),
-                                       identity);
+                                       DEFFILEMODE & ~get_denied_bits(attributes), identity);
 }
 
 bool OutputDirectory::has_content(const std::string& path, ContentSummary expected) const {

@@ -28,13 +28,15 @@ bool is_superseded_path(std::string_view path);
 // O_TMPFILE, and otherwise a temporary one that the destructor removes.
 class PendingFile {
  public:
+  // `mode` limits the permissions until publish_file().
   static Result<std::shared_ptr<PendingFile>> create(FileDescriptor directory, std::string name,
-                                                     std::string display_path);
+                                                     std::string display_path, mode_t mode);
   // Its data stays in a hidden file if it is not published. A later call with the same name and `identity` continues
   // after that data, which it does not verify. As create() while another process has the hidden file, and in a
   // write-once directory.
   static Result<std::shared_ptr<PendingFile>> create_resumable(FileDescriptor directory, std::string name,
-                                                               std::string display_path, const std::string& identity);
+                                                               std::string display_path, mode_t mode,
+                                                               const std::string& identity);
   ~PendingFile();
   // For the end of the process. Afterwards create() makes no temporary name, and the files that have one from it cannot
   // be written or published. Returns how many of those have not been destroyed yet.
@@ -86,9 +88,11 @@ class OutputDirectory {
   // Makes the names in the directory `path` durable, if it exists.
   Status sync_directory(const std::string& path) const;
   Status make_symlink(const std::string& path, const std::string& target, const pb::Attributes& attributes) const;
-  Result<std::shared_ptr<PendingFile>> create_file(const std::string& path) const;
-  Result<std::shared_ptr<PendingFile>> create_resumable_file(const std::string& path,
-                                                             const std::string& identity) const;
+  // The pending file has no permission for group and others that the mode of `attributes` lacks.
+  Result<std::shared_ptr<PendingFile>> create_file(const std::string& path,
+                                                   const pb::Attributes& attributes = {}) const;
+  Result<std::shared_ptr<PendingFile>> create_resumable_file(const std::string& path, const std::string& identity,
+                                                             const pb::Attributes& attributes) const;
   // True if `path` is a regular file with this size and checksum.
   bool has_content(const std::string& path, ContentSummary expected) const;
   // What PendingFile::record_source() recorded for the regular file `path`.

@@ -29,6 +29,7 @@ ProposalFollower::ProposalFollower(Session& session, std::string proposal_path,
                                    Visitor visitor)
     : session_(session),
       directory_(std::move(directory)),
+      root_mode_(directory_ ? std::make_unique<RootModeFollower>(session, *directory_, proposal_path) : nullptr),
       get_resumed_event_(std::move(get_resumed_event)),
       visitor_(std::move(visitor)),
       pool_(session),
@@ -47,7 +48,14 @@ std::unique_ptr<ProposalFollower::Feed> ProposalFollower::create_feed(const std:
 }
 
 Task<Result<pb::DatasetState>> ProposalFollower::follow_proposal() {
-  root_->task.spawn_task([this]() -> Task<void> { result_.set_value(co_await follow_feed(*root_)); });
+  root_->task.spawn_task([this]() -> Task<void> {
+    const Result<pb::DatasetState> state = co_await follow_feed(*root_);
+    const Status status = root_mode_ != nullptr && state.is_ok() ? co_await root_mode_->adopt_mode() : Status{};
+    result_.set_value(status.is_ok() ? state : Result<pb::DatasetState>(status.get_error()));
+  });
+  if (root_mode_ != nullptr) {
+    root_->task.spawn_task([this]() -> Task<void> { result_.set_value(co_await root_mode_->poll_mode()); });
+  }
   co_return co_await result_.take_value();
 }
 
@@ -115,7 +123,8 @@ Task<Status> ProposalFollower::apply_new_events(Feed& feed) {
   if (&feed != root_.get()) {
     CO_ASSIGN_OR_RETURN(lock, directory.lock_root());
   }
-  DatasetMirror mirror(session_, pool_, std::move(directory), feed.path);
+  DatasetMirror mirror(session_, pool_, std::move(directory), feed.path,
+                       &feed == root_.get() ? root_mode_.get() : nullptr);
   feed.mirror = &mirror;
   const ScopeExit clear_mirror([&] { feed.mirror = nullptr; });
   co_return to_status(co_await mirror.mirror_events(

@@ -64,6 +64,7 @@ class ProposalFollower {
 
   Session& session_;
   std::optional<OutputDirectory> directory_;
+  std::unique_ptr<RootModeFollower> root_mode_;  // Null without directory_. An idle feed has no mirror.
   StartFunction get_resumed_event_;
   Visitor visitor_;
   TransferPool pool_;

@@ -12,8 +12,8 @@ namespace {
 constexpr int kOpenFlags = O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC;
 
 // Creates or opens the file, and locks it. Not open if another process uses it, or if another user could have made it.
-FileDescriptor open_exclusively(int directory, const std::string& name) {
-  FileDescriptor file(openat(directory, name.c_str(), kOpenFlags | O_CREAT | O_EXCL, DEFFILEMODE));
+FileDescriptor open_exclusively(int directory, const std::string& name, mode_t mode) {
+  FileDescriptor file(openat(directory, name.c_str(), kOpenFlags | O_CREAT | O_EXCL, mode));
   const bool is_new = file.is_open();
   if (!is_new) file = FileDescriptor(openat(directory, name.c_str(), kOpenFlags));
   if (!file.is_open()) return {};
@@ -28,6 +28,8 @@ FileDescriptor open_exclusively(int directory, const std::string& name) {
                          fstatat(directory, name.c_str(), &named_status, AT_SYMLINK_NOFOLLOW) == 0 &&
                          status.st_ino == named_status.st_ino && S_ISREG(status.st_mode) && status.st_nlink == 1 &&
                          (is_new || status.st_uid == geteuid());
+  // The stored mode may have changed since an earlier run. Some file systems refuse fchmod().
+  if (is_usable && (status.st_mode & DEFFILEMODE & ~mode) != 0) fchmod(file.get(), status.st_mode & mode);
   return is_usable ? std::move(file) : FileDescriptor();
 }
 
@@ -48,13 +50,13 @@ int replace_text(int directory, const std::string& name, const std::string& text
 }  // namespace
 
 Result<std::shared_ptr<PendingFile>> PendingFile::create_resumable(FileDescriptor directory, std::string name,
-                                                                   std::string display_path,
+                                                                   std::string display_path, mode_t mode,
                                                                    const std::string& identity) {
   const std::string stem = ".paldera-" + format_checksum(compute_checksum(as_byte_span(name)));
   FileDescriptor file;
   // The mount would publish the hidden files, and refuse to reopen them for writing.
-  if (!is_write_once_directory(directory.get())) file = open_exclusively(directory.get(), stem + ".partial");
-  if (!file.is_open()) return create(std::move(directory), std::move(name), std::move(display_path));
+  if (!is_write_once_directory(directory.get())) file = open_exclusively(directory.get(), stem + ".partial", mode);
+  if (!file.is_open()) return create(std::move(directory), std::move(name), std::move(display_path), mode);
   auto pending = std::make_shared<PendingFile>();
   pending->directory_ = std::move(directory);
   pending->file_ = std::move(file);
