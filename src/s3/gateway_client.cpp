@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/path.h"
+#include "client/remote_safety.h"
 #include "io/base64.h"
 #include "rpc/method.h"
 #include "s3/digest.h"
@@ -175,14 +176,22 @@ class GatewayClientImpl final : public GatewayClient {
     }
   }
 
+  // Cancels `read` at `deadline`, but not within kMinQueryTimeout. A working gateway sends heartbeats more often.
+  template <typename Value>
+  Task<Result<Value>> limit_read_duration(Task<Result<Value>> read, Deadline deadline) {
+    if (deadline == kNoDeadline) return read;
+    Clock& clock = connection_.get_clock();
+    return run_with_deadline(clock, std::max(deadline, clock.get_deadline(kMinQueryTimeout)), std::move(read));
+  }
+
   // Returns the state of the stream's end message.
   Task<Result<std::string>> read_stream(http::Target target, Deadline deadline, EventVisitor visitor,
                                         std::set<AwaitedEvent>* awaited_events = nullptr) {
-    CO_ASSIGN_OR_RETURN(
-        const GatewayResponse response,
-        co_await connection_.send_request({.target = std::move(target), .fields = {{kEntryField, "1"}}}, deadline));
+    const GatewayRequest request{.target = std::move(target), .fields = {{kEntryField, "1"}}};
+    CO_ASSIGN_OR_RETURN(const GatewayResponse response,
+                        co_await limit_read_duration(connection_.send_request(request, deadline), deadline));
     for (FeedParser parser; !response.connection->is_body_complete();) {
-      CO_ASSIGN_OR_RETURN(const Buffer piece, co_await response.connection->read_body());
+      CO_ASSIGN_OR_RETURN(const Buffer piece, co_await limit_read_duration(response.connection->read_body(), deadline));
       CO_ASSIGN_OR_RETURN(std::vector<FeedMessage> messages, parser.parse_bytes(piece.as_string_view()));
       for (FeedMessage& message : messages) {
         if (message.error) co_return *message.error;
