@@ -42,6 +42,8 @@ bool was_opened_after_closing(const ShardSession& session, const pb::ProposalRef
 bool is_accepted_when_closed(const Principal& principal, const pb::Mutation& mutation) {
   switch (mutation.operation_case()) {
     case pb::Mutation::kWriteFile:
+      // Unlike an open file, a multipart upload has no lease, and can be completed days later.
+      return mutation.write_file().part_draft_ids().empty();
     case pb::Mutation::kDiscardDraft:
     case pb::Mutation::kFinishDataset:
     case pb::Mutation::kPurgeFiles:
