@@ -41,7 +41,8 @@ Task<Status> ReplicaShard::attempt_reconciliation(std::string dataset_path, pb::
   const Status status = co_await reconcile_dataset(dataset_path, progress);
   last_failure_time_ = resources_.clock.get_time();
   const std::uint64_t stored_count = progress.merged_count() + progress.set_aside_count();
-  if (stored_count > std::exchange(last_stored_count_, stored_count)) first_failure_time_.reset();
+  // Each attempt counts from 0, so a lower count shows a new outage. A persistent failure repeats its count, or has 0.
+  if (stored_count != std::exchange(last_stored_count_, stored_count) && stored_count > 0) first_failure_time_.reset();
   const TimePoint first_failure_time = std::exchange(first_failure_time_, std::nullopt).value_or(last_failure_time_);
   if (!status.has_error(ErrorCode::kUnavailable)) co_return status;
   if (last_failure_time_ - first_failure_time >= kReconciliationRetryTimeout) {
@@ -58,8 +59,11 @@ Task<Status> ReplicaShard::reconcile_dataset(std::string dataset_path, pb::Recon
   Client& local_client = resources_.local_client;
   CO_ASSIGN_OR_RETURN(const pb::Dataset local, co_await read_dataset(local_client, dataset_path));
   if (!local.is_diverged()) co_return Status{};
-  CO_ASSIGN_OR_RETURN(const MergeOutcome merge, co_await merge_history_into_primary(
-                                                    local_client, resources_.peer_client, dataset_path, progress));
+  Result<MergeOutcome> outcome =
+      co_await merge_history_into_primary(local_client, resources_.peer_client, dataset_path, progress);
+  // During a WAN cut, a request fails with either code, depending on where its deadline falls.
+  if (outcome.has_error(ErrorCode::kTimeout)) co_return Error{ErrorCode::kUnavailable, outcome.get_error().message};
+  CO_ASSIGN_OR_RETURN(const MergeOutcome merge, std::move(outcome));
   std::optional<std::uint64_t> replacement_sequence;
   // With another depth, the primary's events apply here only after all of the beamline's histories are discarded.
   const bool has_primary_depth = get_dataset_depth(local_client.get_settings(), dataset_path) ==

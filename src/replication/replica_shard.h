@@ -38,7 +38,7 @@ class ReplicaShard {
   // Of the consecutive attempts at a reconciliation that have failed with kUnavailable.
   std::optional<TimePoint> first_failure_time_;
   TimePoint last_failure_time_;
-  std::uint64_t last_stored_count_ = 0;  // An attempt that stores more entries than the last one restarts the timeout.
+  std::uint64_t last_stored_count_ = 0;  // The entries that the last attempt has merged or set aside.
   ReconciliationRunner reconciliation_runner_{std::bind_front(&ReplicaShard::attempt_reconciliation, this)};
   TaskGroup tasks_;
 };

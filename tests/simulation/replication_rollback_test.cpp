@@ -340,6 +340,39 @@ TEST_F(RollbackTest, ReconciliationReportsALastingWanCutAndSurvivesAShortOne) {
   for (int index = 0; index < kFileCount; ++index) expect_text_at_both_sites(fmt::format("/b/p/d/{}", index), "north");
 }
 
+TEST_F(RollbackTest, ReconciliationSurvivesASecondWanCutWhileItComparesMergedFiles) {
+  constexpr int kFileCount = 300;
+  const std::string content(100'000, 'n');
+  store_text("/b/p/d/common", "common");
+  wait_until_remote_safe("/");
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  for (int index = 0; index < kFileCount; ++index) {
+    store_text(fmt::format("/b/p/d/{}", index), content);
+    wait_until_remote_safe("/b/p/d");
+  }
+  roll_back_primary();
+  wait_for_diverged_datasets({"/b/p/d"});
+
+  TaskGroup faults;
+  std::vector<std::uint64_t> counts_at_cut;
+  EXPECT_TRUE(is_ok(run_task(run_reconciliation(*north_, "/b/p/d", [&](const auto& progress) {
+    const std::uint64_t merged_count = progress.merged_count();
+    const bool starts_first_cut = counts_at_cut.empty() && merged_count > 2 * kFileCount / 3;
+    const bool starts_second_cut =
+        counts_at_cut.size() == 1 && merged_count > 0 && merged_count < counts_at_cut.front();
+    if (!starts_first_cut && !starts_second_cut) return;
+    counts_at_cut.push_back(merged_count);
+    faults.spawn_task([this]() -> Task<void> {
+      cluster_.set_wan_cut(true);
+      co_await world_.get_clock().sleep_for(75s);
+      cluster_.set_wan_cut(false);
+    });
+  }))));
+  ASSERT_EQ(counts_at_cut.size(), 2U);
+  cluster_.set_wan_cut(false);
+  wait_for_diverged_datasets({});
+}
+
 TEST_F(RollbackTest, FileThatIsLostAtThePrimaryDoesNotBlockAReconciliation) {
   store_text("/b/p/d/common", "common");
   wait_until_remote_safe("/");
