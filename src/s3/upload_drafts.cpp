@@ -155,8 +155,11 @@ Task<Status> record_completion(Call& call, std::uint64_t upload_id, const pb::En
   CreateOptions options;
   store_fields({{"upload-id", std::to_string(upload_id)}, {"file-id", std::to_string(file.sequence())}},
                options.attributes);
-  CO_ASSIGN_OR_RETURN(const auto writer, co_await call.get_client().create_file(call.get_path(), std::move(options)));
-  co_return to_status(co_await writer->save_draft(pb::DRAFT_KIND_MULTIPART));
+  const auto writer = co_await call.get_client().create_file(call.get_path(), std::move(options));
+  Status status = to_status(writer);
+  if (writer.is_ok()) status = to_status(co_await (*writer)->save_draft(pb::DRAFT_KIND_MULTIPART));
+  // The completion has taken effect, so it must not be reported as refused. A repetition then gets kNoSuchUpload.
+  co_return status.has_error(ErrorCode::kFull) ? Status{} : status;
 }
 
 Task<Result<bool>> has_completed_as(Call& call, const pb::Entry& file) {
