@@ -1,3 +1,7 @@
+#include <sys/stat.h>
+
+#include <set>
+
 #include "base/log.h"
 #include "base/path.h"
 #include "cli/commands.h"
@@ -30,12 +34,39 @@ Task<Result<typename Method::Response>> call_status_service(Session& session, ty
                                                                session.get_clock().get_deadline(kRequestTimeout));
 }
 
+struct ExportTree {
+  OutputDirectory root;
+  std::set<std::string> directory_paths;  // Relative to `root`. Those that make_export_directory() has made.
+};
+
+// Makes the directory `store_path` and its ancestors below `path_prefix`, without the permissions for group and others
+// that their stored modes lack. One whose lookup fails, as after its removal, gets mode 0700.
+Task<Status> make_export_directory(Session& session, ExportTree& tree, std::string store_path,
+                                   std::string path_prefix) {
+  const std::string local_path = path_prefix + store_path.substr(1);
+  if (store_path == "/" || tree.directory_paths.contains(local_path)) co_return Status{};
+  CO_RETURN_IF_ERROR(
+      co_await make_export_directory(session, tree, std::string(get_parent_path(store_path)), path_prefix));
+  const Result<pb::Entry> entry = co_await session.get_client().look_up_local_entry(store_path);
+  pb::Attributes attributes;
+  attributes.set_mode(S_IRWXU);
+  if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY) attributes = entry->attributes();
+  const Status status = co_await session.get_loop().run_blocking(
+      [directory = tree.root, local_path, attributes] { return directory.make_directory(local_path, attributes); });
+  if (status.is_ok()) tree.directory_paths.insert(local_path);
+  co_return status;
+}
+
 // Saves the file or link `entry` under its store path, preceded by `path_prefix`.
-Task<void> start_export(Session& session, TransferPool& pool, OutputDirectory directory, std::string dataset_path,
+Task<void> start_export(Session& session, TransferPool& pool, ExportTree& tree, std::string dataset_path,
                         pb::Entry entry, std::string path_prefix = "") {
   const std::string local_path = path_prefix + entry.path().substr(1);
+  const Status parent_status =
+      co_await make_export_directory(session, tree, std::string(get_parent_path(entry.path())), path_prefix);
+  session.report_status(parent_status);
+  if (!parent_status.is_ok()) co_return;
   if (entry.type() == pb::ENTRY_TYPE_SYMLINK) {
-    session.report_status(co_await session.get_loop().run_blocking([directory, local_path, entry] {
+    session.report_status(co_await session.get_loop().run_blocking([directory = tree.root, local_path, entry] {
       return directory.make_symlink(local_path, entry.symlink_target(), entry.attributes());
     }));
     co_return;
@@ -43,11 +74,11 @@ Task<void> start_export(Session& session, TransferPool& pool, OutputDirectory di
   DownloadItem item{
       std::move(dataset_path), entry.sequence(), {entry.size(), entry.checksum()}, entry.path(), local_path,
       entry.creation_unix_ns()};
-  co_await pool.start_transfer(entry.size(), download_missing_file(session, pool, directory, std::move(item)));
+  co_await pool.start_transfer(entry.size(), download_missing_file(session, pool, tree.root, std::move(item)));
 }
 
 // The files and links of the dataset below request.path that are not remote-safe.
-Task<Status> export_directory(Session& session, TransferPool& pool, OutputDirectory directory, std::string dataset_path,
+Task<Status> export_directory(Session& session, TransferPool& pool, ExportTree& tree, std::string dataset_path,
                               ListRequest request) {
   Client& client = session.get_client();
   for (bool has_more = true; has_more;) {
@@ -56,12 +87,19 @@ Task<Status> export_directory(Session& session, TransferPool& pool, OutputDirect
     request.select_snapshot(page);
     for (const pb::Entry& entry : page.entries()) {
       request.start_after = get_sort_key(entry);
+      if (entry.staged().is_open()) {
+        session.report_status(
+            make_error(ErrorCode::kConflict,
+                       "staged file {} is open for writing, so the bytes after its last close are not "
+                       "exported; repeat this command a minute after its writer has ended",
+                       entry.path()));
+      }
       if (entry.type() != pb::ENTRY_TYPE_DIRECTORY && !entry.is_remote_safe()) {
-        co_await start_export(session, pool, directory, dataset_path, entry);
+        co_await start_export(session, pool, tree, dataset_path, entry);
       } else if (entry.type() == pb::ENTRY_TYPE_DIRECTORY &&
                  get_directory_dataset(client.get_settings(), entry.path()) == dataset_path) {
         CO_RETURN_IF_ERROR(co_await export_directory(
-            session, pool, directory, dataset_path,
+            session, pool, tree, dataset_path,
             {.path = entry.path(), .at_sequence = request.at_sequence, .at_unix_ns = request.at_unix_ns}));
       }
     }
@@ -70,8 +108,8 @@ Task<Status> export_directory(Session& session, TransferPool& pool, OutputDirect
 }
 
 // A file that was deleted, and not purged, is saved under its last name unless that is in use again.
-Task<void> export_file_if_deleted(Session& session, TransferPool& pool, OutputDirectory directory,
-                                  std::string dataset_path, std::uint64_t file_id) {
+Task<void> export_file_if_deleted(Session& session, TransferPool& pool, ExportTree& tree, std::string dataset_path,
+                                  std::uint64_t file_id) {
   const auto reader = co_await session.get_client().open_file_by_id(dataset_path, file_id);
   // A symbolic link is an invalid argument.
   if (!reader.has_error(ErrorCode::kNotFound) && !reader.has_error(ErrorCode::kInvalidArgument))
@@ -79,15 +117,14 @@ Task<void> export_file_if_deleted(Session& session, TransferPool& pool, OutputDi
   if (!reader.is_ok()) co_return;
   const pb::Entry& entry = (*reader)->get_entry();
   const Result<pb::Entry> current = co_await session.get_client().look_up_local_entry(entry.path());
-  if (!current.is_ok()) co_await start_export(session, pool, directory, std::move(dataset_path), entry);
+  if (!current.is_ok()) co_await start_export(session, pool, tree, std::move(dataset_path), entry);
 }
 
 // The deleted files that the peer has not acknowledged, or has acknowledged without their bytes.
-Task<Status> export_deleted_files(Session& session, TransferPool& pool, OutputDirectory directory,
-                                  pb::Dataset dataset) {
+Task<Status> export_deleted_files(Session& session, TransferPool& pool, ExportTree& tree, pb::Dataset dataset) {
   for (const std::uint64_t file_id : dataset.peer_missing_file_ids()) {
     if (file_id > dataset.remote_safe_sequence()) break;
-    co_await export_file_if_deleted(session, pool, directory, dataset.path(), file_id);
+    co_await export_file_if_deleted(session, pool, tree, dataset.path(), file_id);
   }
   pb::ReadEvents::Request request;
   request.set_dataset_path(dataset.path());
@@ -98,14 +135,14 @@ Task<Status> export_deleted_files(Session& session, TransferPool& pool, OutputDi
     for (const pb::Event& event : page.events()) {
       const bool is_unreplicated = event.file_id() > dataset.remote_safe_sequence();
       if (event.type() != pb::EVENT_TYPE_DELETE || !is_unreplicated) continue;
-      co_await export_file_if_deleted(session, pool, directory, dataset.path(), event.file_id());
+      co_await export_file_if_deleted(session, pool, tree, dataset.path(), event.file_id());
     }
     request.set_from_sequence(page.next_sequence());
   }
   co_return Status{};
 }
 
-Task<Status> export_dataset(Session& session, TransferPool& pool, OutputDirectory directory, pb::Dataset dataset) {
+Task<Status> export_dataset(Session& session, TransferPool& pool, ExportTree& tree, pb::Dataset dataset) {
   if (dataset.open_file_count() > 0) {
     session.report_status(make_error(ErrorCode::kConflict,
                                      "dataset {} has {} open files, which are not exported; they appear below "
@@ -117,19 +154,19 @@ Task<Status> export_dataset(Session& session, TransferPool& pool, OutputDirector
     co_return Status{};
   }
   if (dataset.state() != pb::DATASET_STATE_REMOVED) {
-    CO_RETURN_IF_ERROR(co_await export_directory(session, pool, directory, dataset.path(), {.path = dataset.path()}));
+    CO_RETURN_IF_ERROR(co_await export_directory(session, pool, tree, dataset.path(), {.path = dataset.path()}));
   }
-  co_return co_await export_deleted_files(session, pool, directory, std::move(dataset));
+  co_return co_await export_deleted_files(session, pool, tree, std::move(dataset));
 }
 
 // A rejoin may have discarded the targets. The file id is part of the local path, because a store path can have several
 // deleted files and a current one.
-Task<Status> export_move_sources(Session& session, TransferPool& pool, OutputDirectory directory) {
+Task<Status> export_move_sources(Session& session, TransferPool& pool, ExportTree& tree) {
   Client& client = session.get_client();
   co_return co_await visit_deleted_files(client, "/", [&](pb::DeletedFile file) -> Task<Status> {
     const pb::Entry& entry = file.entry();
     if (!file.has_move_target() || entry.is_lost()) co_return Status{};
-    co_await start_export(session, pool, directory, std::string(get_entry_dataset(client.get_settings(), entry.path())),
+    co_await start_export(session, pool, tree, std::string(get_entry_dataset(client.get_settings(), entry.path())),
                           entry, fmt::format(".moved/{}/", entry.sequence()));
     co_return Status{};
   });
@@ -137,17 +174,18 @@ Task<Status> export_move_sources(Session& session, TransferPool& pool, OutputDir
 
 Task<Status> export_unreplicated(Session& session, const ReplicationOptions& options) {
   CO_ASSIGN_OR_RETURN(const OutputDirectory directory, OutputDirectory::open_root(options.path, true));
+  ExportTree tree{directory, {}};
   TransferPool pool(session);
   const Status status =
       co_await visit_site_datasets(session.get_client(), {}, [&](const pb::Dataset& dataset) -> Task<Status> {
         // The other datasets may hold the only copies of their files too.
-        const Status outcome = co_await export_dataset(session, pool, directory, dataset);
+        const Status outcome = co_await export_dataset(session, pool, tree, dataset);
         if (!outcome.is_ok())
           session.report_status(add_context(outcome.get_error(), "cannot export " + dataset.path()));
         co_return Status{};
       });
   if (session.get_client().get_view().get_map().role() == pb::SITE_ROLE_FENCED) {
-    session.report_status(co_await export_move_sources(session, pool, directory));
+    session.report_status(co_await export_move_sources(session, pool, tree));
   }
   co_await pool.join_transfers();
   co_await session.print_result(pool.get_summary(), "");
