@@ -8,6 +8,6 @@
 
 **Fix:** CopyObject marks its file as the source is marked. A copied part records the mark in its draft, and the completion marks a file whose parts all have it. An upload that adds other bytes, such as an append by s3fs, is a new write and has no mark, as on the mount.
 
-**Cost:** outside staging datasets the copy's event is `recovered` instead of `file`. An immutable destination that already has the bytes keeps its own mark, or its lack of one.
+**Cost:** outside staging datasets the copy's event is `recovered` instead of `file`. An immutable destination that already has the bytes keeps its own mark, and [refuses the copy](bug-s3-copy-onto-identical-file-drops-mark.md) if it has none.
 
 **Tests:** `tests/regressions/test_s3_move_drops_incomplete_mark.py`.

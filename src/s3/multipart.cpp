@@ -211,6 +211,7 @@ Task<Result<pb::Entry>> write_parts(Call& call, Upload& upload, const std::vecto
   if (result.is_ok()) {
     std::erase_if(upload.parts, [&](const Part& part) { return consumed_ids.contains(part.draft_id); });
   }
+  if (write.is_incomplete()) co_return require_incomplete_mark(call, std::move(entry));
   co_return entry;
 }
 

@@ -184,6 +184,15 @@ Task<Result<pb::Entry>> set_version_attributes(const Call& call, const pb::Entry
   co_return result->entry();
 }
 
+Result<pb::Entry> require_incomplete_mark(Call& call, Result<pb::Entry> copy) {
+  // Before format 3, a close cannot set the mark.
+  if (!copy.is_ok() || copy->is_incomplete() || call.get_client().get_view().get_format_version() < 3) return copy;
+  return make_error(ErrorCode::kAlreadyExists,
+                    "'{}' already exists with the same bytes, and a closed file cannot gain the source's mark "
+                    "`incomplete`",
+                    call.get_path());
+}
+
 Task<Result<pb::Entry>> conclude_close(Call& call, Result<pb::Entry> entry, pb::Attributes metadata,
                                        bool replaces_metadata) {
   if (entry.has_error(ErrorCode::kAlreadyExists) && call.get_fields().has_field("if-none-match")) {

@@ -36,6 +36,9 @@ Result<Resource> parse_copy_source(const Call& call);
 Status check_copy_conditions(const Call& call, const pb::Entry& source, UnixSeconds last_modified);
 // The object named by x-amz-copy-source, if its conditions hold.
 Task<Result<std::shared_ptr<FileReader>>> open_copy_source(Call& call);
+// For the outcome of a copy whose source is marked `incomplete`. kAlreadyExists if the destination is an immutable file
+// with the same bytes and no mark: after a success, a client that moves the object would delete the only marked file.
+Result<pb::Entry> require_incomplete_mark(Call& call, Result<pb::Entry> copy);
 // Applies If-None-Match to the outcome of a close. If the name already had these bytes, it gets `metadata` if that
 // has user metadata, or if `replaces_metadata`.
 Task<Result<pb::Entry>> conclude_close(Call& call, Result<pb::Entry> entry, pb::Attributes metadata,

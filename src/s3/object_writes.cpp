@@ -95,7 +95,9 @@ Task<Result<pb::Entry>> copy_file(Call& call, FileReader& source, pb::Attributes
   }));
   for (auto& [name, digest] : digests) store_fields({{name, encode_base64(digest.take_value())}}, metadata);
   writer->set_attributes(metadata);
-  co_return co_await conclude_close(call, co_await writer->close_file(), std::move(metadata));
+  Result<pb::Entry> copy = co_await writer->close_file();
+  if (entry.is_incomplete()) copy = require_incomplete_mark(call, std::move(copy));
+  co_return co_await conclude_close(call, std::move(copy), std::move(metadata));
 }
 
 // s3fs-fuse changes the mode and the times of a directory by copying its marker onto itself.

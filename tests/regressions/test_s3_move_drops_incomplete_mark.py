@@ -30,12 +30,16 @@ def transfer_object(cluster, command, source, target):
     run_client(cluster, "aws", "s3", command, f"s3:/{source}", f"s3:/{target}").check_returncode()
 
 
+def create_incomplete_file(cluster, mount, path, file_bytes):
+    subprocess.run([sys.executable, "-c", WRITER_PROGRAM, mount.get_path(path), str(file_bytes)], timeout=60)
+    assert is_incomplete(cluster, path)
+
+
 def check_move(file_bytes):
     source, target, copy = f"{DATASET}/result", f"{DATASET}/moved", f"{IMMUTABLE_DATASET}/copied"
     with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
         cluster.run_command("stage", DATASET)
-        subprocess.run([sys.executable, "-c", WRITER_PROGRAM, mount.get_path(source), str(file_bytes)], timeout=60)
-        assert is_incomplete(cluster, source)
+        create_incomplete_file(cluster, mount, source, file_bytes)
         if IS_CONTROL:
             cluster.run_command("mv", source, target)
         else:
@@ -59,3 +63,19 @@ def test_s3_move_drops_incomplete_mark():
 @pytest.mark.needs_current_clients
 def test_multipart_move_drops_incomplete_mark():
     check_move(9 << 20)
+
+
+@pytest.mark.needs_current_clients
+def test_move_onto_identical_file_drops_incomplete_mark():
+    """With --control the target does not exist."""
+    with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
+        cluster.run_command("stage", DATASET)
+        for file_bytes in (4, 9 << 20):
+            source, target = f"{DATASET}/{file_bytes}", f"{IMMUTABLE_DATASET}/{file_bytes}"
+            create_incomplete_file(cluster, mount, source, file_bytes)
+            if not IS_CONTROL:
+                cluster.put_bytes(target, b"x" * file_bytes)
+            move = run_client(cluster, "aws", "s3", "mv", f"s3:/{source}", f"s3:/{target}")
+            marked_path = target if move.returncode == 0 else source
+            require_promise(is_incomplete(cluster, marked_path), f"{marked_path} is marked incomplete", move)
+            assert IS_CONTROL or "ObjectAlreadyExists" in str(move.stderr)
