@@ -20,7 +20,7 @@ from two_site_scenarios import (
     wait_until,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, require_promise
+from verdict import IS_CONTROL, known_issue, require_promise
 
 PATH = "/b/p/scan/frame"
 
@@ -89,3 +89,13 @@ def test_restored_file_is_remote_safe_after_deletion_and_put():
         wait_until_remote_safe(cluster)
         lose_primary(cluster)
         assert cluster.run_command("get", PATH, "-", site="north").stdout == content
+
+
+@known_issue
+def test_restored_file_never_becomes_remote_safe():
+    with open_cluster(base_options=CODE_4_3_SITES + SMALL_DEVICES) as (cluster, _):
+        record_loss_during_wan_cut(cluster)
+        switch_roles_twice(cluster)
+        cluster.run_command("get", PATH, os.devnull)
+        wait = try_command(cluster, "wait", PATH, "--remote-safe", "--timeout", 10)
+        require_promise(wait.returncode == 0, "a restored file becomes remote-safe", format_result(wait))
