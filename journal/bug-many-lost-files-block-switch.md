@@ -6,6 +6,10 @@
 
 **Cause (by reading):** a comparison checked only the listed missing files. Unlisted ones then entered the list, and no comparison followed.
 
-**Open:** a loop in `record_permanent_losses` that also checks the files that enter the list was written, and withdrawn because its test could not be completed in time. `admin cancel-switch` restores writes.
+**Fix:** `record_permanent_losses` reads the list again, and also checks the files that have entered it.
 
-**Test:** `tests/regressions/test_many_lost_files_block_second_switch.py` is expected to fail in some runs.
+**Failed attempt:** the same loop was first withdrawn because its test could not be completed in time.
+
+**Cost:** that comparison takes longer, in proportion to the number of such files.
+
+**Test:** `tests/regressions/test_many_lost_files_block_second_switch.py`.

@@ -44,10 +44,20 @@ Task<Status> record_permanent_losses(Client& local_client, Client& primary_clien
     // Replication may have published the file's purge since `local` was read.
     co_return status.has_error(ErrorCode::kNotFound) ? Status{} : status;
   };
-  std::vector<Task<Status>> checks;
-  for (const std::uint64_t file_id : local.missing_file_ids()) checks.push_back(check_file(file_id));
-  for (const Status& status : co_await wait_for_all(std::move(checks))) CO_RETURN_IF_ERROR(status);
-  co_return Status{};
+  // Each removed file can add an unlisted one to the list. Only the events of `local` were compared with the primary's.
+  pb::Dataset current = local;
+  for (std::uint64_t last_checked_id = 0;;) {
+    std::vector<Task<Status>> checks;
+    for (const std::uint64_t file_id : current.missing_file_ids()) {
+      if (file_id <= last_checked_id || file_id > local.last_sequence()) continue;
+      checks.push_back(check_file(file_id));
+      last_checked_id = file_id;
+    }
+    if (checks.empty()) co_return Status{};
+    for (const Status& status : co_await wait_for_all(std::move(checks))) CO_RETURN_IF_ERROR(status);
+    if (current.first_unlisted_file_id() == 0) co_return Status{};
+    CO_ASSIGN_OR_RETURN(current, co_await read_dataset(local_client, local.path()));
+  }
 }
 
 }  // namespace paldera

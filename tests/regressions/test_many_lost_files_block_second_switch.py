@@ -29,10 +29,9 @@ from two_site_scenarios import (
     wait_for_contact,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 
-@known_issue
 def test_many_lost_files_block_second_switch():
     with open_cluster("--wan-rate", "10MB/s", base_options=CODE_4_3_SITES + DEVICES) as (cluster, scratch_directory):
         cluster.kill_site("north")
