@@ -10,6 +10,6 @@
 
 **Rejected:** a mark at the peer when it publishes the event of the loss. Nothing would restore the file or clear that mark, so `wait --remote-safe` for its ancestors would fail for good.
 
-**Cost and limits:** a loss that was recorded before format 6 is not listed. After a cancelled switch the replica calls the file not remote-safe, as the primary does. If both sites had the file and both have recorded it as lost, the site that did so last keeps an alert once it is the replica, and the next switch waits until the file is purged or written again.
+**Cost and limits:** a loss that was recorded before format 6 needs [a backfill](bug-loss-before-upgrade-is-remote-safe.md). After a cancelled switch the replica calls the file not remote-safe, as the primary does. If both sites had the file and both have recorded it as lost, the site that did so last keeps an alert once it is the replica, and the next switch waits until the file is purged or written again.
 
 **Tests:** `tests/regressions/test_lost_file_is_remote_safe_after_switch.py`, `ListedLossTest`, and the tests of lost files in `HandoverTest`.

@@ -7,6 +7,7 @@
 #include "metadata/service/history_checks.h"
 #include "metadata/service/list_deleted_files.h"
 #include "metadata/service/list_packed_segments.h"
+#include "metadata/service/loss_backfill.h"
 #include "metadata/service/mutate_method.h"
 #include "metadata/service/pending_events.h"
 #include "metadata/service/purged_reusable_files.h"
@@ -72,6 +73,7 @@ class MetadataServiceImpl final : public MetadataService {
                                           std::bind_front(&PendingEventFinder::serve_request, &pending_event_finder_));
     register_method<pb::ListDatasets>(Access::kAdmin,
                                       std::bind_front(&MetadataServiceImpl::serve_dataset_listing, this));
+    register_method<pb::BackfillLostFiles>(Access::kServer, serve_backfill_lost_files);
     register_method<pb::ListReusableFiles>(Access::kServer, serve_list_reusable_files);
     register_method<pb::FindPurgedReusableFiles>(Access::kServer, serve_find_purged_reusable_files);
     register_method<pb::ListDiscardedEvents>(Access::kServer, serve_list_discarded_events);

@@ -8,6 +8,7 @@
 #include "replication/deferred_seals.h"
 #include "replication/depth_replication.h"
 #include "replication/handover_check.h"
+#include "replication/loss_backfill_driver.h"
 #include "replication/site_identity.h"
 #include "rpc/audited_method.h"
 #include "topology/map_entries.h"
@@ -137,6 +138,7 @@ Task<Status> HandoverService::check_readiness(pb::ClusterMap map, bool is_rejoin
   if (is_rejoin || map.role() != pb::SITE_ROLE_PRIMARY) co_return Status{};
   CO_ASSIGN_OR_RETURN(Client* const client, co_await clients_.get_local_client());
   CO_RETURN_IF_ERROR(co_await check_switch_preconditions(*client, std::move(map)));
+  CO_RETURN_IF_ERROR(co_await advance_loss_backfill(*client, view_.get_format_version()));
   const Duration max_timeout = kReadinessTimeoutFactor * view_.get_failure_timeout();
   const Duration timeout = std::min(max_timeout, (deadline - runtime_.clock.get_time()) * 3 / 4);
   const Result<pb::ClusterMap> peer_map = co_await read_peer_map(timeout);
@@ -187,6 +189,7 @@ HandoverService::Outcome<pb::AdvanceHandover> HandoverService::serve_advance(Cal
     if (!token.is_ok()) co_return report_peer_error(token.get_error());
     CO_ASSIGN_OR_RETURN(Client* const local_client, co_await clients_.get_local_client());
     CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
+    CO_RETURN_IF_ERROR(co_await advance_loss_backfill(*local_client, view_.get_format_version()));
     // The client's map of the peer may precede its upgrade.
     if (peer_client->get_view().get_format_version() < metadata::kMissingFileFormatVersion) {
       const Result<pb::ClusterMap> peer_map = co_await read_peer_map();

@@ -6,6 +6,7 @@
 #include "replication/fenced_comparison.h"
 #include "replication/handover_check.h"
 #include "replication/history_merge.h"
+#include "replication/loss_backfill_driver.h"
 #include "replication/peer_restore.h"
 #include "replication/site_loss.h"
 #include "rpc/audited_method.h"
@@ -45,8 +46,11 @@ ReplicationService::ReplicationService(Dependencies dependencies, ShardRouter& r
   });
   metadata_service.set_read_observer(std::bind_front(&LinkShares::record_read, &link_shares_));
   metadata_service.get_shard_host().add_leader_task([this](const std::shared_ptr<ShardLeader>& leader) {
-    return run_in_role(dependencies_.view, pb::SITE_ROLE_REPLICA,
-                       [this, shard_id = leader->get_shard_id()] { return replicate_shard(shard_id); });
+    return run_in_role(dependencies_.view, pb::SITE_ROLE_REPLICA, [this, leader] {
+      return replicate_with_loss_backfill(
+          dependencies_.runtime.clock, clients_, *leader,
+          [this, shard_id = leader->get_shard_id()] { return replicate_shard(shard_id); });
+    });
   });
   metadata_service.get_shard_host().add_leader_task([this](const std::shared_ptr<ShardLeader>& leader) {
     return run_in_role(dependencies_.view, pb::SITE_ROLE_FENCED,

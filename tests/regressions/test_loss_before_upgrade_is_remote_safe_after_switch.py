@@ -4,8 +4,6 @@ the new primary calls the file remote-safe although its replica cannot return it
 With --control the loss is recorded after the upgrade.
 """
 
-from unittest import mock
-
 import local_cluster
 from operator_scenarios import NEW_PROGRAM, OLD_PROGRAM
 from test_lost_file_is_remote_safe_after_switch import (
@@ -14,23 +12,20 @@ from test_lost_file_is_remote_safe_after_switch import (
     PATH,
     SITES,
     check_remote_safety,
-    record_loss_while_servers_are_down,
+    record_temporary_loss,
     switch_roles,
 )
 from two_site_scenarios import open_cluster, wait_until_remote_safe
-from verdict import IS_CONTROL, known_issue
+from verdict import IS_CONTROL
 
 
-@known_issue
 def test_loss_before_upgrade_is_remote_safe_after_switch():
     local_cluster.PALDERA = NEW_PROGRAM if IS_CONTROL else OLD_PROGRAM
     with open_cluster(base_options=SITES + DEVICES) as (cluster, _):
         cluster.put_bytes("/b/p/first/frame", b"first")
         cluster.put_bytes(PATH, CONTENT)
         wait_until_remote_safe(cluster, path=PATH)
-        cluster.cut_wan()
-        with mock.patch("test_lost_file_is_remote_safe_after_switch.IS_CONTROL", False):
-            record_loss_while_servers_are_down(cluster)
+        record_temporary_loss(cluster)
         cluster.stop_cluster()
         local_cluster.PALDERA = NEW_PROGRAM
         cluster.start_cluster()

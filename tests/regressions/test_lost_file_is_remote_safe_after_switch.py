@@ -5,38 +5,42 @@ With --control the file is not recorded as lost.
 """
 
 import os
-import time
 
 from local_cluster import kill_servers
 from two_site_scenarios import (
     format_result,
     lose_primary,
     open_cluster,
+    overwrite_stored_bytes,
     try_command,
     update_role_settings,
     wait_until_remote_safe,
 )
 from verdict import IS_CONTROL, require_promise
 
-SITES = ("--servers", 9, "--code", "2+3", "--disks-per-server", 1, "--shards", 1)
+# With as many servers as chunks, the chunk of a server that is down cannot be rebuilt elsewhere.
+SITES = ("--servers", 7, "--code", "4+3", "--disks-per-server", 1, "--shards", 1)
 DEVICES = ("--flash-size", "32MiB", "--disk-size", "128MiB")
 PATH = "/b/p/scan/frame"
-CONTENT = os.urandom(100_000)
+CONTENT = os.urandom(400_000)
 
 
-def record_loss_while_servers_are_down(cluster):
-    """The WAN must be cut. The servers return after North has replicated the loss."""
+def record_temporary_loss(cluster):
+    """Damage three data cells of PATH, and kill the server of the fourth, so that the shard's log stays available.
+
+    The WAN is cut until the cells are repaired, because a restore from North would remove the mark.
+    """
+    cluster.cut_wan()
     cluster.wait_until_drained()
-    if not IS_CONTROL:
-        chunks = cluster.run_json_lines_command("admin", "locate", PATH)[0]["chunks"]
-        # The first servers are the etcd members and the shard's replicas.
-        kill_servers(map(cluster.get_server, sorted(chunk["server"] for chunk in chunks)[-4:]))
-        time.sleep(4)
-        cluster.run_command("admin", "record-lost", PATH, "--yes")
+    chunks = cluster.run_json_lines_command("admin", "locate", PATH)[0]["chunks"]
+    kill_servers([cluster.get_server(chunks[3]["server"])])
+    overwrite_stored_bytes(cluster, CONTENT, range(1000, len(CONTENT), len(CONTENT) // 4)[:3], "primary")
+    cluster.run_command("admin", "record-lost", PATH, "--yes")
+    cluster.start_cluster()
+    cluster.wait_for_status(lambda status: status["degraded_segment_count"] == 0, "the cells are repaired")
     cluster.heal_wan()
     cluster.put_bytes("/b/p/scan/last", b"last")
     wait_until_remote_safe(cluster, path="/b/p/scan/last", timeout_s=120)
-    cluster.start_cluster()
 
 
 def switch_roles(cluster, old_site, new_site):
@@ -65,7 +69,7 @@ def test_lost_file_is_remote_safe_after_switch():
         cluster.put_bytes("/b/p/first/frame", b"first")
         cluster.put_bytes(PATH, CONTENT)
         wait_until_remote_safe(cluster)
-        cluster.cut_wan()
-        record_loss_while_servers_are_down(cluster)
+        if not IS_CONTROL:
+            record_temporary_loss(cluster)
         switch_roles(cluster, "primary", "north")
         check_remote_safety(cluster, "north", "primary")

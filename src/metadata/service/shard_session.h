@@ -22,6 +22,12 @@
 
 namespace paldera::metadata {
 
+// The next event of a scan of all datasets in path order.
+struct EventCursor {
+  std::string dataset_path;
+  std::uint64_t sequence = 0;
+};
+
 using ReadObserver = std::function<void(std::string_view dataset_path)>;
 
 // What the leader knows about an open segment besides its record.
@@ -116,6 +122,7 @@ class ShardSession {
   std::map<std::uint64_t, EntryAudit> entry_audits;  // By dataset id.
   // Those that have lost dataset records. Unset until audit_dataset_entries() first needs them.
   std::optional<std::set<std::string, std::less<>>> truncated_beamlines;
+  EventCursor loss_backfill_cursor;
   FollowerPacer follower_pacer;
   ProposalUsageCache proposal_usage;
   DraftUsageCache draft_usage;

@@ -10,6 +10,7 @@
 #include "metadata/state/dataset_writer.h"
 #include "metadata/state/drafts.h"
 #include "metadata/state/file_content.h"
+#include "metadata/state/missing_files.h"
 #include "metadata/state/mutations.h"
 #include "metadata/state/removed_segments.h"
 #include "metadata/state/segment_operations.h"
@@ -156,6 +157,12 @@ Status apply_operation(ShardUpdate& update, const pb::Operation& operation, pb::
       break;
     case pb::Operation::kEndRetirement:
       end_retirement(update, operation.end_retirement());
+      break;
+    case pb::Operation::kBackfillLostFile:
+      backfill_lost_file(update, operation.backfill_lost_file());
+      break;
+    case pb::Operation::kCompletesLossBackfill:
+      update.mark_loss_backfill_complete();
       break;
     case pb::Operation::kRecordsHeader:
       break;

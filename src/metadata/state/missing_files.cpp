@@ -83,6 +83,17 @@ void insert_missing_file(ShardUpdate& update, pb::DatasetRecord& record, std::ui
   file_ids.RemoveLast();
 }
 
+void backfill_lost_file(ShardUpdate& update, const pb::FileReference& reference) {
+  pb::DatasetRecord* const record = update.find_dataset(reference.dataset_path());
+  if (record == nullptr) return;
+  const Result<LocatedFile> file = DatasetReader(update.get_store(), *record).find_file(reference.file_id());
+  if (!file.is_ok() || !file->record.entry().is_lost()) return;
+  // A file without content was lost at the peer site, which therefore does not call it remote-safe.
+  if (!file->creation.inode().has_content() || file->creation.inode().deletion().is_purged()) return;
+  insert_missing_file(update, *record, reference.file_id());
+  update.mark_backfilled_loss();
+}
+
 // The list stays full while a file is unlisted.
 void remove_missing_file(ShardUpdate& update, pb::DatasetRecord& record, std::uint64_t file_id) {
   if (may_be_unlisted(record.dataset(), file_id)) return remove_unlisted_file(update, record, file_id);

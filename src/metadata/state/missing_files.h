@@ -27,6 +27,12 @@ inline bool may_have_unreplicated_loss(const pb::Dataset& dataset) {
 Status add_missing_file(ShardUpdate& update, pb::DatasetRecord& record, std::uint64_t file_id);
 // For any existing file. Needs kSkippedFileFormatVersion.
 void insert_missing_file(ShardUpdate& update, pb::DatasetRecord& record, std::uint64_t file_id);
+// True if `shard` may have files that were recorded as lost before kListedLossFormatVersion, and are not listed yet.
+inline bool needs_loss_backfill(const pb::ShardRecord& shard) {
+  return shard.format_version() < kListedLossFormatVersion ? shard.last_serial() != 0 : shard.needs_loss_backfill();
+}
+// Has no effect unless this site has recorded the file as lost.
+void backfill_lost_file(ShardUpdate& update, const pb::FileReference& reference);
 // For a file whose bytes have arrived, or never will.
 void remove_missing_file(ShardUpdate& update, pb::DatasetRecord& record, std::uint64_t file_id);
 // Updates peer_missing_file_ids, and the files' lacks_remote_copy, for the events up to request.sequence.

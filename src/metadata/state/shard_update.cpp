@@ -5,6 +5,7 @@
 #include "metadata/state/dataset_origin.h"
 #include "metadata/state/history_replacement.h"
 #include "metadata/state/limits.h"
+#include "metadata/state/missing_files.h"
 #include "topology/datasets.h"
 
 namespace paldera::metadata {
@@ -59,6 +60,7 @@ ShardUpdate::ShardUpdate(ShardId shard_id, const pb::SiteSettings& settings, con
       command_(command),
       transaction_(transaction),
       shard_(read_record<pb::ShardRecord>(transaction, make_key(Table::kShard)).value_or(pb::ShardRecord{})) {
+  if (command.format_version() >= kListedLossFormatVersion) shard_.set_needs_loss_backfill(needs_loss_backfill(shard_));
   shard_.set_format_version(std::max(shard_.format_version(), command.format_version()));
   shard_.set_clock_ns(std::max(shard_.clock_ns(), command.clock_ns()));
   // A leader with an outdated map cannot undo a promotion or a fence that its predecessor knew.

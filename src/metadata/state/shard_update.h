@@ -81,6 +81,9 @@ class ShardUpdate {
   void mark_segment_removals_complete() { shard_.set_has_all_segment_removals(true); }
   void remove_segment(std::uint64_t segment_id);
 
+  void mark_backfilled_loss() { shard_.set_has_backfilled_loss(true); }
+  void mark_loss_backfill_complete() { shard_.clear_needs_loss_backfill(); }
+
   void put_draft(std::uint64_t draft_id, const pb::DraftRecord& draft);
   void erase_draft(std::uint64_t draft_id);
 
