@@ -12,6 +12,6 @@
 
 **Cost:** the dataset's later files are not remote-safe until all missing files fit into the list.
 
-**Limit (by reading):** an acknowledgement that the peer has from an earlier time as the primary, or from a cancelled switch, stays until the next comparison.
+**Missed at first:** [an earlier acknowledgement at the peer](bug-earlier-acknowledgement-covers-lost-files.md).
 
 **Test:** `HandoverTest.UnlistedLostFileIsNotAcknowledged`.

@@ -325,6 +325,27 @@ TEST_F(HandoverTest, UnlistedLostFileIsNotAcknowledged) {
   run_task(tasks.join_tasks());
 }
 
+TEST_F(HandoverTest, EarlierAcknowledgementOfUnlistedLostFileIsWithdrawn) {
+  const auto get_path = [](int index) { return fmt::format("/b/p/d/{}", index); };
+  for (int index = 0; index <= metadata::kMaxMissingFileCount; ++index) put_file(get_path(index), 10);
+  switch_roles(*primary_);
+  for (int index = 0; index <= metadata::kMaxMissingFileCount; ++index) record_lost_file(*north_, get_path(index));
+  const std::uint64_t file_id = require_value(run_task(read_dataset(*north_, "/b/p/d"))).first_unlisted_file_id();
+  const auto read_acknowledged_sequence = [&] {
+    return require_value(run_task(read_dataset(*primary_, "/b/p/d"))).acknowledged_sequence();
+  };
+  ASSERT_EQ(read_acknowledged_sequence(), file_id);
+  TaskGroup tasks;
+  tasks.spawn_task([&]() -> Task<void> { EXPECT_TRUE(is_ok(co_await complete_handover(*north_, false))); });
+  // The takeover follows the acknowledgement, and a WAN cut can prevent the first comparison.
+  for (const Deadline deadline = get_deadline();;) {
+    ASSERT_LT(world_.get_clock().get_time(), deadline);
+    if (!require_value(run_task(read_dataset(*primary_, "/b/p/d"))).peer_missing_file_ids().empty()) break;
+  }
+  EXPECT_LT(read_acknowledged_sequence(), file_id);
+  run_task(tasks.join_tasks());
+}
+
 TEST_F(HandoverTest, FileThatNeitherSiteHasDelaysNoSwitch) {
   put_file("/b/p/d/first", 0);
   wait_for_replica(*primary_);

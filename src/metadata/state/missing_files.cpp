@@ -45,6 +45,18 @@ void remove_unlisted_file(ShardUpdate& update, pb::DatasetRecord& record, std::u
               });
 }
 
+// A full list may omit later files. A future primary can still have their acknowledgement, from its time as the primary
+// or from a cancelled switch. At a primary, the comparison of the shard withdraws it.
+void withdraw_acknowledgement_beyond_list(const ShardUpdate& update, pb::Dataset& dataset,
+                                          const pb::Mutation::AcknowledgeEvents& request) {
+  if (update.get_format_version() < kListedLossFormatVersion || is_primary_site(update.get_role()) ||
+      request.missing_file_ids_size() < kMaxMissingFileCount || request.sequence() >= dataset.remote_safe_sequence()) {
+    return;
+  }
+  dataset.set_withdrawn_sequence(std::max(dataset.withdrawn_sequence(), dataset.remote_safe_sequence()));
+  dataset.clear_remote_safe_sequence();
+}
+
 }  // namespace
 
 bool is_file_missing(const KeyValueReader& store, const pb::DatasetRecord& record, std::uint64_t file_id) {
@@ -128,6 +140,7 @@ void record_peer_missing_files(ShardUpdate& update, pb::DatasetRecord& record,
   }
   dataset.mutable_peer_missing_file_ids()->Assign(file_ids.begin(), file_ids.end());
   if (!file_ids.empty()) dataset.set_has_unreplicated_loss(true);
+  withdraw_acknowledgement_beyond_list(update, dataset, request);
 }
 
 }  // namespace paldera::metadata

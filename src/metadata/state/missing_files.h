@@ -36,6 +36,7 @@ void backfill_lost_file(ShardUpdate& update, const pb::FileReference& reference)
 // For a file whose bytes have arrived, or never will.
 void remove_missing_file(ShardUpdate& update, pb::DatasetRecord& record, std::uint64_t file_id);
 // Updates peer_missing_file_ids, and the files' lacks_remote_copy, for the events up to request.sequence.
+// It may withdraw the dataset's acknowledgement, so the caller applies request.sequence afterwards.
 void record_peer_missing_files(ShardUpdate& update, pb::DatasetRecord& record,
                                const pb::Mutation::AcknowledgeEvents& request);
 
