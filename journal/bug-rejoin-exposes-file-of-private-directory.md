@@ -14,6 +14,6 @@
 
 **Cost:** one lookup at each site for each directory that gets an entry.
 
-**Open:** the attributes of the dataset's own directory, and of those above it, belong to other datasets, which the rejoin may have merged and discarded already. They are not compared; no fix was built.
+The dataset's own directory, and those above it, needed [another fix](bug-merge-exposes-file-of-private-dataset.md).
 
-**Tests:** `tests/regressions/test_rejoin_exposes_file_of_renamed_private_directory.py`. Its `test_rejoin_exposes_file_of_dataset_made_private_during_cut` is expected to fail.
+**Tests:** `tests/regressions/test_rejoin_exposes_file_of_renamed_private_directory.py`.

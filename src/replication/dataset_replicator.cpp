@@ -73,6 +73,17 @@ Task<Status> exclude_skipped_purged_files(Client& local_client, const pb::ReadEv
   co_return Status{};
 }
 
+// A rejoin retains a history without common events for the fenced site. The first event's file may need that space.
+Task<Status> release_unreusable_history(Client& local_client, const pb::Dataset& dataset) {
+  if (dataset.path().empty() || dataset.last_sequence() != 0 || dataset.reusable_sequence() != 0 ||
+      local_client.get_view().get_format_version() < 6) {
+    co_return Status{};
+  }
+  pb::Mutation::MarkHistory mark;
+  mark.set_releases_unreusable_history(true);
+  co_return co_await mark_history(local_client, dataset.path(), std::move(mark));
+}
+
 }  // namespace
 
 DatasetReplicator::DatasetReplicator(ReplicationResources resources, MoveTargetFinder& move_target_finder,
@@ -124,7 +135,7 @@ Task<Status> DatasetReplicator::load_published_position() {
   may_have_unlisted_files_ = dataset.first_unlisted_file_id() != 0;
   // After a promotion, the peer's events may differ from the discarded ones. The first copied file ends their reuse.
   reusable_sequence_ = last_failure_ == ErrorCode::kConflict ? 0 : dataset.reusable_sequence();
-  co_return Status{};
+  co_return co_await release_unreusable_history(resources_.local_client, dataset);
 }
 
 std::uint64_t DatasetReplicator::get_fetched_sequence() const {

@@ -9,6 +9,7 @@
 #include "base/text_format.h"
 #include "replication/dataset_positions.h"
 #include "replication/depth_replication.h"
+#include "replication/exposed_directories.h"
 #include "replication/merge_order.h"
 #include "replication/merge_target.h"
 #include "replication/peer_restore.h"
@@ -20,13 +21,6 @@ namespace {
 
 constexpr std::uint32_t kEventsPerPage = 256;
 constexpr int kMaxNoteCount = 256;
-
-// Whether `directory` keeps some users from its entries, whom `replacement` may admit.
-bool loses_restrictions(const pb::Attributes& directory, const pb::Attributes& replacement) {
-  return directory.has_mode() && is_private_directory_mode(directory.mode()) &&
-         (!replacement.has_mode() || (replacement.mode() & ~directory.mode() & (S_IXGRP | S_IXOTH)) != 0 ||
-          directory.user_id() != replacement.user_id() || directory.group_id() != replacement.group_id());
-}
 
 class HistoryMerge {
  public:
@@ -46,9 +40,11 @@ class HistoryMerge {
     CO_ASSIGN_OR_RETURN(common_sequence_, co_await find_common_sequence(local_, primary_, dataset_path_));
     common_sequence_ = sets_all_aside() ? 0 : std::max(common_sequence_, min_common_sequence);
     CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(local_, dataset_path_));
+    exposed_sequence_ = dataset.exposed_sequence();
     CO_ASSIGN_OR_RETURN(primary_dataset_, co_await read_dataset(primary_, dataset_path_));
     CO_RETURN_IF_ERROR(co_await visit_event_pages(&HistoryMerge::record_deletion_outcomes));
     if (dataset.state() != pb::DATASET_STATE_REMOVED) CO_RETURN_IF_ERROR(co_await merge_directory(dataset_path_));
+    CO_RETURN_IF_ERROR(co_await mark_exposed_datasets(local_, exposed_child_paths_));
     CO_RETURN_IF_ERROR(co_await visit_event_pages(&HistoryMerge::merge_events));
     // An open history can be a prefix of the files that a finish has published.
     CO_RETURN_IF_ERROR(co_await target_.finish_staging(dataset.state() != pb::DATASET_STATE_FINISHED));
@@ -136,10 +132,12 @@ class HistoryMerge {
         if (entry.type() == pb::ENTRY_TYPE_SYMLINK) merged_link_ids_.insert(entry.sequence());
         CO_RETURN_IF_ERROR(co_await store_entry(entry, nullptr, true));
       }
-      if (entry.type() == pb::ENTRY_TYPE_DIRECTORY &&
-          get_directory_dataset(local_.get_settings(), entry.path()) == dataset_path_) {
-        CO_RETURN_IF_ERROR(co_await merge_directory(entry.path()));
+      if (entry.type() != pb::ENTRY_TYPE_DIRECTORY) co_return Status{};
+      if (get_directory_dataset(local_.get_settings(), entry.path()) == dataset_path_) {
+        co_return co_await merge_directory(entry.path());
       }
+      CO_ASSIGN_OR_RETURN(const bool is_exposed, co_await is_directory_exposed(primary_, entry));
+      if (is_exposed) exposed_child_paths_.insert(entry.path());
       co_return Status{};
     });
   }
@@ -233,11 +231,14 @@ class HistoryMerge {
   }
 
   // Either site can have renamed, removed or changed a common directory. Makes `path` and its ancestors in the dataset
-  // with their attributes where the primary lacks them. False if one that is private here has another owner or mode
-  // there.
+  // with their attributes where the primary lacks them. False if `path` or any ancestor is exposed.
   Task<Result<bool>> prepare_directory(std::string path) {
-    if (path == dataset_path_) co_return true;
     if (keeps_restrictions_by_directory_.contains(path)) co_return keeps_restrictions_by_directory_.at(path);
+    if (path == dataset_path_) {
+      CO_ASSIGN_OR_RETURN(const bool is_exposed, co_await has_exposed_ancestor(local_, primary_, path));
+      keeps_restrictions_by_directory_.emplace(std::move(path), !is_exposed);
+      co_return !is_exposed;
+    }
     CO_ASSIGN_OR_RETURN(bool keeps_restrictions, co_await prepare_directory(std::string(get_parent_path(path))));
     CO_ASSIGN_OR_RETURN(const pb::Entry directory, co_await local_.look_up_local_entry(path));
     const Result<pb::Entry> existing = co_await primary_.look_up_local_entry(path);
@@ -257,7 +258,7 @@ class HistoryMerge {
     if (tries_own_path) {
       CO_ASSIGN_OR_RETURN(const bool keeps_restrictions,
                           co_await prepare_directory(std::string(get_parent_path(entry.path()))));
-      if (!keeps_restrictions && entry.type() == pb::ENTRY_TYPE_FILE) {
+      if ((!keeps_restrictions || entry.sequence() <= exposed_sequence_) && entry.type() == pb::ENTRY_TYPE_FILE) {
         const std::uint32_t mode = entry.attributes().mode();
         restrict_to_owner(*entry.mutable_attributes());
         const std::string directory(get_parent_path(entry.path()));
@@ -287,7 +288,9 @@ class HistoryMerge {
   std::optional<SecondCopy> second_copy_;
   MergeTarget target_;
   std::uint64_t common_sequence_ = 0;
-  pb::Dataset primary_dataset_;  // Its missing_file_ids are from the primary's time as the replica.
+  std::uint64_t exposed_sequence_ = 0;
+  std::set<std::string> exposed_child_paths_;  // The exposed root directories of child datasets.
+  pb::Dataset primary_dataset_;                // Its missing_file_ids are from the primary's time as the replica.
   std::set<std::uint64_t> purged_ids_;
   std::set<std::uint64_t> restored_ids_;  // After the last common event.
   std::set<std::uint64_t> merged_link_ids_;

@@ -16,11 +16,10 @@ from two_site_scenarios import (
     wait_for_contact,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, intermittent_known_issue, require_promise
 
 
-@known_issue
-def test_full_site_never_catches_up_after_rejoin():
+def check_catch_up(timeout_s):
     with open_cluster() as (cluster, _):
         for server in cluster.get_servers("primary"):  # Smaller blank disks replace the primary's.
             kill_servers([server])
@@ -35,6 +34,17 @@ def test_full_site_never_catches_up_after_rejoin():
         lose_primary(cluster)
         restart_lost_primary(cluster)
         cluster.run_command("admin", "rejoin", "--yes")
-        result = try_command(cluster, "wait", "/b/p/scan/frames", "--remote-safe", "--timeout", 80, site="north")
+        arguments = ("wait", "/b/p/scan/frames", "--remote-safe", "--timeout", timeout_s)
+        result = try_command(cluster, *arguments, site="north", timeout_s=timeout_s + 40)
         status = try_command(cluster, "status").stdout.decode()
         require_promise(result.returncode == 0, "the file becomes remote-safe", f"{format_result(result)}\n{status}")
+
+
+def test_full_site_never_catches_up_after_rejoin():
+    check_catch_up(timeout_s=400)
+
+
+@intermittent_known_issue
+def test_full_site_catches_up_late_after_rejoin():
+    """A leader collects released histories once a minute, and a change of the leader restarts that period."""
+    check_catch_up(timeout_s=80)

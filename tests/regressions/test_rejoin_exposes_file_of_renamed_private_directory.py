@@ -13,7 +13,7 @@ from two_site_scenarios import (
     wait_for_contact,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 OLD_DIRECTORY = "/b/p/scan/work"
 NEW_DIRECTORY = OLD_DIRECTORY if IS_CONTROL else "/b/p/scan/results"
@@ -72,6 +72,5 @@ def test_rejoin_exposes_file_of_directory_made_private_during_cut():
     check_file_after_chmod_during_cut(OLD_DIRECTORY)
 
 
-@known_issue
 def test_rejoin_exposes_file_of_dataset_made_private_during_cut():
     check_file_after_chmod_during_cut("/b/p/scan")

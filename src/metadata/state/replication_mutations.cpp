@@ -238,6 +238,24 @@ Status discard_history(ShardUpdate& update, pb::DatasetRecord& record, const pb:
   return {};
 }
 
+// Applies marks_exposed and releases_unreusable_history.
+Status amend_history(const MutationContext& context, const pb::Mutation::MarkHistory& request) {
+  ShardUpdate& update = context.get_update();
+  if (update.get_format_version() < 6) {
+    return make_error(ErrorCode::kUnavailable, "the history mark needs format 6, and the shard has format {}",
+                      update.get_format_version());
+  }
+  ASSIGN_OR_RETURN(pb::DatasetRecord* const record, context.find_dataset());
+  pb::Dataset& dataset = *record->mutable_dataset();
+  if (request.marks_exposed()) dataset.set_exposed_sequence(dataset.last_sequence());
+  // Only a fenced site reads a discarded history without common events.
+  if (request.releases_unreusable_history() && update.get_role() == pb::SITE_ROLE_REPLICA &&
+      dataset.reusable_sequence() == 0) {
+    retire_reusable_files(update, *record);
+  }
+  return {};
+}
+
 }  // namespace
 
 Status apply_replicated_event(const MutationContext& context, const pb::ApplyEvent& request) {
@@ -325,6 +343,7 @@ Status acknowledge_events(const MutationContext& context, const pb::Mutation::Ac
 }
 
 Status mark_history(const MutationContext& context, const pb::Mutation::MarkHistory& request) {
+  if (request.marks_exposed() || request.releases_unreusable_history()) return amend_history(context, request);
   ShardUpdate& update = context.get_update();
   pb::DatasetRecord* record = update.find_dataset(context.get_dataset_path());
   if (request.has_discarded_digest()) {

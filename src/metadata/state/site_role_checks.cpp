@@ -25,7 +25,7 @@ Status check_site_accepts_writes(pb::SiteRole role, const pb::DatasetRecord* dat
 }
 
 Status check_mark_role(pb::SiteRole role, const Mutation::MarkHistory& mark) {
-  if (role == pb::SITE_ROLE_FENCED && mark.has_discarded_digest()) return {};
+  if (role == pb::SITE_ROLE_FENCED && (mark.has_discarded_digest() || mark.marks_exposed())) return {};
   if (!enforces_history_marks(role)) {
     return Error{ErrorCode::kReadOnlySite, "this site has no peer site whose history could differ"};
   }
