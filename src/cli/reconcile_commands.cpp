@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "base/log.h"
 #include "base/path.h"
 #include "cli/commands.h"
@@ -43,7 +45,20 @@ Task<Status> reconcile_datasets(Session& session, const ReconcileOptions& option
       fmt::format("Copy what only this site has of {} diverged datasets to the primary, and replicate them again?",
                   paths.size()),
       options.is_confirmed));
-  for (const std::string& path : paths) session.report_status(co_await reconcile_dataset(session, path));
+  std::vector<std::string> failed_paths;
+  for (const std::string& path : paths) {
+    // The merge of the parent must come first, because it creates this dataset's entry with its mode and owner.
+    const auto failed_ancestor = std::ranges::find_if(
+        failed_paths, [&](const std::string& failed_path) { return is_path_within(path, failed_path); });
+    if (failed_ancestor != failed_paths.end()) {
+      session.report_status(make_error(
+          ErrorCode::kConflict, "dataset {} is skipped until its ancestor {} is reconciled", path, *failed_ancestor));
+      continue;
+    }
+    const Status status = co_await reconcile_dataset(session, path);
+    if (!status.is_ok()) failed_paths.push_back(path);
+    session.report_status(status);
+  }
   co_return Status{};
 }
 

@@ -1,5 +1,8 @@
 #include "replication/handover_client.h"
 
+#include <algorithm>
+
+#include "base/path.h"
 #include "proto/handover.pb.h"
 #include "replication/move_target_recording.h"
 #include "replication/reconciliation_client.h"
@@ -15,6 +18,12 @@ std::string describe_blockers(const pb::AdvanceHandover::Response& response) {
   if (first.cause() == Blocker::CAUSE_BACKLOG) cause = "has unreplicated events";
   if (first.cause() == Blocker::CAUSE_OPEN_FILES) cause = "has open files that are being recovered";
   return fmt::format("{} datasets remain; {} {}", response.blocker_count(), first.dataset_path(), cause);
+}
+
+bool has_ancestor_with_open_files(const pb::AdvanceHandover::Response& response, std::string_view dataset_path) {
+  return std::ranges::any_of(response.blockers(), [&](const Blocker& blocker) {
+    return blocker.cause() == Blocker::CAUSE_OPEN_FILES && is_path_within(dataset_path, blocker.dataset_path());
+  });
 }
 
 }  // namespace
@@ -39,6 +48,8 @@ Task<Result<std::string>> HandoverClient::advance_handover() {
                            "reconcile it, and switch again",
                            blocker.dataset_path());
     }
+    // The merge of the parent must come first, because it creates this dataset's entry with its mode and owner.
+    if (has_ancestor_with_open_files(response, blocker.dataset_path())) continue;
     if (!has_recorded_move_targets_) CO_RETURN_IF_ERROR(co_await record_move_targets(client_));
     has_recorded_move_targets_ = true;
     CO_ASSIGN_OR_RETURN(auto outcome, co_await run_reconciliation(client_, blocker.dataset_path(), [](const auto&) {}));

@@ -1,5 +1,7 @@
 #include "replication/merge_target.h"
 
+#include <algorithm>
+
 #include "base/path.h"
 #include "client/sparse_copy.h"
 #include "replication/dataset_positions.h"
@@ -11,6 +13,7 @@ namespace paldera {
 namespace {
 
 constexpr std::uint64_t kComparisonBlockBytes = 4 * kMiB;
+constexpr std::string_view kDisplacedNamePrefix = "replaced-by-reconcile.";
 
 bool is_name_conflict(ErrorCode code) {
   return code == ErrorCode::kAlreadyExists || code == ErrorCode::kNotDirectory || code == ErrorCode::kIsDirectory ||
@@ -56,6 +59,15 @@ Task<Result<bool>> has_same_bytes(FileReader& reader, Client& client, pb::Entry 
   co_return true;
 }
 
+// Whether `staged` needs a change of attributes, which would also affect its other names.
+bool is_outdated_hard_link(const pb::Entry& staged, const pb::Attributes& expected) {
+  if (staged.staged().link_count() <= 1) return false;
+  pb::Attributes attributes = staged.attributes();
+  // A finish sets the same default.
+  if (!attributes.has_modification_unix_ns()) attributes.set_modification_unix_ns(staged.creation_unix_ns());
+  return attributes.SerializeAsString() != expected.SerializeAsString();
+}
+
 }  // namespace
 
 bool MergeTarget::accepts_staging(std::string_view path) const {
@@ -75,14 +87,7 @@ Task<Result<bool>> MergeTarget::is_staging_path(std::string path) {
 
 Task<Result<pb::Entry>> MergeTarget::make_symlink(pb::Entry entry, std::string path) {
   CO_RETURN_IF_ERROR(co_await primary_.make_directory(std::string(get_parent_path(path)), true));
-  if (accepts_staging(path)) {
-    const Result<pb::Entry> staged = co_await primary_.look_up_local_entry(path);
-    if (!staged.has_error(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(staged);
-    if (staged.is_ok() && staged->has_staged() && staged->type() != pb::ENTRY_TYPE_DIRECTORY &&
-        staged->symlink_target() != entry.symlink_target()) {
-      CO_RETURN_IF_ERROR(co_await move_staged_file_aside(*staged));
-    }
-  }
+  if (accepts_staging(path)) CO_RETURN_IF_ERROR(co_await vacate_staged_path(entry, path));
   const Result<pb::Entry> link = co_await primary_.make_symlink(path, entry.symlink_target(), entry.attributes());
   if (link.is_ok() || !is_name_conflict(link.get_error().code)) co_return link;
   const Result<pb::Entry> existing = co_await primary_.look_up_local_entry(path);
@@ -92,7 +97,7 @@ Task<Result<pb::Entry>> MergeTarget::make_symlink(pb::Entry entry, std::string p
 Task<Status> MergeTarget::move_staged_file_aside(pb::Entry existing) {
   pb::ReconciliationNote note;
   note.set_path(existing.path());
-  note.set_stored_path(fmt::format("{}/replaced-by-reconcile.{}", dataset_path_, existing.staged().staged_id()));
+  note.set_stored_path(fmt::format("{}/{}{}", dataset_path_, kDisplacedNamePrefix, existing.staged().staged_id()));
   CO_RETURN_IF_ERROR(co_await primary_.rename_entry(existing.path(), note.stored_path()));
   // A rename onto another link of the same file keeps both names.
   if (existing.staged().link_count() > 1) {
@@ -101,6 +106,30 @@ Task<Status> MergeTarget::move_staged_file_aside(pb::Entry existing) {
   }
   on_displacement_(std::move(note));
   co_return Status{};
+}
+
+Task<Status> MergeTarget::vacate_staged_path(pb::Entry entry, std::string path) {
+  const Result<pb::Entry> staged = co_await primary_.look_up_local_entry(path);
+  if (staged.has_error(ErrorCode::kNotFound)) co_return Status{};
+  CO_RETURN_IF_ERROR(staged);
+  if (!staged->has_staged() || staged->type() == pb::ENTRY_TYPE_DIRECTORY) co_return Status{};
+  if (staged->type() != entry.type() || staged->symlink_target() != entry.symlink_target()) {
+    co_return co_await move_staged_file_aside(*staged);
+  }
+  if (!is_outdated_hard_link(*staged, entry.attributes())) co_return Status{};
+  co_return co_await primary_.delete_file(path);
+}
+
+// set_attributes() merges, and removes an extended attribute that has no value.
+Task<Status> MergeTarget::replace_staged_attributes(std::string path, pb::Attributes outdated,
+                                                    pb::Attributes expected) {
+  pb::Attributes removal;
+  for (const pb::ExtendedAttribute& attribute : outdated.extended()) {
+    const auto has_same_name = [&](const pb::ExtendedAttribute& other) { return other.name() == attribute.name(); };
+    if (std::ranges::none_of(expected.extended(), has_same_name)) removal.add_extended()->set_name(attribute.name());
+  }
+  if (!removal.extended().empty()) CO_RETURN_IF_ERROR(co_await primary_.set_attributes(path, removal));
+  co_return to_status(co_await primary_.set_attributes(path, expected));
 }
 
 Task<Result<pb::Entry>> MergeTarget::confirm_copy(FileReader& reader, pb::Entry existing) {
@@ -124,8 +153,13 @@ Task<Result<pb::Entry>> MergeTarget::copy_file(FileReader& reader, std::string p
       co_return co_await confirm_copy(reader, *existing);
     }
     CO_ASSIGN_OR_RETURN(const bool is_same, co_await has_same_bytes(reader, primary_, *existing));
-    if (is_same) co_return existing;
-    CO_RETURN_IF_ERROR(co_await move_staged_file_aside(*existing));
+    if (!is_same) {
+      CO_RETURN_IF_ERROR(co_await move_staged_file_aside(*existing));
+    } else if (is_outdated_hard_link(*existing, attributes)) {
+      CO_RETURN_IF_ERROR(co_await primary_.delete_file(path));
+    } else {
+      co_return existing;
+    }
   }
   CreateOptions options{
       .attributes = std::move(attributes), .accepts_identical = false, .recovers_after_finish = false};
@@ -141,9 +175,11 @@ Task<Result<pb::Entry>> MergeTarget::copy_file(FileReader& reader, std::string p
 }
 
 Task<Status> MergeTarget::store_at_path(pb::Entry entry, FileReader* reader, std::string path) {
-  if (!accepts_staging(path)) {
-    CO_ASSIGN_OR_RETURN(const bool is_staging, co_await is_staging_path(path));
-    if (is_staging) co_return make_staging_conflict_error(path);
+  CO_ASSIGN_OR_RETURN(const bool is_staging, co_await is_staging_path(path));
+  if (is_staging) {
+    if (!accepts_staging(path)) co_return make_staging_conflict_error(path);
+    merged_paths_.insert(path);
+    if (entry.type() == pb::ENTRY_TYPE_DIRECTORY) CO_RETURN_IF_ERROR(co_await vacate_staged_path(entry, path));
   }
   Task<Result<pb::Entry>> write = entry.type() == pb::ENTRY_TYPE_FILE ? copy_file(*reader, path, entry.attributes())
                                   : entry.type() == pb::ENTRY_TYPE_SYMLINK
@@ -155,7 +191,7 @@ Task<Status> MergeTarget::store_at_path(pb::Entry entry, FileReader* reader, std
     // A staged entry that the primary already had can have outdated attributes.
     const std::string attributes = entry.attributes().SerializeAsString();
     if (path == entry.path() && !attributes.empty() && attributes != stored.attributes().SerializeAsString()) {
-      CO_RETURN_IF_ERROR(co_await primary_.set_attributes(path, entry.attributes()));
+      CO_RETURN_IF_ERROR(co_await replace_staged_attributes(path, stored.attributes(), entry.attributes()));
     }
     co_return Status{};
   }
@@ -182,6 +218,21 @@ Task<Result<std::string>> MergeTarget::store_entry(pb::Entry entry, FileReader* 
   co_return add_context(status.get_error(), fmt::format("cannot copy {} to the primary site", entry.path()));
 }
 
+// Such an entry was deleted or renamed before the finish, has not replicated, or was written after the rollback. No
+// event distinguishes these cases, so it keeps its path.
+Task<Status> MergeTarget::report_unmerged_staged_entries(std::string directory_path) {
+  return primary_.visit_directory(std::move(directory_path), [this](pb::Entry entry) -> Task<Status> {
+    if (!merged_paths_.contains(entry.path()) && !get_base_name(entry.path()).starts_with(kDisplacedNamePrefix)) {
+      pb::ReconciliationNote note;
+      note.set_path(entry.path());
+      note.set_unrepeated_change("possible_delete");
+      on_displacement_(std::move(note));
+    }
+    if (entry.type() != pb::ENTRY_TYPE_DIRECTORY) co_return Status{};
+    co_return co_await report_unmerged_staged_entries(entry.path());
+  });
+}
+
 // Files that were immutable here must not end as staged ones, which would have no second site.
 Task<Status> MergeTarget::finish_staging(bool is_aborted) {
   if (!are_users_refused_ || !has_used_own_path_) co_return Status{};
@@ -190,6 +241,8 @@ Task<Status> MergeTarget::finish_staging(bool is_aborted) {
   // A finish that is in progress keeps its outcome. The files that it has not reached have no event to replicate.
   if (const pb::DatasetState state = dataset.staging().final_state(); state != pb::DATASET_STATE_OPEN) {
     is_aborted = state == pb::DATASET_STATE_ABORTED;
+  } else {
+    CO_RETURN_IF_ERROR(co_await report_unmerged_staged_entries(dataset_path_));
   }
   co_return co_await primary_.finish_dataset(dataset_path_, is_aborted);
 }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 
 #include "client/client.h"
@@ -31,7 +32,8 @@ class MergeTarget {
 
   // Returns the path that the entry has at the primary: its own, or one below /reconciled. `reader` is for a file.
   Task<Result<std::string>> store_entry(pb::Entry entry, FileReader* reader, bool tries_own_path);
-  // Makes the entries immutable that were stored as staged ones.
+  // Makes the entries immutable that were stored as staged ones. `on_displacement` also reports the other staged
+  // entries.
   Task<Status> finish_staging(bool is_aborted);
 
  private:
@@ -43,6 +45,10 @@ class MergeTarget {
   Task<Result<pb::Entry>> copy_file(FileReader& reader, std::string path, pb::Attributes attributes);
   Task<Result<pb::Entry>> confirm_copy(FileReader& reader, pb::Entry existing);
   Task<Status> move_staged_file_aside(pb::Entry existing);
+  // Frees `path` for the directory or symbolic link `entry` if a staged file or a different staged link has it.
+  Task<Status> vacate_staged_path(pb::Entry entry, std::string path);
+  Task<Status> replace_staged_attributes(std::string path, pb::Attributes outdated, pb::Attributes expected);
+  Task<Status> report_unmerged_staged_entries(std::string directory_path);
 
   Client& primary_;
   std::string dataset_path_;
@@ -50,6 +56,7 @@ class MergeTarget {
   NoteConsumer on_displacement_;
   PublicationBarrier before_publication_;
   std::map<std::string, bool> is_staging_by_dataset_;
+  std::set<std::string> merged_paths_;  // Empty unless the dataset is a staging dataset.
   bool has_used_own_path_ = false;
 };
 

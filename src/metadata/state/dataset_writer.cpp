@@ -10,6 +10,7 @@
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
 #include "metadata/state/missing_files.h"
+#include "metadata/state/removed_directories.h"
 
 namespace paldera::metadata {
 namespace {
@@ -331,6 +332,7 @@ void DatasetWriter::delete_file(pb::Event event, const PathLocation& location, c
   if (move_target != nullptr && update_.get_format_version() >= 4) *deletion.mutable_move_target() = *move_target;
   store_inode(*creation);
   update_deletion_indexes(entry.sequence(), deletion, true);
+  record_deleted_file_ancestors(update_, *this, event.path());
 }
 
 pb::EntryRecord DatasetWriter::restore_file(pb::Event event, LocatedFile file, const PathLocation& location) {

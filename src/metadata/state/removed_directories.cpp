@@ -5,9 +5,17 @@
 namespace paldera::metadata {
 namespace {
 
-// Exists if the record of `path` is of an earlier directory than the one that was removed last.
+// Exists if the record of `path` was not made by the last removal of a directory there.
 std::string make_superseded_key(std::uint64_t dataset_id, std::string_view path) {
   return make_key(Table::kRemovedDirectory, dataset_id, std::string(path) + "/");
+}
+
+pb::Attributes get_access_attributes(const pb::Entry& entry) {
+  pb::Attributes access = entry.attributes();
+  access.clear_modification_unix_ns();
+  access.clear_access_unix_ns();
+  access.clear_extended();
+  return access;
 }
 
 }  // namespace
@@ -15,10 +23,7 @@ std::string make_superseded_key(std::uint64_t dataset_id, std::string_view path)
 void record_removed_directory(ShardUpdate& update, std::uint64_t dataset_id, std::string_view path,
                               const pb::Entry& entry) {
   if (entry.type() != pb::ENTRY_TYPE_DIRECTORY || update.get_format_version() < 3) return;
-  pb::Attributes access = entry.attributes();
-  access.clear_modification_unix_ns();
-  access.clear_access_unix_ns();
-  access.clear_extended();
+  const pb::Attributes access = get_access_attributes(entry);
   const std::string key = make_key(Table::kRemovedDirectory, dataset_id, path);
   if (access.ByteSizeLong() > 0) update.put_record(key, access);
   if (update.get_format_version() < 5) return;
@@ -26,6 +31,24 @@ void record_removed_directory(ShardUpdate& update, std::uint64_t dataset_id, std
     update.erase_key(make_superseded_key(dataset_id, path));
   } else if (read_record<pb::Attributes>(update.get_store(), key)) {
     update.put_record(make_superseded_key(dataset_id, path), access);
+  }
+}
+
+void record_deleted_file_ancestors(ShardUpdate& update, const DatasetReader& reader, std::string_view path) {
+  if (update.get_format_version() < 6) return;
+  std::uint64_t parent_id = kRootDirectoryId;
+  const std::size_t file_depth = get_path_depth(path);
+  for (std::size_t depth = get_path_depth(reader.get_path()) + 1; depth < file_depth; ++depth) {
+    const std::string_view directory_path = get_path_prefix(path, depth);
+    const std::optional<pb::EntryRecord> directory = reader.find_version(
+        parent_id, make_sort_key(get_base_name(directory_path), pb::ENTRY_TYPE_DIRECTORY), kLatestSequence);
+    if (!directory) return;
+    parent_id = directory->entry().sequence();
+    const pb::Attributes access = get_access_attributes(directory->entry());
+    const std::string key = make_key(Table::kRemovedDirectory, reader.get_id(), directory_path);
+    if (access.ByteSizeLong() == 0 || update.get_store().get_value(key) == access.SerializeAsString()) continue;
+    update.put_record(key, access);
+    update.put_record(make_superseded_key(reader.get_id(), directory_path), pb::Attributes{});
   }
 }
 

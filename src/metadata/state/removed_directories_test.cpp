@@ -17,6 +17,13 @@ TEST_F(RemovedDirectoriesTest, RestoreGivesEachRemovedAncestorItsMode) {
   }
 }
 
+TEST_F(RemovedDirectoriesTest, RestoreKeepsTheModeOfADirectoryThatIsRemovedAfterTheRenameOfItsParent) {
+  admin_.require_mutations({make_close("/b/p/d/w/s/f"), make_chmod("/b/p/d/w/s", 0700), make_delete("/b/p/d/w/s/f"),
+                            make_rename("/b/p/d/w", "/b/p/d/old"), make_rmdir("/b/p/d/old/s"),
+                            make_restore("/b/p/d/w/s/f")});
+  EXPECT_EQ(require_value(admin_.look_up_entry("/b/p/d/w/s")).entry().attributes().mode(), 0700U);
+}
+
 TEST_F(RemovedDirectoriesTest, NewDirectoryOfTheSamePathGetsNoMode) {
   admin_.require_mutations(
       {make_mkdir("/b/p/d/s"), make_chmod("/b/p/d/s", 0700), make_rmdir("/b/p/d/s"), make_close("/b/p/d/s/f")});
