@@ -1,11 +1,13 @@
-# Open: a multipart copy onto itself reverts a deletion, a new link or a write
+# A multipart copy onto itself reverted a deletion, a new link or a write
 
 **Found by:** an independent test of the latest fixes, by a model that wrote none of them.
 
-**Symptom:** if the name is deleted or replaced by a symbolic link between the last part and the completion, the completion publishes the old bytes. With a single part that has no range, it also reverts a write. Amazon S3 would publish too, but here such a copy only changes metadata.
+**Symptom:** if the name was deleted or replaced by a symbolic link between the last part and the completion, the completion published the old bytes. With a single part that had no range, it also reverted a write. Amazon S3 would publish too, but here such a copy only changes metadata.
 
-**Cause:** `publish_parts` detects only another version of a staged regular file, and only for parts with ranges.
+**Cause:** the completion detected only another version of a staged regular file, and only for parts with ranges.
 
-**Attempts:** none. Each part could record the entity tag of its source, if that is the file at the upload's own path and no link.
+**Fix:** a part records the entity tag of its source if that is the file at the upload's own path. The completion is 409 if the name is absent, or if its staged entry is no longer that file. A key that was a link from the start is treated as before.
 
-**Tests:** `tests/regressions/test_multipart_self_copy_reverts_name_change.py`, expected failures.
+**Limits:** an upload that adds other bytes is a new write, and replaces the file. For a part without a range, the check and the publication are two requests, so a write between them is still replaced.
+
+**Tests:** `tests/regressions/test_multipart_self_copy_reverts_name_change.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** a merge that always times out is reported at least 60 s later. One that keeps failing at varying counts is repeated until the operator interrupts it.
 
-**Test:** `RollbackTest.ReconciliationSurvivesASecondWanCutWhileItComparesMergedFiles`. The tester's script for real processes takes 5 minutes, and is not in the suite.
+**Test:** `RollbackTest.ReconciliationSurvivesASecondWanCutWhileItComparesMergedFiles`. The tester's script for real processes passed once with the fix. It takes 5 minutes, and is not in the suite.

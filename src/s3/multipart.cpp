@@ -58,6 +58,14 @@ std::optional<EntityTag> find_self_copy_tag(const std::vector<Part>& parts) {
   return offset == tag->size ? tag : std::nullopt;
 }
 
+// Whether `entry`, the lookup of the upload's path, differs from what `part` was copied from.
+bool is_source_replaced(const Result<pb::Entry>& entry, const Part& part, EntityTag source_tag) {
+  if (!entry.is_ok()) return true;
+  if (!entry->has_staged()) return false;
+  if (entry->type() != pb::ENTRY_TYPE_FILE) return part.own_file_tag.has_value();
+  return get_entity_tag(*entry) != source_tag;
+}
+
 // After a success, a client that moves the object would delete it. s3fs, which uses aiobotocore, changes metadata only
 // with CopyObject, and can be configured to send metadata with every upload.
 Task<Status> check_self_copy(Call& call, const Upload& upload) {
@@ -82,6 +90,7 @@ Task<Status> copy_part(Call& call, Part& part, FileWriter& writer) {
                          size);
   }
   part.has_incomplete_source = source->get_entry().is_incomplete();
+  if (source->get_entry().path() == call.get_path()) part.own_file_tag = get_entity_tag(source->get_entry());
   // For a link, the key differs from the path of the source's entry.
   CO_ASSIGN_OR_RETURN(const Resource source_key, parse_copy_source(call));
   if (source_key.path == call.get_path() || source->get_entry().path() == call.get_path()) {
@@ -227,14 +236,17 @@ Task<Result<pb::Entry>> publish_parts(Call& call, const std::vector<Part>& reque
   }
   const std::optional<EntityTag> source_tag = find_self_copy_tag(parts);
   Result<pb::Entry> entry = pb::Entry();
-  if (source_tag && !call.get_fields().has_field("if-none-match")) {
-    CO_RETURN_IF_ERROR(co_await check_self_copy(call, upload));
+  bool is_outdated = false;
+  // A single part without a range also has no new bytes.
+  const std::optional<EntityTag> copied_tag = source_tag || parts.size() != 1 ? source_tag : parts.front().own_file_tag;
+  if (copied_tag && !call.get_fields().has_field("if-none-match")) {
+    if (source_tag) CO_RETURN_IF_ERROR(co_await check_self_copy(call, upload));
     entry = co_await call.get_client().look_up_local_entry(call.get_path());
     if (!entry.has_error(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(entry);
+    is_outdated = is_source_replaced(entry, parts.front(), *copied_tag);
   }
   // A replacement would drop the staged file's attributes, hard links and `incomplete` mark.
   const bool keeps_file = entry.is_ok() && entry->has_staged() && get_entity_tag(*entry) == source_tag;
-  const bool is_outdated = !keeps_file && entry.is_ok() && entry->has_staged() && entry->type() == pb::ENTRY_TYPE_FILE;
   if (is_outdated || has_mixed_source_versions(parts)) {
     co_return make_error(ErrorCode::kConflict, "{} has changed since its parts were copied from it", call.get_path());
   }

@@ -51,6 +51,7 @@ std::optional<Part> parse_part(const pb::ListDrafts::Draft& draft, std::uint64_t
   Part part{*number, draft.draft_id(), *tag, draft.change_unix_ns()};
   part.list_id = draft.list_id();
   part.self_copy_source = fields.get_value("self-copy");
+  part.own_file_tag = parse_entity_tag(fields.get_value("own-file-tag"));
   part.has_incomplete_source = fields.has_field("incomplete-source");
   for (const auto& [name, value] : fields) {
     if (get_checksum_algorithm_name(name)) part.checksums.add_field(name, value);
@@ -124,6 +125,7 @@ pb::Attributes make_part_attributes(std::uint64_t upload_id, const Part& part) {
                attributes);
   store_fields(part.checksums, attributes);
   if (!part.self_copy_source.empty()) store_fields({{"self-copy", part.self_copy_source}}, attributes);
+  if (part.own_file_tag) store_fields({{"own-file-tag", format_entity_tag(*part.own_file_tag)}}, attributes);
   if (part.has_incomplete_source) store_fields({{"incomplete-source", "true"}}, attributes);
   return attributes;
 }

@@ -7,7 +7,7 @@ from client_scenarios import open_cluster
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS
 from s3_scenarios import create_s3_client, get_http_status
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 OBJECT = {"Bucket": "mx1", "Key": "p1/analysis/mask"}
 
@@ -38,19 +38,16 @@ def replace_with_link(path):
     path.with_name("link").rename(path)
 
 
-@known_issue
 def test_multipart_self_copy_replaces_newer_link():
     content, status = change_name_during_self_copy(replace_with_link)
     require_promise(content == b"new", "the name has the bytes of the link's target", f"{content=}, {status=}")
 
 
-@known_issue
 def test_multipart_self_copy_undoes_deletion():
     content, status = change_name_during_self_copy(lambda path: path.unlink())
     require_promise(content is None, "the deleted name is absent", f"{content=}, {status=}")
 
 
-@known_issue
 def test_self_copy_part_without_range_reverts_write():
     content, status = change_name_during_self_copy(lambda path: path.write_bytes(b"new"), has_range=False)
     require_promise(content == b"new", "the file has the later bytes", f"{content=}, {status=}")
