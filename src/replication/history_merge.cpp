@@ -110,6 +110,7 @@ class HistoryMerge {
 
   void add_note(pb::ReconciliationNote note) {
     log_warning("reconciliation: {}", format_reconciliation_note(note));
+    if (!note.unrepeated_change().empty()) progress_.set_unrepeated_count(progress_.unrepeated_count() + 1);
     if (progress_.notes_size() < kMaxNoteCount) *progress_.add_notes() = std::move(note);
   }
 
@@ -119,7 +120,6 @@ class HistoryMerge {
     note.set_path(path);
     note.set_unrepeated_change(std::move(change));
     add_note(std::move(note));
-    progress_.set_unrepeated_count(progress_.unrepeated_count() + 1);
   }
 
   // Everything except files, which are found by their events.
