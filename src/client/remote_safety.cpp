@@ -247,13 +247,14 @@ Task<Status> RemoteSafety::wait_for_path(std::string path, Deadline deadline) {
     co_return make_error(ErrorCode::kInvalidArgument, "{} cannot become remote-safe: this site was declared lost",
                          path);
   }
+  const PendingTargets first_targets = pending.targets();
   while (!pending.targets().empty()) {
     for (const pb::PendingEvents::Target& target : pending.targets()) {
       const Status status = co_await wait_for_target(target, deadline);
       CO_RETURN_IF_ERROR(status.has_error(ErrorCode::kTimeout) ? make_wait_timeout(path) : status);
     }
     // A file that was recorded as lost meanwhile was acknowledged without its bytes, and may have been written again.
-    CO_ASSIGN_OR_RETURN(pending, co_await fetch_path_state(path, deadline, pending.targets()));
+    CO_ASSIGN_OR_RETURN(pending, co_await fetch_path_state(path, deadline, first_targets));
     auto& targets = *pending.mutable_targets();
     targets.erase(
         std::remove_if(targets.begin(), targets.end(), [](const auto& target) { return !target.has_rewritten_file(); }),

@@ -1,32 +1,43 @@
 #include "metadata/service/awaited_files.h"
 
+#include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/path.h"
 #include "metadata/state/missing_files.h"
+#include "metadata/state/move_key.h"
 
 namespace paldera::metadata {
 namespace {
 
-// The paths that the entries of a tree may have after renames. Vacated paths stay in it.
+// The entries that were at or below a path, and those that have entered one of their directories since.
 class RenamedTree {
  public:
   explicit RenamedTree(const std::string& path) : paths_{path} {}
 
-  bool contains_path(std::string_view path) const {
-    while (path != "/" && !paths_.contains(path)) path = get_parent_path(path);
-    return paths_.contains(path);
+  bool contains_file(std::uint64_t file_id, std::string_view path) const {
+    return moved_file_ids_.contains(file_id) || contains_path(path);
+  }
+  // True if the tree is this one file.
+  bool is_root_file(std::uint64_t file_id, std::string_view path) const {
+    return file_id == root_file_id_ || paths_.contains(path);
+  }
+  bool has_moved_entries() const { return paths_.size() > 1 || !moved_file_ids_.empty(); }
+
+  void rename_file(const pb::Event& rename) {
+    if (!contains_path(rename.old_path()) || contains_path(rename.path())) return;
+    moved_file_ids_.insert(rename.file_id());
+    if (root_file_id_ == 0 && paths_.contains(rename.old_path())) root_file_id_ = rename.file_id();
   }
 
-  bool has_new_paths() const { return paths_.size() > 1; }
-
-  void apply_rename(const std::string& old_path, const std::string& new_path) {
-    if (contains_path(new_path)) return;
+  void rename_directory(const pb::Event& rename) {
+    if (contains_path(rename.path())) return;
     std::vector<std::string> new_paths;
-    if (contains_path(old_path)) new_paths.push_back(new_path);
-    const std::string prefix = old_path + "/";
+    if (contains_path(rename.old_path())) new_paths.push_back(rename.path());
+    const std::string prefix = rename.old_path() + "/";
     for (auto path = paths_.lower_bound(prefix); path != paths_.end() && path->starts_with(prefix); ++path) {
-      new_paths.push_back(new_path + path->substr(old_path.size()));
+      new_paths.push_back(rename.path() + path->substr(rename.old_path().size()));
     }
     paths_.insert(new_paths.begin(), new_paths.end());
     if (paths_.size() > kMaxPathCount) paths_.insert("/");
@@ -35,7 +46,14 @@ class RenamedTree {
  private:
   static constexpr std::size_t kMaxPathCount = 4096;  // Beyond it, the tree contains every path.
 
-  std::set<std::string, std::less<>> paths_;
+  bool contains_path(std::string_view path) const {
+    while (path != "/" && !paths_.contains(path)) path = get_parent_path(path);
+    return paths_.contains(path);
+  }
+
+  std::set<std::string, std::less<>> paths_;  // Vacated paths stay in it.
+  std::set<std::uint64_t> moved_file_ids_;
+  std::uint64_t root_file_id_ = 0;
 };
 
 }  // namespace
@@ -45,21 +63,30 @@ Task<Result<AwaitedFileChanges>> find_awaited_file_changes(const ShardSession& s
                                                            std::uint64_t awaited_sequence) {
   AwaitedFileChanges changes;
   RenamedTree tree(path);
-  const auto find_awaited_file = [&](std::uint64_t file_id) -> std::optional<LocatedFile> {
-    if (file_id > awaited_sequence) return std::nullopt;
-    Result<LocatedFile> file = DatasetReader(session.get_state(), record).find_file(file_id);
-    if (!file.is_ok() || !tree.contains_path(file->path)) return std::nullopt;
-    return *std::move(file);
-  };
+  // The last deletion of an awaited file without bytes, or of such a copy of one. A move's copy precedes its deletion.
+  std::map<MoveKey, std::uint64_t> deletion_sequences;
   const auto visit_event = [&](std::string_view, std::string_view value) {
     const auto stored = parse_record<pb::EventRecord>(value);
     const pb::Event& event = stored.event();
-    if (event.type() == pb::EVENT_TYPE_RENAME) tree.apply_rename(event.old_path(), event.path());
+    const DatasetReader reader(session.get_state(), record);
+    if (event.type() == pb::EVENT_TYPE_RENAME) {
+      const std::optional<pb::EventRecord> creation = reader.read_event(event.file_id());
+      if (!creation || creation->event().type() == pb::EVENT_TYPE_MAKE_DIRECTORY) {
+        tree.rename_directory(event);
+      } else if (event.file_id() <= awaited_sequence) {
+        tree.rename_file(event);
+      }
+    }
     if (event.type() != pb::EVENT_TYPE_DELETE) return true;
-    if (const std::optional<LocatedFile> file = find_awaited_file(event.file_id())) {
-      const bool is_lost = may_lack_remote_copy(file->record);
-      if (is_lost && file->path == path) changes.lost_path = path;
-      changes.needs_later_events |= is_lost || file->creation.inode().deletion().is_purged();
+    const bool is_awaited = event.file_id() <= awaited_sequence && tree.contains_file(event.file_id(), event.path());
+    const auto source = deletion_sequences.find(make_move_key(event));
+    if (!is_awaited && (source == deletion_sequences.end() || source->second < event.file_id())) return true;
+    const Result<LocatedFile> file = reader.find_file(event.file_id());
+    if (!file.is_ok()) return true;
+    const bool is_lost = may_lack_remote_copy(file->record);
+    if (is_lost && is_awaited && tree.is_root_file(event.file_id(), event.path())) changes.lost_path = event.path();
+    if (is_lost || (event.size() != 0 && file->creation.inode().deletion().is_purged())) {
+      changes.required_sequence = deletion_sequences[make_move_key(event)] = event.sequence();
     }
     return true;
   };
@@ -67,20 +94,25 @@ Task<Result<AwaitedFileChanges>> find_awaited_file_changes(const ShardSession& s
   CO_RETURN_IF_ERROR(co_await scanner.scan_range(
       make_key(Table::kEvent, record.dataset_id(), awaited_sequence + 1),
       make_key(Table::kEvent, record.dataset_id(), dataset.last_sequence() + 1), visit_event));
-  // The caller examines the file that has the name now.
-  if (!changes.lost_path.empty() && DatasetReader(session.get_state(), record).find_entry(path).is_ok()) {
-    changes.lost_path.clear();
+  if (!changes.lost_path.empty()) {
+    const Result<PathLocation> rewritten = DatasetReader(session.get_state(), record).find_entry(changes.lost_path);
+    if (rewritten.is_ok() && !may_lack_remote_copy(*rewritten->record)) {
+      changes.required_sequence = std::max(changes.required_sequence, get_binding_sequence(*rewritten->record));
+      changes.lost_path.clear();
+    }
   }
-  if (!tree.has_new_paths()) co_return changes;
+  if (!tree.has_moved_entries()) co_return changes;
 
-  changes.needs_later_events |= record.last_rewrite_sequence() > dataset.remote_safe_sequence();
+  changes.required_sequence = std::max(changes.required_sequence, record.last_rewrite_sequence());
   if (!may_have_unreplicated_loss(dataset)) co_return changes;
   const auto visit_entry = [&](std::string_view, std::string_view value) {
     const auto entry = parse_record<pb::EntryRecord>(value);
-    if (!may_lack_remote_copy(entry)) return true;
-    const std::optional<LocatedFile> file = find_awaited_file(entry.entry().sequence());
-    if (file) changes.lost_path = file->path;
-    return !file;
+    const std::uint64_t file_id = entry.entry().sequence();
+    if (!may_lack_remote_copy(entry) || file_id > awaited_sequence) return true;
+    const Result<LocatedFile> file = DatasetReader(session.get_state(), record).find_file(file_id);
+    if (!file.is_ok() || !tree.contains_file(file_id, file->path)) return true;
+    changes.lost_path = file->path;
+    return false;
   };
   const std::string prefix = make_key(Table::kEntry, record.dataset_id());
   CO_RETURN_IF_ERROR(co_await scanner.scan_range(prefix, get_prefix_end(prefix), visit_entry));

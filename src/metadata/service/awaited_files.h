@@ -9,8 +9,8 @@ namespace paldera::metadata {
 // Of the files that have left the path of a wait for remote safety, and may have been acknowledged without their bytes.
 struct AwaitedFileChanges {
   std::string lost_path;  // The present path of one that no acknowledgement makes remote-safe.
-  // One was purged, lost or written again, so only a later event, such as that of a copy, can replicate its bytes.
-  bool needs_later_events = false;
+  // If one was purged, lost or written again: the event up to which a copy or a rewrite may have its only bytes.
+  std::uint64_t required_sequence = 0;
 };
 
 // Follows the files that were at or below `path` at `awaited_sequence` through the later events of the dataset.

@@ -110,8 +110,10 @@ class PendingEventFinder::Search {
       const pb::DatasetRecord record = session_.read_dataset(dataset_path).value_or(pb::DatasetRecord{});
       const pb::Dataset& dataset = record.dataset();
       if (reached.sequence() >= dataset.last_sequence()) continue;
+      const bool is_unchanged_file = dataset_path == entry_dataset && dataset_path != path &&
+                                     !changed_datasets.contains(dataset_path) && has_file(record, path);
       const bool may_have_purged_file =
-          (pending.is_absent() || changed_datasets.contains(dataset_path)) &&
+          !is_unchanged_file &&
           session_.get_state().get_value(make_key(Table::kDeferringDataset, dataset_path)).has_value();
       if (!may_have_purged_file && !may_have_unreplicated_loss(dataset) &&
           record.last_rewrite_sequence() <= dataset.remote_safe_sequence()) {
@@ -120,14 +122,19 @@ class PendingEventFinder::Search {
       CO_ASSIGN_OR_RETURN(const AwaitedFileChanges changes,
                           co_await find_awaited_file_changes(session_, scanner_, record, path, reached.sequence()));
       if (!changes.lost_path.empty()) report_lost_path(record, changes.lost_path, pending);
-      if (!changes.needs_later_events || dataset.last_sequence() <= dataset.remote_safe_sequence()) continue;
-      add_target(session_.get_state(), record, dataset.last_sequence(), pending);
+      if (changes.required_sequence <= dataset.remote_safe_sequence()) continue;
+      add_target(session_.get_state(), record, changes.required_sequence, pending);
       pending.mutable_targets()->rbegin()->set_has_rewritten_file(true);
     }
     co_return Status{};
   }
 
  private:
+  bool has_file(const pb::DatasetRecord& record, std::string_view path) const {
+    const Result<PathLocation> location = DatasetReader(session_.get_state(), record).find_entry(path);
+    return location.is_ok() && location->record->entry().type() != pb::ENTRY_TYPE_DIRECTORY;
+  }
+
   // The entry itself, and what lies below it in the same dataset.
   Task<Status> search_entry(std::string dataset_path, std::string path, bool is_dataset, pb::PendingEvents& pending) {
     if (!is_dataset || entry_dataset_.dataset().path() != dataset_path) {
