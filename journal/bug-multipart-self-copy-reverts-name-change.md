@@ -8,6 +8,6 @@
 
 **Fix:** a part records the entity tag of its source if that is the file at the upload's own path. The completion is 409 if the name is absent, or if its staged entry is no longer that file. A key that was a link from the start is treated as before.
 
-**Limits:** an upload that adds other bytes is a new write, and replaces the file. For a part without a range, the check and the publication are two requests, so a write between them is still replaced.
+**Limits:** an upload that adds other bytes is a new write, and replaces the file. For a part without a range, the check and the publication are two requests, so [a write between them](bug-multipart-self-copy-reverts-concurrent-write.md) is still replaced.
 
 **Tests:** `tests/regressions/test_multipart_self_copy_reverts_name_change.py`.

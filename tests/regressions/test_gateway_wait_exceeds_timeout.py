@@ -4,14 +4,18 @@ import contextlib
 import select
 import socket
 import subprocess
+import time
 from urllib.parse import urlsplit
 
+import paldera
+import pytest
 from guard_scenarios import open_cluster
 from local_cluster import PALDERA, make_environment, make_key_variables
 from s3_scenarios import get_admin_key, get_endpoint
 from verdict import IS_CONTROL, known_issue, require_promise
 
 MAX_DURATION_S = 20  # The timeout, 10 s for a site that does not answer, and a margin.
+MAX_PYTHON_DURATION_S = 18  # Likewise, but below the package's socket timeout of 20 s.
 SOCKET_TIMEOUT_S = 60
 
 
@@ -58,3 +62,17 @@ def test_gateway_wait_exceeds_timeout_during_response():
 @known_issue
 def test_gateway_wait_exceeds_timeout_while_connecting():
     check_wait_through_stalled_proxy(b"GET ")
+
+
+@known_issue
+def test_python_wait_exceeds_timeout():
+    with socket.socket() as listener:
+        listener.bind(("127.0.0.1", 0))
+        if not IS_CONTROL:  # With --control the connection is refused.
+            listener.listen()
+        connection = paldera.Connection(f"http://127.0.0.1:{listener.getsockname()[1]}", "access_key", "secret_key")
+        start_time = time.monotonic()
+        with pytest.raises(TimeoutError):
+            paldera.wait_until_remote_safe("/mx1/p1/scan/frame", timeout_s=3, connection=connection)
+        duration_s = time.monotonic() - start_time
+    require_promise(duration_s < MAX_PYTHON_DURATION_S, f"duration_s < {MAX_PYTHON_DURATION_S}", f"{duration_s=:.1f}")
