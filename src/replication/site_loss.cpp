@@ -6,6 +6,7 @@
 #include "proto/replication.pb.h"
 #include "proto/site_loss.pb.h"
 #include "replication/common_event_restore.h"
+#include "replication/dataset_positions.h"
 #include "replication/handover_check.h"
 #include "rpc/audited_method.h"
 #include "topology/map_entries.h"
@@ -41,6 +42,35 @@ bool has_succeeded_peer(const pb::ClusterMap& map) {
 // A takeover follows the replication of the events that a rejoin has discarded.
 bool may_lack_common_events(const pb::ClusterMap& map) {
   return is_takeover_pending(map) && get_site_format_version(map) >= kCommonEventRestoreFormatVersion;
+}
+
+Task<Status> withdraw_acknowledgement(Client& client, std::string dataset_path) {
+  pb::Mutation mutation;
+  mutation.set_dataset_path(std::move(dataset_path));
+  mutation.mutable_acknowledge_events()->set_allows_rewind(true);
+  co_return to_status(co_await client.apply_mutation(std::move(mutation)));
+}
+
+// A site has the lost peer's acknowledgements if it was the primary, or the target of a cancelled switch. They would
+// make files remote-safe when it becomes the primary of a new site.
+Task<Status> withdraw_acknowledgements(SiteClients& clients, std::uint64_t promotion_map_version) {
+  CO_ASSIGN_OR_RETURN(Client* const client, co_await clients.get_local_client());
+  pb::ListDatasets::Request request;
+  request.set_min_map_version(promotion_map_version);
+  for (std::uint32_t shard_id = 0; shard_id < client->get_settings().shard_count(); ++shard_id) {
+    request.set_shard_id(shard_id);
+    do {
+      CO_ASSIGN_OR_RETURN(const auto page, co_await list_dataset_page(*client, request));
+      std::vector<Task<Status>> withdrawals;
+      for (const pb::Dataset& dataset : page.datasets()) {
+        if (dataset.acknowledged_sequence() != 0)
+          withdrawals.push_back(withdraw_acknowledgement(*client, dataset.path()));
+      }
+      for (const Status& status : co_await wait_for_all(std::move(withdrawals))) CO_RETURN_IF_ERROR(status);
+      request.set_start_after(page.has_more() ? page.datasets().rbegin()->path() : "");
+    } while (!request.start_after().empty());
+  }
+  co_return Status{};
 }
 
 }  // namespace
@@ -84,6 +114,10 @@ void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_
         CO_RETURN_IF_ERROR(
             co_await change_role(promote, view.get_map().role() != pb::SITE_ROLE_PROMOTED, call.deadline));
         co_await site_barrier();
+        if (view.get_format_version() >= 6) {
+          CO_RETURN_IF_ERROR(co_await run_with_deadline(clock, call.deadline,
+                                                        withdraw_acknowledgements(clients, view.get_map().version())));
+        }
         pb::DeclarePrimaryLost::Response response;
         response.set_map_version(view.get_map().version());
         co_return response;

@@ -31,7 +31,6 @@ def promote_site(cluster, lost_site, surviving_site):
     cluster.replace_setting(surviving_site, "role", "primary")
 
 
-@known_issue
 def test_promoted_site_revives_acknowledgements_of_lost_site():
     """The new site has not connected yet. With --control the surviving site has never been the primary."""
     with open_cluster() as (cluster, _):
@@ -54,6 +53,9 @@ def test_promoted_site_revives_acknowledgements_of_lost_site():
             "a file that only one site has is not remote-safe",
             f"{is_remote_safe=}, {backlog_bytes=}, wait has {format_result(result)}",
         )
+        for server in cluster.get_servers(lost_site):
+            server.start_process()
+        cluster.run_command("wait", PATH, "--remote-safe", site=surviving_site)
 
 
 @known_issue

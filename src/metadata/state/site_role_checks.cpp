@@ -38,6 +38,9 @@ bool accepts_acknowledgement(const ShardUpdate& update, const Mutation::Acknowle
   const pb::SiteRole role = update.get_role();
   if (is_primary_site(role)) return true;
   if (role == pb::SITE_ROLE_FENCED) return update.get_format_version() >= 4 && acknowledgement.allows_rewind();
+  if (role == pb::SITE_ROLE_PROMOTED && acknowledgement.allows_rewind()) {  // A promotion withdraws every position.
+    return update.get_format_version() >= 6 && acknowledgement.sequence() == 0;
+  }
   return update.get_format_version() >= 2 && !acknowledgement.allows_rewind() &&
          (role == pb::SITE_ROLE_REPLICA || role == pb::SITE_ROLE_PROMOTED);
 }
