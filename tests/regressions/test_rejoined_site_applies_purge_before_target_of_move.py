@@ -15,7 +15,7 @@ from two_site_scenarios import (
     wait_until,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 SOURCE_DATASET, TARGET_DATASET = "/b/p/raw", "/b/p/archive"
 SOURCE_PATH, TARGET_PATH = f"{SOURCE_DATASET}/frame", f"{TARGET_DATASET}/frame"
@@ -32,7 +32,6 @@ def is_source_unlisted(cluster, *options):
     return listing.returncode == 0 and b"frame" not in listing.stdout
 
 
-@known_issue
 def test_rejoined_site_applies_purge_before_target_of_move():
     with open_cluster() as (cluster, _):
         cluster.put_bytes(SOURCE_PATH, CONTENT)

@@ -86,6 +86,8 @@ pb::DeletedFile describe_deleted_file(const pb::Dataset& dataset, const LocatedF
   deleted_file.set_is_unreplicated(file.record.entry().sequence() > dataset.remote_safe_sequence());
   *deleted_file.mutable_entry() = file.record.entry();
   deleted_file.mutable_entry()->set_path(file.path);
+  // The stored entry does not show a handover.
+  if (dataset.is_replicated_from_peer()) deleted_file.mutable_entry()->set_is_replicated_from_peer(true);
   deleted_file.set_deletion_sequence(file.creation.inode().deletion().sequence());
   deleted_file.set_deletion_unix_ns(file.creation.inode().deletion().time_unix_ns());
   if (const pb::Inode::Deletion& deletion = file.creation.inode().deletion(); deletion.has_move_target()) {

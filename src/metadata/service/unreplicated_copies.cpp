@@ -10,6 +10,7 @@
 #include "metadata/service/authorization.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/service/sliced_scanner.h"
+#include "metadata/state/dataset_origin.h"
 #include "metadata/state/missing_files.h"
 #include "metadata/state/staged_content_index.h"
 #include "metadata/state/staged_reader.h"
@@ -21,6 +22,11 @@ namespace {
 using Request = pb::GetPendingEvents::Request;
 using Response = pb::GetPendingEvents::Response;
 
+// The lost peer may return with what it had replicated, and then applies this site's purges.
+bool is_promoted_before_rejoin(const pb::ClusterMap& map) {
+  return map.role() == pb::SITE_ROLE_PROMOTED && map.role_state().takeover_token() == 0;
+}
+
 // A copy passes from a staging dataset to the backlog, and may leave that as a lost file, so the scans have this order.
 // No time releases a replicated source, because a copy and its source get theirs from different leaders.
 class CopySearch {
@@ -30,7 +36,8 @@ class CopySearch {
         principal_(*call.principal),
         request_(request),
         response_(response),
-        scanner_(session, call.deadline) {
+        scanner_(session, call.deadline),
+        skips_files_from_peer_(is_promoted_before_rejoin(session.get_view().get_map())) {
     for (int index = 0; const pb::MoveSource& source : request.move_sources()) {
       source_indexes_.emplace(MoveKey(source.size(), source.checksum()), index++);
     }
@@ -67,6 +74,10 @@ class CopySearch {
     CO_RETURN_IF_ERROR(co_await scanner_.scan_range(prefix, get_prefix_end(prefix), add_dataset));
     for (const std::string& path : dataset_paths) {
       const pb::DatasetRecord record = session_.read_dataset(path).value_or(pb::DatasetRecord{});
+      if (skips_files_from_peer_ && record.dataset().is_replicated_from_peer() &&
+          !is_shallow_dataset(session_.get_settings(), path)) {
+        continue;
+      }
       std::set<MoveKey> purged_keys;  // Of files that the replica site has, and destroys before the visited event.
       const auto visit_event = [&](std::string_view, std::string_view value) {
         const auto creation = parse_record<pb::EventRecord>(value);
@@ -151,6 +162,7 @@ class CopySearch {
     const MoveKey key = make_move_key(event);
     if (!source_indexes_.contains(key)) return;
     const Result<LocatedFile> file = DatasetReader(session_.get_state(), record).locate_file(creation);
+    if (skips_files_from_peer_ && file.is_ok() && is_entry_from_peer(record, file->record.entry())) return;
     add_copies(key, file.is_ok() ? file->path : "/", event.sequence(), [&](const pb::MoveSource& source) {
       return (source.dataset_path() != record.dataset().path() ||
               (source.is_unreplicated() && purged_keys.contains(key))) &&
@@ -181,6 +193,7 @@ class CopySearch {
   const Request& request_;
   Response& response_;
   SlicedScanner scanner_;
+  bool skips_files_from_peer_;  // They are unacknowledged, although the peer has them.
   std::multimap<MoveKey, int> source_indexes_;
   std::set<int> matched_indexes_;  // Of the sources of size 0 that have a copy.
 };
@@ -260,12 +273,18 @@ Task<Result<std::map<std::size_t, std::string>>> find_unreplicated_copies(const 
   const pb::ClusterMap& map = view.get_map();
   // A leader may lack the method in format 1, and may refuse it at a promoted site before format 6.
   const bool is_primary = map.role() == pb::SITE_ROLE_PRIMARY && view.get_format_version() >= 2;
-  const bool has_accepted_rejoin =
-      map.role() == pb::SITE_ROLE_PROMOTED && map.role_state().takeover_token() != 0 && view.get_format_version() >= 6;
-  if (!is_primary && !has_accepted_rejoin) co_return copy_paths;
+  const bool is_promoted = map.role() == pb::SITE_ROLE_PROMOTED && view.get_format_version() >= 6;
+  if (!is_primary && !is_promoted) co_return copy_paths;
+  std::vector<pb::DeletedFile> sources;
+  std::vector<std::size_t> file_indexes;
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    if (is_promoted_before_rejoin(map) && !files[index].entry().is_replicated_from_peer()) continue;
+    sources.push_back(files[index]);
+    file_indexes.push_back(index);
+  }
   CO_ASSIGN_OR_RETURN(const auto targets,
-                      co_await search_site_for_copies(view, router, files, std::move(purged_path), deadline));
-  for (const auto& [index, target] : targets) copy_paths.emplace(index, target.path());
+                      co_await search_site_for_copies(view, router, sources, std::move(purged_path), deadline));
+  for (const auto& [index, target] : targets) copy_paths.emplace(file_indexes[index], target.path());
   co_return copy_paths;
 }
 

@@ -23,7 +23,7 @@ Task<Status> search_shard_for_copies(const ShardSession& session, const CallCont
 Task<Result<std::map<std::size_t, pb::MoveTarget>>> search_site_for_copies(const ClusterView& view, ShardRouter& router,
                                                                            const std::vector<pb::DeletedFile>& files,
                                                                            std::string purged_path, Deadline deadline);
-// The paths of those copies. Only a primary has any, and a promoted site that has accepted a rejoin.
+// The paths of those copies. Only a primary has any, and a promoted site: before a rejoin, for files from its peer.
 Task<Result<std::map<std::size_t, std::string>>> find_unreplicated_copies(const ClusterView& view, ShardRouter& router,
                                                                           const std::vector<pb::DeletedFile>& files,
                                                                           std::string purged_path, Deadline deadline);
