@@ -14,4 +14,4 @@
 
 **Open:** the space returns at the shard leader's next collection, which runs once a minute from the start of its leadership. A shorter period was not tried.
 
-**Tests:** `tests/regressions/test_full_site_never_catches_up_after_rejoin.py`, whose scenario takes about 65 s. The original timeout of 80 s was met in 11 of 11 runs, but a change of the leader would exceed it, so that test is an intermittent known issue. A second one requires the catch-up within 400 s.
+**Tests:** `tests/regressions/test_full_site_never_catches_up_after_rejoin.py`, whose scenario takes about 65 s. The original timeout of 80 s was met in 11 of 11 runs, but a change of the leader would exceed it, so that test is an intermittent known issue. A second one requires the catch-up within 140 s, two collection periods; a review rejected its first limit of 400 s.

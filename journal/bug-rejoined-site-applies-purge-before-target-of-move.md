@@ -10,6 +10,8 @@
 
 **Fix:** in format 6, a promoted site also searches before a rejoin, but only for sources that came from the lost peer, and only among the files that it has written itself. The datasets from the peer gain no files, so their histories are not scanned.
 
-**Cost:** such a source keeps its space until a second site has the copy, or `admin purge --force`.
+The first version took a source's origin from its dataset's flag. A second independent test showed that making the dataset again clears that (`test_recreated_dataset_loses_source_of_move_after_switch.py`), so it now comes from `is_entry_from_peer`.
+
+**Cost:** such a source keeps its space until a second site has the copy, or `admin purge --force`. Empty files match by name, so a new marker file also holds back an old one. These purges need every shard's leader.
 
 **Test:** `tests/regressions/test_rejoined_site_applies_purge_before_target_of_move.py`. The tester delayed the target with a backlog on a slow WAN. The test stages it instead, so that the outcome does not depend on timing.

@@ -15,6 +15,8 @@ Found by an independent test of the core, by a model that wrote none of it. Duri
 - It tracked moved files by path, and took every path for awaited beyond 4,096, so an unrelated lost file failed the wait. Files are now tracked by id. That bound remains for moved directories, to limit the leader's memory.
 - It missed a file that left an awaited directory before its purge, and a lost file that was renamed and then deleted.
 
+A third test found that a purged file whose copy is lost still passed (`test_wait_succeeds_for_purged_file_whose_copy_is_lost.py`). That copy now fails the wait.
+
 **Not built.** Failing if the path is absent in the second query would fail every wait for an intact file that is renamed, and miss files that leave a directory. Extending the wait at any pending purge or deletion need not end while a writer keeps deleting files behind a backlog.
 
 **Cost.** In such a dataset, the end of a wait scans the events that followed its start.

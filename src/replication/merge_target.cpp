@@ -98,6 +98,12 @@ Task<Status> MergeTarget::move_staged_file_aside(pb::Entry existing) {
   pb::ReconciliationNote note;
   note.set_path(existing.path());
   note.set_stored_path(fmt::format("{}/{}{}", dataset_path_, kDisplacedNamePrefix, existing.staged().staged_id()));
+  if (existing.type() == pb::ENTRY_TYPE_FILE && get_parent_path(existing.path()) != dataset_path_) {
+    pb::Attributes restriction;
+    if (existing.attributes().has_mode()) restriction.set_mode(existing.attributes().mode());
+    restrict_to_owner(restriction);
+    CO_RETURN_IF_ERROR(co_await primary_.set_attributes(existing.path(), restriction));
+  }
   CO_RETURN_IF_ERROR(co_await primary_.rename_entry(existing.path(), note.stored_path()));
   // A rename onto another link of the same file keeps both names.
   if (existing.staged().link_count() > 1) {

@@ -41,7 +41,7 @@ def check_catch_up(timeout_s):
 
 
 def test_full_site_never_catches_up_after_rejoin():
-    check_catch_up(timeout_s=400)
+    check_catch_up(timeout_s=140)
 
 
 @intermittent_known_issue

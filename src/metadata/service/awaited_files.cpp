@@ -65,6 +65,10 @@ Task<Result<AwaitedFileChanges>> find_awaited_file_changes(const ShardSession& s
   RenamedTree tree(path);
   // The last deletion of an awaited file without bytes, or of such a copy of one. A move's copy precedes its deletion.
   std::map<MoveKey, std::uint64_t> deletion_sequences;
+  const auto is_copy = [&](const MoveKey& key, std::uint64_t file_id) {
+    const auto source = deletion_sequences.find(key);
+    return source != deletion_sequences.end() && file_id < source->second;
+  };
   const auto visit_event = [&](std::string_view, std::string_view value) {
     const auto stored = parse_record<pb::EventRecord>(value);
     const pb::Event& event = stored.event();
@@ -79,8 +83,7 @@ Task<Result<AwaitedFileChanges>> find_awaited_file_changes(const ShardSession& s
     }
     if (event.type() != pb::EVENT_TYPE_DELETE) return true;
     const bool is_awaited = event.file_id() <= awaited_sequence && tree.contains_file(event.file_id(), event.path());
-    const auto source = deletion_sequences.find(make_move_key(event));
-    if (!is_awaited && (source == deletion_sequences.end() || source->second < event.file_id())) return true;
+    if (!is_awaited && !is_copy(make_move_key(event), event.file_id())) return true;
     const Result<LocatedFile> file = reader.find_file(event.file_id());
     if (!file.is_ok()) return true;
     const bool is_lost = may_lack_remote_copy(file->record);
@@ -101,16 +104,18 @@ Task<Result<AwaitedFileChanges>> find_awaited_file_changes(const ShardSession& s
       changes.lost_path.clear();
     }
   }
-  if (!tree.has_moved_entries()) co_return changes;
+  if (!tree.has_moved_entries() && deletion_sequences.empty()) co_return changes;
 
   changes.required_sequence = std::max(changes.required_sequence, record.last_rewrite_sequence());
   if (!may_have_unreplicated_loss(dataset)) co_return changes;
   const auto visit_entry = [&](std::string_view, std::string_view value) {
     const auto entry = parse_record<pb::EntryRecord>(value);
     const std::uint64_t file_id = entry.entry().sequence();
-    if (!may_lack_remote_copy(entry) || file_id > awaited_sequence) return true;
+    if (!may_lack_remote_copy(entry)) return true;
     const Result<LocatedFile> file = DatasetReader(session.get_state(), record).find_file(file_id);
-    if (!file.is_ok() || !tree.contains_file(file_id, file->path)) return true;
+    if (!file.is_ok()) return true;
+    const bool is_awaited = file_id <= awaited_sequence && tree.contains_file(file_id, file->path);
+    if (!is_awaited && !is_copy(make_move_key(file->creation.event()), file_id)) return true;
     changes.lost_path = file->path;
     return false;
   };

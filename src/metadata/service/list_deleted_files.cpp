@@ -4,6 +4,7 @@
 #include "metadata/service/discarded_history.h"
 #include "metadata/service/file_writers.h"
 #include "metadata/service/read_methods.h"
+#include "metadata/state/dataset_origin.h"
 #include "metadata/state/dataset_reader.h"
 #include "topology/datasets.h"
 
@@ -67,7 +68,7 @@ class DeletedFileScan {
   void add_file(const pb::DatasetRecord& record, std::uint64_t file_id) {
     const Result<LocatedFile> file = DatasetReader(session_.get_state(), record).find_file(file_id);
     if (!file.is_ok()) return;
-    size_bytes_ += (*response_.add_files() = describe_deleted_file(record.dataset(), *file)).ByteSizeLong();
+    size_bytes_ += (*response_.add_files() = describe_deleted_file(record, *file)).ByteSizeLong();
   }
 
   const ShardSession& session_;
@@ -81,13 +82,12 @@ class DeletedFileScan {
 
 }  // namespace
 
-pb::DeletedFile describe_deleted_file(const pb::Dataset& dataset, const LocatedFile& file) {
+pb::DeletedFile describe_deleted_file(const pb::DatasetRecord& record, const LocatedFile& file) {
   pb::DeletedFile deleted_file;
-  deleted_file.set_is_unreplicated(file.record.entry().sequence() > dataset.remote_safe_sequence());
+  deleted_file.set_is_unreplicated(file.record.entry().sequence() > record.dataset().remote_safe_sequence());
   *deleted_file.mutable_entry() = file.record.entry();
   deleted_file.mutable_entry()->set_path(file.path);
-  // The stored entry does not show a handover.
-  if (dataset.is_replicated_from_peer()) deleted_file.mutable_entry()->set_is_replicated_from_peer(true);
+  deleted_file.mutable_entry()->set_is_replicated_from_peer(is_entry_from_peer(record, file.record.entry()));
   deleted_file.set_deletion_sequence(file.creation.inode().deletion().sequence());
   deleted_file.set_deletion_unix_ns(file.creation.inode().deletion().time_unix_ns());
   if (const pb::Inode::Deletion& deletion = file.creation.inode().deletion(); deletion.has_move_target()) {

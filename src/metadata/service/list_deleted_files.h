@@ -6,7 +6,7 @@
 
 namespace paldera::metadata {
 
-pb::DeletedFile describe_deleted_file(const pb::Dataset& dataset, const LocatedFile& file);
+pb::DeletedFile describe_deleted_file(const pb::DatasetRecord& record, const LocatedFile& file);
 
 Task<Result<pb::ListDeletedFiles::Response>> serve_list_deleted_files(ShardSession& session, const CallContext& call,
                                                                       pb::ListDeletedFiles::Request request);

@@ -186,7 +186,7 @@ class ShardMaintenance {
       const Result<LocatedFile> file = DatasetReader(session_.get_state(), record).find_file(reference.file_id());
       if (!file.is_ok()) continue;
       keys.push_back(key);
-      files.push_back(describe_deleted_file(record.dataset(), *file));
+      files.push_back(describe_deleted_file(record, *file));
     }
     CO_ASSIGN_OR_RETURN(auto copy_paths, co_await find_unreplicated_copies(session_.get_view(), lifecycle_.get_router(),
                                                                            files, "", get_deadline()));

@@ -1,6 +1,7 @@
 #include "metadata/state/removed_directories.h"
 
 #include "base/path.h"
+#include "topology/private_mode.h"
 
 namespace paldera::metadata {
 namespace {
@@ -16,6 +17,12 @@ pb::Attributes get_access_attributes(const pb::Entry& entry) {
   access.clear_access_unix_ns();
   access.clear_extended();
   return access;
+}
+
+// An earlier deleted file may still need the protection of `recorded`.
+bool widens_private_access(const pb::Attributes& recorded, const pb::Attributes& access) {
+  return recorded.has_mode() && is_private_directory_mode(recorded.mode()) &&
+         (!access.has_mode() || (access.mode() & ~recorded.mode() & (S_IRWXG | S_IRWXO)) != 0);
 }
 
 }  // namespace
@@ -47,6 +54,8 @@ void record_deleted_file_ancestors(ShardUpdate& update, const DatasetReader& rea
     const pb::Attributes access = get_access_attributes(directory->entry());
     const std::string key = make_key(Table::kRemovedDirectory, reader.get_id(), directory_path);
     if (access.ByteSizeLong() == 0 || update.get_store().get_value(key) == access.SerializeAsString()) continue;
+    const auto recorded = read_record<pb::Attributes>(update.get_store(), key);
+    if (recorded && widens_private_access(*recorded, access)) continue;
     update.put_record(key, access);
     update.put_record(make_superseded_key(reader.get_id(), directory_path), pb::Attributes{});
   }
