@@ -17,6 +17,18 @@ DRAIN_TIMEOUT_S = 30
 MAX_LOG_FRACTION = 0.0025
 PADDING_CELL_BYTES = 65_536
 PADDING_ROW_COUNT = 7
+BASELINE_INTERVAL_S = 3
+
+
+def fetch_baseline_status(cluster):
+    """Return a status in which the shards' logs, which a new site is still creating, have stopped growing."""
+    status = cluster.get_status()
+    for _ in range(30):
+        time.sleep(BASELINE_INTERVAL_S)
+        previous_status, status = status, cluster.get_status()
+        if status["flash_used_fraction"] == previous_status["flash_used_fraction"]:
+            return status
+    raise TimeoutError("flash_used_fraction of the empty site keeps changing")
 
 
 def measure_flash(cluster, empty_status):
@@ -33,7 +45,7 @@ def test_invented_extent_keeps_segment_on_flash():
     with open_cluster("--sites=1", "--flash-size=32MiB") as cluster:
         cluster.run_command("mkdir", "-p", DATASET)
         client = NativeClient(cluster, create_key(cluster, "--write", "/bl/p1"))
-        empty_status = cluster.get_status()
+        empty_status = fetch_baseline_status(cluster)
         empty_fraction = empty_status["capacity_used_fraction"]
         location = client.open_segment(DATASET, minimum_length=(PADDING_ROW_COUNT + 1) * PADDING_CELL_BYTES)
         padding_row = os.urandom(client.data_count * PADDING_CELL_BYTES)
