@@ -16,6 +16,6 @@ Asking the chunk servers for their lengths before each commit was rejected: it a
 
 A copy with a range that is unreadable in both tiers stays on flash until it is repaired or deleted, and is tried again only after a restart. Only a device fault causes that. The other files of a segment with an invented extent stay readable, and the segment still counts as beyond repair; a segment holds the rows of one key.
 
-The test of invented extents first checked only `undrained_bytes`. It now also requires that `flash_used_fraction` returns to the empty site's value. Equality failed, also in the control, because the shard's log grows on flash; the test allows for that, and pads the segment to three times the allowance. It still failed one full run, and 17 of 141 runs under load, because it took the empty value while the logs were being created: between 0.0017 and 0.0058. It now waits until that value is constant.
+The test of invented extents first checked only `undrained_bytes`. It now also requires that `flash_used_fraction` returns to the empty site's value. Equality failed, also in the control, because the shard's log grows on flash; the test allows for that, and pads the segment to three times the allowance. It still failed one full run, and 17 of 144 runs under load, because it took the empty value while the logs were being created: between 0.0017 and 0.0058. It now waits until that value is constant.
 
 **Tests.** `test_wrong_segment_length_fills_flash_for_all_beamlines.py` and `test_invented_extent_keeps_segment_on_flash.py` in `tests/regressions`; the last two tests of `src/chunkstore/drainer_test.cpp`.
