@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(paldera VERSION 0.6.0 LANGUAGES CXX)
+project(paldera VERSION 0.7.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -18,6 +18,7 @@ endif()
 
 enable_testing()
 include(cmake/dependencies.cmake)
+include(cmake/precompiled_header.cmake)
 include(cmake/modules.cmake)
 
 add_subdirectory(proto)

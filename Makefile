@@ -10,7 +10,7 @@ JOBS ?= $(call limit_count,$(CORE_COUNT),$(MEMORY_MIB) / 1536)
 CLUSTER_JOBS ?= $(call limit_count,$(CORE_COUNT) / 6,$(MEMORY_MIB) / 8192)
 # The regression tests have smaller clusters, and mostly wait.
 REGRESSION_JOBS ?= $(call limit_count,$(CORE_COUNT) / 2,$(MEMORY_MIB) / 6144)
-FORMAT_1_COMMIT := e20fbfe
+PREVIOUS_RELEASE_COMMIT := efad41f
 # Each sanitizer needs a build of its own, so `make test` includes them and the mutations from 8 cores on.
 SANITIZE ?= $(shell [ $(CORE_COUNT) -ge 8 ] && echo 1)
 
@@ -70,14 +70,14 @@ cluster-test: build c-library
 	ninja -C build/release faulty_file
 	$(PYTHON) -m pytest --numprocesses=$(CLUSTER_JOBS) --ignore=tests/regressions $(PYTEST_ARGUMENTS)
 
-regression-test: build c-library build/format-1/paldera
+regression-test: build c-library build/release-0.6.0/paldera
 	ninja -C build/release faulty_file
 	$(PYTHON) -m pytest --numprocesses=$(REGRESSION_JOBS) tests/regressions $(PYTEST_ARGUMENTS)
 
-# Release 0.1.0, for the tests of mixed versions.
-build/format-1/paldera: | dependencies
+# For the tests of the rolling upgrade.
+build/release-0.6.0/paldera: | dependencies
 	mkdir -p $(@D)/source
-	git archive $(FORMAT_1_COMMIT) | tar -x -C $(@D)/source
+	git archive $(PREVIOUS_RELEASE_COMMIT) | tar -x -C $(@D)/source
 	$(MAKE) -C $(@D)/source build JOBS=$(JOBS)
 	mv $(@D)/source/build/release/bin/paldera $@
 	rm -r $(@D)/source
@@ -87,7 +87,7 @@ lint: dependencies build/release/build.ninja
 	$(PYTHON) -m black --check --quiet $(PYTHON_DIRECTORIES)
 	$(PYTHON) -m flake8 $(PYTHON_DIRECTORIES)
 	$(PYTHON) -m mypy python tools
-	ninja -C build/release -j$(JOBS) paldera_proto
+	ninja -C build/release -j$(JOBS) paldera_proto paldera_precompiled_header
 	run-clang-tidy-19 -p build/release -quiet -j $(JOBS) '[.]cpp$$' > build/clang-tidy.log 2>&1 || \
 	  { grep -A3 -E '(error|warning):' build/clang-tidy.log; exit 1; }
 

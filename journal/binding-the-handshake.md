@@ -17,6 +17,8 @@ The sites are upgraded one after the other and must replicate meanwhile, so a ne
 
 A relay that shortens a nonce to the old 16 bytes changes what one side signs, and the other side refuses. The first draft appended the binding to the signed text, directly after the client's nonce. A relay could then have passed off nonce and binding together as one long nonce, so the bound text has a prefix of its own.
 
+The unbound signature is gone, now that [programs older than 0.6.0 are refused](oldest-supported-program.md).
+
 ## Revocation
 
 `key revoke` returned after one etcd write. Servers learned of it from their next heartbeat and North from a poll every 2 s, and a revocation at North never reached the primary. The serving server now pushes the record to its site's servers and to the peer site, which does the same, and the command reports whether the peer confirmed. The record travels whole, because North may not have polled the key yet and would otherwise store it unrevoked a moment later.

@@ -1,4 +1,6 @@
-# A file has no name although its creator's close succeeded (open)
+# A file has no name although its creator's close succeeded
+
+This describes 0.6.0. [The exact last close](bug-guessed-last-close.md) has replaced that code.
 
 **Found by:** the project's own test runs.
 
@@ -10,4 +12,4 @@
 
 "A successful close keeps its name" and "a killed writer's file never appears" cannot both hold here. The second is kept: a close that is not the last promises only a draft, and the bytes are below `.recovered/`.
 
-**Tests:** `tests/regressions/test_closed_file_is_absent_after_its_writer_is_signalled.py`, expected to fail, and `test_killed_sole_writer_publishes_nothing_after_the_creator_has_closed`.
+**Tests:** `tests/regressions/test_closed_file_is_absent_after_its_writer_is_signalled.py`, which failed in 0.6.0, and `test_killed_sole_writer_publishes_nothing_after_the_creator_has_closed`.

@@ -1,5 +1,7 @@
 # A descriptor that is sent over a socket does not keep its file open
 
+This describes 0.6.0. [The exact last close](bug-guessed-last-close.md) has replaced that code.
+
 **Found by:** a review of the code and the journal, by a model.
 
 **Symptom:** a writer sends its descriptor to an older process and closes its own. The mount publishes the bytes so far as a complete file, and the receiver's first write fails with `EPERM`.
@@ -22,4 +24,4 @@ No exact fix exists within FUSE. The kernel drops the closer's reference only af
 
 **Cost:** a system call for each socket of a closing process. With a UNIX domain socket, such as systemd's standard output, its closes take two more thread switches and a search of the peer's descriptors, and the first one a search of all processes. That was not measured. An unrelated descriptor in the peer's queue leaves the publication to RELEASE.
 
-**Tests:** `tests/regressions/test_descriptor_sent_over_socket_publishes_partial_file.py`, `test_descriptor_sent_over_closed_socket_publishes_partial_file.py` and `test_close_of_a_writer_with_an_idle_socket_publishes_the_file`. `test_descriptor_sent_over_later_socket_publishes_partial_file.py` is expected to fail.
+**Tests:** `tests/regressions/test_descriptor_sent_over_socket_publishes_partial_file.py`, `test_descriptor_sent_over_closed_socket_publishes_partial_file.py` and `test_close_of_a_writer_with_an_idle_socket_publishes_the_file`. `test_descriptor_sent_over_later_socket_publishes_partial_file.py` failed in 0.6.0.

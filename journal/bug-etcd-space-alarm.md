@@ -11,3 +11,5 @@
 **Cost:** a defragmentation blocks its member for as long as the copy of the live keys takes.
 
 **Tests:** `EtcdSupervisor.DefragmentsAndDisarmsTheSpaceAlarm` raises the alarm through etcd's interface over 4 MiB of history. No test fills 2 GiB, so the two thresholds have not been crossed.
+
+**Two assumptions were wrong.** etcd 3.4.23 applies neither the quota nor the alarm to nested transactions, which is how the servers write, so the threshold of 1 GiB is what bounds the file. It also panics if a defragmentation runs out of space, so the reclaimer now requires space for the copy first. No test fills that file system.

@@ -6,6 +6,8 @@
 
 **Cause:** `discard_history` keeps only the dataset id of the discarded history. `make_discarded_record` therefore has no state, and the empty record that replaces the history has `REMOVED`.
 
-**Status:** open. A fix must store the discarded state and return it from `ReadEvents` to admin keys, but not to the servers that run the rejoin. It was not attempted.
+**Fix:** in format 7 the record keeps `discarded_state`. `GetDiscardedState` returns it to admin keys at the fenced site.
 
-**Test:** `tests/regressions/test_fenced_site_forgets_state_of_merged_dataset.py`, an expected failure.
+**Rejected:** returning it from `ReadEvents`. A follower would take the finished dataset without events for an empty one, and exit with 0.
+
+**Test:** `tests/regressions/test_fenced_site_forgets_state_of_merged_dataset.py`.

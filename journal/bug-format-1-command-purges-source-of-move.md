@@ -10,4 +10,4 @@
 
 **Cost:** that command needs a newer program there.
 
-**Tests:** `tests/regressions/test_format_1_command_purges_source_of_move.py`.
+**Superseded.** The handshake now [refuses such a program](oldest-supported-program.md), which replaces this check and its tests.

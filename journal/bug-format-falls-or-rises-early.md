@@ -12,4 +12,4 @@ A new top-level field of the map would have been simpler to read, but released m
 
 **Cost.** There is no return from format 3, and fixes behind the gate start only after the last server's restart. A server that is down holds the format back until it returns or is removed. A site that has not reached format 3 still cannot exclude a 0.1.0 server, because the released programs would reject any record that does so.
 
-**Tests.** `src/manager/format_gate_test.cpp`, `test_old_version_server_added_to_format_2_site_hides_files.py`, `test_upgrade_after_return_to_old_version_aborts_servers.py` and `test_stored_formats.py`.
+**Tests.** `src/manager/format_gate_test.cpp`, `test_old_version_server_added_to_site_hides_files.py`, `test_upgrade_after_return_to_old_version_aborts_servers.py` and `test_stored_formats.py`.

@@ -8,6 +8,6 @@
 
 **Fix:** each read of a wait ends at the deadline, but gets at least 10 s. A limit on the whole request was rejected: a working gateway may need longer for a large directory, and sends a heartbeat every 2 s.
 
-**Open:** if the gateway does not answer the command's first request, for the site's settings, the command still takes 60 s and exits with 1. All commands share that request, and a shorter limit would make them abandon a busy gateway, so no fix was attempted. The Python package, which is unchanged, took 21 s in the tester's probe: its sockets have a timeout of 20 s, whatever the deadline. `test_python_wait_exceeds_timeout` is expected to fail; no fix was attempted.
+**Later fixes:** the command's first request, for the site's settings, still took 60 s. All commands share it, and a shorter limit would make them abandon a busy gateway, so only `wait` passes its deadline. The Python package took 21 s, because its sockets had a timeout of 20 s whatever the deadline. Both now follow the same rule.
 
 **Tests:** `tests/regressions/test_gateway_wait_exceeds_timeout.py`. The tester paused the gateway after 1 s. The tests stop a proxy at a given message instead, so that their outcome does not depend on the command's start-up time.

@@ -1,5 +1,7 @@
 # The mount published the partial file of an io_uring writer as complete
 
+This describes 0.6.0. [The exact last close](bug-guessed-last-close.md) has replaced that code.
+
 **Found by:** an independent test of the clients, by a model that wrote none of them.
 
 **Symptom:** a writer registered its file with a ring and closed the descriptor. The close published the prefix, and later writes got `EPERM`. A writer that had opened its file directly into the ring's table was killed, and its partial file appeared unmarked.

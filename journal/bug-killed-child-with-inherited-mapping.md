@@ -1,5 +1,7 @@
 # A killed child with only an inherited mapping was not noticed
 
+This describes 0.6.0. [The exact last close](bug-guessed-last-close.md) has replaced that code.
+
 **Found by:** a review of [an earlier fix](bug-killed-writer-passes-as-complete.md), by a model.
 
 **Symptom:** a program mapped a new file, closed the descriptor and forked. A signal ended the child half-way, and the file was published without the mark `incomplete`.

@@ -1,5 +1,7 @@
 # A lock outlived its close behind the stalled reads of other files
 
+This describes 0.6.0. [The exact last close](bug-guessed-last-close.md) has replaced that code.
+
 **Found by:** the author of [an earlier fix](bug-flock-outlives-close.md), a model.
 
 **Symptom:** with 64 read-ahead requests of another file stalled, a non-blocking `flock` failed with `EAGAIN` after the holder had closed its descriptor.

@@ -1,4 +1,4 @@
-# Open: a mirror on a mount adds an event for each batch
+# A mirror on a mount added an event for each batch
 
 **Found by:** an independent test of [the fix that caused it](bug-mirror-refuses-current-history.md), by a model that wrote none of it.
 
@@ -6,6 +6,6 @@
 
 **Cause:** `record_applied_prefix` sets an extended attribute of the output directory after each batch, and a change of a dataset's root is an event of its proposal.
 
-**Attempts:** none. Storing the prefix less often would refuse `--from N` after an interrupted run that has printed event N - 1. It could be stored only in a directory that has a download of a replaced history.
+**Fix:** [Followers now resume only from an event id](bug-sequence-number-is-no-position.md), so the attribute is not written.
 
-**Test:** `tests/regressions/test_mirror_on_mount_adds_event_for_each_batch.py`, expected to fail.
+**Test:** `tests/regressions/test_mirror_on_mount_adds_event_for_each_batch.py`.

@@ -12,4 +12,4 @@
 
 **Cost:** one `fsetxattr` for each batch of events in those runs. A mount before 0.6.0 refuses the new attribute, for example from `rsync -X`.
 
-**Tests:** `tests/regressions/test_mirror_from_misjudges_history.py`. Its second test checks that the record of a replaced history is not accepted.
+**Replaced:** [Followers now resume only from an event id](bug-sequence-number-is-no-position.md), so both checks are deleted. `test_mirror_from_skips_files_of_replaced_history` covers ids of both histories.

@@ -1,4 +1,4 @@
-# Open: a multipart copy onto itself reverts a concurrent write
+# A multipart copy onto itself reverted a concurrent write
 
 **Found by:** the model that fixed [the sequential case](bug-multipart-self-copy-reverts-name-change.md), as a limit of that fix.
 
@@ -6,6 +6,6 @@
 
 **Cause:** `publish_parts` compares the file's entity tag in one request, and `write_parts` replaces the file unconditionally in another.
 
-**Attempts:** none. The shard would have to check the replaced file in the mutation that publishes the parts.
+**Fix:** the mutation that publishes the parts expects the staged id and version that were compared. Otherwise the completion is 409.
 
-**Test:** `test_self_copy_part_without_range_reverts_concurrent_write` in `tests/regressions` runs the race up to 50 times. It failed in each of 20 runs, but depends on timing, so it is an intermittent expected failure.
+**Test:** `test_self_copy_part_without_range_reverts_concurrent_write` in `tests/regressions` runs the race 50 times. Before the fix, it failed in each of 20 runs.

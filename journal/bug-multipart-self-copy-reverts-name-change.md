@@ -6,8 +6,8 @@
 
 **Cause:** the completion detected only another version of a staged regular file, and only for parts with ranges.
 
-**Fix:** a part records the entity tag of its source if that is the file at the upload's own path. The completion is 409 if the name is absent, or if its staged entry is no longer that file. A key that was a link from the start is treated as before.
+**Fix:** a part records the entity tag of its source if that is the file at the upload's own path. The completion is 409 if the name is absent, or if its staged entry is no longer that file.
 
-**Limits:** an upload that adds other bytes is a new write, and replaces the file. For a part without a range, the check and the publication are two requests, so [a write between them](bug-multipart-self-copy-reverts-concurrent-write.md) is still replaced.
+**Limits:** an upload that adds other bytes is a new write, and replaces the file. [A write between the check and the publication](bug-multipart-self-copy-reverts-concurrent-write.md) was fixed later.
 
 **Tests:** `tests/regressions/test_multipart_self_copy_reverts_name_change.py`.

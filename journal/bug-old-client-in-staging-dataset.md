@@ -10,4 +10,4 @@
 
 **Cost.** Clients must be upgraded before they use a staging dataset. Only calls of format 1 read the dataset's record for the check.
 
-**Tests.** `test_old_mount_returns_other_files_bytes_in_staging_dataset.py` and `test_old_client_calls_staged_file_remote_safe.py`.
+**Superseded.** The handshake now [refuses such a program](oldest-supported-program.md), which replaces this check and its tests.

@@ -1,5 +1,7 @@
 # An unrelated queued descriptor makes a close return before the publication
 
+This describes 0.6.0. [The exact last close](bug-guessed-last-close.md) has replaced that code.
+
 **Found by:** an independent test of the mount's search of socket peers, by a model that wrote none of it.
 
 **Symptom:** a process sends any descriptor to a busy worker, and then writes files. 28 of 30 were absent at another host just after their `close`. An error of the publication would reach no call.
@@ -12,4 +14,4 @@
 
 **Cost:** each create takes two more thread switches and a search of the creator's descriptors and those of its peers. That was not measured.
 
-**Tests:** `tests/regressions/test_unrelated_queued_descriptor_delays_publication.py`. `test_descriptor_queued_during_write_delays_publication.py` is expected to fail.
+**Tests:** `tests/regressions/test_unrelated_queued_descriptor_delays_publication.py`. `test_descriptor_queued_during_write_delays_publication.py` failed in 0.6.0.

@@ -1,4 +1,6 @@
-# `rclone move` omits the keys below a link (open)
+# `rclone move` omits the keys below a link
+
+This entry describes versions up to 0.6.0. [One rule](bug-links-look-like-copies.md) has replaced its code and its cases in `test_s3_links.py`.
 
 **Found by:** an independent test of the clients, by a model that wrote none of the code.
 
@@ -10,4 +12,4 @@
 
 **Why it stays open:** the deletion cannot be refused, because [no index leads from a file to its links](bug-rclone-move-onto-link.md). The later listing is right, and equals that of a copy after an unrelated deletion. An error for every emptied directory below a link was not built: it would make every later copy or sync of such a tree fail.
 
-**Test:** `tests/regressions/test_rclone_move_omits_keys_below_link.py`, expected to fail.
+**Test:** `tests/regressions/test_rclone_move_omits_keys_below_link.py`, which failed in 0.6.0.

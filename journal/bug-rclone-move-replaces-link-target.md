@@ -1,4 +1,6 @@
-# `rclone move` replaces the target of a link that it has taken for a copy (open)
+# `rclone move` replaces the target of a link that it has taken for a copy
+
+This entry describes versions up to 0.6.0. [One rule](bug-links-look-like-copies.md) has replaced its code and its cases in `test_s3_links.py`.
 
 **Found by:** two independent tests of the clients, by models that wrote none of the code.
 
@@ -28,4 +30,4 @@ So it makes ordinary updates publish bytes that their owner has overwritten. One
 - Keeping the version outside the namespace for the retention period. It avoids those files, but staged files have no retention or restore, and the finish, purges and quotas would all have to cover it. The link would still have the wrong bytes, and nothing would tell the user to restore.
 - Another time, size or digest for a link. A downloaded file has whatever time the gateway reported, `--size-only` ignores it, and a wrong size or digest fails every download.
 
-**Tests:** `tests/regressions/test_rclone_move_overwrites_target_of_compared_link.py` and `test_rclone_fast_list_move_replaces_link_target.py`, which are expected to fail. The first passes if the upload ends before the comparison.
+**Tests:** `tests/regressions/test_rclone_move_overwrites_target_of_compared_link.py` and `test_rclone_fast_list_move_replaces_link_target.py`, which failed in 0.6.0. The first passes if the upload ends before the comparison.

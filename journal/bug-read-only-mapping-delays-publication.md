@@ -1,5 +1,7 @@
 # A viewer's read-only mapping let the last close return before the publication
 
+This describes 0.6.0. [The exact last close](bug-guessed-last-close.md) has replaced that code.
+
 **Found by:** an independent test of the clients, by a model that wrote none of them.
 
 **Symptom:** another mount got `ENOENT` for the closed file in 5 of 10 tries, and a file that was closed later could get the earlier sequence number.

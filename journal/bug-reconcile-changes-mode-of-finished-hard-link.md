@@ -1,11 +1,11 @@
-# Open: a reconciliation restricts the other links of a displaced file
+# A reconciliation restricted the other links of a displaced file
 
-**Found by:** an independent test of [a fix](bug-reconcile-exposes-displaced-private-file.md), by a model that wrote none of it. It is a regression of that fix, which stays because the earlier bug was a leak.
+**Found by:** an independent test of [a fix](bug-reconcile-exposes-displaced-private-file.md), by a model that wrote none of it. It is a regression of that fix.
 
 **Symptom:** a finished 0644 file is 0600 after `admin reconcile`, and the report does not name it.
 
 **Cause:** `move_staged_file_aside` restricts a staged file that is also linked at a path which the merge has already accepted.
 
-**Not attempted, for lack of time:** displacing a file with several links by a restricted copy instead of a rename.
+**Fix:** the file keeps its mode, and moves into a new directory of mode 0700.
 
-**Test:** `tests/regressions/test_reconcile_changes_mode_of_finished_hard_link.py`, expected to fail.
+**Test:** `tests/regressions/test_reconcile_changes_mode_of_finished_hard_link.py`.

@@ -6,8 +6,6 @@
 
 **Cause:** files that a merge stores under another path are restricted to their owners, but a displaced one is renamed, and kept its mode. Letting directories displace files too had widened the bug.
 
-**Fix:** a file that leaves a subdirectory is restricted before the rename.
-
-**Cost:** its staged hard links share that mode.
+**Fix:** a file that leaves a subdirectory moves into a new directory of mode 0700. Restricting the file itself [also changed its hard links](bug-reconcile-changes-mode-of-finished-hard-link.md).
 
 **Tests:** `tests/regressions/test_reconcile_exposes_displaced_private_file.py`.

@@ -21,4 +21,6 @@ If an ancestor of the file denies search to its group or others, the reservation
 
 **Race:** the lookups and the repeated commit are separate requests, and at first a directory that another client created between them was not compared. A proxy that delays the commit reproduced that. The commit now expects the deepest directory that the lookups found, and the shallowest name that they found free. For directories above the dataset it expects the dataset's root. A mismatch repeats the lookups, because concurrent closes restore the directory for each other. After 8 checks the file is restricted.
 
+**Since format 7** the commit [names the ancestors by id](directory-protection-by-id.md), and the mount's lookups are gone.
+
 **Tests:** `tests/regressions/test_recreated_directory_exposes_private_file.py`.

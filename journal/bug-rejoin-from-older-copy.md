@@ -1,5 +1,7 @@
 # A rejoin from an older copy resumed purges, and made acknowledged files "not found"
 
+**Superseded** by [one rule for an unknown history](unknown-history.md), which fixes what is called open or unfixable below, and deletes the contact serial. The rest records the earlier design.
+
 Known from the developers' notes.
 
 **Cause.** A rejoin assumed that the two sites together have every event.
@@ -12,4 +14,4 @@ Known from the developers' notes.
 
 **What cannot be fixed.** Copy the primary's state S during a cut. In run A the primary then loses power. In run B it acknowledges a file, is lost, and is restored from S. Both sites have the same state and get the same messages in both runs, so the rejoin does the same in both. In A the manual promises that the unknown names are absent afterwards, and writers on the mount need that to continue. A snapshot of a running site is also missed if it is less than 10 minutes older than the last contact.
 
-**Tests.** `SiteRolesTest.RejoinDoesNotResumePurges`, `RejoinTest.OlderCopyReturnsItsFilesButRejoinsOnlyAfterTheInterruptedDatasetsAreFinished` and `tests/regressions/test_rejoin_of_older_copy_denies_acknowledged_file.py`, which now waits for a contact after the copy. `test_rejoin_of_copy_from_a_cut_denies_acknowledged_file.py` shows what remains, and is expected to fail.
+**Tests.** `SiteRolesTest.RejoinDoesNotResumePurges`, `RejoinTest.OlderCopyReturnsItsFilesButRejoinsOnlyAfterTheInterruptedDatasetsAreFinished` and `tests/regressions/test_rejoin_of_older_copy_denies_acknowledged_file.py`, which now waits for a contact after the copy. `test_rejoin_of_copy_from_a_cut_denies_acknowledged_file.py` covers the rest.

@@ -1,5 +1,7 @@
 # A restarted primary refused S3 listings that contain a dangling link
 
+**Superseded** by [one rule for an unknown history](unknown-history.md), which fixes what is called open or unfixable below, and deletes the gate for misses alone. The rest records the earlier design.
+
 **Found by:** an independent test of the core, by a model that wrote none of it.
 
 **Symptom:** after a power loss of the primary during a WAN cut, a read-only key got 503 for the listing of a whole proposal until the cut ended.

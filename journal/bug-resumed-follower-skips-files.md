@@ -12,8 +12,10 @@ With `--output-directory`, the downloads record their events' times, so `--from 
 
 **Cost.** `--from` with `--output-directory` first walks the directory. A program that parses the `id` field as a number must use `sequence` in the data. A gateway of an earlier version refuses the new ids with 400.
 
-**What cannot be fixed.** `follow --from N` without such downloads, `from=N` and a bare `Last-Event-ID` carry only a number. A caller that saw the events before N in the replaced history sends the same request as one that saw them in the current one, and a site that was rolled back has no record that there was another. The only error that covers this case would refuse every N above 1, which is documented use.
+**What remained until 0.6.0.** `follow --from N` without such downloads, `from=N` and a bare `Last-Event-ID` carry only a number. A caller that saw the events before N in the replaced history sends the same request as one that saw them in the current one, and a site that was rolled back has no record that there was another. The only error that covers this case would refuse every N above 1, which is documented use.
 
 Two narrower errors were considered, and not built. Refusing a number only if its event followed a restart of the whole site would pass the test, but refuse every later dataset after the site's first power cut. Recording each rejoin and reconciliation would not cover the test's rollback, and would refuse valid numbers of those datasets for good.
 
-**Tests.** `tests/regressions/test_follow_resume_skips_files_after_rejoin.py`, `test_dataset_follower_cannot_resume_safely.py`, and the ids in `tests/interop/test_s3_feed.py`. In `test_follow_from_skips_files_of_replaced_history.py`, the test with an output directory passes, and the other is expected to fail.
+[Followers now resume only from an event id](bug-sequence-number-is-no-position.md), which is that refusal. The check of the downloads is deleted.
+
+**Tests.** `tests/regressions/test_follow_resume_skips_files_after_rejoin.py`, `test_dataset_follower_cannot_resume_safely.py`, and the ids in `tests/interop/test_s3_feed.py`.

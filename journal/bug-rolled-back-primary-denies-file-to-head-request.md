@@ -1,4 +1,6 @@
-# A rolled-back primary answers HEAD of a remote-safe file with 404 (partly fixed)
+# A rolled-back primary answers HEAD of a remote-safe file with 404
+
+**Superseded** by [one rule for an unknown history](unknown-history.md), which fixes what is called open or unfixable below, and deletes provisional misses. The rest records the earlier design.
 
 **Found by:** an earlier report that had no test; a model then reproduced it.
 
@@ -16,4 +18,4 @@
 
 **What cannot be fixed:** the answer to a key that may write, during a cut. `test_restarted_primary_refuses_head_of_new_object.py` restarts the primary in state S during a cut, and requires 404, without which rclone and the kernel create no file. This bug's test puts S back during a cut, and forbids 404. The primary has [the same state and messages](bug-rolled-back-site-during-cut.md#what-cannot-be-fixed) in both, so it can pass only one, and ingest was chosen. A copy from before format 4 is likewise the state of a site in the middle of its upgrade, whose replica will report nothing.
 
-**Tests:** `tests/regressions/test_rolled_back_primary_denies_file_to_reader.py` and `SiteHistoryTest.WritersLookupAtARolledBackPrimaryWaitsForAReachableNorth`. `test_rolled_back_primary_denies_file_to_head_request.py` shows what remains, and is expected to fail.
+**Tests:** `tests/regressions/test_rolled_back_primary_denies_file_to_reader.py` and `RestartedSiteTest.WritersLookupAtARolledBackPrimaryWaitsForAReachableNorth`. `test_rolled_back_primary_denies_file_to_head_request.py` covers the rest.

@@ -1,5 +1,7 @@
 # A rolled-back site answered from its old history during a WAN cut
 
+**Superseded** by [one rule for an unknown history](unknown-history.md), which fixes what is called open or unfixable below, and deletes the gate for misses alone. The rest records the earlier design.
+
 Known from the developers' notes. North served a reused name's old bytes after 5 s. The primary calls files remote-safe that a rolled-back North lacks. A rolled-back primary said "not found" for remote-safe files, and accepts other bytes at their paths.
 
 **Cause.** Without its peer, a rolled-back site looks exactly like one that was switched off when the copy was made.
@@ -33,4 +35,4 @@ The primary's listings and the files that it does have are outdated in B too. Re
 
 The primary receives nothing after t0 in either. In A, P is remote-safe by the [definition](../docs/guarantees.md#remote-safe), and in B it is not, so either answer is wrong in one run. That leaves refusing to answer after a lease of length L without contact. For e < L the answer is still wrong, and for any L an answer that was given before t0 has been acted on: the beamline has deleted its copy. So a lease prevents no loss of an acknowledged file. It would make every outage withdraw all files, and `test_north_cannot_know_while_wan_is_cut` and `test_backlog_bytes_agrees_with_the_listings_of_both_sites` require the opposite. It was not built.
 
-**Tests.** `SiteHistoryTest.RolledBackNorthRefusesReadsUntilItReachesThePrimary`, `NorthKeepsServingThroughARollingRestartDuringACut`, `RolledBackPrimaryCallsNoNameAbsentUntilNorthHasComparedIt` and `PrimaryCallsNamesAbsentThroughARollingRestartDuringACut`. In `tests/regressions`: `test_rolled_back_north_serves_old_bytes_during_wan_cut.py` and `test_rolled_back_primary_denies_remote_safe_file.py`. `test_primary_calls_file_remote_safe_that_north_lacks.py` and `test_rolled_back_primary_accepts_other_bytes.py` show what remains, and are expected to fail.
+**Tests.** `SiteHistoryTest.RolledBackNorthRefusesReadsUntilItReachesThePrimary`, `NorthKeepsServingThroughARollingRestartDuringACut`, `RestartedSiteTest.RolledBackPrimaryServesNobodyUntilNorthHasComparedIt` and `PrimaryCallsNamesAbsentThroughARollingRestartDuringACut`. In `tests/regressions`: `test_rolled_back_north_serves_old_bytes_during_wan_cut.py` and `test_rolled_back_primary_denies_remote_safe_file.py`. `test_primary_calls_file_remote_safe_that_north_lacks.py` and `test_rolled_back_primary_accepts_other_bytes.py` cover the rest.

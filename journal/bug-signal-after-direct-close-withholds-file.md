@@ -1,5 +1,7 @@
 # A signal just after an io_uring's direct close sets a complete file aside
 
+This describes 0.6.0. [The exact last close](bug-guessed-last-close.md) has replaced that code.
+
 **Found by:** an independent test of the mount, by a model that wrote none of it.
 
 **Symptom:** a writer opened a file directly into a ring's table, wrote and closed it, and was killed at once. 18 of 40 such files appeared only under `.recovered/`, marked incomplete.
@@ -8,4 +10,4 @@
 
 **Why it is not fixed:** if the writer is dead when the mount reads the RELEASE, the requests and `/proc` are the same as after a kill before the close. Undoing the fix would publish every such writer's partial file as complete. Publishing it marked, as after `munmap`, would give every such partial file the immutable name that its retake needs.
 
-**Test:** `test_signal_after_direct_close_withholds_complete_file` in `tests/regressions/test_io_uring_close_detection_errors.py` stops the mount during the close, and is expected to fail.
+**Test:** `test_signal_after_direct_close_withholds_complete_file` in `tests/regressions/test_io_uring_close_detection_errors.py` stops the mount during the close, and failed in 0.6.0.

@@ -1,5 +1,7 @@
 # The restart of one server stalled creates during a WAN outage
 
+**Superseded** by [one rule for an unknown history](unknown-history.md), which fixes what is called open or unfixable below, and deletes provisional misses. The rest records the earlier design.
+
 **Found by:** an independent test of the core, by a model that wrote none of it.
 
 **Symptom:** after a power loss of the primary during a WAN cut, a create on the mount took 14 s during a later `admin restart`.

@@ -1,4 +1,6 @@
-# `sync --delete` deletes the target of a link that it keeps (open)
+# `sync --delete` deletes the target of a link that it keeps
+
+This entry describes versions up to 0.6.0. [One rule](bug-links-look-like-copies.md) has replaced its code and its cases in `test_s3_links.py`.
 
 **Found by:** an independent test of the clients, by a model that wrote none of the code.
 
@@ -10,4 +12,4 @@
 
 **Other clients:** that guard does not carry over. s5cmd's `sync --delete` sends the listing and deletion of its `rm` with a pattern, and `rclone sync --fast-list --size-only` those of a purge. Each repetition would record the aliases again, so neither client could delete a tree with a link to one of its directories.
 
-**Tests:** `tests/regressions/test_sync_deletes_target_of_kept_link.py`, whose cases for the aws cli and s5cmd are expected to fail.
+**Tests:** `tests/regressions/test_sync_deletes_target_of_kept_link.py`, whose cases for the aws cli and s5cmd failed in 0.6.0.

@@ -16,4 +16,4 @@ Two other places for the check were rejected. Comparing the replicas' digests fi
 
 **Not covered:** lost datasets of a beamline that lost no file with them are still "not found". The check does not detect a wrong value that is read before a store is migrated.
 
-**Tests:** `tests/regressions/test_upgrade_keeps_truncated_format_1_store.py`, and `test_truncated_format_1_store_hides_datasets.py`.
+**Tests:** `tests/regressions/test_upgrade_keeps_truncated_format_1_store.py`.

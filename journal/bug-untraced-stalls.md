@@ -1,6 +1,6 @@
 # Stalls in earlier measurements
 
-**Found by:** the project's own measurements. None lost data or gave a wrong answer. The guarantees bound no stall; [the targets](../docs/performance.md#stalls) are 1 s, and 2 s for a split.
+**Found by:** the project's own measurements. None lost data or gave a wrong answer. The guarantees bound no stall; [the targets](figures-before-0.7.0.md#stalls) are 1 s, and 2 s for a split.
 
 Each was tried again with the servers on two reserved cores of a busy virtual machine. That needed smaller sites, so a stall that did not recur may remain at its original size. No server code was changed for them.
 

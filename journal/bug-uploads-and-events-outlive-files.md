@@ -6,6 +6,8 @@
 
 **Cause:** an upload is a draft, and removing a dataset does not look at drafts. Events are trimmed only with their whole dataset, because `follow --from 1` promises every event.
 
-**Not fixed.** Left to try: discard a dataset's uploads in the command that purges it. That would also end an upload into a dataset whose last object S3 has just deleted. Events cannot be bounded without breaking the promise of `follow`. Neither was built.
+**Fix:** `admin purge` of a removed dataset discards its uploads, unless S3 removed the dataset with its last object, because an upload into it may still be running.
 
-**Tests:** `tests/regressions/test_multipart_upload_outlives_its_dataset.py`, expected to fail.
+**Not fixed:** events cannot be bounded without breaking the promise of `follow`.
+
+**Tests:** `tests/regressions/test_multipart_upload_outlives_its_dataset.py`.

@@ -1,5 +1,7 @@
 # A write at a promoted site makes its dataset's lost files "not found"
 
+**Superseded** by [one rule for an unknown history](unknown-history.md), which fixes what is called open or unfixable below, and deletes the purposes of lookups. The rest records the earlier design.
+
 **Found by:** an independent test of histories and roles, by a model that wrote none of the code.
 
 **Symptom:** North never got a dataset. After the promotion its files gave exit status 4. After one `put` into that dataset they gave 3, and `verify` succeeded.
@@ -20,4 +22,4 @@ A lookup now has a purpose, which the mount reads from the caller's system call.
 
 **A gap of that fix.** A writer's `finish` sealed the dataset, and a new replica of the promoted site answered "not found" from the seal. The parent now marks each entry that it gains while it may lack events, and such a dataset begins no seal until an admin key finishes it. North therefore calls it complete only while it reaches its primary, also after a rejoin, until `finish` is repeated. Entries from before format 5 have no mark.
 
-**Tests:** `tests/regressions/test_write_at_promoted_site_hides_lost_files.py`, `SiteLossTest.DatasetThatAWriterCreatesAtAPromotedSiteIsAsCompleteAsItsParent` and `SiteLossTest.WriteAtAPromotedSiteThatHasReplicatedNothingHidesNoLostFile`. Three cases of `SiteLossTest` required "not found" or completeness after a plain write, which is this bug; they now declare their dataset new first, as does a fourth that made it with a plain `mkdir`. `test_promoted_site_accepts_writers_without_admin.py` covers the mount and S3. `test_new_replica_trusts_seal_of_continued_dataset.py` covers the seal. `test_promoted_site_denies_lost_file_to_head_request` is expected to fail.
+**Tests:** `tests/regressions/test_write_at_promoted_site_hides_lost_files.py`, `SiteLossTest.DatasetThatAWriterCreatesAtAPromotedSiteIsAsCompleteAsItsParent` and `SiteLossTest.WriteAtAPromotedSiteThatHasReplicatedNothingHidesNoLostFile`. Three cases of `SiteLossTest` required "not found" or completeness after a plain write, which is this bug; they now declare their dataset new first, as does a fourth that made it with a plain `mkdir`. `test_promoted_site_denies_lost_file_to_writer.py` covers the mount and S3. `test_new_replica_trusts_seal_of_continued_dataset.py` covers the seal.

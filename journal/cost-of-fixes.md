@@ -1,6 +1,6 @@
 # Cost of the fixes
 
-[Performance](../docs/performance.md#cost-of-the-fixes) has the commands, medians and ranges.
+[The figures before version 0.7.0](figures-before-0.7.0.md#cost-of-the-fixes) have the commands, medians and ranges.
 
 ## Version 0.6.0
 

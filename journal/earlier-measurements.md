@@ -1,7 +1,7 @@
 # Earlier measurements
 
 These figures are of version 0.1.0, or, in the first two sections and where marked "current", of commit `3bd6565`.
-[Performance](../docs/performance.md) has today's, and [the final comparison](final-comparison.md) their runs.
+[Performance](../docs/performance.md) has today's.
 
 ## Against version 0.1.0
 

@@ -1,6 +1,6 @@
 # The final comparison with version 0.1.0
 
-Every run behind [the published figures](../docs/performance.md), in order. Version 0.1.0 is `e20fbfe`; it and the new build alternated three times on a virtual machine
+Every run behind [the published figures](figures-before-0.7.0.md#against-version-010), in order. Version 0.1.0 is `e20fbfe`; it and the new build alternated three times on a virtual machine
 with 32 cores that ran nothing else. Both were driven by the new tools. Other tenants of its host still took cores.
 
 ## First series

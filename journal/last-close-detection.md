@@ -1,5 +1,7 @@
 # Detecting the last close
 
+This was the design until 0.6.0. [last-close.md](last-close.md) has replaced the search; the section on killed writers still applies.
+
 ## Problem
 
 Three promises meet in `close()`: the bytes are saved when it returns 0, the file then opens on any other host, and a killed writer's file never appears. FUSE sends FLUSH for every `close()`, dup and fork included, and waits for the answer. It sends RELEASE for the last reference, but does not wait. Neither says why the descriptor was closed.

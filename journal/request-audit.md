@@ -33,6 +33,7 @@ Several bugs came from fields that the servers stored or trusted unchecked, and 
 | `AppendChunk`, `ReadChunk` | The capability covers segment, range, right and key. Appends are contiguous and checksummed, reads have at most 64 MiB, and `io_class` and `margin` count only from servers |
 | `LookUp`, `GetLayout`, `ListDirectory`, `ReadEvents`, `ListDrafts`, `ListDeletedFiles`, `GetPendingEvents` | Paths are validated and checked. Ids are resolved to a path before the check. Cursors stay within the checked prefix. Pages, lists and waits are bounded. `move_sources` needs the admin grant |
 | `RenewDrafts` | Only the key's drafts, and versions in datasets that it can read |
+| `UpdateLocks` | Any grant in the dataset; only a write grant registers a holder or excludes others. The locks of a request and of a shard are bounded. The held locks are trusted, because locks are advisory |
 | `ConfirmFileRange`, `ReportWrongCell` | The server reads the record and the cells itself. `confirmed_chunk_id` counts only from servers |
 | `ResolveAtPrimary`, `GetPendingEventsAtPrimary`, `CheckDatasetCopy` | Paths are checked at North before the primary is asked with the servers' key. Waits are bounded |
 | `GetStatus`, `GetClusterMap`, `ReportWriterActivity`, `FindShardLeaders`, `Ping` | Filtered by the grants, or without names |

@@ -19,6 +19,22 @@ A link `l` to a directory sorts before `l.txt` at the shard, and its keys `l/...
 
 Deleting `latest/f` could delete the target, the link, or nothing. The first makes `aws s3 rm --recursive` delete outside its prefix, the second removes other keys, and the third reports a false success. It is refused.
 
+## Links for keys that write
+
+A resolved link has its target's size, time and digest, so a client takes it for an independent copy. `rclone move` onto it only deletes the source, and a sync keeps the link while it deletes or replaces the target. Three releases recorded each compared link with its target, and refused the target's deletion ([the first entry](bug-rclone-move-onto-link.md)). That depended on the user agent, cost a commit for each listed key, needed ten further fixes, and left [a loss](bug-rclone-move-replaces-link-target.md): the gateway never sees the deletion of a local file.
+
+The rule now needs no state. A link is followed only for a key that can change neither a link of the chain nor anything at or below the target, so no client sees a copy that it can invalidate. The cost is that a writer downloads linked trees with a second key. The shard still applies the old records, for replay and for gateways of 0.6.0. A wait for remote safety follows every link, because waiting for more is safe.
+
+What a link that is not followed looks like decides whether a client skips an upload over it:
+
+| Answer | Result |
+|---|---|
+| Listed with time 0, HEAD is 409 | Those two upload. rclone takes the present time after a failed HEAD, so `rclone move --update` deletes every source, however new |
+| Time 0 in the listing and in HEAD, with the MD5 of the link's text | Every upload replaces the link. But an independent test showed that `rclone delete --min-age 30d` then deletes new links, and that `rclone copy --max-age 1d` omits them and exits with 0 |
+| The link's own time in both, with that MD5 | Chosen, because a false time only moves the failure to another option. `aws s3 sync` skips an older file of equal size, and `rclone move --update` deletes an older source, as they do for any object |
+
+In the other direction, `rclone move --update` deletes a source link whose name the destination has, which loses no file's bytes. Two links of equal length can have equal times, so the nanoseconds of rclone's `x-amz-meta-mtime` come from the text's checksum.
+
 ## Implicit directories
 
 After s3fs removed a tree, its prefix still existed, so the next `put` went one level deeper.

@@ -101,6 +101,12 @@ groups:
         annotations:
           summary: "Datasets of {{ $labels.site }} are refused because their histories differ"
           runbook: docs/runbooks.md#rolled-back-site
+      - alert: PalderaHistoryUnknown
+        expr: max by (site) (paldera_health_condition{condition="history_unknown"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} has restarted without its peer site, and serves no users"
+          runbook: docs/runbooks.md#restart-without-the-peer
       - alert: PalderaPeerUnreachable
         expr: max by (site) (paldera_health_condition{condition="peer_unreachable"}) == 1
         for: 1m

@@ -183,9 +183,30 @@ class LocalCluster:
         if (self.directory / "paldera-cluster.lock").exists():
             self.stop_cluster()
 
-    def start_cluster(self, *options: object) -> None:
-        """Run `cluster up`, which also restarts whatever is not running."""
+    def start_cluster(self, *options: object, confirms_history: bool = True) -> None:
+        """Run `cluster up`, which also restarts whatever is not running.
+
+        With `confirms_history`, a primary that has restarted during a WAN cut gets the runbook's confirmation.
+        """
         run_paldera("cluster", "up", self.directory, *options)
+        if confirms_history and self.is_wan_cut():
+            for site in self.read_description()["sites"]:
+                # history_wait_seconds comes from the shards that have answered.
+                status = self.wait_for_status(
+                    lambda status: status["shards_available"] == status["shards_total"], f"{site} has its shards", site
+                )
+                if status["role"] in ("primary", "switching") and status.get("history_wait_seconds") is not None:
+                    self.confirm_history(site)
+
+    def confirm_history(self, site: str = "primary") -> None:
+        self.run_command("admin", "confirm-history", "--yes", site=site)
+
+    def attach_replica(self, promoted_site: str = "north") -> None:
+        """The promoted site's steps of "Filling a new site", for a new site with the lost one's name and addresses."""
+        (new_site,) = set(self.read_description()["sites"]) - {promoted_site}
+        self.replace_setting(promoted_site, "role", "primary")
+        self.run_command("admin", "reload", site=promoted_site)
+        self.run_command("admin", "attach-replica", new_site, "--yes", site=promoted_site)
 
     def stop_cluster(self) -> None:
         run_paldera("cluster", "down", self.directory)
@@ -198,6 +219,11 @@ class LocalCluster:
 
     def heal_wan(self, *options: object) -> None:
         run_paldera("cluster", "wan", self.directory, "heal", *options)
+
+    def is_wan_cut(self) -> bool:
+        """Whether both links are cut."""
+        state_path = self.directory / "wan" / "links.requested"
+        return state_path.exists() and state_path.read_text().count(" cut\n") == 2
 
     def read_description(self) -> Any:
         return json.loads((self.directory / "cluster.json").read_text())

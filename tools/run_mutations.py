@@ -12,6 +12,7 @@ import os
 import re
 import shlex
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -19,8 +20,9 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 COMMAND_TIMEOUT_S = 1200
-# GoogleTest and the simulator print this word. A wrong argument also gives a nonzero exit status, but proves nothing.
-FAILURE_MARKER = "FAILED"
+# The lines of a failed check in GoogleTest and the simulator. A wrong argument also gives a nonzero exit status, but
+# proves nothing. The simulator reports any signal that has ended a seed, of which only SIGABRT is a failed assertion.
+FAILURE_PATTERN = re.compile(rf"^.*(?:FAILED(?!: signal (?!{signal.SIGABRT.value}$)).*|:\d+: Failure)$", re.MULTILINE)
 
 
 class MutationError(Exception):
@@ -97,6 +99,17 @@ class Build:
         return program
 
 
+def find_failed_check(target: str, result: subprocess.CompletedProcess[str]) -> str:
+    """Describe the failed check or assertion. Another signal alone, such as an out-of-memory kill, is no detection."""
+    if result.returncode == -signal.SIGABRT:
+        return f"aborted: {result.stderr[-160:].strip()}"
+    failures: list[str] = FAILURE_PATTERN.findall(result.stdout)
+    if result.returncode == 0 or not failures:
+        output = (result.stdout + result.stderr)[-300:]
+        raise MutationError(f"no check of {target} failed, returncode={result.returncode}: {output}")
+    return failures[0][:240]
+
+
 def check_mutation(build: Build, path: Path, only_applies: bool) -> str:
     """Return the first line of the expected failure."""
     mutation = read_mutation(path)
@@ -110,12 +123,7 @@ def check_mutation(build: Build, path: Path, only_applies: bool) -> str:
             return "applies"
         program = build.link_mutant(mutation, overlay_directory)
         result = run_command([str(program), *mutation.arguments], overlay_directory)
-    failures = [line for line in result.stdout.splitlines() if FAILURE_MARKER in line]
-    if result.returncode < 0:
-        return f"signal {-result.returncode}: {result.stderr[-160:].strip()}"
-    if result.returncode == 0 or not failures:
-        raise MutationError(f"no test of {mutation.target} failed: {(result.stdout + result.stderr)[-300:]}")
-    return failures[0][:240]
+    return find_failed_check(mutation.target, result)
 
 
 def main() -> int:

@@ -7,6 +7,7 @@ import hashlib
 import hmac
 import http.client
 import json
+import math
 import os
 import re
 import ssl
@@ -17,6 +18,8 @@ from typing import Any, Iterator, Mapping
 
 # The gateway sends a heartbeat every 2 s.
 SILENCE_TIMEOUT_S = 20.0
+# How long a silent gateway is awaited at or after a deadline.
+MIN_SILENCE_TIMEOUT_S = 10.0
 ENDPOINT_PATTERN = re.compile(r"https?://([\w.-]+|\[[\w:.%]+\])(:(?P<port>[0-9]+))?/?", re.IGNORECASE)
 
 
@@ -81,30 +84,42 @@ def _sign_request(connection: Connection, host: str, path: str, query: str) -> d
     return {**headers, "authorization": f"AWS4-HMAC-SHA256 {claims}"}
 
 
-def _create_http_connection(connection: Connection) -> http.client.HTTPConnection:
+def _get_silence_timeout(deadline: float) -> float:
+    return min(max(deadline - time.monotonic(), MIN_SILENCE_TIMEOUT_S), SILENCE_TIMEOUT_S)
+
+
+def _create_http_connection(connection: Connection, timeout_s: float) -> http.client.HTTPConnection:
     url = urllib.parse.urlsplit(connection.endpoint)
     if url.scheme == "http":
-        return http.client.HTTPConnection(url.netloc, timeout=SILENCE_TIMEOUT_S)
+        return http.client.HTTPConnection(url.netloc, timeout=timeout_s)
     try:
         context = ssl.create_default_context(cafile=connection.ca_file)
     except OSError as error:
         raise ValueError(f"cannot load ca_file={connection.ca_file!r}: {error}") from error
-    return http.client.HTTPSConnection(url.netloc, timeout=SILENCE_TIMEOUT_S, context=context)
+    return http.client.HTTPSConnection(url.netloc, timeout=timeout_s, context=context)
 
 
-def read_messages(connection: Connection, path: str, parameters: Mapping[str, object]) -> Iterator[tuple[str, Any]]:
-    """Yield the name and data of each server-sent event. Raise ConnectionError when the stream ends."""
+def read_messages(
+    connection: Connection, path: str, parameters: Mapping[str, object], deadline: float = math.inf
+) -> Iterator[tuple[str, Any]]:
+    """Yield the name and data of each server-sent event. Raise ConnectionError when the stream ends.
+
+    `deadline`, of time.monotonic(), shortens the wait for a silent gateway.
+    """
     encoded_path = urllib.parse.quote("/" + path.removeprefix("s3://").strip("/"), errors="surrogateescape")
     query = urllib.parse.urlencode(sorted(parameters.items()))
     headers = _sign_request(connection, urllib.parse.urlsplit(connection.endpoint).netloc, encoded_path, query)
-    with contextlib.closing(_create_http_connection(connection)) as http_connection:
+    with contextlib.closing(_create_http_connection(connection, _get_silence_timeout(deadline))) as http_connection:
         http_connection.request("GET", f"{encoded_path}?{query}", headers=headers)
+        stream_socket = http_connection.sock  # getresponse() can detach it.
         response = http_connection.getresponse()
         if response.status != 200:
             message = response.getheader("x-paldera-error-message") or f"HTTP status {response.status}"
             raise PalderaError(response.status, urllib.parse.unquote(message))
         name = ""
         for line in response:
+            if not response.isclosed():
+                stream_socket.settimeout(_get_silence_timeout(deadline))
             if line.startswith(b"event: "):
                 name = line[7:].strip().decode()
             elif line.startswith(b"data: ") and line.endswith(b"\n"):

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import logging
 import math
+import re
 import time
 from dataclasses import dataclass
 from typing import Any, Callable, Iterator
@@ -35,6 +36,12 @@ class Event:
     old_path: str | None = None
 
     @property
+    def id(self) -> str:
+        """The value of `after` that resumes a follower after this event."""
+        # A trimmed event has another time at each site.
+        return f"{self.sequence}-{0 if self.type == 'trimmed' else self.time_unix_ns}"
+
+    @property
     def url(self) -> str:
         """The name of the file for fsspec and s3fs."""
         return f"s3:/{self.path}"
@@ -63,11 +70,37 @@ def _parse_event(data: Any) -> Event:
     return Event(path=_read_name(data, "path"), old_path=_read_name(data, "old_path"), **values)
 
 
+def _make_resume_parameters(event_id: str) -> dict[str, object]:
+    match = re.fullmatch("([0-9]+)-([0-9]+)", event_id)
+    if not match:
+        raise ValueError(f"after={event_id!r} is not an event id, which has the form SEQUENCE-TIME")
+    return {"from": int(match[1]) + 1, "expected-sequence": match[1], "expected-time-ns": match[2]}
+
+
+def _make_start_parameters(
+    after: str | None, from_sequence: int, previous_time_unix_ns: int | None, any_history: bool
+) -> dict[str, object]:
+    if after is not None:
+        if from_sequence != 1:
+            raise ValueError(f"after={after!r} and from_sequence={from_sequence} exclude each other")
+        return _make_resume_parameters(after)
+    if previous_time_unix_ns is not None:
+        return _make_resume_parameters(f"{from_sequence - 1}-{previous_time_unix_ns}")
+    if from_sequence > 1 and not any_history:
+        raise ValueError(
+            f"a rollback can give from_sequence={from_sequence} to another event; "
+            "pass the last event's id as `after`, or any_history=True"
+        )
+    return {"from": from_sequence, "any-history": ""}
+
+
 def follow(
     dataset: str,
     *,
+    after: str | None = None,
     from_sequence: int = 1,
     previous_time_unix_ns: int | None = None,
+    any_history: bool = False,
     every: int = 1,
     newest_only: bool = False,
     on_heartbeat: Callable[[Heartbeat], object] | None = None,
@@ -76,17 +109,16 @@ def follow(
     """Yield the events of `dataset` in order, until it is finished. Raise DatasetAborted if it was aborted.
 
     An outage only delays the events, and is logged as a warning. If a rejoin or a rollback replaces events that were
-    yielded, raise PalderaError with status 409. To resume an earlier call, pass the `time_unix_ns` of the event before
-    `from_sequence` as `previous_time_unix_ns`, so that the same holds for its events.
+    yielded, raise PalderaError with status 409. To resume an earlier call, pass its last event's `id` as `after`, so
+    that the same holds for its events. A `from_sequence` above 1 needs the `time_unix_ns` of the event before it as
+    `previous_time_unix_ns`, or else `any_history`, which can omit the events of a replaced history.
     With `every` above 1, yield only the files whose sequence number is a multiple of it.
     With `newest_only`, yield the newest file each time the caller asks for one.
     """
     connection = connection or Connection.read_environment()
-    expected_event: dict[str, int] = {}
-    if previous_time_unix_ns is not None:
-        expected_event = {"expected-sequence": from_sequence - 1, "expected-time-ns": previous_time_unix_ns}
+    start_parameters = _make_start_parameters(after, from_sequence, previous_time_unix_ns, any_history)
     while True:
-        parameters = {"paldera-feed": "", "from": from_sequence, "every": every, **expected_event}
+        parameters = {"paldera-feed": "", "every": every, **start_parameters}
         messages = read_messages(connection, dataset, {**parameters, "newest": ""} if newest_only else parameters)
         while message := _read_next_message(messages):
             name, data = message
@@ -96,11 +128,9 @@ def follow(
                 if on_heartbeat:
                     on_heartbeat(Heartbeat(*(data[name] for name in Heartbeat.__dataclass_fields__)))
                 continue
-            from_sequence = data["sequence"] + 1
-            # A trimmed event has another time at each site.
-            time_unix_ns = 0 if data["type"] == "trimmed" else data["time_unix_ns"]
-            expected_event = {"expected-sequence": data["sequence"], "expected-time-ns": time_unix_ns}
-            yield _parse_event(data)
+            event = _parse_event(data)
+            start_parameters = _make_resume_parameters(event.id)
+            yield event
             # Whatever the socket has buffered meanwhile is no longer the newest.
             if newest_only:
                 break
@@ -149,7 +179,8 @@ def _repeat_wait(
     unconfirmed_events: set[tuple[str, int, int]] = set()
     while True:
         timeout_ms = math.ceil(1000 * min(max(deadline - time.monotonic(), 0), MAX_WAIT_S))
-        messages = read_messages(connection, path, {"paldera-remote-safe": "", "timeout-ms": timeout_ms, **parameters})
+        query = {"paldera-remote-safe": "", "timeout-ms": timeout_ms, **parameters}
+        messages = read_messages(connection, path, query, deadline)
         awaited_events = set()
         while (message := _read_next_message(messages)) and message[0] == "awaited":
             data = message[1]

@@ -5,6 +5,24 @@
 namespace paldera {
 
 // The newest format of stored data and of shard commands that this program reads and writes.
-inline constexpr std::uint32_t kProgramFormatVersion = 6;
+inline constexpr std::uint32_t kProgramFormatVersion = 7;
+
+// Each predicate tells whether a site or a shard command of `format_version` has one feature of format 7.
+// docs/disk-format.md describes them.
+
+// A deletion and a mount's commit name the file's ancestors by id.
+constexpr bool has_ancestor_ids(std::uint32_t format_version) { return format_version >= 7; }
+
+// A mount's flush seals a draft, and the release of its last handle publishes it.
+constexpr bool has_sealed_drafts(std::uint32_t format_version) { return format_version >= 7; }
+
+// File locks hold across the site.
+constexpr bool has_site_locks(std::uint32_t format_version) { return format_version >= 7; }
+
+// A replica adopts the mode and owner of a dataset's ancestors before it publishes the dataset's entries.
+constexpr bool has_ancestor_dependencies(std::uint32_t format_version) { return format_version >= 7; }
+
+// Discarding a dataset's history keeps the dataset's state.
+constexpr bool has_retained_dataset_state(std::uint32_t format_version) { return format_version >= 7; }
 
 }  // namespace paldera

@@ -157,9 +157,10 @@ class MountFrontEnd final : public FrontEnd, public StoreReader {
   Task<Result<pb::ReadEvents::Response>> read_events(pb::ReadEvents::Request request) override {
     return client_.read_events(std::move(request));
   }
-  Task<Result<pb::DatasetState>> follow_dataset(std::string dataset_path, std::uint64_t from_sequence,
-                                                EventVisitor visitor) override {
-    return client_.follow_dataset(std::move(dataset_path), from_sequence, std::move(visitor));
+  Task<Result<pb::DatasetState>> resume_dataset(std::string dataset_path, pb::EventIdentity expected_event,
+                                                std::uint64_t from_sequence, EventVisitor visitor) override {
+    return client_.resume_dataset(std::move(dataset_path), std::move(expected_event), from_sequence,
+                                  std::move(visitor));
   }
   Task<Status> wait_until_remote_safe(std::string path, Deadline deadline) override {
     return client_.wait_until_remote_safe(std::move(path), deadline);

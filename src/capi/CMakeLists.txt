@@ -1,8 +1,6 @@
 # libpaldera.so runs inside other people's programs, so it compiles the client's modules a second time: as position-
 # independent code, and without tcmalloc. Only the target paldera_c builds it, and only the component c installs it.
 set_property(DIRECTORY PROPERTY LINK_LIBRARIES "")
-# A precompiled header of the programs does not fit position-independent code.
-string(REGEX REPLACE "-include-pch [^ ]+" "" CMAKE_CXX_FLAGS_RELEASE "${CMAKE_CXX_FLAGS_RELEASE}")
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 # The library's threads still run during the host's exit handlers (process_hooks.cpp).
 add_compile_options(-fno-c++-static-destructors)

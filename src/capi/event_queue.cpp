@@ -7,13 +7,13 @@ constexpr std::size_t kMaxEventCount = 1000;
 
 }  // namespace
 
-EventQueue::EventQueue(Client& client, std::string dataset_path, std::uint64_t from_sequence)
+EventQueue::EventQueue(Client& client, std::string dataset_path, pb::EventIdentity last_event)
     : client_(client), dataset_path_(std::move(dataset_path)) {
-  tasks_.spawn_task(follow_dataset(from_sequence));
+  tasks_.spawn_task(follow_dataset(std::move(last_event)));
 }
 
-Task<void> EventQueue::follow_dataset(std::uint64_t from_sequence) {
-  outcome_ = co_await client_.follow_dataset(dataset_path_, from_sequence, [this](pb::Event event) -> Task<Status> {
+Task<void> EventQueue::follow_dataset(pb::EventIdentity last_event) {
+  const auto queue_event = [this](pb::Event event) -> Task<Status> {
     while (events_.size() >= kMaxEventCount) co_await changed_.wait();
     // The outcome reports the end, also to a follower that starts after it.
     if (event.type() != pb::EVENT_TYPE_FINISHED && event.type() != pb::EVENT_TYPE_ABORTED) {
@@ -21,7 +21,8 @@ Task<void> EventQueue::follow_dataset(std::uint64_t from_sequence) {
     }
     changed_.notify_all();
     co_return Status{};
-  });
+  };
+  outcome_ = co_await client_.resume_dataset(dataset_path_, last_event, last_event.sequence() + 1, queue_event);
   changed_.notify_all();
 }
 

@@ -14,13 +14,14 @@ class EventQueue {
   // An event, or the state in which the dataset has ended.
   using Item = std::variant<pb::Event, pb::DatasetState>;
 
-  EventQueue(Client& client, std::string dataset_path, std::uint64_t from_sequence);
+  // Starts after `last_event`.
+  EventQueue(Client& client, std::string dataset_path, pb::EventIdentity last_event);
 
   // kTimeout at the deadline. The end of the dataset and any other error are repeated.
   Task<Result<Item>> read_item(Deadline deadline);
 
  private:
-  Task<void> follow_dataset(std::uint64_t from_sequence);
+  Task<void> follow_dataset(pb::EventIdentity last_event);
 
   Client& client_;
   std::string dataset_path_;

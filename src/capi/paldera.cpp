@@ -11,6 +11,7 @@
 #include "client/client_config.h"
 #include "io/monotonic_time.h"
 #include "topology/datasets.h"
+#include "topology/event_identity.h"
 
 namespace paldera {
 namespace {
@@ -38,6 +39,7 @@ struct Handle {
 };
 
 thread_local std::string last_error_message;
+thread_local std::string last_event_id;
 
 // Runs `operation` unless one of `required_arguments` is null.
 template <typename Operation>
@@ -280,10 +282,21 @@ void paldera_close_live_reader(paldera_live_reader* reader) { delete reader; }
 
 paldera_status paldera_follow_dataset(paldera_client* client, const char* dataset_path, std::uint64_t from_sequence,
                                       paldera_follower** follower) {
-  return create_handle(client, dataset_path, follower,
-                       [&](Client& connected) -> Task<Result<std::unique_ptr<EventQueue>>> {
-                         co_return std::make_unique<EventQueue>(connected, dataset_path, from_sequence);
-                       });
+  return create_handle(
+      client, dataset_path, follower, [&](Client& connected) -> Task<Result<std::unique_ptr<EventQueue>>> {
+        if (from_sequence <= 1) co_return std::make_unique<EventQueue>(connected, dataset_path, pb::EventIdentity());
+        co_return make_error(ErrorCode::kInvalidArgument, "from_sequence={} is above 1; use paldera_resume_dataset()",
+                             from_sequence);
+      });
+}
+
+paldera_status paldera_resume_dataset(paldera_client* client, const char* dataset_path, const char* event_id,
+                                      paldera_follower** follower) {
+  return create_handle(
+      client, dataset_path, follower, [&](Client& connected) -> Task<Result<std::unique_ptr<EventQueue>>> {
+        CO_ASSIGN_OR_RETURN(pb::EventIdentity last_event, parse_event_id(event_id != nullptr ? event_id : ""));
+        co_return std::make_unique<EventQueue>(connected, dataset_path, std::move(last_event));
+      });
 }
 
 paldera_status paldera_read_event(paldera_follower* follower, std::int64_t timeout_ms, paldera_event* event) {
@@ -294,14 +307,18 @@ paldera_status paldera_read_event(paldera_follower* follower, std::int64_t timeo
     if (const auto* state = std::get_if<pb::DatasetState>(&item)) {
       const bool is_finished = *state == pb::DATASET_STATE_FINISHED;
       *event = {.type = is_finished ? PALDERA_EVENT_FINISHED : PALDERA_EVENT_ABORTED, .path = "", .old_path = ""};
+      last_event_id.clear();
       return {};
     }
     thread_local pb::Event last_event;
     last_event = std::get<pb::Event>(std::move(item));
+    last_event_id = format_event_id(get_event_identity(last_event));
     *event = {get_event_type(last_event),    last_event.sequence(), last_event.path().c_str(),
               last_event.old_path().c_str(), last_event.file_id(),  last_event.size()};
     return {};
   });
 }
+
+const char* paldera_get_event_id() { return last_event_id.c_str(); }
 
 void paldera_close_follower(paldera_follower* follower) { delete follower; }

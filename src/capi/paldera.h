@@ -117,11 +117,19 @@ paldera_status paldera_read_live_at(paldera_live_reader* reader, uint64_t offset
                                     size_t* read_size);
 void paldera_close_live_reader(paldera_live_reader* reader);
 
-/* Follows the events from `from_sequence` on; the first is 1. The dataset need not exist yet. */
+/* Follows the events from the first one on. The dataset need not exist yet. PALDERA_INVALID_ARGUMENT if `from_sequence`
+ * is above 1, because a rollback can give that number to another event: use paldera_resume_dataset(). */
 paldera_status paldera_follow_dataset(paldera_client* client, const char* dataset_path, uint64_t from_sequence,
+                                      paldera_follower** follower);
+/* Follows the events after `event_id`, from paldera_get_event_id(). If a rollback has replaced that event,
+ * paldera_read_event() is PALDERA_CONFLICT. The id "N-0" continues after sequence number N of any history. */
+paldera_status paldera_resume_dataset(paldera_client* client, const char* dataset_path, const char* event_id,
                                       paldera_follower** follower);
 /* PALDERA_TIMEOUT if no event arrives in `timeout_ms`, which loses none. A negative value means no limit. */
 paldera_status paldera_read_event(paldera_follower* follower, int64_t timeout_ms, paldera_event* event);
+/* The id of the event that the calling thread has read last, valid as long as the event's strings. It is empty for the
+ * end of a dataset. */
+const char* paldera_get_event_id(void);
 void paldera_close_follower(paldera_follower* follower);
 
 #ifdef __cplusplus

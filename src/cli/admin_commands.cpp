@@ -48,7 +48,7 @@ Task<Status> purge_in_dataset(Client& client, std::string dataset_path, std::str
 Task<Result<std::optional<DeletionSequences>>> check_moved_files(Client& client, std::string path) {
   const ClusterView& view = client.get_view();
   const bool may_have_moves = view.get_map().role() == pb::SITE_ROLE_PRIMARY || view.get_map().has_lost_primary();
-  if (!may_have_moves || view.get_format_version() < 2) co_return std::nullopt;
+  if (!may_have_moves) co_return std::nullopt;
   // They are read first, because the listing may pass a path before it is deleted.
   DeletionSequences sequences;
   const std::string_view entry_dataset = get_entry_dataset(view.get_settings(), path);

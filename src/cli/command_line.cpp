@@ -175,12 +175,16 @@ void Command::accept_configured_map() {
   app_->preparse_callback([state = state_](std::size_t) { state->global_options.accepts_configured_map = true; });
 }
 
-void Command::set_reader_action(std::function<Task<Status>(Session&)> action, bool waits_for_site) {
+void Command::add_endpoint_options() {
   add_option("--endpoint", "URL",
              "Use this gateway and the key in $PALDERA_ACCESS_KEY and $PALDERA_SECRET_KEY (default without a "
              "configuration file: $PALDERA_ENDPOINT)",
              store_text(state_->global_options.endpoint));
   add_ca_file_option();
+}
+
+void Command::set_reader_action(std::function<Task<Status>(Session&)> action, bool waits_for_site) {
+  add_endpoint_options();
   set_session_action([action, waits_for_site](Session& session) -> Task<Status> {
     CO_RETURN_IF_ERROR(co_await (waits_for_site ? session.wait_for_reader() : session.connect_reader()));
     co_return co_await action(session);

@@ -92,6 +92,8 @@ class Command {
   void set_reader_action(std::function<Task<Status>(Session&)> action, bool waits_for_site = false);
   // Lets this command and its subcommands connect to servers that cannot read the cluster map from etcd.
   void accept_configured_map();
+  // Adds --endpoint and --ca-file, for a session action that calls Session::connect_reader().
+  void add_endpoint_options();
   // Adds --ca-file.
   void add_ca_file_option();
 

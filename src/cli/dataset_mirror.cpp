@@ -27,9 +27,9 @@ std::string format_dataset_tag(std::string_view dataset_path) {
   return format_checksum(compute_checksum(as_byte_span(dataset_path)));
 }
 
-// The time ties the checkpoint to one history of the dataset. A trimmed event has another time at each site.
+// The time ties the checkpoint to one history of the dataset.
 std::string format_checkpoint(std::string_view dataset_path, const pb::Event& event) {
-  return fmt::format("v2 {} {} {}", event.sequence(), event.type() == pb::EVENT_TYPE_TRIMMED ? 0 : event.time_unix_ns(),
+  return fmt::format("v2 {} {} {}", event.sequence(), get_event_identity(event).time_unix_ns(),
                      format_dataset_tag(dataset_path));
 }
 
@@ -96,55 +96,6 @@ Task<Result<pb::DatasetState>> DatasetMirror::mirror_events(EventSource source, 
     tasks.spawn_task([&]() -> Task<void> { result.set_value(co_await root_mode_->poll_mode()); });
   }
   co_return co_await result.take_value();
-}
-
-Task<bool> DatasetMirror::has_applied_prefix(std::uint64_t sequence) {
-  const std::string prefix_end = directory_.load_applied_prefix();
-  const std::optional<std::uint64_t> last_sequence = parse_checkpoint_sequence(prefix_end);
-  if (!last_sequence || *last_sequence < sequence) co_return false;
-  pb::ReadEvents::Request request;
-  request.set_dataset_path(dataset_path_);
-  request.set_from_sequence(*last_sequence);
-  request.set_limit(1);
-  const auto page = co_await read_events_with_retry(session_, request);
-  co_return page.is_ok() && !page->events().empty() && format_checkpoint(dataset_path_, page->events(0)) == prefix_end;
-}
-
-Task<void> DatasetMirror::record_applied_prefix(const pb::Event& last_event) {
-  // After an error the earlier prefix remains, which has_applied_prefix() validates.
-  (void)co_await session_.get_loop().run_blocking(
-      [prefix_end = format_checkpoint(dataset_path_, last_event), directory = directory_] {
-        return directory.store_applied_prefix(prefix_end);
-      });
-}
-
-Task<Status> DatasetMirror::check_skipped_history(std::uint64_t from_sequence) {
-  if (from_sequence <= 1) {
-    records_applied_prefix_ = !directory_.is_new();  // A new directory has no download of a replaced history.
-    co_return Status{};
-  }
-  records_applied_prefix_ = co_await has_applied_prefix(from_sequence - 1);
-  if (records_applied_prefix_) co_return Status{};
-  const std::vector<FileSource> sources =
-      co_await session_.get_loop().run_blocking([from_sequence, directory = directory_, dataset_path = dataset_path_] {
-        std::vector<FileSource> last_sources;
-        collect_last_sources(directory, "", dataset_path, from_sequence, last_sources);
-        return last_sources;
-      });
-  if (sources.empty()) co_return Status{};
-  // After a run from the start, the directory can have that file id of both histories.
-  for (const FileSource& source : sources) {
-    pb::ReadEvents::Request request;
-    request.set_dataset_path(dataset_path_);
-    request.set_from_sequence(source.file_id + 1);
-    request.set_limit(1);
-    *request.mutable_expected_event() = make_event_identity(source.file_id, source.creation_unix_ns);
-    const auto page = co_await read_events_with_retry(session_, request);
-    if (!page.has_error(ErrorCode::kConflict)) co_return Status{};
-  }
-  co_return make_error(ErrorCode::kConflict,
-                       "{} has file {} of a replaced history of dataset {}: repeat the command without --from",
-                       directory_.get_display_path(""), sources.front().file_id, dataset_path_);
 }
 
 // Ignores the checkpoint of another dataset.
@@ -259,7 +210,6 @@ Task<Error> DatasetMirror::visit_applied_events(const Client::EventVisitor& visi
       }
     } while (status.is_ok() && !next && !pending_events_.empty());
     CO_RETURN_IF_ERROR(co_await sync_directories(applied_events));
-    if (records_applied_prefix_ && !applied_events.empty()) co_await record_applied_prefix(applied_events.back().event);
     for (PendingEvent& applied : applied_events) CO_RETURN_IF_ERROR(co_await visitor(std::move(applied.event)));
     CO_RETURN_IF_ERROR(status);
   }

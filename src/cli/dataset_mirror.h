@@ -32,9 +32,6 @@ class DatasetMirror {
   // checkpoint and `from_sequence` are applied too, but not visited.
   Task<Result<pb::DatasetState>> mirror_events(EventSource source, std::uint64_t from_sequence,
                                                Client::EventVisitor visitor);
-  // Fails if the last download before `from_sequence` belongs to a history that the site has replaced, unless earlier
-  // runs have applied all events before `from_sequence`. Precedes mirror_events(), which then extends that prefix.
-  Task<Status> check_skipped_history(std::uint64_t from_sequence);
   // True if an earlier run has applied the deletion of the entry that `event` creates.
   bool is_deletion_applied(const pb::Event& event) const;
 
@@ -47,9 +44,6 @@ class DatasetMirror {
     Semaphore::Permit slot;
   };
 
-  // Whether the directory's applied prefix belongs to the site's history, and ends at `sequence` or later.
-  Task<bool> has_applied_prefix(std::uint64_t sequence);
-  Task<void> record_applied_prefix(const pb::Event& last_event);
   Task<Status> load_checkpoint();
   // Adds the renames, deletions and mode changes after `applied_sequence` to later_renames_.
   Task<void> load_later_renames(std::uint64_t applied_sequence);
@@ -85,7 +79,6 @@ class DatasetMirror {
   std::uint64_t from_sequence_ = 1;
   std::optional<std::uint64_t> checkpoint_sequence_;
   bool has_earlier_events_ = false;  // Then a trimmed event stands for deletions that the directory has missed.
-  bool records_applied_prefix_ = false;
   RenameLog applied_renames_;
   RenameLog later_renames_;  // Of the events before rename_search_sequence_.
   std::uint64_t rename_search_sequence_ = 1;

@@ -18,11 +18,30 @@ namespace {
 
 struct FollowOptions {
   std::string dataset_path;
-  std::uint64_t from_sequence = 1;
+  std::optional<std::uint64_t> from_sequence;
+  std::optional<pb::EventIdentity> after_event;
+  bool accepts_any_history = false;
   std::optional<std::string> output_directory;
   std::optional<std::string> resume_path;
   bool skips_datasets = false;
+
+  // The last event that is omitted. Its time is 0 for a bare sequence number.
+  pb::EventIdentity get_start_position() const {
+    return after_event.value_or(make_event_identity(std::max<std::uint64_t>(from_sequence.value_or(1), 1) - 1, 0));
+  }
 };
+
+Status check_start_options(const FollowOptions& options) {
+  if (options.from_sequence && options.after_event) {
+    return Error{ErrorCode::kInvalidArgument, "--from and --after exclude each other"};
+  }
+  const std::uint64_t from_sequence = options.from_sequence.value_or(1);
+  if (from_sequence <= 1 || options.accepts_any_history) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "a rollback can give sequence number {} to another event; use --after with the last event's id, "
+                    "or --resume, or add --any-history to --from",
+                    from_sequence);
+}
 
 // The last printed event, by get_dataset_key().
 using Positions = std::map<std::string, pb::EventIdentity>;
@@ -34,7 +53,7 @@ std::string get_dataset_key(const nlohmann::json& line) {
 }
 
 // A trimmed event has another time at each site.
-pb::EventIdentity get_event_identity(const nlohmann::json& line) {
+pb::EventIdentity parse_logged_event(const nlohmann::json& line) {
   const auto time = line.find("time_unix_ns");
   const auto type = line.find("type");
   const bool has_time = time != line.end() && time->is_number_integer() && type != line.end() && *type != "trimmed";
@@ -62,7 +81,7 @@ Result<Positions> load_positions(const std::string& path) {
       return make_error(ErrorCode::kInvalidArgument, "{} is not the output of 'follow --json --resume'", path);
     }
     pb::EventIdentity& position = positions[get_dataset_key(line)];
-    if (line["sequence"].get<std::uint64_t>() >= position.sequence()) position = get_event_identity(line);
+    if (line["sequence"].get<std::uint64_t>() >= position.sequence()) position = parse_logged_event(line);
   }
   if (input.bad()) return make_system_error(errno, path);
   if (lacks_newline && std::filesystem::is_regular_file(path)) RETURN_IF_ERROR(end_last_line(path));
@@ -81,6 +100,7 @@ Task<Status> print_event(Session& session, bool names_dataset, std::string datas
   if (is_file_event(event))
     json.add_number("size", event.size()).add_string("checksum", format_checksum(event.checksum()));
   json.add_number("file_id", event.file_id()).add_number("time_unix_ns", event.time_unix_ns());
+  json.add_string("id", format_event_id(get_event_identity(event)));
   if (names_dataset) json.add_string("dataset", dataset_path);
   const std::string subject =
       escape_control_characters(event.old_path().empty() ? path : event.old_path() + " -> " + path);
@@ -96,8 +116,8 @@ Task<Result<pb::DatasetState>> follow_proposal(Session& session, const FollowOpt
   }
   const auto get_resumed_event = [&](const std::string& path) {
     const std::string key = get_dataset_key(nlohmann::json::parse(JsonObject().add_string("dataset", path).get_text()));
-    const bool starts_later = path == options.dataset_path && options.from_sequence > positions[key].sequence() + 1;
-    return starts_later ? make_event_identity(options.from_sequence - 1, 0) : positions[key];
+    const pb::EventIdentity start = options.get_start_position();
+    return path == options.dataset_path && start.sequence() > positions[key].sequence() ? start : positions[key];
   };
   ProposalFollower follower(session, options.dataset_path, std::move(directory), get_resumed_event,
                             std::bind_front(print_event, std::ref(session), true));
@@ -109,22 +129,24 @@ Task<Result<pb::DatasetState>> follow_proposal(Session& session, const FollowOpt
 Task<Result<pb::DatasetState>> follow_dataset(Session& session, const FollowOptions& options,
                                               std::optional<OutputDirectory> directory) {
   const auto visitor = std::bind_front(print_event, std::ref(session), false, options.dataset_path);
-  const auto source = std::bind_front(&StoreReader::follow_dataset, &session.get_reader(), options.dataset_path);
-  if (!directory) co_return co_await source(options.from_sequence, visitor);
+  const std::uint64_t from_sequence = options.get_start_position().sequence() + 1;
+  const auto source = std::bind_front(&StoreReader::resume_dataset, &session.get_reader(), options.dataset_path,
+                                      options.after_event.value_or(pb::EventIdentity()));
+  if (!directory) co_return co_await source(from_sequence, visitor);
   TransferPool pool(session);
   RootModeFollower root_mode(session, *directory, options.dataset_path);
   DatasetMirror mirror(session, pool, *std::move(directory), options.dataset_path, &root_mode);
-  CO_RETURN_IF_ERROR(co_await mirror.check_skipped_history(options.from_sequence));
-  co_return co_await mirror.mirror_events(source, options.from_sequence, visitor);
+  co_return co_await mirror.mirror_events(source, from_sequence, visitor);
 }
 
 Task<Status> run_follow(Session& session, const FollowOptions& options) {
+  CO_RETURN_IF_ERROR(check_start_options(options));
   const std::size_t depth = get_path_depth(options.dataset_path);
   const bool has_datasets = depth < get_dataset_depth(session.get_reader().get_settings(), options.dataset_path);
   const bool follows_datasets = has_datasets && !options.skips_datasets && depth >= kProposalDepth;
   if (options.resume_path && has_datasets && !follows_datasets) {
     co_return make_error(ErrorCode::kInvalidArgument,
-                         "--resume is for a dataset, or a proposal with its datasets; use --from for {}",
+                         "--resume is for a dataset, or a proposal with its datasets; use --after for {}",
                          options.dataset_path);
   }
   std::optional<OutputDirectory> directory;
@@ -147,8 +169,12 @@ void add_follow_command(Command parent) {
   auto& options = command.create_options<FollowOptions>();
   command.add_argument("DATASET", "Store path of the dataset or proposal, which need not exist yet",
                        store_parsed(options.dataset_path, normalize_path));
-  command.add_option("--from", "N", "First sequence number (default: 1)",
+  command.add_option("--after", "ID", "Continue after the event with this id, from an earlier --json output",
+                     store_parsed(options.after_event, parse_event_id));
+  command.add_option("--from", "N", "First sequence number (default: 1); a later one needs --any-history",
                      store_parsed(options.from_sequence, parse_unsigned_integer));
+  command.add_flag("--any-history", "Accept --from although a rollback may have renumbered the events",
+                   options.accepts_any_history);
   command.add_option("--output-directory", "DIR",
                      "Download each file before its event is printed, and apply renames and deletions",
                      store_parsed(options.output_directory, copy_text));

@@ -7,8 +7,10 @@
 #include "cli/session.h"
 #include "client/dataset_copy.h"
 #include "client/deleted_files.h"
+#include "client/remote_safety.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
+#include "topology/map_entries.h"
 
 namespace paldera {
 namespace {
@@ -35,6 +37,10 @@ class DatasetStates {
   Task<Result<std::optional<pb::DatasetState>>> read_state(pb::Entry entry) {
     const std::string dataset_path = get_dataset_path(entry);
     if (const auto known = states_.find(dataset_path); known != states_.end()) co_return known->second;
+    if (session_.has_client()) {
+      CO_ASSIGN_OR_RETURN(const auto state, co_await read_discarded_state(session_.get_client(), dataset_path));
+      if (state) co_return record_state(dataset_path, *state);
+    }
     pb::ReadEvents::Request request;
     request.set_dataset_path(dataset_path);
     const Result<pb::ReadEvents::Response> response = co_await reader_.read_events(request);
@@ -47,7 +53,8 @@ class DatasetStates {
 
   // Reads the states of the datasets among `page` concurrently. read_state() reports any error.
   Task<void> prefetch_states(const pb::ListDirectory::Response& page) {
-    if (session_.has_client() && session_.get_client().get_view().get_format_version() >= 2) {
+    // At a fenced site a dataset may have the state of a discarded history instead.
+    if (session_.has_client() && session_.get_client().get_view().get_map().role() != pb::SITE_ROLE_FENCED) {
       co_await prefetch_by_shard(page);
     }
     std::vector<Task<Result<std::optional<pb::DatasetState>>>> reads;
@@ -103,7 +110,8 @@ std::int64_t get_modification_time(const pb::Entry& entry) {
   return attributes.has_modification_unix_ns() ? attributes.modification_unix_ns() : entry.creation_unix_ns();
 }
 
-JsonObject describe_entry(const pb::Entry& entry, std::optional<pb::DatasetState> dataset_state) {
+JsonObject describe_entry(const Session& session, const pb::Entry& entry,
+                          std::optional<pb::DatasetState> dataset_state) {
   JsonObject json;
   json.add_string("path", entry.path()).add_string("type", get_entry_type_name(entry)).add_number("size", entry.size());
   if (entry.type() == pb::ENTRY_TYPE_FILE) {
@@ -113,6 +121,12 @@ JsonObject describe_entry(const pb::Entry& entry, std::optional<pb::DatasetState
   }
   json.add_number("sequence", entry.has_staged() ? std::nullopt : std::optional(entry.sequence()));
   json.add_boolean("remote_safe", entry.is_remote_safe());
+  // A gateway reports only whether the entry is remote-safe.
+  if (session.has_client() || entry.is_remote_safe()) {
+    json.add_boolean("acknowledged", is_entry_acknowledged(entry));
+  } else {
+    json.add_null("acknowledged");
+  }
   if (entry.has_staged()) {
     json.add_boolean("staged", true).add_boolean("open", entry.staged().is_open());
     json.add_number("link_count", entry.staged().link_count());
@@ -138,13 +152,14 @@ std::string format_annotated_path(const pb::Entry& entry) {
 
 std::string_view get_protection_name(const pb::Entry& entry) {
   if (entry.has_staged()) return "staged";
+  if (entry.is_acknowledged_without_lease()) return "unconfirmed";
   return entry.is_remote_safe() ? "remote-safe" : "local";
 }
 
 Task<Status> print_entry(Session& session, DatasetStates& states, pb::Entry entry) {
   CO_ASSIGN_OR_RETURN(const std::optional<pb::DatasetState> state, co_await states.read_state(entry));
   if (session.get_options().prints_json) {
-    co_await session.print_line(describe_entry(entry, state).get_text());
+    co_await session.print_line(describe_entry(session, entry, state).get_text());
   } else {
     std::string text = format_annotated_path(entry);
     // Beamline and proposal directories normally stay open.
@@ -224,9 +239,17 @@ Task<Status> run_stat(Session& session, const ListingOptions& options) {
   StoreReader& client = session.get_reader();
   CO_ASSIGN_OR_RETURN(pb::Entry entry, co_await client.look_up_entry(options.path));
   entry.set_is_remote_safe(co_await client.compute_remote_safety(entry));
+  if (session.has_client() && !entry.is_remote_safe() &&
+      has_replica_site(session.get_client().get_view().get_map().role())) {
+    pb::ListDirectory::Response page;
+    *page.add_entries() = std::move(entry);
+    RemoteSafety remote_safety(session.get_client());
+    co_await remote_safety.mark_directories(page);
+    entry = page.entries(0);
+  }
   DatasetStates states(session);
   CO_ASSIGN_OR_RETURN(const std::optional<pb::DatasetState> state, co_await states.read_state(entry));
-  JsonObject json = describe_entry(entry, state);
+  JsonObject json = describe_entry(session, entry, state);
   std::string text;
   append_report_line(text, "Path", format_annotated_path(entry));
   append_report_line(text, "Type", get_entry_type_name(entry));
@@ -238,6 +261,8 @@ Task<Status> run_stat(Session& session, const ListingOptions& options) {
                      entry.has_staged() ? "none: it is staged, and can change" : std::to_string(entry.sequence()));
   append_report_line(text, "Modified", format_unix_time(get_modification_time(entry)));
   append_report_line(text, "Remote-safe", entry.is_remote_safe() ? "yes" : "no");
+  if (entry.is_acknowledged_without_lease())
+    append_report_line(text, "Acknowledged", "yes, but the replica site is not in contact");
   if (entry.type() == pb::ENTRY_TYPE_FILE) {
     append_report_line(text, "Size", fmt::format("{} bytes ({})", entry.size(), format_size(entry.size())));
     append_report_line(text, "Checksum", format_checksum(entry.checksum()));

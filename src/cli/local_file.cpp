@@ -8,9 +8,10 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
+#include <future>
 #include <system_error>
 
+#include "base/timespec.h"
 #include "base/units.h"
 
 namespace paldera {
@@ -18,6 +19,11 @@ namespace {
 
 // Two full rows of the default code, so that the writer encodes the block without copying it.
 constexpr std::uint64_t kReadBlockBytes = 5 * kMiB;
+// A piece is still in the cache when it is checksummed.
+constexpr std::uint64_t kReadPieceBytes = 256 * kKiB;
+// A smaller file is read again in less time than a WriterWatch takes to end, or than threads save.
+constexpr std::uint64_t kLargeFileBytes = 32 * kMiB;
+constexpr std::size_t kSecondReadThreadCount = 4;
 
 // Returns true if the failed call should be repeated. An inherited descriptor may be non-blocking.
 bool wait_for_retry(int descriptor, short events) {
@@ -67,12 +73,7 @@ Status close_output(FileDescriptor descriptor, std::string_view name) {
   return close(descriptor.release()) == 0 ? Status{} : make_system_error(errno, name);
 }
 
-std::int64_t get_modification_unix_ns(const struct stat& status) {
-  constexpr std::int64_t kNanosecondsPerSecond = 1'000'000'000;
-  constexpr std::int64_t kMaxSeconds = INT64_MAX / kNanosecondsPerSecond - 1;
-  return std::clamp<std::int64_t>(status.st_mtim.tv_sec, -kMaxSeconds, kMaxSeconds) * kNanosecondsPerSecond +
-         status.st_mtim.tv_nsec;
-}
+std::int64_t get_modification_unix_ns(const struct stat& status) { return from_timespec(status.st_mtim); }
 
 Result<std::shared_ptr<LocalSourceFile>> LocalSourceFile::create(FileDescriptor descriptor, std::string name) {
   auto source = std::make_shared<LocalSourceFile>();
@@ -92,18 +93,17 @@ Result<std::shared_ptr<LocalSourceFile>> LocalSourceFile::open_path(const std::s
 void LocalSourceFile::detect_mapped_writes() {
   if (!S_ISREG(status_.st_mode) || status_.st_size == 0) return;
   const int file = descriptor_.get();
-  // A read lease is refused while the file is open or mapped for writing. Unlike SIGIO, SIGURG is ignored by default.
-  needs_second_read_ = fcntl(file, F_SETSIG, SIGURG) != 0 || fcntl(file, F_SETLEASE, F_RDLCK) != 0;
-  if (!needs_second_read_) fcntl(file, F_SETLEASE, F_UNLCK);
-  needs_second_read_ |= !records_mapped_writes(file);
+  if (records_mapped_writes(file)) {
+    does_change_time_suffice_ = has_no_writer(file);
+  } else if (std::cmp_greater_equal(status_.st_size, kLargeFileBytes)) {
+    writer_watch_ = WriterWatch(file);
+  }
   records_blocks_ = true;
 }
 
-void LocalSourceFile::record_block(std::uint64_t offset, const Buffer& block) {
-  if (!records_blocks_) return;
-  const ReadBlock read_block{offset, {block.size(), compute_checksum(block)}};
+void LocalSourceFile::record_block(std::uint64_t offset, ContentSummary content) {
   const std::lock_guard lock(read_blocks_mutex_);
-  read_blocks_.push_back(read_block);
+  read_blocks_.push_back({offset, content});
 }
 
 Result<Buffer> LocalSourceFile::read_block() {
@@ -118,9 +118,12 @@ Result<Buffer> LocalSourceFile::read_block() {
     const ssize_t count = read(descriptor_.get(), block.data() + filled_size, block.size() - filled_size);
     if (count < 0 && !wait_for_retry(descriptor_.get(), POLLIN)) return make_system_error(errno, name_);
     if (count > 0) filled_size += count;
-    if (count == 0 || filled_size == block.size()) record_block(offset, block.get_slice(0, filled_size));
+    if (records_blocks_ && (count == 0 || filled_size == block.size())) {
+      record_block(offset, {filled_size, compute_checksum(block.get_slice(0, filled_size))});
+    }
     if (count == 0) {
       RETURN_IF_ERROR(check_unchanged());
+      writer_watch_ = {};
       descriptor_ = {};
     }
   }
@@ -140,21 +143,28 @@ std::optional<std::uint64_t> LocalSourceFile::reserve_block() {
 }
 
 Result<Buffer> LocalSourceFile::read_reserved_block(std::uint64_t offset) {
-  ASSIGN_OR_RETURN(Buffer block, read_range(offset, kReadBlockBytes));
-  record_block(offset, block);
+  Buffer block = Buffer::allocate(kReadBlockBytes);
+  ASSIGN_OR_RETURN(const Checksum checksum, read_range(offset, block.size(), block));
+  if (records_blocks_) record_block(offset, {block.size(), checksum});
   return block;
 }
 
-Result<Buffer> LocalSourceFile::read_range(std::uint64_t offset, std::uint64_t size) const {
-  Buffer block = Buffer::allocate(size);
-  for (std::size_t filled_size = 0; filled_size < block.size();) {
-    const ssize_t count = pread(descriptor_.get(), block.data() + filled_size, block.size() - filled_size,
-                                static_cast<off_t>(offset + filled_size));
+// A `destination` of less than `size` bytes is reused as a ring.
+Result<Checksum> LocalSourceFile::read_range(std::uint64_t offset, std::uint64_t size,
+                                             const Buffer& destination) const {
+  Checksum checksum = 0;
+  for (std::uint64_t position = 0; position < size;) {
+    const std::size_t piece_offset = position % destination.size();
+    std::uint8_t* const piece = destination.data() + piece_offset;
+    const std::size_t piece_size = std::min({size - position, destination.size() - piece_offset, kReadPieceBytes});
+    const ssize_t count = pread(descriptor_.get(), piece, piece_size, static_cast<off_t>(offset + position));
     if (count < 0 && !wait_for_retry(descriptor_.get(), POLLIN)) return make_system_error(errno, name_);
     if (count == 0) return make_change_error();
-    if (count > 0) filled_size += count;
+    if (count < 0) continue;
+    checksum = compute_checksum({piece, static_cast<std::size_t>(count)}, checksum);
+    position += count;
   }
-  return block;
+  return checksum;
 }
 
 Result<ContentSummary> LocalSourceFile::summarize_content() {
@@ -166,17 +176,42 @@ Result<ContentSummary> LocalSourceFile::summarize_content() {
   return summary;
 }
 
+bool LocalSourceFile::needs_second_read(const struct stat& current_status) const {
+  // A writer can restore the modification time, but not the change time. A rename or a chmod changes that too.
+  return current_status.st_ctim.tv_sec != status_.st_ctim.tv_sec ||
+         current_status.st_ctim.tv_nsec != status_.st_ctim.tv_nsec ||
+         !(does_change_time_suffice_ || writer_watch_.has_had_no_writer());
+}
+
+Status LocalSourceFile::compare_blocks(std::span<const ReadBlock> blocks) const {
+  for (const auto& [offset, content] : blocks) {
+    const Buffer piece = Buffer::allocate(std::min(content.size, kReadPieceBytes));
+    ASSIGN_OR_RETURN(const Checksum checksum, read_range(offset, content.size, piece));
+    if (checksum != content.checksum) return make_change_error();
+  }
+  return {};
+}
+
+Status LocalSourceFile::compare_all_blocks() const {
+  if (read_size_ < kLargeFileBytes) return compare_blocks(read_blocks_);
+  const std::size_t part_size = divide_rounding_up(read_blocks_.size(), kSecondReadThreadCount);
+  std::vector<std::future<Status>> parts;
+  for (std::size_t index = 0; index < read_blocks_.size(); index += part_size) {
+    const auto blocks = std::span(read_blocks_).subspan(index, std::min(part_size, read_blocks_.size() - index));
+    // If no thread can be started, get() runs the function.
+    parts.push_back(
+        std::async(std::launch::async | std::launch::deferred, [=, this] { return compare_blocks(blocks); }));
+  }
+  for (std::future<Status>& part : parts) RETURN_IF_ERROR(part.get());
+  return {};
+}
+
 Status LocalSourceFile::check_unchanged() const {
   if (!S_ISREG(status_.st_mode)) return {};
   struct stat current{};
   if (fstat(descriptor_.get(), &current) != 0) return make_system_error(errno, name_);
-  // A writer can restore the modification time, but not the change time. A rename or a chmod changes that too.
-  if (needs_second_read_ || current.st_ctim.tv_sec != status_.st_ctim.tv_sec ||
-      current.st_ctim.tv_nsec != status_.st_ctim.tv_nsec) {
-    for (const auto& [offset, content] : read_blocks_) {
-      ASSIGN_OR_RETURN(const Buffer block, read_range(offset, content.size));
-      if (compute_checksum(block) != content.checksum) return make_change_error();
-    }
+  if (needs_second_read(current)) {
+    RETURN_IF_ERROR(compare_all_blocks());
     if (fstat(descriptor_.get(), &current) != 0) return make_system_error(errno, name_);
   }
   if (current.st_size == status_.st_size && get_modification_unix_ns(current) == get_modification_unix_ns(status_)) {

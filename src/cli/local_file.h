@@ -12,6 +12,7 @@
 #include "base/checksum.h"
 #include "base/file_descriptor.h"
 #include "base/result.h"
+#include "cli/writer_watch.h"
 
 // Blocking operations on local files, for worker threads.
 namespace paldera {
@@ -42,10 +43,11 @@ class LocalSourceFile {
   static Result<std::shared_ptr<LocalSourceFile>> open_path(const std::string& path);
 
   // Call it before the first read. A store through a shared mapping may leave the size and the times unchanged, so
-  // unless the file has no writer and the change time rules out a later one, the last read_block() reads it again.
+  // unless the kernel rules out every writer, the last read_block() reads the file again.
   void detect_mapped_writes();
 
   const struct stat& get_status() const { return status_; }
+  int get_descriptor() const { return descriptor_.get(); }
   bool is_at_end() const { return !descriptor_.is_open(); }
   // Returns the next few MiB. At the end it closes the file, and fails if a regular file changed since it was opened.
   Result<Buffer> read_block();
@@ -61,8 +63,11 @@ class LocalSourceFile {
     ContentSummary content;
   };
 
-  Result<Buffer> read_range(std::uint64_t offset, std::uint64_t size) const;
-  void record_block(std::uint64_t offset, const Buffer& block);
+  Result<Checksum> read_range(std::uint64_t offset, std::uint64_t size, const Buffer& destination) const;
+  void record_block(std::uint64_t offset, ContentSummary content);
+  bool needs_second_read(const struct stat& current_status) const;
+  Status compare_blocks(std::span<const ReadBlock> blocks) const;
+  Status compare_all_blocks() const;
   Status check_unchanged() const;
   Error make_change_error() const;
 
@@ -71,7 +76,8 @@ class LocalSourceFile {
   struct stat status_{};
   std::uint64_t read_size_ = 0;
   bool records_blocks_ = false;
-  bool needs_second_read_ = false;  // Whatever the change time is.
+  bool does_change_time_suffice_ = false;  // To detect every writer.
+  WriterWatch writer_watch_;
   std::mutex read_blocks_mutex_;
   std::vector<ReadBlock> read_blocks_;  // Only for the second read.
 };

@@ -24,24 +24,6 @@ Result<bool> set_aside_removed_files(const OutputDirectory& directory, const std
   return has_unknown_entry;
 }
 
-void collect_last_sources(const OutputDirectory& directory, const std::string& path, const std::string& dataset_path,
-                          std::uint64_t end_sequence, std::vector<FileSource>& sources) {
-  const Result<std::vector<std::string>> names = directory.list_names(path);
-  if (!names.is_ok()) return;
-  for (const std::string& name : *names) {
-    const std::string child_path = path.empty() ? name : fmt::format("{}/{}", path, name);
-    const std::optional<FileSource> source = directory.find_source(child_path);
-    if (!source) {
-      const Result<std::optional<mode_t>> type = directory.find_file_type(child_path);
-      if (type.is_ok() && *type == S_IFDIR)
-        collect_last_sources(directory, child_path, dataset_path, end_sequence, sources);
-    } else if (source->dataset_path == dataset_path && source->file_id != 0 && source->file_id < end_sequence) {
-      if (!sources.empty() && sources.front().file_id < source->file_id) sources.clear();
-      if (sources.empty() || sources.front().file_id == source->file_id) sources.push_back(*source);
-    }
-  }
-}
-
 Status apply_rename(const OutputDirectory& directory, const std::string& old_path, const std::string& new_path) {
   // The entry is absent if it is older than --from, or if an interrupted run has renamed it.
   ASSIGN_OR_RETURN(const std::optional<mode_t> type, directory.find_file_type(old_path));

@@ -12,9 +12,5 @@ Result<bool> set_aside_removed_files(const OutputDirectory& directory, const std
 Status apply_rename(const OutputDirectory& directory, const std::string& old_path, const std::string& new_path);
 // For a directory, a link or a change of attributes. `creation` is the event, or the one that it restores.
 Status apply_entry_event(const OutputDirectory& directory, const pb::Event& creation, const std::string& path);
-// Keeps in `sources` the downloads of the dataset below `path` that have the highest file id below `end_sequence`.
-// Skips what cannot be read.
-void collect_last_sources(const OutputDirectory& directory, const std::string& path, const std::string& dataset_path,
-                          std::uint64_t end_sequence, std::vector<FileSource>& sources);
 
 }  // namespace paldera

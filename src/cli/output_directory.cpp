@@ -16,7 +16,9 @@
 #include <sstream>
 
 #include "base/path.h"
+#include "base/timespec.h"
 #include "base/units.h"
+#include "cli/file_attributes.h"
 #include "cli/name_collision.h"
 
 namespace paldera {
@@ -24,7 +26,6 @@ namespace {
 
 constexpr int kDirectoryFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
 constexpr const char* kCheckpointAttribute = "user.paldera.checkpoint";
-constexpr const char* kAppliedPrefixAttribute = "user.paldera.applied_prefix";
 constexpr const char* kCheckpointFileName = ".paldera-checkpoint";
 constexpr const char* kSourceAttribute = "user.paldera.source";
 constexpr const char* kSupersededDirectoryName = ".paldera-superseded";
@@ -50,9 +51,7 @@ std::string generate_temporary_name() {
 std::array<timespec, 2> make_file_times(const pb::Attributes& attributes) {
   const timespec unchanged{.tv_nsec = UTIME_OMIT};
   if (!attributes.has_modification_unix_ns()) return {unchanged, unchanged};
-  const std::chrono::nanoseconds time(attributes.modification_unix_ns());
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
-  return {unchanged, timespec{.tv_sec = seconds.count(), .tv_nsec = (time - seconds).count()}};
+  return {unchanged, to_timespec(attributes.modification_unix_ns())};
 }
 
 // Set-user-ID and set-group-ID bits are dropped, because the local owner differs from the writer.
@@ -434,6 +433,11 @@ Status OutputDirectory::set_attributes(const std::string& path, const pb::Attrib
   return {};
 }
 
+Status OutputDirectory::preserve_attributes(const std::string& path, const pb::Attributes& attributes) const {
+  ASSIGN_OR_RETURN(const Location location, resolve_path(path, false));
+  return apply_preserved_attributes(location.directory.get(), location.name, attributes, get_display_path(path));
+}
+
 Status OutputDirectory::rename_entry(const std::string& old_path, const std::string& new_path) const {
   ASSIGN_OR_RETURN(const Location source, resolve_path(old_path, false));
   ASSIGN_OR_RETURN(const Location target, resolve_path(new_path, true));
@@ -535,18 +539,6 @@ Result<std::string> OutputDirectory::load_checkpoint() const {
   }
   if (size < 0) return make_system_error(errno, fmt::format("cannot read the checkpoint of {}", root_path_));
   return text.substr(0, size);
-}
-
-Status OutputDirectory::store_applied_prefix(const std::string& text) const {
-  const FileDescriptor root(openat(root_->get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (root.is_open() && fsetxattr(root.get(), kAppliedPrefixAttribute, text.data(), text.size(), 0) == 0) return {};
-  return make_system_error(errno, fmt::format("cannot store the applied prefix of {}", root_path_));
-}
-
-std::string OutputDirectory::load_applied_prefix() const {
-  std::string text(kMaxCheckpointBytes, '\0');
-  text.resize(std::max<ssize_t>(getxattr(root_path_.c_str(), kAppliedPrefixAttribute, text.data(), text.size()), 0));
-  return text;
 }
 
 }  // namespace paldera

@@ -101,6 +101,8 @@ class OutputDirectory {
   Result<std::optional<mode_t>> find_file_type(const std::string& path) const;
   // Applies the permission bits and the modification time, where they are set.
   Status set_attributes(const std::string& path, const pb::Attributes& attributes) const;
+  // Applies the owner, the access time and the extended attributes, where they are set.
+  Status preserve_attributes(const std::string& path, const pb::Attributes& attributes) const;
   Status rename_entry(const std::string& old_path, const std::string& new_path) const;
   // Nothing unless `path` is a symbolic link.
   std::optional<std::string> find_link_target(const std::string& path) const;
@@ -117,10 +119,6 @@ class OutputDirectory {
   Status store_checkpoint(const std::string& text) const;
   // Empty if there is none.
   Result<std::string> load_checkpoint() const;
-  // Another short text that belongs to the root. It requires extended attributes, as the sources of downloads do.
-  Status store_applied_prefix(const std::string& text) const;
-  // Empty if there is none, or if it cannot be read.
-  std::string load_applied_prefix() const;
 
  private:
   struct Location {

@@ -141,9 +141,7 @@ Task<Result<pb::DatasetState>> ProposalFollower::read_new_events(Feed& feed, std
     const std::uint64_t last_sequence = get_last_readable_sequence(feed, page.dataset());
     for (pb::Event& event : *page.mutable_events()) {
       if (event.sequence() > last_sequence) break;
-      // A trimmed event has another time at each site.
-      feed.last_event =
-          make_event_identity(event.sequence(), event.type() == pb::EVENT_TYPE_TRIMMED ? 0 : event.time_unix_ns());
+      feed.last_event = get_event_identity(event);
       // A replica site may have lacked the resumed event at the first read.
       if (is_replaced_event(feed.resumed_event, feed.last_event)) co_return make_replaced_history_error(feed.path);
       CO_RETURN_IF_ERROR(co_await dispatch_event(feed, std::move(event), visitor));

@@ -9,6 +9,7 @@
 #include "cli/held_back_dataset.h"
 #include "cli/session.h"
 #include "client/deleted_files.h"
+#include "client/remote_safety.h"
 #include "metadata/state/missing_files.h"
 #include "proto/replication.pb.h"
 #include "replication/dataset_positions.h"
@@ -77,7 +78,7 @@ Task<void> start_export(Session& session, TransferPool& pool, ExportTree& tree, 
   co_await pool.start_transfer(entry.size(), download_missing_file(session, pool, tree.root, std::move(item)));
 }
 
-// The files and links of the dataset below request.path that are not remote-safe.
+// The files and links of the dataset below request.path that the peer has not acknowledged.
 Task<Status> export_directory(Session& session, TransferPool& pool, ExportTree& tree, std::string dataset_path,
                               ListRequest request) {
   Client& client = session.get_client();
@@ -94,7 +95,7 @@ Task<Status> export_directory(Session& session, TransferPool& pool, ExportTree& 
                        "exported; repeat this command a minute after its writer has ended",
                        entry.path()));
       }
-      if (entry.type() != pb::ENTRY_TYPE_DIRECTORY && !entry.is_remote_safe()) {
+      if (entry.type() != pb::ENTRY_TYPE_DIRECTORY && !is_entry_acknowledged(entry)) {
         co_await start_export(session, pool, tree, dataset_path, entry);
       } else if (entry.type() == pb::ENTRY_TYPE_DIRECTORY &&
                  get_directory_dataset(client.get_settings(), entry.path()) == dataset_path) {
@@ -217,8 +218,8 @@ Task<Status> print_replication_status(Session& session) {
 void add_replication_commands(Command admin) {
   auto& options = admin.create_options<ReplicationOptions>();
 
-  Command export_files =
-      admin.add_command("export-unreplicated", "At a primary: download the files that are not remote-safe");
+  Command export_files = admin.add_command("export-unreplicated",
+                                           "At a primary: download the files that the replica has not acknowledged");
   export_files.add_argument("DIR", "Local directory", store_text(options.path));
   export_files.set_client_action([&options](Session& session) { return export_unreplicated(session, options); });
 

@@ -16,6 +16,7 @@ constexpr int kFenceTimeoutFactor = 30;
 struct RoleOptions {
   std::string new_primary_name;
   bool is_confirmed = false;
+  bool is_not_restored = false;
   std::optional<Duration> timeout;
 };
 
@@ -65,9 +66,11 @@ Task<Status> rejoin_site(SiteOperator& site, const RoleOptions& options) {
   Session& session = site.get_session();
   const ClusterView& view = session.get_client().get_view();
   CO_RETURN_IF_ERROR(co_await session.confirm_action(
-      fmt::format("Copy this site's unreplicated files to site {}, and become its replica? Names that neither site "
-                  "has are absent afterwards, so this site must not have been restored from an older copy.",
-                  view.get_map().peer().site_name()),
+      fmt::format("Copy this site's unreplicated files to site {}, and become its replica?{}",
+                  view.get_map().peer().site_name(),
+                  options.is_not_restored ? " Names that neither site has are absent afterwards, so this site must not "
+                                            "have been restored from an older copy."
+                                          : ""),
       options.is_confirmed));
   CO_RETURN_IF_ERROR(co_await site.wait_until(
       "the promoted site has fenced this site",
@@ -79,7 +82,8 @@ Task<Status> rejoin_site(SiteOperator& site, const RoleOptions& options) {
   const auto print_merge = [&session](std::string dataset_path, pb::ReconcileDataset::Response outcome) {
     return print_reconciliation(session, std::move(dataset_path), std::move(outcome));
   };
-  co_return co_await hand_over_primary_role(site, HandoverClient(session.get_client(), true, print_merge));
+  co_return co_await hand_over_primary_role(
+      site, HandoverClient(session.get_client(), true, options.is_not_restored, print_merge));
 }
 
 }  // namespace
@@ -100,7 +104,9 @@ void add_role_commands(Command admin) {
   admin.add_command("cancel-switch", "At the primary: end an unfinished switch, and accept writes again")
       .set_client_action(cancel_switch);
   add_command("rejoin", "At a site that was declared lost: return its unreplicated files and become the replica",
-              rejoin_site);
+              rejoin_site)
+      .add_flag("--not-restored", "This site is no older copy, so the interrupted datasets need no finish",
+                options.is_not_restored);
 }
 
 }  // namespace paldera

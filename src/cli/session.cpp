@@ -70,7 +70,7 @@ Result<std::string> load_ca_certificate(const GlobalOptions& options) {
   return Error{ErrorCode::kInvalidArgument, certificate.get_error().message};
 }
 
-Task<Status> Session::connect_reader() {
+Task<Status> Session::connect_reader(Deadline gateway_deadline) {
   const bool uses_default = options_.endpoint.empty() && options_.config_path.empty();
   const std::string endpoint = uses_default ? read_variable("PALDERA_ENDPOINT") : options_.endpoint;
   if (endpoint.empty()) co_return co_await connect_client();
@@ -80,7 +80,10 @@ Task<Status> Session::connect_reader() {
     co_return Error{ErrorCode::kInvalidArgument, "an endpoint needs PALDERA_ACCESS_KEY and PALDERA_SECRET_KEY"};
   }
   CO_ASSIGN_OR_RETURN(options.connect_options.ca_certificate, load_ca_certificate(options_));
-  CO_ASSIGN_OR_RETURN(gateway_client_, co_await s3::GatewayClient::connect(loop_, std::move(options)));
+  auto connection = s3::GatewayClient::connect(loop_, std::move(options));
+  if (gateway_deadline != kNoDeadline)
+    connection = run_with_deadline(get_clock(), gateway_deadline, std::move(connection));
+  CO_ASSIGN_OR_RETURN(gateway_client_, co_await std::move(connection));
   co_return Status{};
 }
 

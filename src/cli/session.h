@@ -28,7 +28,8 @@ class Session {
   // Requires connect_client().
   Client& get_client() { return *client_; }
   // Connects to the gateway if there is an endpoint, and is otherwise connect_client().
-  Task<Status> connect_reader();
+  // kTimeout if a gateway has not answered at `gateway_deadline`.
+  Task<Status> connect_reader(Deadline gateway_deadline = kNoDeadline);
   // Repeats connect_reader() while the site is unreachable, and says so once on standard error.
   Task<Status> wait_for_reader();
   // Requires connect_reader() or connect_client().

@@ -1,11 +1,16 @@
+#include <set>
+
 #include "base/log.h"
+#include "base/path.h"
 #include "cli/commands.h"
 #include "cli/dataset_entries.h"
 #include "cli/descriptions.h"
 #include "cli/exit_status.h"
 #include "cli/moved_files.h"
 #include "cli/session.h"
+#include "client/dataset_copy.h"
 #include "client/deleted_files.h"
+#include "proto/compared_shards.pb.h"
 #include "proto/replication.pb.h"
 #include "replication/dataset_positions.h"
 #include "replication/surviving_datasets.h"
@@ -14,8 +19,11 @@
 namespace paldera {
 namespace {
 
+constexpr Duration kLeasePollInterval = 1s;
+
 struct SiteLossOptions {
   bool is_confirmed = false;
+  std::string replica_name;
 };
 
 Task<void> print_dataset(Session& session, const pb::Dataset& dataset) {
@@ -56,6 +64,89 @@ Task<Status> print_loss_report(Session& session, const std::map<std::string, pb:
   });
 }
 
+// After an error, the command that follows reports the cause.
+Task<void> wait_for_earlier_lease(Session& session) {
+  for (bool is_first = true;; is_first = false) {
+    const auto lease = co_await session.get_client().call_site<pb::GetEarlierLease>({});
+    if (!lease.is_ok() || lease->remaining_ns() == 0) co_return;
+    const Duration remaining(lease->remaining_ns());
+    if (is_first) {
+      print_notice(
+          fmt::format("all servers of this site were restarted; waiting {:.0f} s for the end of the primary's lease",
+                      to_seconds(remaining)));
+    }
+    co_await session.get_clock().sleep_for(std::min(remaining, kLeasePollInterval));
+  }
+}
+
+Task<Status> confirm_history(Session& session, const SiteLossOptions& options) {
+  CO_RETURN_IF_ERROR(co_await session.confirm_action(
+      fmt::format(
+          "Serve users without a comparison with the peer site? Site {} must not have been emptied, or restored "
+          "from an older copy.",
+          session.get_client().get_settings().site_name()),
+      options.is_confirmed));
+  co_await wait_for_earlier_lease(session);
+  co_return to_status(co_await session.get_client().call_site<pb::ConfirmHistory>({}));
+}
+
+// The directories of datasets that may lack events of the lost primary, parents first.
+Task<Result<std::vector<pb::Dataset>>> list_interrupted_directories(Client& client) {
+  CO_ASSIGN_OR_RETURN(auto datasets, co_await list_surviving_datasets(client, 0));
+  // A site that has replicated nothing has no record of the root.
+  if (const auto [root, is_new] = datasets.try_emplace("/"); is_new) {
+    root->second.set_path("/");
+    root->second.set_may_lack_events(true);
+  }
+  std::vector<pb::Dataset> directories;
+  for (const auto& [path, dataset] : datasets) {
+    if (get_path_depth(path) < get_dataset_depth(client.get_settings(), path) &&
+        dataset.state() != pb::DATASET_STATE_REMOVED && !check_no_events_lost(dataset).is_ok()) {
+      directories.push_back(dataset);
+    }
+  }
+  co_return directories;
+}
+
+Task<Status> resume_ingest(Session& session, const SiteLossOptions& options) {
+  Client& client = session.get_client();
+  if (!client.get_view().get_map().has_lost_primary()) {
+    co_return make_error(ErrorCode::kConflict, "site {} was not promoted, so its names are known",
+                         client.get_settings().site_name());
+  }
+  CO_RETURN_IF_ERROR(co_await session.confirm_action(
+      "Finish / and every beamline and proposal directory? Datasets that only the lost primary had are absent "
+      "afterwards, and their names can be used again.",
+      options.is_confirmed));
+  // The children of a directory with outdated names are listed only after its finish.
+  std::set<std::string> visited_paths;
+  for (bool has_new_path = true; std::exchange(has_new_path, false);) {
+    CO_ASSIGN_OR_RETURN(const auto directories, co_await list_interrupted_directories(client));
+    for (const pb::Dataset& directory : directories) {
+      if (!visited_paths.insert(directory.path()).second) continue;
+      has_new_path = true;
+      const Status status =
+          co_await client.finish_dataset(directory.path(), directory.state() == pb::DATASET_STATE_ABORTED);
+      session.report_status(status);
+      if (status.is_ok()) {
+        co_await session.print_result(JsonObject().add_string("path", directory.path()),
+                                      "finished  " + escape_control_characters(directory.path()));
+      }
+    }
+  }
+  co_return Status{};
+}
+
+Task<Status> attach_replica(Session& session, const SiteLossOptions& options) {
+  CO_RETURN_IF_ERROR(co_await session.confirm_action(
+      fmt::format("Become the primary of the new site {}? The lost primary cannot rejoin afterwards.",
+                  options.replica_name),
+      options.is_confirmed));
+  pb::AttachReplica::Request request;
+  request.set_site_name(options.replica_name);
+  co_return to_status(co_await session.get_client().call_site<pb::AttachReplica>(request));
+}
+
 Task<Status> declare_primary_lost(Session& session, const SiteLossOptions& options) {
   Client& client = session.get_client();
   const pb::ClusterMap& map = client.get_view().get_map();
@@ -68,6 +159,7 @@ Task<Status> declare_primary_lost(Session& session, const SiteLossOptions& optio
       fmt::format("Declare site {} lost? It is fenced, and its unreplicated files are missing until it rejoins.",
                   map.peer().site_name()),
       options.is_confirmed));
+  co_await wait_for_earlier_lease(session);
   CO_ASSIGN_OR_RETURN(const auto response, co_await client.call_site<pb::DeclarePrimaryLost>({}));
   if (suspends_purges) {
     print_notice(
@@ -93,16 +185,22 @@ Task<Status> resume_purges(Session& session, const SiteLossOptions& options) {
 void add_site_loss_commands(Command admin) {
   auto& options = admin.create_options<SiteLossOptions>();
 
-  Command declare = admin.add_command("declare-primary-lost", "At the replica: fence the primary and accept writes");
-  declare.add_flag("-y,--yes", "Do not ask for confirmation", options.is_confirmed);
-  declare.set_footer(
-      "Prints every replicated dataset and every deleted file, and copies the sources of moves whose targets "
-      "were lost to /reconciled. Repeat it to print them again.");
-  declare.set_client_action([&options](Session& session) { return declare_primary_lost(session, options); });
-
-  Command resume = admin.add_command("resume-purges", "At a promoted site: let deleted files be purged again");
-  resume.add_flag("-y,--yes", "Do not ask for confirmation", options.is_confirmed);
-  resume.set_client_action([&options](Session& session) { return resume_purges(session, options); });
+  const auto add_command = [&](const std::string& name, const std::string& description,
+                               Task<Status> (*action)(Session&, const SiteLossOptions&)) {
+    Command command = admin.add_command(name, description);
+    command.add_flag("-y,--yes", "Do not ask for confirmation", options.is_confirmed);
+    command.set_client_action([&options, action](Session& session) { return action(session, options); });
+    return command;
+  };
+  add_command("confirm-history", "After a restart of all servers: serve users without the peer site", confirm_history);
+  add_command("declare-primary-lost", "At the replica: fence the primary and accept writes", declare_primary_lost)
+      .set_footer(
+          "Prints every replicated dataset and every deleted file, and copies the sources of moves whose targets "
+          "were lost to /reconciled. Repeat it to print them again.");
+  add_command("resume-ingest", "At a promoted site: let the mount and S3 clients make new datasets", resume_ingest);
+  add_command("resume-purges", "At a promoted site: let deleted files be purged again", resume_purges);
+  add_command("attach-replica", "At a promoted site: become the primary of a new, empty site", attach_replica)
+      .add_argument("SITE", "Name of the new site, as in [peer]", store_text(options.replica_name));
   add_role_commands(admin);
 }
 

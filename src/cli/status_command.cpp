@@ -249,6 +249,8 @@ JsonObject describe_status(const pb::SiteStatus& status, const Health& health) {
       .add_object("domains", describe_domains(status.domains()))
       .add_object("moves", describe_moves(status.moves()))
       .add_object("secret", describe_secret(status.secret()))
+      .add_number("history_wait_seconds",
+                  make_optional_if(status.has_history_wait_seconds(), status.history_wait_seconds()))
       .add_number("diverged_dataset_count", status.diverged_dataset_count())
       .add_array("held_back_datasets", describe_each(status.held_back_datasets(), describe_held_back_dataset))
       .add_array("beamlines", describe_each(status.beamlines(), describe_beamline))

@@ -9,6 +9,7 @@
 #include <list>
 
 #include "base/path.h"
+#include "cli/file_attributes.h"
 #include "topology/map_entries.h"
 
 namespace paldera {
@@ -18,11 +19,14 @@ namespace {
 constexpr std::size_t kStatusBatchSize = 512;
 constexpr std::size_t kReadAheadBlockCount = 4;
 
-pb::Attributes make_attributes(const struct stat& status) {
-  pb::Attributes attributes;
-  attributes.set_mode(status.st_mode & ALLPERMS);
-  attributes.set_modification_unix_ns(get_modification_unix_ns(status));
-  return attributes;
+// For a directory or a symbolic link.
+Result<pb::Attributes> read_item_attributes(const UploadItem& item, bool preserves_attributes) {
+  FileDescriptor directory;
+  if (S_ISDIR(item.status.st_mode)) {
+    directory = FileDescriptor(open(item.local_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!directory.is_open()) return make_system_error(errno, item.local_path);
+  }
+  return read_source_attributes(item.local_path, directory.get(), item.status, preserves_attributes);
 }
 
 Result<std::vector<std::string>> read_sorted_names(const std::string& directory) {
@@ -54,11 +58,12 @@ bool has_known_size(const UploadItem& item, std::uint64_t stored_size) {
 }
 
 // Only a rename replaces a staged entry in one step.
-Task<Status> replace_with_symlink(Client& client, const UploadItem& item, std::string target) {
+Task<Status> replace_with_symlink(Client& client, const UploadItem& item, std::string target,
+                                  pb::Attributes attributes) {
   const std::string temporary_path =
       join_path(get_parent_path(item.store_path),
                 fmt::format(".paldera-{:016x}.link", client.get_runtime().random.generate_uint64()));
-  CO_RETURN_IF_ERROR(co_await client.make_symlink(temporary_path, std::move(target), make_attributes(item.status)));
+  CO_RETURN_IF_ERROR(co_await client.make_symlink(temporary_path, std::move(target), std::move(attributes)));
   const Status status = to_status(co_await client.rename_entry(temporary_path, item.store_path));
   if (!status.is_ok()) static_cast<void>(co_await client.delete_file(temporary_path));
   co_return status;
@@ -67,6 +72,7 @@ Task<Status> replace_with_symlink(Client& client, const UploadItem& item, std::s
 struct OpenedSource {
   std::shared_ptr<LocalSourceFile> file;
   Buffer first_block;
+  pb::Attributes attributes;  // Empty unless the file is regular.
 };
 
 // One call, so that a small file takes one trip to a worker thread and holds no descriptor afterwards.
@@ -89,11 +95,13 @@ Result<bool> have_equal_content(const UploadItem& left, const UploadItem& right)
   return left_file->is_at_end() && right_file->is_at_end();
 }
 
-Result<OpenedSource> open_source(const std::string& path) {
+Result<OpenedSource> open_source(const std::string& path, bool preserves_attributes = false) {
   OpenedSource source;
   ASSIGN_OR_RETURN(source.file, LocalSourceFile::open_path(path));
   source.file->detect_mapped_writes();
   if (S_ISREG(source.file->get_status().st_mode)) {
+    ASSIGN_OR_RETURN(source.attributes, read_source_attributes(path, source.file->get_descriptor(),
+                                                               source.file->get_status(), preserves_attributes));
     ASSIGN_OR_RETURN(source.first_block, source.file->read_block());
   }
   return source;
@@ -175,6 +183,12 @@ Task<void> Uploader::start_upload(UploadItem item, bool is_ordered) {
 Task<JsonObject> Uploader::join_uploads() {
   co_await directory_tasks_.join_tasks();
   co_await pool_.join_transfers();
+  // Last, because each new entry changes the time of its directory.
+  for (const auto& [path, time_unix_ns] : directory_times_) {
+    pb::Attributes change;
+    change.set_modification_unix_ns(time_unix_ns);
+    session_.report_status(add_path_context(to_status(co_await client_.set_attributes(path, change)), path));
+  }
   co_return pool_.get_summary();
 }
 
@@ -191,10 +205,19 @@ Task<void> Uploader::upload_directory(UploadItem item, Semaphore::Permit /*permi
   const std::optional<pb::Entry> entry = co_await find_existing_entry(item);
   item.may_exist = entry && entry->type() == pb::ENTRY_TYPE_DIRECTORY;
   Status status;
-  if (!item.may_exist) {
-    status = to_status(co_await client_.make_directory(item.store_path, true, make_attributes(item.status)));
+  if (!item.may_exist) status = co_await make_directory(item);
+  session_.report_status(status.is_ok() ? co_await upload_children(item) : status);
+}
+
+Task<Status> Uploader::make_directory(const UploadItem& item) {
+  CO_ASSIGN_OR_RETURN(pb::Attributes attributes,
+                      co_await session_.get_loop().run_blocking(
+                          [item, preserves = preserves_attributes_] { return read_item_attributes(item, preserves); }));
+  const Status status = to_status(co_await client_.make_directory(item.store_path, true, std::move(attributes)));
+  if (status.is_ok() && preserves_attributes_) {
+    directory_times_.emplace(item.store_path, get_modification_unix_ns(item.status));
   }
-  session_.report_status(status.is_ok() ? co_await upload_children(item) : add_path_context(status, item.store_path));
+  co_return add_path_context(status, item.store_path);
 }
 
 Task<Status> Uploader::upload_children(const UploadItem& item) {
@@ -225,11 +248,11 @@ Task<Status> Uploader::upload_symlink(UploadItem item) {
   if (entry && entry->type() == pb::ENTRY_TYPE_SYMLINK && entry->symlink_target() == target) co_return Status{};
   if (entry && entry->staged().is_open())
     co_return make_error(ErrorCode::kConflict, "{} is open for writing", item.store_path);
+  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes, read_item_attributes(item, preserves_attributes_));
   if (entry && entry->has_staged() && entry->type() != pb::ENTRY_TYPE_DIRECTORY) {
-    co_return add_path_context(co_await replace_with_symlink(client_, item, target), item.store_path);
+    co_return add_path_context(co_await replace_with_symlink(client_, item, target, attributes), item.store_path);
   }
-  const Result<pb::Entry> created =
-      co_await client_.make_symlink(item.store_path, target, make_attributes(item.status));
+  const Result<pb::Entry> created = co_await client_.make_symlink(item.store_path, target, attributes);
   co_return add_path_context(to_status(created), item.store_path);
 }
 
@@ -265,10 +288,12 @@ Task<Status> Uploader::compare_with_stored_file(const UploadItem& item) {
 Task<Status> Uploader::write_file(const UploadItem& item, const std::optional<CloseOrder>& order) {
   EventLoop& loop = session_.get_loop();
   CO_ASSIGN_OR_RETURN(OpenedSource source,
-                      co_await loop.run_blocking([path = item.local_path] { return open_source(path); }));
+                      co_await loop.run_blocking([path = item.local_path, preserves = preserves_attributes_] {
+                        return open_source(path, preserves);
+                      }));
+  CreateOptions options{.attributes = source.attributes,
+                        .recovers_after_finish = !S_ISREG(source.file->get_status().st_mode)};
   BlockReader reader(loop, std::move(source));
-  CreateOptions options{.recovers_after_finish = !S_ISREG(reader.get_status().st_mode)};
-  if (S_ISREG(reader.get_status().st_mode)) options.attributes = make_attributes(reader.get_status());
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<FileWriter> writer,
                       co_await client_.create_file(item.store_path, std::move(options)));
   while (true) {

@@ -31,6 +31,12 @@ Task<Status> run_wait(Session& session, const WaitOptions& options) {
   Clock& clock = session.get_clock();
   const bool has_deadline = options.timeout && *options.timeout < kNoDeadline - clock.get_time();
   const Deadline deadline = has_deadline ? clock.get_deadline(*options.timeout) : kNoDeadline;
+  const Deadline connect_deadline = std::max(deadline, clock.get_deadline(kMinQueryTimeout));
+  const Status connection = co_await session.connect_reader(connect_deadline);
+  if (connection.has_error(ErrorCode::kTimeout) && clock.get_time() >= connect_deadline) {
+    co_return Error{ErrorCode::kNotReplicated, "the site has not answered within --timeout"};
+  }
+  CO_RETURN_IF_ERROR(connection);
   CO_RETURN_IF_ERROR(co_await wait_for_site_start(session, deadline));
   const Status status = co_await session.get_reader().wait_until_remote_safe(options.path, deadline);
   if (status.has_error(ErrorCode::kTimeout)) co_return Error{ErrorCode::kNotReplicated, status.get_error().message};
@@ -51,7 +57,8 @@ void add_wait_command(Command parent) {
   command.add_option("--timeout", "SECONDS", "Exit with 4 after this time",
                      store_parsed(options.timeout, parse_seconds_or_duration));
   command.accept_configured_map();
-  command.set_reader_action([&options](Session& session) { return run_wait(session, options); });
+  command.add_endpoint_options();
+  command.set_session_action([&options](Session& session) { return run_wait(session, options); });
 }
 
 }  // namespace paldera

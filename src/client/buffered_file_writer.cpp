@@ -38,6 +38,7 @@ Status BufferedFileWriter::check_open(std::uint64_t offset, std::uint64_t size) 
 
 Task<Status> BufferedFileWriter::write_data(std::uint64_t offset, Buffer data) {
   CO_RETURN_IF_ERROR(check_open(offset, data.size()));
+  committer_.end_seal();
   for (std::size_t position = 0; position < data.size();) {
     const std::size_t row_offset = (offset + position) % context_.row_bytes;
     const std::size_t size = std::min(data.size() - position, context_.row_bytes - row_offset);
@@ -216,6 +217,7 @@ Task<Result<Buffer>> BufferedFileWriter::read_data(std::uint64_t offset, std::si
 
 Task<Status> BufferedFileWriter::truncate_file(std::uint64_t size) {
   CO_RETURN_IF_ERROR(check_open(size));
+  committer_.end_seal();
   const std::uint64_t last_row_index = size / context_.row_bytes;
   if (const std::size_t kept_size = size % context_.row_bytes;
       kept_size > 0 && get_row_length(last_row_index) > kept_size) {
@@ -265,7 +267,7 @@ Checksum BufferedFileWriter::compute_file_checksum() const {
 
 Task<Result<pb::Entry>> BufferedFileWriter::commit_file(pb::DraftKind kind, bool publishes,
                                                         std::uint64_t identical_file_id,
-                                                        std::optional<bool> reserves_path) {
+                                                        std::optional<bool> reserves_path, bool claims_path) {
   if (is_staged()) co_return co_await commit_version(publishes);
   CO_RETURN_IF_ERROR(check_open());
   while (!dirty_rows_.empty()) co_await flush_row(dirty_rows_.begin()->first);
@@ -275,6 +277,7 @@ Task<Result<pb::Entry>> BufferedFileWriter::commit_file(pb::DraftKind kind, bool
   size_save_time_ = failed_save_time_ = kNoDeadline;
   pb::WriteFile write;
   if (reserves_path) write.set_reserves_path(*reserves_path);
+  write.set_claims_path(claims_path);
   write.set_size(size_);
   write.set_draft_kind(kind);
   *write.mutable_attributes() = options_.attributes;
@@ -301,6 +304,11 @@ Task<Result<SavedDraft>> BufferedFileWriter::save_draft(pb::DraftKind kind) {
 Task<Status> BufferedFileWriter::set_path_reservation(bool is_reserved) {
   committer_.keep_draft(pb::DRAFT_KIND_ACKNOWLEDGED);
   co_return to_status(co_await commit_file(pb::DRAFT_KIND_ACKNOWLEDGED, false, 0, is_reserved));
+}
+
+Task<Status> BufferedFileWriter::set_path_claim(bool is_claimed, pb::DraftKind kind) {
+  const std::optional<bool> reserves_path = is_claimed ? std::nullopt : std::optional(false);
+  co_return to_status(co_await commit_file(kind, false, 0, reserves_path, is_claimed));
 }
 
 void BufferedFileWriter::keep_draft_current(std::function<void()> before_commit) {
@@ -398,7 +406,7 @@ Task<void> BufferedFileWriter::save_fragments(std::uint64_t row_index) {
 Task<Error> BufferedFileWriter::recover_after_finish(Error error) {
   if (!(co_await save_draft(pb::DRAFT_KIND_ACKNOWLEDGED)).is_ok()) co_return error;
   // After a failure, the draft is recovered at the end of its lease.
-  static_cast<void>(co_await end_draft_lease());
+  static_cast<void>(co_await end_draft_lease(false));
   error.message += fmt::format("; the bytes of {} are kept under .recovered", committer_.get_path());
   co_return error;
 }
@@ -431,9 +439,9 @@ Task<Result<pb::Entry>> BufferedFileWriter::close_file() {
   co_return entry;
 }
 
-Task<Status> BufferedFileWriter::end_draft_lease() {
+Task<Status> BufferedFileWriter::end_draft_lease(bool keeps_name) {
   while (!dirty_rows_.empty()) erase_dirty_row(dirty_rows_.begin());
-  return committer_.end_draft_lease();
+  return committer_.end_draft_lease(keeps_name);
 }
 
 Task<Status> BufferedFileWriter::discard_file() {

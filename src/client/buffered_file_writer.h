@@ -31,14 +31,16 @@ class BufferedFileWriter final : public FileWriter {
   void set_directory(pb::EntryIdentity directory) override { committer_.set_directory(std::move(directory)); }
   bool is_directory_removed() const override { return committer_.is_directory_removed(); }
   Task<Result<SavedDraft>> save_draft(pb::DraftKind kind) override;
-  void set_access_check(std::uint64_t root_sequence, AccessCheck check_access) override {
-    committer_.set_access_check(root_sequence, std::move(check_access));
+  void set_ancestor_ids(std::vector<std::uint64_t> ancestor_ids, std::function<void()> on_restriction) override {
+    committer_.set_ancestor_ids(std::move(ancestor_ids), std::move(on_restriction));
   }
   void keep_draft_current(std::function<void()> before_commit) override;
   TimePoint find_oldest_unsaved_time() override;
   Task<Status> set_path_reservation(bool is_reserved) override;
+  Task<Status> set_path_claim(bool is_claimed, pb::DraftKind kind) override;
+  void begin_seal(DraftSeal seal) override { committer_.begin_seal(std::move(seal)); }
   Task<Result<pb::Entry>> close_file() override;
-  Task<Status> end_draft_lease() override;
+  Task<Status> end_draft_lease(bool keeps_name) override;
   Task<Status> discard_file() override;
 
   // Fails if the file is closed or has failed, or if the range exceeds the limit of its size.
@@ -90,7 +92,7 @@ class BufferedFileWriter final : public FileWriter {
   Task<void> evict_dirty_rows();
   // Flushes every dirty row, and commits them with the file's size and attributes.
   Task<Result<pb::Entry>> commit_file(pb::DraftKind kind, bool publishes, std::uint64_t identical_file_id = 0,
-                                      std::optional<bool> reserves_path = std::nullopt);
+                                      std::optional<bool> reserves_path = std::nullopt, bool claims_path = false);
   Checksum compute_file_checksum() const;
   Task<Error> recover_after_finish(Error error);
 

@@ -120,7 +120,7 @@ Task<Status> Client::finish_dataset(std::string dataset_path, bool is_aborted) {
     if (!status.has_error(ErrorCode::kFull) && !status.has_error(ErrorCode::kTimeout)) co_return status;
     const Result<pb::Dataset> dataset = co_await read_local_dataset(*this, dataset_path);
     if (!dataset.is_ok()) co_return status;
-    const std::pair sequences(dataset->last_sequence(), dataset->remote_safe_sequence());
+    const std::pair sequences(dataset->last_sequence(), dataset->acknowledged_sequence());
     if (std::exchange(progress, sequences) != sequences) deadline = clock.get_deadline(kFinishStallTimeout);
     const bool has_begun = dataset->staging().final_state() != pb::DATASET_STATE_OPEN;
     if ((!has_begun && dataset->state() == pb::DATASET_STATE_OPEN) || clock.get_time() >= deadline) co_return status;

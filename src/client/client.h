@@ -38,9 +38,6 @@ struct ClientOptions {
   SharedBudgets* shared_budgets = nullptr;
   // Lookups and listings show a staged file as it was at its last close, or not at all.
   bool hides_open_files = false;
-  // look_up_entry() returns kNotFound also at a primary that may have been rolled back. It is for clients whose users
-  // look a name up before they write it.
-  bool accepts_provisional_misses = false;
   // connect() also succeeds while no server has read the cluster map from etcd. The role, format and settings are then
   // those of a server's configuration file.
   bool accepts_configured_map = false;
@@ -68,15 +65,6 @@ struct CreateOptions {
 struct ReservedRows {
   std::uint64_t draft_id = 0;
   std::vector<pb::Extent> extents;  // Each at file offset 0.
-};
-
-// After a promotion, whether a name that only the lost primary may have had is an error or free.
-enum class LookupPurpose {
-  kRead,  // It is an error.
-  // Writers test a name before they create it. It is free if the key may write it, and the nearest dataset is an open
-  // one that this site has created.
-  kExistenceCheck,
-  kCreation,  // It is free, because the caller reports only the outcome of the creation that follows.
 };
 
 struct NameState {
@@ -128,12 +116,9 @@ class Client : public StoreReader {
   // As look_up_entry(), but kNotFound means only that this site does not have the name.
   virtual Task<Result<pb::Entry>> look_up_local_entry(std::string path) = 0;
   // As look_up_entry(), but a free name is not an error.
-  Task<Result<NameState>> look_up_name(std::string path, LookupPurpose purpose = LookupPurpose::kRead) {
-    return look_up_name_in(std::move(path), std::nullopt, purpose);
-  }
+  Task<Result<NameState>> look_up_name(std::string path) { return look_up_name_in(std::move(path), std::nullopt); }
   // The same, but kExpired if the directory of `path` is not the expected one. Older servers do not check that.
-  virtual Task<Result<NameState>> look_up_name_in(std::string path, std::optional<pb::ExpectedEntry> directory,
-                                                  LookupPurpose purpose) = 0;
+  virtual Task<Result<NameState>> look_up_name_in(std::string path, std::optional<pb::ExpectedEntry> directory) = 0;
 
   // Fills in the request id, and the dataset if it is empty and the operation has a path. Batched with other mutations
   // of the same shard and retried; a status other than success is returned as the error.

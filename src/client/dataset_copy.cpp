@@ -1,6 +1,8 @@
 #include "client/dataset_copy.h"
 
+#include "base/format_version.h"
 #include "base/path.h"
+#include "proto/discarded_state.pb.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
 #include "topology/purge_suspension.h"
@@ -9,6 +11,7 @@ namespace paldera {
 namespace {
 
 constexpr Duration kPrimaryTimeout = 3s;
+constexpr Duration kRequestTimeout = 30s;
 
 bool is_miss(const Status& status) {
   return status.has_error(ErrorCode::kNotFound) || status.has_error(ErrorCode::kNotDirectory);
@@ -85,6 +88,19 @@ Error make_staging_error(std::string_view dataset_path) {
                     dataset_path);
 }
 
+Task<Result<std::optional<pb::DatasetState>>> read_discarded_state(Client& client, std::string dataset_path) {
+  const ClusterView& view = client.get_view();
+  if (view.get_map().role() != pb::SITE_ROLE_FENCED || !has_retained_dataset_state(view.get_format_version())) {
+    co_return std::nullopt;
+  }
+  pb::GetDiscardedState::Request request;
+  request.set_shard_id(to_integer(get_dataset_shard(client.get_settings(), dataset_path)));
+  request.set_dataset_path(std::move(dataset_path));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await client.get_router().call_leader<pb::GetDiscardedState>(
+                                               request, client.get_runtime().clock.get_deadline(kRequestTimeout)));
+  co_return response.has_state() ? std::optional(response.state()) : std::nullopt;
+}
+
 Task<Result<pb::CheckDatasetCopy::Response>> check_dataset_copy(Client& client, pb::CheckDatasetCopy::Request request) {
   if (client.get_view().get_map().role() == pb::SITE_ROLE_REPLICA) {
     co_return co_await client.call_site<pb::CheckDatasetCopy>(request);
@@ -92,10 +108,13 @@ Task<Result<pb::CheckDatasetCopy::Response>> check_dataset_copy(Client& client, 
   const Result<pb::Dataset> dataset = co_await read_local_dataset(client, request.dataset_path());
   // A key may list the directories that lead to its grant, but not read their datasets.
   // The site may have become a replica since the client's last map.
-  if (dataset.has_error(ErrorCode::kPermissionDenied) ||
-      (dataset.is_ok() && dataset->may_lack_events() && client.get_view().get_format_version() >= 2) ||
+  if (dataset.has_error(ErrorCode::kPermissionDenied) || (dataset.is_ok() && dataset->may_lack_events()) ||
       (dataset.is_ok() && is_unconfirmed_local_dataset(client.get_view(), *dataset))) {
-    co_return co_await client.call_site<pb::CheckDatasetCopy>(request);
+    CO_ASSIGN_OR_RETURN(auto copy, co_await client.call_site<pb::CheckDatasetCopy>(request));
+    // The server that has answered does not read a discarded history.
+    CO_ASSIGN_OR_RETURN(const auto discarded_state, co_await read_discarded_state(client, request.dataset_path()));
+    if (discarded_state) copy.set_state(*discarded_state);
+    co_return copy;
   }
   CO_RETURN_IF_ERROR(dataset);
   pb::CheckDatasetCopy::Response response;

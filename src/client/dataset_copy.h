@@ -12,6 +12,8 @@ void adopt_newer_entry(const Client& client, const pb::Entry& entry, pb::Dataset
 // The dataset at the client's own site. If the site has only the entry in its parent, it is open, and replicated if
 // that entry is. kNotFound if the site has neither an entry nor a record.
 Task<Result<pb::Dataset>> read_local_dataset(Client& client, std::string dataset_path);
+// At a fenced site: the state of a dataset whose history a rejoin has discarded, if the key still reads that history.
+Task<Result<std::optional<pb::DatasetState>>> read_discarded_state(Client& client, std::string dataset_path);
 // As read_local_dataset(), but the nearest ancestor if this site lacks the dataset.
 Task<Result<pb::Dataset>> read_nearest_dataset(Client& client, std::string dataset_path);
 // The dataset that tells whether a lost primary may have had other files in `dataset_path`: that one, or an ancestor if

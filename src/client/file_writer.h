@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "base/units.h"
+#include "client/draft_seal.h"
 #include "proto/namespace.pb.h"
 
 namespace paldera {
@@ -18,12 +19,6 @@ struct SavedDraft {
   std::uint64_t size = 0;
   Checksum checksum = 0;
 };
-
-// At most two entries on the file's path, with which its directories protect it as they did at its creation.
-using AccessConditions = std::vector<pb::ExpectedEntry>;
-// Called when a commit has found the file's directory or dataset removed, or one of the last call's conditions false.
-// After std::nullopt, the file is stored with only its owner's permissions.
-using AccessCheck = std::function<Task<std::optional<AccessConditions>>(bool is_dataset_removed)>;
 
 // An open file, private to its writer. Full rows are encoded and sent in the background; calls wait when the client's
 // memory budget is used up or admission control throttles. One call at a time. After an error in storing data, every
@@ -50,8 +45,10 @@ class FileWriter {
   virtual void set_directory(pb::EntryIdentity directory) = 0;
   // Whether a reservation or the publication has found that directory removed.
   virtual bool is_directory_removed() const = 0;
-  // In format 3. `root_sequence` is that of the dataset's entry in its parent; with 0 its removal is not detected.
-  virtual void set_access_check(std::uint64_t root_sequence, AccessCheck check_access) = 0;
+  // See pb::WriteFile::ancestor_ids; they belong to the present path. If those directories no longer protect the file,
+  // it is stored with only its owner's permissions from then on, and `on_restriction` is called. Before format 7, that
+  // happens whenever the file's directory or dataset was removed.
+  virtual void set_ancestor_ids(std::vector<std::uint64_t> ancestor_ids, std::function<void()> on_restriction) = 0;
 
   // Makes everything written so far durable and leaves it invisible. The writer stays usable, and renews the lease.
   virtual Task<Result<SavedDraft>> save_draft(pb::DraftKind kind) = 0;
@@ -63,10 +60,15 @@ class FileWriter {
   // In format 4. Saves an acknowledged draft, and begins or ends the reservation of its path. See
   // pb::WriteFile::reserves_path.
   virtual Task<Status> set_path_reservation(bool is_reserved) = 0;
+  // In format 7. Saves a draft of this kind, and begins or ends the claim of its path. See pb::WriteFile::claims_path.
+  virtual Task<Status> set_path_claim(bool is_claimed, pb::DraftKind kind) = 0;
+  // In format 7, for a file that has a draft. Every save until the next write or truncation seals that.
+  virtual void begin_seal(DraftSeal seal) = 0;
   // Publishes the file. Success means that it is saved.
   virtual Task<Result<pb::Entry>> close_file() = 0;
   // Closes the writer without publishing, and lets its saved draft expire now instead of at the end of its lease.
-  virtual Task<Status> end_draft_lease() = 0;
+  // With `keeps_name`, a sealed draft is recovered under the name that it has reserved.
+  virtual Task<Status> end_draft_lease(bool keeps_name) = 0;
   // Removes the draft at once, whatever its kind.
   virtual Task<Status> discard_file() = 0;
 };

@@ -32,7 +32,8 @@ Task<Result<pb::MutationResult>> MutationBatcher::submit_mutation(pb::Mutation m
 Task<Result<pb::MutationResult>> MutationBatcher::send_with_retries(pb::Mutation mutation) {
   mutation.set_client_id(site_.get_client_id());
   mutation.set_request_serial(site_.allocate_request_serial());
-  const std::uint32_t shard_id = site_.get_shard_id(mutation.dataset_path());
+  const QueueKey key{site_.get_shard_id(mutation.dataset_path()),
+                     mutation.write_file().publishes() && mutation.write_file().sealing_mount_id() != 0};
   Clock& clock = site_.get_clock();
   const Deadline deadline = std::min(site_.get_operation_deadline(), clock.get_deadline(kMaxRetryDuration));
   // Concatenated messages parse as their merge, so a batch is the concatenation of requests with one mutation each.
@@ -53,8 +54,8 @@ Task<Result<pb::MutationResult>> MutationBatcher::send_with_retries(pb::Mutation
       co_return make_error(ErrorCode::kLimitExceeded, "the mutation has {} bytes; the limit is {}", serialized.size(),
                            kMaxBatchBytes);
     }
-    queues_[shard_id].mutations.push_back({std::move(serialized), deadline, promise});
-    start_sender(shard_id);
+    queues_[key].mutations.push_back({std::move(serialized), deadline, promise});
+    start_sender(key);
     Result<pb::MutationResult> result = co_await promise.take_value();
     if (result.is_ok() && result->is_waiting_for_name()) {
       co_await clock.sleep_until(std::min(
@@ -74,16 +75,16 @@ void MutationBatcher::post_mutation(pb::Mutation mutation) {
   tasks_.spawn_task([this, owned = std::move(mutation)]() -> Task<void> { (void)co_await submit_mutation(owned); });
 }
 
-void MutationBatcher::start_sender(std::uint32_t shard_id) {
-  ShardQueue& queue = queues_[shard_id];
+void MutationBatcher::start_sender(QueueKey key) {
+  ShardQueue& queue = queues_[key];
   if (queue.mutations.empty() || queue.has_starting_sender || queue.sender_count == kMaxRequestsPerShard) return;
   queue.has_starting_sender = true;
   ++queue.sender_count;
-  tasks_.spawn_task(run_sender(shard_id));
+  tasks_.spawn_task(run_sender(key));
 }
 
-Task<void> MutationBatcher::run_sender(std::uint32_t shard_id) {
-  ShardQueue& queue = queues_[shard_id];
+Task<void> MutationBatcher::run_sender(QueueKey key) {
+  ShardQueue& queue = queues_[key];
   queue.has_starting_sender = false;
   std::vector<QueuedMutation> batch;
   std::size_t batch_bytes = 0;
@@ -93,10 +94,10 @@ Task<void> MutationBatcher::run_sender(std::uint32_t shard_id) {
     batch.push_back(std::move(queue.mutations.front()));
     queue.mutations.pop_front();
   }
-  start_sender(shard_id);
-  co_await send_batch(shard_id, std::move(batch));
+  start_sender(key);
+  co_await send_batch(key.first, std::move(batch));
   --queue.sender_count;
-  start_sender(shard_id);
+  start_sender(key);
 }
 
 Task<void> MutationBatcher::send_batch(std::uint32_t shard_id, std::vector<QueuedMutation> batch) {

@@ -24,6 +24,9 @@ class MutationBatcher {
     Deadline deadline;
     Promise<Result<pb::MutationResult>> result;
   };
+  // The shard, and whether the queue has the publications of sealed drafts. Other mutations wait for those at the
+  // leader, and so must share neither a request nor the limit of requests with them.
+  using QueueKey = std::pair<std::uint32_t, bool>;
   struct ShardQueue {
     std::deque<QueuedMutation> mutations;
     int sender_count = 0;
@@ -31,12 +34,12 @@ class MutationBatcher {
   };
 
   Task<Result<pb::MutationResult>> send_with_retries(pb::Mutation mutation);
-  void start_sender(std::uint32_t shard_id);
-  Task<void> run_sender(std::uint32_t shard_id);
+  void start_sender(QueueKey key);
+  Task<void> run_sender(QueueKey key);
   Task<void> send_batch(std::uint32_t shard_id, std::vector<QueuedMutation> batch);
 
   SiteConnection& site_;
-  std::map<std::uint32_t, ShardQueue> queues_;
+  std::map<QueueKey, ShardQueue> queues_;
   TaskGroup tasks_;
 };
 

@@ -31,64 +31,6 @@ Error make_missing_copy_error(std::string_view path) {
   return make_error(ErrorCode::kDataLoss, "{} cannot become remote-safe: it was recorded as lost", path);
 }
 
-void add_target(std::string_view dataset_path, std::uint64_t sequence, pb::PendingEvents& pending) {
-  pb::PendingEvents::Target& target = *pending.add_targets();
-  target.set_dataset_path(std::string(dataset_path));
-  target.set_sequence(sequence);
-}
-
-// Until a site has format 2, a leader may lack GetPendingEvents. The client then visits each dataset, and takes all
-// events of a dataset for events of the directory.
-Task<Status> walk_datasets(Client& client, std::string directory, pb::PendingEvents& pending) {
-  pb::ReadEvents::Request request;
-  request.set_dataset_path(std::string(get_directory_dataset(client.get_settings(), directory)));
-  CO_ASSIGN_OR_RETURN(const auto state, co_await client.read_local_events(request));
-  const pb::Dataset& dataset = state.dataset();
-  if (dataset.last_sequence() > dataset.remote_safe_sequence()) {
-    add_target(dataset.path(), dataset.last_sequence(), pending);
-  }
-  ListRequest listing{.path = directory};
-  for (bool has_more = dataset.has_unreplicated_loss() || contains_datasets(client.get_settings(), directory);
-       has_more;) {
-    CO_ASSIGN_OR_RETURN(const pb::ListDirectory::Response page, co_await client.list_directory(listing));
-    has_more = page.has_more();
-    for (const pb::Entry& entry : page.entries()) {
-      listing.start_after = get_sort_key(entry);
-      if (entry.type() == pb::ENTRY_TYPE_DIRECTORY) {
-        const Status status = co_await walk_datasets(client, entry.path(), pending);
-        if (!status.has_error(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(status);
-      } else if (entry.is_lost() ||
-                 (!entry.is_remote_safe() && dataset.last_sequence() == dataset.remote_safe_sequence() &&
-                  page.at_sequence() == dataset.last_sequence())) {
-        pending.set_lost_path(entry.path());
-      }
-    }
-  }
-  co_return Status{};
-}
-
-Task<Result<pb::PendingEvents>> fetch_in_format_1(Client& client, std::string path) {
-  const std::string dataset_path(get_entry_dataset(client.get_settings(), path));
-  pb::LookUp::Request request;
-  request.set_shard_id(to_integer(get_dataset_shard(client.get_settings(), dataset_path)));
-  request.set_path(path);
-  request.set_includes_pending_sequence(true);
-  const auto response = co_await client.get_router().call_leader<pb::LookUp>(
-      request, client.get_runtime().clock.get_deadline(kRequestTimeout));
-  pb::PendingEvents pending;
-  pending.set_is_absent(response.has_error(ErrorCode::kNotFound));
-  if (pending.is_absent()) co_return pending;
-  CO_RETURN_IF_ERROR(response);
-  const pb::Entry& entry = response->entry();
-  if (response->pending_sequence() != 0) add_target(dataset_path, response->pending_sequence(), pending);
-  if (entry.type() == pb::ENTRY_TYPE_DIRECTORY) {
-    CO_RETURN_IF_ERROR(co_await walk_datasets(client, std::move(path), pending));
-  } else if (entry.is_lost() || (!entry.is_remote_safe() && pending.targets().empty())) {
-    pending.set_lost_path(std::move(path));
-  }
-  co_return pending;
-}
-
 // The shards that hold the entry of `path` or a dataset at or below it.
 std::set<ShardId> list_path_shards(const pb::SiteSettings& settings, std::string_view path) {
   std::set<ShardId> shard_ids{get_dataset_shard(settings, get_entry_dataset(settings, path)),
@@ -149,17 +91,9 @@ Task<Result<std::vector<pb::PendingEvents>>> fetch_through_replica(Client& clien
 
 Task<Result<std::vector<pb::PendingEvents>>> fetch_pending_events(Client& client, std::vector<std::string> paths,
                                                                   PendingTargets reached_targets) {
-  const ClusterView& view = client.get_view();
-  if (view.get_map().role() == pb::SITE_ROLE_REPLICA)
+  if (client.get_view().get_map().role() == pb::SITE_ROLE_REPLICA)
     co_return co_await fetch_through_replica(client, std::move(paths), std::move(reached_targets));
-  if (view.get_format_version() >= 2)
-    co_return co_await fetch_from_shards(client, std::move(paths), std::move(reached_targets));
-  std::vector<pb::PendingEvents> results;
-  for (std::string& path : paths) {
-    CO_ASSIGN_OR_RETURN(pb::PendingEvents pending, co_await fetch_in_format_1(client, std::move(path)));
-    results.push_back(std::move(pending));
-  }
-  co_return results;
+  co_return co_await fetch_from_shards(client, std::move(paths), std::move(reached_targets));
 }
 
 template <typename T>
@@ -268,7 +202,7 @@ Task<void> RemoteSafety::mark_directories(pb::ListDirectory::Response& page) {
   std::vector<std::string> paths;
   for (pb::Entry& entry : *page.mutable_entries()) {
     if (entry.type() != pb::ENTRY_TYPE_DIRECTORY) continue;
-    entry.clear_is_remote_safe();  // A leader of format 1 sets it.
+    entry.clear_is_remote_safe();
     directories.push_back(&entry);
     paths.push_back(entry.path());
   }
@@ -283,8 +217,12 @@ Task<void> RemoteSafety::mark_directories(pb::ListDirectory::Response& page) {
     co_return;
   }
   for (std::size_t index = 0; const pb::PendingEvents& pending : *results) {
-    directories[index++]->set_is_remote_safe(!pending.is_absent() && pending.targets().empty() &&
-                                             pending.lost_path().empty() && pending.staging_path().empty());
+    pb::Entry& entry = *directories[index++];
+    const bool is_acknowledged = !pending.is_absent() && pending.lost_path().empty() &&
+                                 pending.staging_path().empty() &&
+                                 std::ranges::all_of(pending.targets(), &pb::PendingEvents::Target::is_acknowledged);
+    entry.set_is_remote_safe(is_acknowledged && pending.targets().empty());
+    entry.set_is_acknowledged_without_lease(is_acknowledged && !pending.targets().empty());
   }
 }
 

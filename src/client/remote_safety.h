@@ -13,6 +13,11 @@ inline constexpr Duration kMinQueryTimeout = 10s;
 
 using PendingTargets = google::protobuf::RepeatedPtrField<pb::PendingEvents::Target>;
 
+// Whether the replica site has acknowledged the entry, also if it is not in contact now.
+inline bool is_entry_acknowledged(const pb::Entry& entry) {
+  return entry.is_remote_safe() || entry.is_acknowledged_without_lease();
+}
+
 // What keeps each of the normalized `paths` from being remote-safe now. A client of a replica site asks the primary.
 Task<Result<std::vector<pb::PendingEvents>>> fetch_pending_events(Client& client, std::vector<std::string> paths,
                                                                   PendingTargets reached_targets = {});
@@ -26,7 +31,7 @@ class RemoteSafety {
   Task<Status> wait_for_path(std::string path, Deadline deadline);
   // Waits until the event is acknowledged. kConflict if the history of its dataset was replaced.
   Task<Status> wait_for_target(pb::PendingEvents::Target target, Deadline deadline);
-  // Sets is_remote_safe of the directories that are known to be remote-safe.
+  // Sets is_remote_safe or is_acknowledged_without_lease of the directories for which that is known.
   Task<void> mark_directories(pb::ListDirectory::Response& page);
 
  private:

@@ -1,5 +1,6 @@
 #include "client/row_committer.h"
 
+#include "base/format_version.h"
 #include "base/path.h"
 #include "base/scope_exit.h"
 #include "rpc/conversions.h"
@@ -17,8 +18,6 @@ constexpr Duration kCommitDelay = 100ms;
 constexpr std::size_t kMaxCommitRowCount = 48;
 // One commit follows this many renames of the file's directory, and then fails with kExpired.
 constexpr int kMaxMoveCount = 64;
-// After this many access checks for one commit, the file keeps only its owner's permissions.
-constexpr int kMaxAccessCheckCount = 8;
 
 bool is_name_binding(const pb::WriteFile& write) { return write.publishes() || write.reserves_path(); }
 
@@ -270,58 +269,55 @@ pb::Mutation RowCommitter::make_commit(pb::WriteFile write, const RowList& rows)
     draft_size_ = std::max(draft_size_, write.size());
   }
   if (has_draft_ || !write.publishes()) write.set_draft_id(draft_id_);
+  if (is_sealing_ || write.publishes()) write.set_sealing_mount_id(sealing_mount_id_);
   write.set_min_change_count(draft_change_count_);
   if (is_restricted_to_owner_) restrict_to_owner(*write.mutable_attributes());
   pb::Mutation mutation;
   mutation.set_dataset_path(dataset_path_);
   const bool binds_name = is_name_binding(write);
-  if (binds_name && expects_root()) {
+  if (binds_name && guards_ancestors()) {
     pb::ExpectedEntry& expected = *mutation.add_expected_entries();
     expected.set_path(dataset_path_);
-    expected.mutable_identity()->set_sequence(root_sequence_);
+    expected.mutable_identity()->set_sequence(ancestor_ids_.front());
   }
   if (binds_name && expects_directory()) {
     pb::ExpectedEntry& expected = *mutation.add_expected_entries();
     expected.set_path(std::string(get_parent_path(write.path())));
     *expected.mutable_identity() = directory_;
   }
-  for (const pb::ExpectedEntry& expected : access_conditions_) {
-    if (binds_name && is_path_within(write.path(), expected.path())) *mutation.add_expected_entries() = expected;
+  // A directory that has only moved still protects the file.
+  if (binds_name && moved_directory_path_.empty()) {
+    write.mutable_ancestor_ids()->Assign(ancestor_ids_.begin(), ancestor_ids_.end());
   }
   *mutation.mutable_write_file() = std::move(write);
   return mutation;
 }
 
-// A server of an earlier version takes the request for one of a missing file, for which the key may have no grant.
 Task<Status> RowCommitter::follow_directory() {
   pb::GetLayout::Request request;
   request.set_dataset_path(dataset_path_);
   request.set_directory_id(directory_.sequence());
   const auto response = co_await context_.site.call_dataset<pb::GetLayout>(dataset_path_, request);
-  const bool may_be_earlier_version =
-      response.has_error(ErrorCode::kPermissionDenied) && context_.site.get_view().get_format_version() < 4;
-  if (!response.has_error(ErrorCode::kNotFound) && !may_be_earlier_version) CO_RETURN_IF_ERROR(response);
+  if (!response.has_error(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(response);
   is_directory_removed_ = !response.is_ok() || response->entry().creation_unix_ns() != directory_.creation_unix_ns();
   moved_directory_path_ = is_directory_removed_ ? "" : response->entry().path();
-  if (is_directory_removed_) co_await run_access_check();
+  if (is_directory_removed_ && guards_ancestors()) restrict_file();
   co_return Status{};
 }
 
-Task<void> RowCommitter::run_access_check() {
-  if (!check_access_ || is_restricted_to_owner_) co_return;
-  const AccessCheck check_access = check_access_;  // The member can be replaced during the call.
-  std::optional<AccessConditions> conditions;
-  if (++access_check_count_ <= kMaxAccessCheckCount) conditions = co_await check_access(removed_root_sequence_ != 0);
-  is_restricted_to_owner_ = !conditions;
-  access_conditions_ = std::move(conditions).value_or(AccessConditions{});
+bool RowCommitter::guards_ancestors() const {
+  return !ancestor_ids_.empty() && !is_restricted_to_owner_ &&
+         !has_ancestor_ids(context_.site.get_view().get_format_version());
+}
+
+void RowCommitter::restrict_file() {
+  if (!std::exchange(is_restricted_to_owner_, true) && on_restriction_) on_restriction_();
 }
 
 Task<std::optional<Result<pb::Entry>>> RowCommitter::send_commit(pb::WriteFile write, RowList rows) {
   const bool publishes = write.publishes();
-  const bool binds_name = is_name_binding(write);
   const std::uint64_t size = write.size();
-  const std::uint64_t expected_root_sequence = expects_root() ? root_sequence_ : 0;
-  const std::uint32_t first_condition_index = (expects_root() ? 1 : 0) + (expects_directory() ? 1 : 0);
+  const bool expects_root = guards_ancestors();
   CallerCheck check_caller = publishes ? check_caller_ : CallerCheck{};
   auto result =
       co_await context_.mutations.submit_mutation(make_commit(std::move(write), rows), std::move(check_caller));
@@ -334,13 +330,8 @@ Task<std::optional<Result<pb::Entry>>> RowCommitter::send_commit(pb::WriteFile w
     rewrite_sealed_rows(context_.row_store, dataset_path_, rows, *result);
     co_return std::nullopt;
   }
-  if (result->has_unexpected_entry_index() && result->unexpected_entry_index() == 0 && expected_root_sequence != 0) {
-    removed_root_sequence_ = expected_root_sequence;
-    co_await run_access_check();
-    co_return std::nullopt;
-  }
-  if (result->has_unexpected_entry_index() && result->unexpected_entry_index() >= first_condition_index) {
-    co_await run_access_check();
+  if (result->has_unexpected_entry_index() && result->unexpected_entry_index() == 0 && expects_root) {
+    restrict_file();
     co_return std::nullopt;
   }
   if (result->has_unexpected_entry_index() && directory_.sequence() != 0 && ++directory_move_count_ <= kMaxMoveCount) {
@@ -348,10 +339,7 @@ Task<std::optional<Result<pb::Entry>>> RowCommitter::send_commit(pb::WriteFile w
     co_return std::nullopt;
   }
   directory_move_count_ = 0;
-  if (binds_name && outcome.is_ok()) {
-    access_conditions_.clear();
-    access_check_count_ = 0;
-  }
+  if (outcome.is_ok() && result->is_restricted_to_owner()) restrict_file();
   if (result->has_finished_duration_ns()) {
     was_open_at_finish_ = context_.site.get_clock().get_time() - open_time_ >= Duration(result->finished_duration_ns());
   }
@@ -382,13 +370,20 @@ Task<Status> RowCommitter::discard_draft() {
   co_return outcome.has_error(ErrorCode::kExpired) ? Status{} : outcome;
 }
 
-Task<Status> RowCommitter::end_draft_lease() {
+void RowCommitter::begin_seal(DraftSeal seal) {
+  is_sealing_ = true;
+  sealing_mount_id_ = seal.mount_id;
+  context_.open_draft_reporter.add_draft(context_.site.get_shard_id(dataset_path_), draft_id_, std::move(seal));
+}
+
+Task<Status> RowCommitter::end_draft_lease(bool keeps_name) {
   fail_file({ErrorCode::kInvalidArgument, "the lease of the file's draft was ended"});
   co_await tasks_.join_tasks();
   if (draft_id_ == 0) co_return Status{};
   pb::RenewDrafts::Request request;
   request.add_draft_ids(draft_id_);
   request.set_ends_leases(true);
+  request.set_keeps_names(keeps_name);
   forget_draft();
   co_return to_status(co_await context_.site.call_dataset<pb::RenewDrafts>(dataset_path_, request));
 }
@@ -401,7 +396,11 @@ pb::Mutation RowCommitter::make_discard() const {
 }
 
 void RowCommitter::forget_draft() {
-  if (draft_id_ != 0) context_.leased_drafts[context_.site.get_shard_id(dataset_path_)].erase(draft_id_);
+  if (draft_id_ != 0) {
+    const std::uint32_t shard_id = context_.site.get_shard_id(dataset_path_);
+    context_.leased_drafts[shard_id].erase(draft_id_);
+    context_.open_draft_reporter.remove_draft(shard_id, draft_id_);
+  }
   draft_id_ = 0;
   has_draft_ = false;
 }

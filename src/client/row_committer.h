@@ -27,10 +27,10 @@ class RowCommitter {
   // See FileWriter::set_directory().
   void set_directory(pb::EntryIdentity directory);
   bool is_directory_removed() const { return is_directory_removed_; }
-  // See FileWriter::set_access_check().
-  void set_access_check(std::uint64_t root_sequence, AccessCheck check_access) {
-    root_sequence_ = root_sequence;
-    check_access_ = std::move(check_access);
+  // See FileWriter::set_ancestor_ids().
+  void set_ancestor_ids(std::vector<std::uint64_t> ancestor_ids, std::function<void()> on_restriction) {
+    ancestor_ids_ = std::move(ancestor_ids);
+    on_restriction_ = std::move(on_restriction);
   }
   void set_caller_check(CallerCheck check_caller) { check_caller_ = std::move(check_caller); }
   const std::string& get_dataset_path() const { return dataset_path_; }
@@ -73,7 +73,10 @@ class RowCommitter {
   // After a close that failed with kDatasetFinished: whether the dataset may have ended after this file was created.
   bool was_open_at_finish() const { return was_open_at_finish_; }
   Task<Status> discard_draft();
-  Task<Status> end_draft_lease();
+  Task<Status> end_draft_lease(bool keeps_name);
+  // Later commits seal the draft, which must exist, until end_seal().
+  void begin_seal(DraftSeal seal);
+  void end_seal() { is_sealing_ = false; }
   // Keeps the draft when this object is destroyed.
   void keep_draft(pb::DraftKind kind);
   pb::DraftKind get_draft_kind() const { return draft_kind_; }
@@ -116,9 +119,10 @@ class RowCommitter {
   pb::Mutation make_commit(pb::WriteFile write, const RowList& rows);
   // Finds the present path of directory_, which a commit has not found at its expected path.
   Task<Status> follow_directory();
-  bool expects_root() const { return root_sequence_ != 0 && root_sequence_ != removed_root_sequence_; }
+  // True if the site would ignore ancestor_ids_, so that a commit must find their removal by its expected entries.
+  bool guards_ancestors() const;
   bool expects_directory() const { return directory_.sequence() != 0 && !is_directory_removed_; }
-  Task<void> run_access_check();
+  void restrict_file();
   // The stored fragments that `row` replaces, apart from one at its own offset.
   std::vector<std::uint64_t> list_replaced_fragments(const PendingRow& row) const;
   void record_committed_rows(const RowList& rows, std::uint64_t size);
@@ -132,11 +136,8 @@ class RowCommitter {
   std::string moved_directory_path_;  // If it is set, it replaces the directory in path_.
   bool is_directory_removed_ = false;
   int directory_move_count_ = 0;
-  AccessCheck check_access_;
-  AccessConditions access_conditions_;  // Until a commit has reserved or published the name.
-  int access_check_count_ = 0;          // Since the last such commit.
-  std::uint64_t root_sequence_ = 0;
-  std::uint64_t removed_root_sequence_ = 0;
+  std::vector<std::uint64_t> ancestor_ids_;
+  std::function<void()> on_restriction_;
   bool is_restricted_to_owner_ = false;
   std::string dataset_path_;
   std::shared_ptr<BeamlineActivity> activity_;
@@ -152,6 +153,8 @@ class RowCommitter {
   std::optional<Request> request_;
   std::uint64_t draft_id_ = 0;
   bool has_draft_ = false;
+  std::uint64_t sealing_mount_id_ = 0;
+  bool is_sealing_ = false;
   bool needs_draft_ = false;
   bool keeps_draft_ = false;
   pb::DraftKind draft_kind_ = pb::DRAFT_KIND_UPLOAD;

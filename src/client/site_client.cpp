@@ -99,8 +99,10 @@ Task<Status> SiteClient::check_new_file(std::string& path) {
   Status admission = site_->check_admission(path);
   if (admission.is_ok() || !site_->check_admission(path, true).is_ok()) co_return admission;
   // Only the backlog is full.
-  const Result<NameState> name = co_await look_up_name(path, LookupPurpose::kExistenceCheck);
-  const bool is_staged = name.is_ok() && (name->entry ? name->entry->has_staged() : name->is_staging);
+  pb::LookUp::Request request;
+  request.set_checks_creation(true);
+  const Result<pb::LookUp::Response> name = co_await look_up_path(path, std::move(request));
+  const bool is_staged = name.is_ok() && (name->has_entry() ? name->entry().has_staged() : name->is_staging());
   co_return is_staged ? Status{} : admission;
 }
 
@@ -171,9 +173,7 @@ Task<Result<pb::MutationResult>> SiteClient::apply_checked_mutation(pb::Mutation
   // The lost primary may have the entry, and a rejoin would bring it back unchanged.
   if (status.has_error(ErrorCode::kNotFound) && !changed_path.empty() &&
       site_->get_options().credentials.access_key != kServerAccessKey) {
-    const LookupPurpose purpose =
-        site_->get_options().accepts_provisional_misses ? LookupPurpose::kExistenceCheck : LookupPurpose::kRead;
-    const Error error = co_await resolve_miss(changed_path, status.get_error(), purpose);
+    const Error error = co_await resolve_miss(changed_path, status.get_error());
     if (error.code == ErrorCode::kPrimaryUnreachable || is_transient(error.code)) co_return error;
   }
   CO_RETURN_IF_ERROR(status);
@@ -223,15 +223,13 @@ Task<Result<pb::LookUp::Response>> SiteClient::look_up_path(std::string& path, p
                                                          std::move(request));
 }
 
-Task<Error> SiteClient::resolve_miss(std::string path, Error local_error, LookupPurpose purpose) {
+Task<Error> SiteClient::resolve_miss(std::string path, Error local_error) {
   const bool has_primary = get_role() == pb::SITE_ROLE_REPLICA || site_->get_view().get_map().has_lost_primary();
   // The file that is in the way here may have been replaced by a directory at the primary.
   const bool is_miss = local_error.code == ErrorCode::kNotFound || local_error.code == ErrorCode::kNotDirectory;
   if (!is_miss || !has_primary) co_return local_error;
-  if (purpose == LookupPurpose::kCreation && !is_read_only_site(get_role())) co_return local_error;
   pb::ResolveAtPrimary::Request request;
   request.set_path(path);
-  request.set_precedes_write(purpose != LookupPurpose::kRead);
   request.set_is_from_peer(site_->get_options().remote_site.has_value());
   const auto response = co_await call_site<pb::ResolveAtPrimary>(request);
   if (!response.is_ok()) co_return response.get_error();
@@ -250,7 +248,7 @@ Task<Result<pb::Entry>> SiteClient::look_up_local_entry(std::string path) {
 Task<Result<pb::Entry>> SiteClient::look_up_entry(std::string path) {
   CO_ASSIGN_OR_RETURN(path, normalize_path(path));
   pb::LookUp::Request request;
-  request.set_requires_final_miss(!site_->get_options().accepts_provisional_misses);
+  request.set_requires_final_miss(true);
   Result<pb::LookUp::Response> response = co_await look_up_path(path, std::move(request));
   if (response.is_ok()) co_return std::move(*response->mutable_entry());
   const Error error = co_await resolve_miss(path, response.get_error());
@@ -258,14 +256,13 @@ Task<Result<pb::Entry>> SiteClient::look_up_entry(std::string path) {
   co_return co_await look_up_local_entry(path);
 }
 
-Task<Result<NameState>> SiteClient::look_up_name_in(std::string path, std::optional<pb::ExpectedEntry> directory,
-                                                    LookupPurpose purpose) {
+Task<Result<NameState>> SiteClient::look_up_name_in(std::string path, std::optional<pb::ExpectedEntry> directory) {
   pb::LookUp::Request request;
   if (directory) *request.mutable_expected_directory() = *std::move(directory);
   request.set_checks_creation(true);
   CO_ASSIGN_OR_RETURN(pb::LookUp::Response response, co_await look_up_path(path, request));
   if (!response.has_entry()) {
-    const Error error = co_await resolve_miss(path, {ErrorCode::kNotFound, ""}, purpose);
+    const Error error = co_await resolve_miss(path, {ErrorCode::kNotFound, ""});
     if (error.code == ErrorCode::kExpired) {
       CO_ASSIGN_OR_RETURN(response, co_await look_up_path(path, std::move(request)));
     } else if (error.code != ErrorCode::kNotFound) {

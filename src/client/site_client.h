@@ -28,15 +28,14 @@ class SiteClient final : public Client {
 
   Task<Result<pb::Entry>> look_up_entry(std::string path) override;
   Task<Result<pb::Entry>> look_up_local_entry(std::string path) override;
-  Task<Result<NameState>> look_up_name_in(std::string path, std::optional<pb::ExpectedEntry> directory,
-                                          LookupPurpose purpose) override;
+  Task<Result<NameState>> look_up_name_in(std::string path, std::optional<pb::ExpectedEntry> directory) override;
   Task<Result<pb::ListDirectory::Response>> list_directory(ListRequest request) override;
   Task<Result<pb::MutationResult>> apply_checked_mutation(pb::Mutation mutation, CallerCheck check_caller) override;
 
   Task<Result<pb::ReadEvents::Response>> read_events(pb::ReadEvents::Request request) override;
   Task<Result<pb::ReadEvents::Response>> read_local_events(pb::ReadEvents::Request request) override;
-  Task<Result<pb::DatasetState>> follow_dataset(std::string dataset_path, std::uint64_t from_sequence,
-                                                EventVisitor visitor) override;
+  Task<Result<pb::DatasetState>> resume_dataset(std::string dataset_path, pb::EventIdentity expected_event,
+                                                std::uint64_t from_sequence, EventVisitor visitor) override;
   Task<Status> wait_until_remote_safe(std::string path, Deadline deadline) override;
 
   Task<Result<Reply<Buffer>>> call_site_serialized(MethodId method_id, std::string request) override {
@@ -62,7 +61,7 @@ class SiteClient final : public Client {
                                                                   typename Method::Request request);
   // Returns the error for a name that this site does not have (I14); any other error is returned unchanged.
   // kExpired if the name has appeared since `local_error`: the result of a second local read is then final.
-  Task<Error> resolve_miss(std::string path, Error local_error, LookupPurpose purpose = LookupPurpose::kRead);
+  Task<Error> resolve_miss(std::string path, Error local_error);
   // Succeeds if `path` is a directory at this site.
   Task<Result<pb::Entry>> look_up_local_directory(std::string path);
   Task<Result<std::unique_ptr<StoredFileReader>>> open_local_file(std::string& path);

@@ -50,13 +50,14 @@ Task<Result<pb::ReadEvents::Response>> SiteClient::read_events(pb::ReadEvents::R
   co_return co_await read_local_events(std::move(request));
 }
 
-Task<Result<pb::DatasetState>> SiteClient::follow_dataset(std::string dataset_path, std::uint64_t from_sequence,
-                                                          EventVisitor visitor) {
+Task<Result<pb::DatasetState>> SiteClient::resume_dataset(std::string dataset_path, pb::EventIdentity expected_event,
+                                                          std::uint64_t from_sequence, EventVisitor visitor) {
   Clock& clock = site_->get_clock();
   pb::ReadEvents::Request request;
   request.set_dataset_path(dataset_path);
   request.set_from_sequence(std::max<std::uint64_t>(from_sequence, 1));
   request.set_limit(kEventPageSize);
+  *request.mutable_expected_event() = std::move(expected_event);
   while (true) {
     const TimePoint next_poll_time = clock.get_deadline(kPollInterval);
     auto response = co_await read_local_events(request);
@@ -73,7 +74,7 @@ Task<Result<pb::DatasetState>> SiteClient::follow_dataset(std::string dataset_pa
     // Events outside the key's grants are skipped.
     const bool has_advanced = response->next_sequence() > request.from_sequence();
     if (has_advanced) request.set_from_sequence(response->next_sequence());
-    if (response->has_previous_event()) *request.mutable_expected_event() = response->previous_event();
+    advance_expected_event(*request.mutable_expected_event(), response->previous_event());
     const pb::Dataset& dataset = response->dataset();
     if (dataset.state() != pb::DATASET_STATE_OPEN && request.from_sequence() > dataset.last_sequence()) {
       CO_RETURN_IF_ERROR(check_ended_history(dataset, request.expected_event()));

@@ -9,6 +9,7 @@
 #include "base/checksum.h"
 #include "base/result.h"
 #include "base/task.h"
+#include "client/draft_seal.h"
 #include "proto/namespace.pb.h"
 
 // The files of a staging dataset while they change. See docs/staging.md.
@@ -48,7 +49,9 @@ class StagedFileWriter {
 
   // Publishes now. Success means that the file is saved.
   virtual Task<Result<pb::Entry>> sync_file() = 0;
-  // The same, and ends the lease.
+  // In format 7. The same, and seals the file's draft until the next write or truncation.
+  virtual Task<Status> seal_file(DraftSeal seal) = 0;
+  // As sync_file(), and ends the lease.
   virtual Task<Result<pb::Entry>> close_file() = 0;
   // Ends the lease without publishing, as the destructor does, and waits for that.
   virtual Task<Status> abandon_file() = 0;

@@ -108,6 +108,14 @@ class PublishingWriter final : public StagedFileWriter {
     co_return entry_;
   }
 
+  // A lease that awaits a truncation permits no commit.
+  Task<Status> seal_file(DraftSeal seal) override {
+    const Semaphore::Permit lock = co_await mutex_.acquire_permit();
+    if (!status_.is_ok() || awaits_truncation_) co_return status_;
+    file_.begin_seal(std::move(seal));
+    co_return co_await publish_version(false);
+  }
+
   Task<Result<pb::Entry>> close_file() override {
     const Semaphore::Permit lock = co_await mutex_.acquire_permit();
     CO_RETURN_IF_ERROR(co_await (awaits_truncation_ ? end_unused_lease() : publish_version(true)));

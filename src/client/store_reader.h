@@ -77,8 +77,13 @@ class StoreReader {
   // dataset is finished or aborted, which it returns. Outages only delay it. kConflict if the visited events are no
   // longer those of the dataset.
   using EventVisitor = std::function<Task<Status>(pb::Event)>;
-  virtual Task<Result<pb::DatasetState>> follow_dataset(std::string dataset_path, std::uint64_t from_sequence,
-                                                        EventVisitor visitor) = 0;
+  Task<Result<pb::DatasetState>> follow_dataset(std::string dataset_path, std::uint64_t from_sequence,
+                                                EventVisitor visitor) {
+    return resume_dataset(std::move(dataset_path), {}, from_sequence, std::move(visitor));
+  }
+  // The same, but also kConflict unless the dataset's history has `expected_event`, which an earlier follower visited.
+  virtual Task<Result<pb::DatasetState>> resume_dataset(std::string dataset_path, pb::EventIdentity expected_event,
+                                                        std::uint64_t from_sequence, EventVisitor visitor) = 0;
   // Waits for the file, or for everything that is now under the directory.
   virtual Task<Status> wait_until_remote_safe(std::string path, Deadline deadline) = 0;
   // The is_remote_safe of an entry that was just looked up, for a directory too. False if it cannot be known.

@@ -7,6 +7,7 @@
 #include "client/activity_reporter.h"
 #include "client/closed_file_cache.h"
 #include "client/mutation_batcher.h"
+#include "client/open_draft_reporter.h"
 #include "client/row_store.h"
 
 namespace paldera {
@@ -50,6 +51,7 @@ struct WriteContext {
   std::list<RowCommitter*> open_files;
   ClosedFileCache closed_files{max_dirty_bytes / 16};
   ActivityReporter activity_reporter{site};
+  OpenDraftReporter open_draft_reporter{site};
   MutationBatcher mutations;
   RowStore row_store;
   TaskGroup tasks;

@@ -64,15 +64,13 @@ class TlsTransport : public testing::Test {
   }
 
   // The relay has a trusted certificate for the host, and does not know the cluster secret.
-  Task<Status> authenticate_through_relay(bool shortens_nonce) {
+  Task<Status> authenticate_through_relay() {
     const auto [client, relay_front] = co_await open_session();
     const auto [relay_back, server] = co_await open_session();
     TaskGroup relay;
     relay.spawn_task([&]() -> Task<void> {
-      auto greeting = require_value(
-          parse_message<pb::ServerGreeting>(require_value(co_await relay_back->receive_frame(kKiB)).header));
-      if (shortens_nonce) greeting.mutable_nonce()->resize(16);
-      relay_front->send_frame(greeting.SerializeAsString(), {});
+      relay_front->send_frame(
+          std::string(require_value(co_await relay_back->receive_frame(kKiB)).header.as_string_view()), {});
       relay_back->send_frame(
           std::string(require_value(co_await relay_front->receive_frame(kKiB)).header.as_string_view()), {});
       relay_front->send_frame(
@@ -120,10 +118,37 @@ TEST_F(TlsTransport, WanAndEtcdClientsRefuseACertificateForAnotherHost) {
 TEST_F(TlsTransport, HandshakeSucceedsOnlyWithinOneSession) {
   const auto [client, server] = run_bounded_task(*loop_, open_session());
   EXPECT_TRUE(is_ok(run_bounded_task(*loop_, authenticate_ends(*client, *server))));
-  for (const bool shortens_nonce : {false, true}) {
-    EXPECT_TRUE(
-        has_error(run_bounded_task(*loop_, authenticate_through_relay(shortens_nonce)), ErrorCode::kUnauthenticated));
+  EXPECT_TRUE(has_error(run_bounded_task(*loop_, authenticate_through_relay()), ErrorCode::kUnauthenticated));
+}
+
+TEST_F(TlsTransport, ServerRefusesProgramsBeforeFormat6) {
+  const Runtime runtime = loop_->get_runtime();
+  KeyRing key_ring(runtime.clock, "secret", "primary");
+  for (const std::uint32_t format_version : {0, 3, 5, 6}) {
+    const auto [client, server] = run_bounded_task(*loop_, open_session());
+    pb::ClientProof proof;
+    proof.set_protocol_version(1);
+    proof.set_program_format_version(format_version);
+    proof.set_access_key(std::string(kServerAccessKey));
+    client->send_frame(proof.SerializeAsString(), {});
+    const Status status =
+        run_bounded_task(*loop_, authenticate_client(*server, runtime.random, key_ring, ServerId{1},
+                                                     [](const auto&, Lane, std::uint32_t) { return Status{}; }));
+    // The proof has no signature.
+    ASSERT_TRUE(has_error(status, format_version < 6 ? ErrorCode::kUnsupportedVersion : ErrorCode::kUnauthenticated));
+    EXPECT_EQ(status.get_error().message.find("to 0.6.0 first") != std::string::npos, format_version < 6);
   }
+}
+
+TEST_F(TlsTransport, ClientRefusesGreetingWithShortNonce) {
+  const auto [client, server] = run_bounded_task(*loop_, open_session());
+  pb::ServerGreeting greeting;
+  greeting.set_protocol_version(1);
+  greeting.set_nonce(std::string(16, 'n'));
+  server->send_frame(greeting.SerializeAsString(), {});
+  const Status status = run_bounded_task(*loop_, authenticate_to_server(*client, loop_->get_runtime().random, {}, {}));
+  ASSERT_TRUE(has_error(status, ErrorCode::kUnsupportedVersion));
+  EXPECT_THAT(status.get_error().message, testing::HasSubstr("to 0.6.0 first"));
 }
 
 }  // namespace

@@ -13,6 +13,7 @@
 #include "io/monotonic_time.h"
 #include "server/etcd_member.h"
 #include "server/process.h"
+#include "topology/map_entries.h"
 
 namespace paldera {
 namespace {
@@ -21,6 +22,7 @@ using std::filesystem::path;
 
 constexpr Duration kMinReadinessTimeout = 90s;
 constexpr int kReadinessTimeoutInFailureTimeouts = 120;
+constexpr Duration kComparisonTimeout = 30s;
 constexpr Duration kTerminationTimeout = 10s;
 constexpr Duration kKillTimeout = 60s;
 constexpr Duration kReapTimeout = 1s;
@@ -102,6 +104,24 @@ class ClusterLauncher {
     co_return Status{};
   }
 
+  // A primary and its replica serve users only afterwards. The sites may be unable to compare, and `status` says so.
+  Task<void> wait_for_comparison(std::list<SiteReadinessProbe>& probes) {
+    const Deadline deadline = runtime_.clock.get_deadline(kComparisonTimeout);
+    const auto can_compare = [&] {
+      return std::ranges::any_of(probes, is_primary_site, &SiteReadinessProbe::get_role) &&
+             std::ranges::count(probes, pb::SITE_ROLE_REPLICA, &SiteReadinessProbe::get_role) == 1 &&
+             !is_wan_cut(cluster_.path);
+    };
+    for (SiteReadinessProbe& probe : probes) {
+      while (can_compare() && runtime_.clock.get_time() < deadline) {
+        if (co_await probe.has_compared_shards()) break;
+        co_await runtime_.clock.sleep_for(100ms);
+        // A role may change just after the start.
+        (void)co_await check_readiness(probes);
+      }
+    }
+  }
+
   Task<Status> wait_until_ready() {
     CO_ASSIGN_OR_RETURN(const SiteSecrets secrets, load_site_secrets(cluster_.sites.front().security));
     std::list<SiteReadinessProbe> probes;
@@ -112,7 +132,10 @@ class ClusterLauncher {
     const Deadline deadline = runtime_.clock.get_deadline(timeout);
     while (true) {
       const Status readiness = co_await check_readiness(probes);
-      if (readiness.is_ok()) co_return readiness;
+      if (readiness.is_ok()) {
+        co_await wait_for_comparison(probes);
+        co_return readiness;
+      }
       CO_RETURN_IF_ERROR(start_missing_processes());
       if (runtime_.clock.get_time() > deadline) {
         co_return make_error(ErrorCode::kTimeout, "the cluster is not ready after {} s: {} (see {}/*/*/server.log)",

@@ -50,6 +50,8 @@ Status stop_local_cluster(const std::filesystem::path& directory);
 
 // `paldera cluster wan DIR cut|heal [--link 0|1]`. Without `link_index`, both links. Returns once it has taken effect.
 Status set_wan_cut(const std::filesystem::path& directory, bool is_cut, std::optional<std::uint32_t> link_index);
+// Whether every link is cut.
+bool is_wan_cut(const std::filesystem::path& directory);
 
 // `paldera cluster wan-emulator DIR` (hidden). Runs until SIGINT or SIGTERM.
 Status run_wan_emulator(const std::filesystem::path& directory);

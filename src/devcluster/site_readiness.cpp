@@ -1,6 +1,7 @@
 #include "devcluster/site_readiness.h"
 
 #include "proto/admin.pb.h"
+#include "proto/compared_shards.pb.h"
 #include "security/key_ring.h"
 #include "server/etcd_policy.h"
 #include "topology/etcd_member_count.h"
@@ -57,7 +58,18 @@ Task<Status> SiteReadinessProbe::check_readiness() {
                          status.servers_up(), site_.servers.size(), status.shards_available(),
                          site_.settings.shard_count());
   }
+  role_ = status.role();
   co_return Status{};
+}
+
+Task<bool> SiteReadinessProbe::has_compared_shards() {
+  for (const ServerConfig& server : site_.servers) {
+    const auto response =
+        co_await rpc_client_->call_method<pb::ExchangeComparedShards>(server.id, {}, get_call_deadline());
+    if (!response.is_ok() || std::cmp_less(response->shards().shard_ids_size(), site_.settings.shard_count()))
+      co_return false;
+  }
+  co_return true;
 }
 
 }  // namespace paldera

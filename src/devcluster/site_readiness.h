@@ -16,6 +16,10 @@ class SiteReadinessProbe {
   // shard available. Otherwise the error names what is missing. Failed devices do not matter, nor, after a timeout,
   // the voters beyond 2m-1.
   Task<Status> check_readiness();
+  // As of the last successful check_readiness().
+  pb::SiteRole get_role() const { return role_; }
+  // Whether every server knows that all shards have been compared with the peer site's.
+  Task<bool> has_compared_shards();
 
  private:
   Task<Status> check_servers_and_etcd();
@@ -24,6 +28,7 @@ class SiteReadinessProbe {
   Runtime runtime_;
   const SiteConfig& site_;
   std::unique_ptr<RpcClient> rpc_client_;
+  pb::SiteRole role_ = pb::SITE_ROLE_STANDALONE;
   std::optional<Deadline> voter_deadline_;  // Set once 2m-1 voters have been healthy.
 };
 

@@ -2,6 +2,7 @@
 // restarts. The command replaces that file and sends SIGUSR1; the emulator copies it once it has applied it.
 #include <algorithm>
 #include <csignal>
+#include <ranges>
 #include <thread>
 
 #include "base/log.h"
@@ -89,6 +90,12 @@ Status run_wan_emulator(const path& directory) {
     if (!written.is_ok()) log_error("{}", written.get_error().message);
   }
   return {};
+}
+
+bool is_wan_cut(const path& directory) {
+  const std::string state = read_state(get_requested_state_path(directory));
+  return std::ranges::all_of(std::views::iota(std::uint32_t{0}, std::uint32_t{kWanLinkCount}),
+                             [&](std::uint32_t link_index) { return is_link_cut(state, link_index); });
 }
 
 Status set_wan_cut(const path& directory, bool is_cut, std::optional<std::uint32_t> link_index) {

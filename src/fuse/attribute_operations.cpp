@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/path.h"
+#include "base/timespec.h"
 #include "fuse/file_system.h"
 #include "proto/admin.pb.h"
 #include "topology/datasets.h"
@@ -18,6 +19,7 @@ constexpr std::string_view kComputedPrefix = "user.paldera.";
 // `get` and `follow` store these with their output, which may be copied or written to the mount.
 constexpr std::string_view kSourceAttribute = "user.paldera.source";
 constexpr std::string_view kCheckpointAttribute = "user.paldera.checkpoint";
+// Output directories of version 0.6.0 have this one.
 constexpr std::string_view kAppliedPrefixAttribute = "user.paldera.applied_prefix";
 constexpr Duration kUsageLifetime = 2s;
 
@@ -50,7 +52,7 @@ void reply_extended_value(const Request& request, std::string_view value, std::s
 
 pb::Attributes make_attribute_change(const struct stat& values, int field_mask) {
   const auto get_time = [&](const timespec& time, int now_flag) {
-    return (field_mask & now_flag) != 0 ? get_current_unix_ns() : to_unix_nanoseconds(time);
+    return (field_mask & now_flag) != 0 ? get_current_unix_ns() : from_timespec(time);
   };
   pb::Attributes change;
   if ((field_mask & FUSE_SET_ATTR_MODE) != 0) change.set_mode(values.st_mode & ALLPERMS);

@@ -1,9 +1,11 @@
 #include "fuse/draft_file.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "base/format_version.h"
 #include "base/log.h"
-#include "fuse/directory_access.h"
+#include "base/path.h"
 #include "fuse/expected_entries.h"
 #include "topology/map_entries.h"
 #include "topology/private_mode.h"
@@ -24,6 +26,21 @@ Task<Status> translate_expired_draft(Worker& worker, Status status) {
   if (!status.has_error(ErrorCode::kExpired)) co_return status;
   if (!is_read_only_site(co_await fetch_site_role(worker.get_client()))) co_return status;
   co_return make_error(ErrorCode::kReadOnlySite, "this site is read-only: {}", status.get_error().message);
+}
+
+// Before format 7 a removed ancestor always restricts the file, so the list is empty unless one of them is private.
+std::vector<std::uint64_t> list_ancestor_ids(const Client& client, const std::vector<NodeState>& ancestors,
+                                             std::string_view dataset_path) {
+  const auto is_private = [](const NodeState& directory) {
+    return is_private_directory_mode(directory.attributes.mode);
+  };
+  if (!has_ancestor_ids(client.get_view().get_format_version()) && std::ranges::none_of(ancestors, is_private))
+    return {};
+  std::vector<std::uint64_t> ids;
+  for (const NodeState& directory : std::views::reverse(ancestors)) {
+    if (is_path_within(directory.path, dataset_path)) ids.push_back(directory.attributes.sequence);
+  }
+  return ids;
 }
 
 }  // namespace
@@ -62,21 +79,13 @@ Status DraftFile::prepare_commit() {
   const bool can_move = directory.path != dataset_path && can_expect_entries;
   writer_->set_directory(can_move ? expect_entry(directory.path, directory.attributes).identity()
                                   : pb::EntryIdentity{});
-  const auto root = std::ranges::find(ancestors, dataset_path, &NodeState::path);
-  const bool expects_root =
-      can_expect_entries && root != ancestors.end() && std::ranges::any_of(ancestors, restricts_access);
-  writer_->set_access_check(expects_root ? root->attributes.sequence : 0,
-                            std::bind_front(&DraftFile::check_directory_access, this));
-  return writer_->set_path(node.path);
+  RETURN_IF_ERROR(writer_->set_path(node.path));
+  writer_->set_ancestor_ids(list_ancestor_ids(get_worker().get_client(), ancestors, dataset_path),
+                            std::bind_front(&DraftFile::restrict_node, this));
+  return {};
 }
 
-// The site forgets the directories of a removed dataset when it trims its history.
-Task<std::optional<AccessConditions>> DraftFile::check_directory_access(bool is_dataset_removed) {
-  const bool restores_directories =
-      !is_dataset_removed && get_worker().get_client().get_view().get_format_version() >= 5;
-  std::optional<AccessConditions> conditions = co_await find_access_conditions(
-      get_worker(), get_node_table(), get_node_and_ancestors().second, restores_directories);
-  if (conditions) co_return conditions;
+void DraftFile::restrict_node() {
   // Other users of this mount can reach the file before its close.
   const NodeState node = get_node();
   pb::Attributes change;
@@ -85,7 +94,6 @@ Task<std::optional<AccessConditions>> DraftFile::check_directory_access(bool is_
   change_node_attributes(change);
   log_warning("{} keeps only its owner's permissions: another client has removed a directory that protected it",
               node.path);
-  co_return std::nullopt;
 }
 
 Task<Status> DraftFile::save_changes() {
@@ -93,7 +101,7 @@ Task<Status> DraftFile::save_changes() {
   if (is_saved_) co_return Status{};
   CO_RETURN_IF_ERROR(prepare_commit());
   CO_RETURN_IF_ERROR(co_await writer_->save_draft(pb::DRAFT_KIND_ACKNOWLEDGED));
-  is_saved_ = has_draft_ = true;
+  is_saved_ = has_acknowledged_draft_ = true;
   co_return Status{};
 }
 
@@ -101,7 +109,7 @@ Task<Status> DraftFile::save_with_reservation(bool is_reserved) {
   if (take_unsaved_attributes_flag()) is_saved_ = false;
   CO_RETURN_IF_ERROR(prepare_commit());
   CO_RETURN_IF_ERROR(co_await writer_->set_path_reservation(is_reserved));
-  is_saved_ = has_draft_ = true;
+  is_saved_ = has_acknowledged_draft_ = true;
   is_name_reserved_ = is_reserved;
   if (is_reserved && writer_->is_directory_removed()) co_await adopt_recreated_directory();
   co_return Status{};
@@ -114,39 +122,44 @@ Task<void> DraftFile::adopt_recreated_directory() {
   if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY) replace_removed_parent(directory.id, *entry);
 }
 
-// Before format 4 the name cannot be reserved, so only a conflict that exists already is reported.
-Task<Status> DraftFile::save_for_later_publication() {
-  const NodeState node = get_node();
-  if (node.is_detached) co_return co_await save_changes();
-  Client& client = get_worker().get_client();
-  Status status;
-  if (client.get_view().get_format_version() >= 4) {
-    status = co_await save_with_reservation(true);
-  } else if ((co_await client.look_up_local_entry(node.path)).is_ok()) {
-    status = make_error(ErrorCode::kAlreadyExists, "'{}' already exists", node.path);
-  }
+Task<Status> DraftFile::save_for_publication(bool reserves_name) {
+  const Status status = co_await save_with_reservation(reserves_name && !get_node().is_detached);
+  if (status.is_ok()) co_return status;
+  is_saved_ = false;
   CO_RETURN_IF_ERROR(co_await save_changes());
   co_return status;
 }
 
-Task<Status> DraftFile::update_name_reservation() {
-  co_return is_name_reserved_ ? co_await save_with_reservation(!get_node().is_detached) : Status{};
+// Without a reservation, the seal makes requests wait for the recovery that follows the last close.
+Task<Status> DraftFile::seal_file(DraftSeal seal, bool is_interrupted) {
+  CO_RETURN_IF_ERROR(final_status_);
+  if (is_interrupted && !is_written_ && !has_acknowledged_draft_) co_return Status{};  // It is discarded.
+  writer_->begin_seal(std::move(seal));
+  CO_RETURN_IF_ERROR(co_await save_for_publication(!is_interrupted));
+  if (is_name_reserved_) advance_directory_times();
+  co_return Status{};
 }
 
-// Before format 3 only a recovered file can have the mark, and the output of a pool must keep its name.
+Task<Status> DraftFile::update_name_reservation() {
+  const bool has_name = !get_node().is_detached;
+  if (is_name_reserved_) co_return co_await save_with_reservation(has_name);
+  CO_RETURN_IF_ERROR(prepare_commit());
+  co_return co_await writer_->set_path_claim(has_name,
+                                             is_written_ ? pb::DRAFT_KIND_ACKNOWLEDGED : pb::DRAFT_KIND_UPLOAD);
+}
+
 bool DraftFile::prepare_doubtful_publication(WriterOutcome outcome) {
   if (outcome == WriterOutcome::kInterrupted) return false;
-  if (get_worker().get_client().get_view().get_format_version() < 3) return outcome == WriterOutcome::kHelperKilled;
   writer_->mark_incomplete();
   return true;
 }
 
+// It takes no path lock, whose holder could be waiting for it at the site. The commit follows a renamed directory.
 Task<Status> DraftFile::publish_file() {
   if (get_node().is_detached) {
-    co_await recover_file("it was unlinked");
+    co_await recover_file("it was unlinked", false);
     co_return Status{};
   }
-  const PathLocks::Lock lock = co_await lock_path();
   CO_RETURN_IF_ERROR(prepare_commit());
   CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await writer_->close_file());
   complete_file(entry);
@@ -154,15 +167,16 @@ Task<Status> DraftFile::publish_file() {
 }
 
 // A failure leaves the last saved draft, which is recovered when its lease ends.
-Task<void> DraftFile::recover_file(std::string reason) {
+Task<void> DraftFile::recover_file(std::string reason, bool keeps_name) {
   const NodeState node = get_node();
   if (!node.is_detached && is_written_) final_status_ = co_await save_changes();
-  if (node.is_detached || (!has_draft_ && !is_written_)) {
+  if (node.is_detached || (!has_acknowledged_draft_ && !is_written_)) {
     if (!node.is_detached) log_warning("{} is not published, and nothing of it was saved: {}", node.path, reason);
     static_cast<void>(co_await writer_->discard_file());
   } else {
-    log_warning("{} is not published, and what was saved goes to .recovered: {}", node.path, reason);
-    static_cast<void>(co_await writer_->end_draft_lease());
+    log_warning("{} is not published, and what was saved {}: {}", node.path,
+                keeps_name ? "is marked incomplete" : "goes to .recovered", reason);
+    static_cast<void>(co_await writer_->end_draft_lease(keeps_name));
   }
   complete_file(std::nullopt);
 }

@@ -7,6 +7,7 @@ namespace paldera::mount {
 // A new file of an ordinary dataset. It is a draft until it is published, recovered or discarded.
 class DraftFile final : public WritableFile {
  public:
+  // `writer` has claimed its path.
   DraftFile(const Dependencies& dependencies, NodeId node_id, FileIdentity identity,
             std::unique_ptr<FileWriter> writer);
 
@@ -16,7 +17,7 @@ class DraftFile final : public WritableFile {
     return writer_->read_data(offset, size);
   }
   Task<Status> save_changes() override;
-  Task<Status> save_for_later_publication() override;
+  Task<Status> reserve_name() override { return save_for_publication(true); }
   Task<Status> update_name_reservation() override;
 
  private:
@@ -27,12 +28,15 @@ class DraftFile final : public WritableFile {
   Status store_attributes(const pb::Attributes& /*change*/) override { return {}; }
   TimePoint find_oldest_unsaved_time() override { return writer_->find_oldest_unsaved_time(); }
   bool has_content() const override { return is_written_ || !extended_attributes_.extended().empty(); }
+  Task<Status> seal_file(DraftSeal seal, bool is_interrupted) override;
   bool prepare_doubtful_publication(WriterOutcome outcome) override;
   Task<Status> publish_file() override;
-  Task<void> recover_file(std::string reason) override;
+  Task<void> recover_file(std::string reason, bool keeps_name) override;
   Status prepare_commit();
-  // See AccessCheck.
-  Task<std::optional<AccessConditions>> check_directory_access(bool is_dataset_removed);
+  // See FileWriter::set_ancestor_ids().
+  void restrict_node();
+  // Saves the draft also if the reservation fails.
+  Task<Status> save_for_publication(bool reserves_name);
   Task<Status> save_with_reservation(bool is_reserved);
   // After a reservation, which has created the removed directory of the file with a new identity.
   Task<void> adopt_recreated_directory();
@@ -40,7 +44,7 @@ class DraftFile final : public WritableFile {
   std::unique_ptr<FileWriter> writer_;
   bool is_written_ = false;
   bool is_saved_ = false;  // The draft has every change of the bytes.
-  bool has_draft_ = false;
+  bool has_acknowledged_draft_ = false;
   bool is_name_reserved_ = false;
 };
 

@@ -6,12 +6,18 @@
 
 #include <functional>
 
-#include "fuse/socket_peers.h"
+#include "fuse/process_inspection.h"
 
 namespace paldera::mount {
 namespace {
 
 bool reports_exhaustion(const std::function<void()>& inspect) {
+  {
+    // This control also fills UBSan's cache of dynamic types. Its check of a new type needs a pipe.
+    const ExhaustionCheck control;
+    inspect();
+    EXPECT_FALSE(control.has_failure());
+  }
   rlimit limit{};
   EXPECT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
   const rlimit zero_limit{.rlim_cur = 0, .rlim_max = limit.rlim_max};
@@ -26,9 +32,8 @@ TEST(ExhaustionCheckTest, ReportsProcessWatchWithoutDescriptor) {
   EXPECT_TRUE(reports_exhaustion([] { const ProcessWatch watch(getpid()); }));
 }
 
-TEST(ExhaustionCheckTest, ReportsPeerSearchWithoutDescriptor) {
-  SocketPeers peers;
-  EXPECT_TRUE(reports_exhaustion([&] { peers.find_receivers({1}, nullptr); }));
+TEST(ExhaustionCheckTest, ReportsMappingSearchWithoutDescriptor) {
+  EXPECT_TRUE(reports_exhaustion([] { find_shared_mapping(getpid(), {}); }));
 }
 
 }  // namespace

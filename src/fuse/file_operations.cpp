@@ -1,5 +1,6 @@
 #include <fcntl.h>
 
+#include "base/format_version.h"
 #include "fuse/draft_file.h"
 #include "fuse/file_system.h"
 #include "topology/datasets.h"
@@ -17,6 +18,14 @@ constexpr Duration kFreeNameLifetime = 100ms;
 constexpr std::uint64_t kMinDirectReadBytes = 128 * kKiB;
 
 bool is_writing_open(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
+
+// For a READ or a WRITE.
+bool bypasses_page_cache(const fuse_file_info& info) { return info.lock_owner != 0; }
+
+// By an entry, or by a file that is open on another mount.
+bool is_name_taken(const Status& status) {
+  return status.has_error(ErrorCode::kAlreadyExists) || status.has_error(ErrorCode::kConflict);
+}
 
 void refuse_change(Worker& worker, const Request& request, const NodeState& node) {
   const pb::SiteRole role = worker.get_client().get_view().get_map().role();
@@ -38,6 +47,7 @@ FileHandle& FileSystem::create_handle(Worker& worker, fuse_file_info& info, cons
       reinterpret_cast<std::uint64_t>(new FileHandle{.node_id = node.id, .inode_number = node.attributes.inode_number});
   FileHandle& handle = get_file_handle(info);
   handle.dataset_path = worker.get_dataset_path(node.path);
+  handle.has_site_lock_format = has_site_locks(worker.get_client().get_view().get_format_version());
   if (node.attributes.is_staged()) hold_staged_file(worker, handle, node);
   return handle;
 }
@@ -96,6 +106,7 @@ Task<Result<NodeState>> FileSystem::create_draft_file(Worker& worker, NodeId par
   const CreateOptions options{
       .accepts_identical = false, .recovers_after_finish = false, .inode_number = attributes.inode_number};
   CO_ASSIGN_OR_RETURN(auto writer, co_await worker.get_client().create_file(get_child_path(parent_id, name), options));
+  CO_RETURN_IF_ERROR(co_await writer->set_path_claim(true, pb::DRAFT_KIND_UPLOAD));
   std::optional<NodeState> node = nodes_.add_open_file(parent_id, name, attributes, [&](NodeId id) {
     return std::make_shared<DraftFile>(make_file_dependencies(worker), id,
                                        FileIdentity{device_, attributes.inode_number}, std::move(writer));
@@ -108,6 +119,13 @@ Task<Result<NodeState>> FileSystem::create_draft_file(Worker& worker, NodeId par
 Task<Result<NodeState>> FileSystem::create_new_file(Worker& worker, NodeId parent_id, std::string name,
                                                     NodeAttributes attributes) {
   CO_ASSIGN_OR_RETURN(const bool is_staging, co_await check_creation(worker, parent_id, name));
+  // An NFS or SMB server opens and closes a file independently of its client, so no close says that it is complete.
+  if (is_exportable_ && !is_staging) {
+    co_return make_error(ErrorCode::kPermissionDenied, "a mount with `-o export` creates no ordinary file; {}",
+                         kStagingHint);
+  }
+
+  CO_RETURN_IF_ERROR(co_await check_writable_format(worker.get_client()));
   co_return co_await (is_staging ? create_staged_file(worker, parent_id, name, attributes)
                                  : create_draft_file(worker, parent_id, name, attributes));
 }
@@ -133,15 +151,12 @@ void FileSystem::create_file(Request request, NodeId parent_id, std::string name
       }
       co_return created;
     };
-    const std::shared_ptr<PeerSnapshot> peers =
-        co_await inspect_creator_peers(worker, socket_peers_, request.get_caller().pid);
     const Result<NodeState> node = co_await create_node();
-    const bool exists = node.has_error(ErrorCode::kAlreadyExists);
-    if (exists && (info.flags & O_EXCL) == 0) co_return request_repeated_open(request);
+    const bool is_exclusive = (info.flags & O_EXCL) != 0;
+    if (node.has_error(ErrorCode::kAlreadyExists) && !is_exclusive) co_return request_repeated_open(request);
     repeated_opens_.remove_open(request.get_caller().pid);
-    if (exists) co_return request.reply_error_number(EEXIST);
+    if (is_exclusive && is_name_taken(to_status(node))) co_return request.reply_error_number(EEXIST);
     if (!node.is_ok()) co_return request.reply_status(node.get_error(), get_child_path(parent_id, name));
-    node->file->set_creator_peers(peers);
     create_write_handle(info, *node,
                         node->file->add_handle(request.get_caller().pid, info.flags).value_or(WriteHandle{}));
     const fuse_entry_param entry = make_entry_reply(*node);
@@ -154,19 +169,16 @@ void FileSystem::make_empty_file(Request request, NodeId parent_id, std::string 
   if (request.get_caller().pid == 0) return refuse_foreign_writer(request, get_child_path(parent_id, name));
   Worker& worker = choose_writing_worker(parent_id);
   worker.post_task([=, this, &worker]() -> Task<void> {
-    const std::shared_ptr<PeerSnapshot> peers =
-        co_await inspect_creator_peers(worker, socket_peers_, request.get_caller().pid);
     PathLocks::Lock path_lock = co_await lock_path(worker, parent_id, name);
     const Result<NodeState> node =
         co_await create_new_file(worker, parent_id, name, make_new_attributes(request, parent_id, mode));
     path_lock.reset();
-    if (node.has_error(ErrorCode::kAlreadyExists)) co_return request.reply_error_number(EEXIST);
+    if (is_name_taken(to_status(node))) co_return request.reply_error_number(EEXIST);
     if (!node.is_ok()) co_return request.reply_status(node.get_error(), get_child_path(parent_id, name));
     const std::shared_ptr<WritableFile> file = node->file;
-    file->set_creator_peers(peers);
     const Semaphore::Permit lock = co_await file->lock_file();
     Status status = Error{ErrorCode::kUnavailable, "the mount is stopping"};
-    if (file->is_open()) status = co_await file->save_for_later_publication();
+    if (file->is_open()) status = co_await file->reserve_name();
     if (!status.is_ok()) {
       if (node->is_unpublished()) nodes_.remove_unpublished_file(node->id);
       if (file->is_open()) static_cast<void>(co_await file->close_unused_file());
@@ -183,8 +195,8 @@ void FileSystem::open_file(Request request, NodeId id, fuse_file_info info) {
   const NodeState node = nodes_.get_node(id);
   if (node.attributes.is_staged()) repeated_opens_.remove_stale_link(request.get_caller().pid);
   if (is_writing_open(info.flags)) {
-    return request.get_caller().pid == 0 ? refuse_foreign_writer(request, node.path)
-                                         : open_for_writing(request, id, info);
+    if (request.get_caller().pid == 0) return refuse_foreign_writer(request, node.path);
+    return barrier_.run_after_received([=, this] { open_for_writing(request, id, info); });
   }
   Worker& worker = read_path_.get_block_worker(node.attributes.entry_key, 0);
   worker.post_task([=, this, &worker]() -> Task<void> {
@@ -267,8 +279,11 @@ Task<void> FileSystem::open_closed_file(Worker& worker, Request request, NodeSta
 void FileSystem::read_data(Request request, NodeId id, const fuse_file_info& info, std::uint64_t offset,
                            std::size_t size) {
   FileHandle& handle = get_file_handle(info);
-  // Only a read that bypasses the page cache has a `lock_owner`.
-  request = handle.pending_reads.add_read(request, offset, size, info.lock_owner != 0);
+  if (locks_.has_lost_lock(info.fh)) return refuse_lost_lock(request, id);
+  request = handle.pending_reads.add_read(request, offset, size, bypasses_page_cache(info));
+  if (const std::shared_ptr<WritableFile> file = nodes_.find_file(id); file && !bypasses_page_cache(info)) {
+    file->get_direct_write_guard().record_cached_read();
+  }
   if (handle.staged_worker != nullptr) return read_staged_file(request, id, handle, offset, size);
   if (handle.reads_directly) nodes_.add_direct_read_bytes(id, std::max(size, kMinDirectReadBytes));
   if (std::unique_lock lock(handle.stream.mutex); handle.stream.file) {
@@ -300,10 +315,20 @@ void FileSystem::read_open_file(Request request, NodeId id, FileHandle& handle, 
 
 void FileSystem::write_data(Request request, const fuse_file_info& info, std::uint64_t offset, Buffer data) {
   FileHandle& handle = get_file_handle(info);
+  // The kernel writes a mapping back through any handle.
+  if (!info.writepage && locks_.has_lost_lock(info.fh)) return refuse_lost_lock(request, handle.node_id);
   const pid_t thread_id = info.writepage ? 0 : request.get_caller().pid;
-  if (const std::shared_ptr<WritableFile> file = handle.get_file()) {
-    return file->write_data(request, handle.write_handle, thread_id, offset, std::move(data));
+  const std::shared_ptr<WritableFile> file = handle.get_file();
+  const auto post_write = [&] { file->write_data(request, handle.write_handle, thread_id, offset, std::move(data)); };
+  if (bypasses_page_cache(info)) {
+    // The guard of a deferred open may be younger than a READ that has overtaken this write.
+    const bool is_guarded = file && !handle.deferred_open;
+    if (!is_guarded || !file->get_direct_write_guard().post_direct_write(post_write)) {
+      fuse_reply_write(request.get_handle(), 0);
+    }
+    return;
   }
+  if (file) return post_write();
   if (!handle.deferred_open) return request.reply_error_number(EBADF);
   write_without_lease(request, handle, thread_id, offset, std::move(data));
 }
@@ -315,10 +340,7 @@ void FileSystem::write_without_lease(Request request, FileHandle& handle, pid_t 
     if (node.file && handle.complete_deferred_open(node.file, thread_id)) {
       co_return handle.get_file()->write_data(request, handle.write_handle, thread_id, offset, data);
     }
-    if (thread_id == 0) {
-      descriptors_.disable_caching();
-      nodes_.record_failed_write_back(node.id);
-    }
+    if (thread_id == 0) nodes_.record_failed_write_back(node.id);
     handle.deferred_open->has_refused_write = true;
     request.refuse_operation(EACCES, node.path,
                              "a key without a read grant must truncate a staged file to size 0 before it writes");
@@ -351,13 +373,12 @@ Task<bool> FileSystem::resize_file(Worker& worker, Request request, const NodeSt
 void FileSystem::flush_file(Request request, const fuse_file_info& info) {
   FileHandle& handle = get_file_handle(info);
   unregister_deferred_open(handle);
-  const DescriptorTableId table_id{info.lock_owner};
-  descriptors_.record_close(table_id, handle.inode_number);
   const pid_t thread_id = request.get_caller().pid;
   handle.pending_reads.record_close(thread_id);
   const auto end_locks = [=, this] { end_locks_at_close(thread_id, info); };
   if (const std::shared_ptr<WritableFile> file = handle.get_file()) {
-    return file->flush_file(request, handle.write_handle, table_id, end_locks);
+    const bool ends_record_lock = locks_.has_record_lock(handle.get_locked_file_id(), info.lock_owner);
+    return file->flush_file(request, handle.write_handle, ends_record_lock, end_locks);
   }
   end_locks();
   request.reply_error_number(handle.deferred_open && handle.deferred_open->has_refused_write ? EACCES : 0);
@@ -365,6 +386,7 @@ void FileSystem::flush_file(Request request, const fuse_file_info& info) {
 
 // The file of a handle that writes may have ended with an error, and the node may have another by now.
 void FileSystem::synchronize_file(Request request, NodeId id, const fuse_file_info& info) {
+  if (locks_.has_lost_lock(info.fh)) request.replace_success(EIO);
   if (const std::shared_ptr<WritableFile> file = get_file_handle(info).get_file())
     return file->synchronize_file(request);
   post_node_operation(id, [request](Worker& /*worker*/, NodeState node) -> Task<void> {
@@ -376,11 +398,11 @@ void FileSystem::synchronize_file(Request request, NodeId id, const fuse_file_in
 
 void FileSystem::release_file(Request request, const fuse_file_info& info) {
   unregister_deferred_open(get_file_handle(info));
-  locks_.release_handle(get_file_handle(info).get_locked_file_id(), info.fh);
+  end_locks_at_release(info);
   get_file_handle(info).pending_reads.run_after_reads([=, this] {
     const std::unique_ptr<FileHandle> handle(&get_file_handle(info));
     if (handle->staged_worker != nullptr) release_staged_file(*handle);
-    handle->file ? handle->file->release_handle(request, handle->write_handle) : request.reply_error_number(0);
+    handle->file ? handle->file->release_handle(request) : request.reply_error_number(0);
   });
 }
 

@@ -2,8 +2,10 @@
 
 #include <random>
 
+#include "base/format_version.h"
 #include "base/path.h"
 #include "topology/datasets.h"
+#include "topology/map_entries.h"
 
 namespace paldera::mount {
 namespace {
@@ -22,6 +24,11 @@ std::uint64_t choose_first_inode_number() {
   return std::uniform_int_distribution<std::uint64_t>(9ULL << 59, 15ULL << 59)(random);
 }
 
+std::uint64_t choose_mount_id() {
+  std::random_device random;
+  return std::uniform_int_distribution<std::uint64_t>(1)(random);
+}
+
 }  // namespace
 
 Duration get_attribute_lifetime(const NodeAttributes& attributes) {
@@ -30,9 +37,12 @@ Duration get_attribute_lifetime(const NodeAttributes& attributes) {
 }
 
 fuse_entry_param make_entry_reply(const NodeState& node) {
+  // Every mount process uses the same node ids, and a file handle of an earlier one must not name another file.
+  static const std::uint32_t generation = std::random_device()();
   const double timeout_seconds = node.is_detached ? 0 : to_seconds(get_attribute_lifetime(node.attributes));
   // The name of an open file ends with a killed writer, and any host can give a staged name other bytes.
   return {.ino = node.id,
+          .generation = generation,
           .attr = to_file_status(node.attributes),
           .attr_timeout = timeout_seconds,
           .entry_timeout = node.file || node.attributes.is_staged_leaf() ? 0 : timeout_seconds};
@@ -41,35 +51,43 @@ fuse_entry_param make_entry_reply(const NodeState& node) {
 FileSystem::FileSystem(EventLoop& owner, std::vector<std::unique_ptr<Worker>> workers, const FileSystemOptions& options)
     : owner_(owner),
       min_direct_file_bytes_(options.min_direct_file_bytes),
+      is_exportable_(options.is_exportable),
       next_inode_number_(choose_first_inode_number()),
+      mount_id_(choose_mount_id()),
       nodes_(make_root_attributes(options.root_owner), options.node_limit, options.inheritance),
       workers_(std::move(workers)),
       read_path_(workers_, options.max_read_ahead_bytes) {}
 
 FileSystem::~FileSystem() {
+  is_stopping_ = true;
   std::vector<Task<Status>> stops;
-  for (const std::unique_ptr<Worker>& worker : workers_) stops.push_back(worker->stop_tasks(owner_));
+  for (const std::unique_ptr<Worker>& worker : workers_)
+    stops.push_back(worker->stop_tasks(owner_, are_files_released_));
   // Workers post tasks to each other, so none is destroyed before all have stopped.
   owner_.run_task(wait_for_all(std::move(stops)));
 }
 
-void FileSystem::post_node_operation(NodeId id, NodeOperation operation) {
+void FileSystem::post_node_operation(NodeId id, NodeOperation operation, bool changes_name) {
   std::shared_ptr<WritableFile> file = nodes_.find_file(id);
   Worker& worker = file ? file->get_worker() : get_next_worker();
-  worker.post_task([this, &worker, id, file, owned = std::move(operation)]() -> Task<void> {
+  std::shared_ptr<void> name_operation = file && changes_name ? file->begin_name_operation() : nullptr;
+  worker.post_task([=, this, &worker, owned = std::move(operation),
+                    owned_name_operation = std::move(name_operation)]() mutable -> Task<void> {
+    const std::shared_ptr<void> running_name_operation = std::move(owned_name_operation);
     const Semaphore::Permit lock = file ? co_await file->lock_file() : Semaphore::Permit();
     NodeState node = nodes_.get_node(id);
     if (node.file && node.file != file)
-      co_return post_node_operation(id, owned);  // A staged file was opened meanwhile.
+      co_return post_node_operation(id, owned, changes_name);  // A staged file was opened meanwhile.
     co_await owned(worker, std::move(node));
   });
 }
 
 void FileSystem::post_retained_operation(NodeId id, NodeOperation operation) {
-  post_node_operation(id, [this, owned = std::move(operation)](Worker& worker, NodeState node) -> Task<void> {
+  auto run_operation = [this, owned = std::move(operation)](Worker& worker, NodeState node) -> Task<void> {
     co_await owned(worker, node);
     nodes_.forget_node(node.id, 1);
-  });
+  };
+  post_node_operation(id, std::move(run_operation), /*changes_name=*/true);
 }
 
 void FileSystem::post_child_operation(Request request, NodeId parent_id, std::string_view name,
@@ -98,7 +116,7 @@ Task<PathLocks::Lock> FileSystem::lock_path(Worker& worker, NodeId id, std::stri
 }
 
 WritableFile::Dependencies FileSystem::make_file_dependencies(Worker& worker) {
-  return {nodes_, path_locks_, descriptors_, socket_peers_, worker, [this](NodeId id) { lease_closed_version(id); }};
+  return {nodes_, barrier_, publications_, mount_id_, worker, [this](NodeId id) { lease_closed_version(id); }};
 }
 
 std::string FileSystem::get_child_path(NodeId parent_id, std::string_view name) const {
@@ -117,6 +135,18 @@ NodeAttributes convert_entry(const Worker& worker, const pb::Entry& entry) {
 std::shared_ptr<const StoredFile> make_stored_file(const Worker& worker, const NodeState& node) {
   return std::make_shared<const StoredFile>(std::string(worker.get_dataset_path(node.path)),
                                             make_file_entry(node.attributes, node.path));
+}
+
+// The client's map can be two failure timeouts old.
+Task<Status> check_writable_format(Client& client) {
+  if (has_sealed_drafts(client.get_view().get_format_version())) co_return Status{};
+  CO_ASSIGN_OR_RETURN(const auto response, co_await client.call_site<pb::GetClusterMap>({}));
+  const std::uint32_t format_version = get_site_format_version(response.map());
+  if (has_sealed_drafts(format_version)) co_return Status{};
+  co_return make_error(
+      ErrorCode::kReadOnlySite,
+      "this mount writes files only from format 7, and the site has format {}; upgrade all its servers",
+      format_version);
 }
 
 bool is_dataset_root(Worker& worker, const pb::Entry& entry) {

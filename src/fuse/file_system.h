@@ -4,9 +4,10 @@
 
 #include <array>
 
-#include "fuse/background_requests.h"
 #include "fuse/expected_entries.h"
 #include "fuse/file_handle.h"
+#include "fuse/leaf_lookups.h"
+#include "fuse/path_locks.h"
 #include "fuse/repeated_opens.h"
 #include "io/monotonic_time.h"
 
@@ -21,12 +22,13 @@ struct FileSystemOptions {
   std::size_t node_limit = 0;
   std::uint64_t max_read_ahead_bytes = 0;
   std::uint64_t min_direct_file_bytes = 0;  // The first pass over a file of this size bypasses the page cache.
+  bool is_exportable = false;
 };
 
 // The FUSE operations. They are called on any thread and never block it: each replies at once or from a worker.
 // The definitions are in name_operations.cpp, file_operations.cpp, staged_operations.cpp, staged_appends.cpp,
-// hard_links.cpp, staged_reopening.cpp, truncation_barrier.cpp, lock_operations.cpp, directory_operations.cpp and
-// attribute_operations.cpp.
+// hard_links.cpp, staged_reopening.cpp, truncation_barrier.cpp, lock_operations.cpp, site_lock_operations.cpp,
+// directory_operations.cpp and attribute_operations.cpp.
 class FileSystem {
  public:
   // `owner` is the loop of the thread that destroys this object.
@@ -34,10 +36,13 @@ class FileSystem {
   // No operation may be called any more.
   ~FileSystem();
 
+  bool is_exportable() const { return is_exportable_; }
   NodeTable& get_nodes() { return nodes_; }
-  BackgroundRequests& get_background_requests() { return background_requests_; }
+  RequestBarrier& get_barrier() { return barrier_; }
   // The st_dev of the mount. It must be set before the first operation.
   void set_device(dev_t device) { device_ = device; }
+  // After an unmount has ended every handle. The kernel drops the RELEASE requests that are still queued then.
+  void record_unmount() { are_files_released_ = true; }
   void set_coherent_direct_io(bool is_coherent) { has_coherent_direct_io_ = is_coherent; }
 
   void look_up_name(Request request, NodeId parent_id, std::string name);
@@ -61,7 +66,9 @@ class FileSystem {
   void synchronize_file(Request request, NodeId id, const fuse_file_info& info);
   void release_file(Request request, const fuse_file_info& info);
 
-  void test_lock(Request request, const fuse_file_info& info, struct flock range);
+  // For a FLUSH, which `flush` then serves.
+  void announce_close(Request request, const fuse_file_info& info, const std::function<void(Request)>& flush);
+  void test_lock(Request request, const fuse_file_info& info, const struct flock& range);
   void change_lock(Request request, const fuse_file_info& info, const struct flock& range, bool is_flock,
                    bool may_block);
 
@@ -103,8 +110,19 @@ class FileSystem {
     bool is_staging = false;
   };
 
+  // A call of fcntl() or flock().
+  struct LockRequest {
+    Request request;
+    NodeId node_id = 0;
+    LockedFileId file;
+    FileLock lock;
+    bool may_block = false;
+    bool is_query = false;
+    TimePoint start_time = get_monotonic_time();
+  };
+
   Worker& get_next_worker() { return *workers_[next_worker_index_++ % workers_.size()]; }
-  void post_node_operation(NodeId id, NodeOperation operation);
+  void post_node_operation(NodeId id, NodeOperation operation, bool changes_name = false);
   // The operation gets the node of the name, whose `path` may be that of another hard link. If there is none, this
   // replies ESTALE, after which the kernel looks the name up again.
   void post_child_operation(Request request, NodeId parent_id, std::string_view name, NodeOperation operation);
@@ -130,10 +148,14 @@ class FileSystem {
   Task<Result<std::optional<std::string>>> fetch_extended_value(Worker& worker, const NodeState& node,
                                                                 std::string_view name);
 
+  // The RELEASE of every close that has returned before the request must be dispatched.
+  void look_up_after_releases(Request request, NodeId parent_id, std::string name);
   Task<void> look_up_at_site(Worker& worker, Request request, NodeId parent_id, std::string name);
   // The path must be locked.
-  Task<Result<NameState>> look_up_child(Worker& worker, NodeId parent_id, std::string name,
-                                        LookupPurpose purpose = LookupPurpose::kExistenceCheck);
+  Task<Result<NameState>> look_up_child(Worker& worker, NodeId parent_id, std::string name);
+  // For each lookup at the site, whose result is `entry`. Whether the thread is in a rename whose source has been
+  // renamed to `entry` since its lookup.
+  Task<Result<bool>> is_overtaken_rename(Worker& worker, pid_t thread_id, const std::optional<pb::Entry>& entry);
   // Counts one lookup of the node that `on_binding` gets.
   void bind_found_entry(NodeId parent_id, std::string name, pb::Entry entry, NodeAttributes attributes, TimePoint time,
                         std::function<void(const NodeState&)> on_binding);
@@ -191,12 +213,25 @@ class FileSystem {
 
   // Polls `is_complete` for as long as the RELEASE of a closed handle can take to arrive. Calls `on_timeout` otherwise.
   void start_release_wait(std::function<bool()> is_complete, std::function<void()> on_timeout);
+  void find_lock_conflict(const LockRequest& call);
+  void acquire_lock(const LockRequest& call);
   void interrupt_lock_request(LockTable::WaiterId id);
   // For a blocking request of a record lock that has begun to wait.
   void start_deadlock_detection(LockTable::WaiterId id, pid_t thread_id);
   void end_locks_at_close(pid_t thread_id, const fuse_file_info& info);
+  void end_locks_at_release(const fuse_file_info& info);
   // Cancels the read-ahead that may delay a RELEASE which ends locks of `file`.
   void start_read_ahead_cancellation(const LockedFileId& file, bool requires_waiter = true);
+
+  Worker& get_lock_worker(const LockedFileId& file) const;
+  // For a call that conflicts with no lock of this mount.
+  void post_site_lock_request(const LockRequest& call);
+  Task<void> request_site_lock(Worker& worker, LockRequest call);
+  // Saves the file if the owner has an exclusive lock of it, and calls `proceed`.
+  void save_locked_writes(LockRequest call, const std::function<void(const LockRequest&)>& proceed);
+  void release_site_lock(const LockRequest& call);
+  void schedule_lock_report(const LockedFileId& file);
+  void refuse_lost_lock(const Request& request, NodeId id);
 
   // As post_node_operation(), but first opens a closed staged file for writing, and replies if that fails. The
   // operation must add a handle or call close_unused_file().
@@ -228,15 +263,18 @@ class FileSystem {
 
   EventLoop& owner_;
   const std::uint64_t min_direct_file_bytes_;
+  const bool is_exportable_;
   std::atomic<std::uint64_t> next_inode_number_;  // Of a file that is created here.
   std::atomic<std::uint64_t> next_staged_readers_key_ = 0;
   dev_t device_ = 0;
+  bool are_files_released_ = false;
   std::atomic<bool> has_coherent_direct_io_ = false;
-  BackgroundRequests background_requests_;  // Outlives the members whose destructors reply.
+  std::atomic<bool> is_stopping_ = false;
+  const std::uint64_t mount_id_;
+  RequestBarrier barrier_;
+  OperationTracker publications_;
   NodeTable nodes_;
   PathLocks path_locks_{nodes_};
-  DescriptorCache descriptors_;
-  SocketPeers socket_peers_;
   LockTable locks_;
   std::mutex staged_readers_mutex_;
   std::set<std::pair<NodeId, FileHandle*>> staged_readers_;  // The handles of staged files that only read.
@@ -247,6 +285,7 @@ class FileSystem {
   std::atomic<std::size_t> next_worker_index_ = 0;
   ReadPath read_path_;
   RepeatedOpens repeated_opens_;
+  LeafLookups leaf_lookups_;
 
   std::mutex mutex_;
   std::array<FreeName, 1024> free_names_;  // By the hash of the path.
@@ -259,9 +298,12 @@ class FileSystem {
 Duration get_attribute_lifetime(const NodeAttributes& attributes);
 fuse_entry_param make_entry_reply(const NodeState& node);
 void reply_entry(const Request& request, const NodeState& node);
+void reply_conflict(const Request& request, const std::optional<FileLock>& conflict);
 NodeAttributes convert_entry(const Worker& worker, const pb::Entry& entry);
 std::shared_ptr<const StoredFile> make_stored_file(const Worker& worker, const NodeState& node);
 std::unique_ptr<LiveFileReader> open_live_reader(Worker& worker, const NodeState& node);
+// kReadOnlySite if the format of the site has no sealed drafts, without which a mount cannot close a file.
+Task<Status> check_writable_format(Client& client);
 // Whether the site has refused a lease that it would grant with a truncation.
 bool lacks_read_grant(const Status& status);
 bool is_dataset_root(Worker& worker, const pb::Entry& entry);

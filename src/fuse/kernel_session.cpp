@@ -10,16 +10,20 @@
 #include <fstream>
 
 #include "base/log.h"
+#include "base/scope_exit.h"
 #include "fuse/kernel_reply.h"
 #include "fuse/operation_table.h"
-#include "fuse/request_receiver.h"
 #include "io/core_count.h"
 
 namespace paldera::mount {
 namespace {
 
-// Ends the blocking read of a receiver.
+// Ends the wait of a receiver.
 constexpr int kWakeSignal = SIGUSR1;
+// How long a stopping mount goes on receiving, unless the kernel's queue is empty earlier.
+constexpr Duration kDrainTimeout = 1s;
+// An unmount ends the connection shortly before the superblock.
+constexpr Duration kSuperblockTimeout = 1s;
 constexpr std::uint64_t kKernelReadAheadBytes = 2 * kMiB;
 constexpr Duration kEvictionInterval = 50ms;
 // With fewer cores, a receiver that polls would take one from the program or a worker.
@@ -36,17 +40,18 @@ struct PruneNotification {
 
 // FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6, which libfuse 3.14 does not know either. Older kernels ignore it.
 constexpr std::uint32_t kDirectIoMappingFlag = 1U << (36 - 32);
+// FUSE_NO_EXPORT_SUPPORT of Linux 6.9. Likewise.
+constexpr std::uint32_t kNoExportFlag = 1U << (38 - 32);
 
 // Whether this thread is processing FUSE_INIT.
 thread_local bool is_negotiating = false;
 
 ssize_t write_library_message(int descriptor, iovec* pieces, int count, void* user_data) {
-  static_cast<FileSystem*>(user_data)->get_background_requests().record_reply(
-      static_cast<const fuse_out_header*>(pieces[0].iov_base)->unique);
   if (is_negotiating && count == 2 && pieces[1].iov_len == sizeof(fuse_init_out)) {
     auto& reply = *static_cast<fuse_init_out*>(pieces[1].iov_base);
     reply.flags |= FUSE_INIT_EXT;
     reply.flags2 |= kDirectIoMappingFlag;
+    if (!static_cast<FileSystem*>(user_data)->is_exportable()) reply.flags2 |= kNoExportFlag;
   }
   return write_kernel_message(descriptor, {pieces, static_cast<std::size_t>(count)});
 }
@@ -58,9 +63,8 @@ void install_wake_handler() {
 }
 
 // FUSE can only lower the kernel's 128 KiB, which is then the size of each read. Only root may raise it.
-void raise_kernel_read_ahead(dev_t device) {
-  std::ofstream(fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(device), minor(device)))
-      << kKernelReadAheadBytes / kKiB;
+void raise_kernel_read_ahead(const std::string& backing_device_path) {
+  std::ofstream(backing_device_path + "/read_ahead_kb") << kKernelReadAheadBytes / kKiB;
 }
 
 fuse_session* create_session(FileSystem& file_system, const std::vector<std::string>& kernel_options) {
@@ -99,9 +103,16 @@ Result<std::unique_ptr<KernelSession>> KernelSession::start(std::unique_ptr<File
     return make_error(ErrorCode::kIoError, "cannot mount on {}", mount_point.string());
   }
   RETURN_IF_ERROR(install_message_writer(self->session_));
+  const int descriptor = fuse_session_fd(self->session_);
+  if (fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) {
+    return make_error(ErrorCode::kIoError, "cannot set O_NONBLOCK on /dev/fuse: {}", std::strerror(errno));
+  }
+  self->file_system_->get_barrier().set_device_descriptor(descriptor);
   const std::optional<FileIdentity> root = read_file_identity(AT_FDCWD, mount_point.c_str());
   if (!root) return make_error(ErrorCode::kIoError, "cannot stat {}: {}", mount_point.string(), std::strerror(errno));
   self->file_system_->set_device(root->device);
+  self->backing_device_path_ = fmt::format("/sys/class/bdi/{}:{}", major(root->device), minor(root->device));
+  self->backing_device_ = read_file_identity(AT_FDCWD, self->backing_device_path_.c_str());
 
   self->poller_permit_ = count_usable_cores() >= kMinPollingCoreCount;
   install_wake_handler();
@@ -117,7 +128,7 @@ Result<std::unique_ptr<KernelSession>> KernelSession::start(std::unique_ptr<File
   // This request is answered only after the kernel has applied the negotiated limits.
   struct statx status{};
   statx(AT_FDCWD, mount_point.c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &status);
-  raise_kernel_read_ahead(root->device);
+  raise_kernel_read_ahead(self->backing_device_path_);
   return self;
 }
 
@@ -132,25 +143,55 @@ KernelSession::~KernelSession() {
     }
     receiver.thread.join();
   }
+  if (file_system_->get_barrier().is_disconnected() && wait_for_superblock_end()) file_system_->record_unmount();
   file_system_.reset();
   if (session_ == nullptr) return;
   fuse_session_unmount(session_);
   fuse_session_destroy(session_);
 }
 
+bool KernelSession::wait_for_superblock_end() const {
+  const Deadline deadline = get_monotonic_time() + kSuperblockTimeout;
+  while (backing_device_ && get_monotonic_time() < deadline) {
+    const std::optional<FileIdentity> identity = read_file_identity(AT_FDCWD, backing_device_path_.c_str());
+    if (identity ? identity->inode_number != backing_device_->inode_number : errno == ENOENT) return true;
+    std::this_thread::sleep_for(1ms);
+  }
+  return false;
+}
+
 void KernelSession::receive_requests() {
   RequestReceiver receiver(fuse_session_fd(session_), poller_permit_);
   while (!is_stopping_) {
-    if (const std::span<std::uint8_t> bytes = receiver.receive_request(); !bytes.empty()) {
-      const fuse_buf request{.size = bytes.size(), .mem = bytes.data()};
-      is_negotiating = static_cast<const fuse_in_header*>(request.mem)->opcode == FUSE_INIT;
-      file_system_->get_background_requests().record_request(bytes);
-      fuse_session_process_buf(session_, &request);
-    } else if (errno != EINTR && errno != EAGAIN && errno != ENOENT) {
-      if (errno != ENODEV) log_error("cannot read from /dev/fuse: {}", std::strerror(errno));
-      return;
-    }
+    receiver.wait_for_request();
+    const int error_number = dispatch_request(receiver);
+    if (error_number == 0 || error_number == EINTR || error_number == EAGAIN || error_number == ENOENT) continue;
+    if (error_number != ENODEV) log_error("cannot read from /dev/fuse: {}", std::strerror(error_number));
+    return;
   }
+  // The queue may have the RELEASE of a file whose close has returned.
+  const Deadline deadline = get_monotonic_time() + kDrainTimeout;
+  while (dispatch_request(receiver) == 0 && get_monotonic_time() < deadline) {
+  }
+}
+
+int KernelSession::dispatch_request(RequestReceiver& receiver) {
+  RequestBarrier& barrier = file_system_->get_barrier();
+  const ScopeExit end_receive([&barrier, serial = barrier.begin_receive()] { barrier.end_receive(serial); });
+  const std::span<std::uint8_t> bytes = receiver.receive_request();
+  if (bytes.empty()) {
+    if (errno == ENODEV) barrier.record_disconnection();
+    return errno;
+  }
+  const fuse_buf request{.size = bytes.size(), .mem = bytes.data()};
+  const auto* header = static_cast<const fuse_in_header*>(request.mem);
+  is_negotiating = header->opcode == FUSE_INIT;
+  if (header->opcode == FUSE_NOTIFY_REPLY) {
+    barrier.dispatch_marker(header->unique);
+  } else {
+    fuse_session_process_buf(session_, &request);
+  }
+  return 0;
 }
 
 bool KernelSession::prune_nodes(const std::vector<NodeName>& nodes) const {

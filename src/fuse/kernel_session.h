@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "fuse/file_system.h"
+#include "fuse/request_receiver.h"
 
 namespace paldera::mount {
 
@@ -29,12 +30,19 @@ class KernelSession {
   explicit KernelSession(std::unique_ptr<FileSystem> file_system) : file_system_(std::move(file_system)) {}
 
   void receive_requests();
+  // Returns 0, or the error number of the read.
+  int dispatch_request(RequestReceiver& receiver);
+  // After a disconnection. False if that was an abort, which leaves files open.
+  bool wait_for_superblock_end() const;
   void run_eviction(const std::stop_token& stop_token);
   bool prune_nodes(const std::vector<NodeName>& nodes) const;
 
   std::unique_ptr<FileSystem> file_system_;
   fuse_session* session_ = nullptr;
   std::atomic<bool> is_stopping_ = false;
+  // The mount's directory in sysfs, which exists for as long as its superblock.
+  std::string backing_device_path_;
+  std::optional<FileIdentity> backing_device_;
   std::atomic<bool> poller_permit_ = false;
   std::list<Receiver> receivers_;
   std::jthread evictor_;

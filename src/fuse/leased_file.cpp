@@ -43,13 +43,18 @@ Task<Status> LeasedFile::save_changes() {
   co_return to_status(co_await writer_->sync_file());
 }
 
+Task<Status> LeasedFile::seal_file(DraftSeal seal, bool /*is_interrupted*/) {
+  CO_RETURN_IF_ERROR(prepare_commit());
+  co_return co_await writer_->seal_file(std::move(seal));
+}
+
 Task<void> LeasedFile::check_lease(std::uint64_t version) {
   const auto is_foreign = [&] { return version > writer_->get_entry().staged().version(); };
   if (!is_foreign()) co_return;
   static_cast<void>(co_await writer_->sync_file());  // The version may be one whose reply is on its way.
   if (!is_foreign()) co_return;
   final_status_ = make_error(ErrorCode::kExpired, "the write lease has ended, and the site has version {}", version);
-  co_await recover_file(final_status_.get_error().message);
+  co_await recover_file(final_status_.get_error().message, true);
 }
 
 // Every change of a staged file's attributes advances its change time, which therefore orders the entries.
@@ -72,7 +77,7 @@ Task<Status> LeasedFile::publish_file() {
 }
 
 // As on a local disk, the file keeps what was written.
-Task<void> LeasedFile::recover_file(std::string reason) {
+Task<void> LeasedFile::recover_file(std::string reason, bool /*keeps_name*/) {
   log_warning("{} is marked incomplete if it has changed: {}", get_node().path, reason);
   final_status_ = co_await save_changes();
   pb::Entry entry = writer_->get_entry();

@@ -29,8 +29,9 @@ class LeasedFile final : public WritableFile {
   Task<Status> store_data(std::uint64_t offset, Buffer data) override;
   Task<Status> store_size(std::uint64_t size) override;
   Status store_attributes(const pb::Attributes& change) override;
+  Task<Status> seal_file(DraftSeal seal, bool is_interrupted) override;
   Task<Status> publish_file() override;
-  Task<void> recover_file(std::string reason) override;
+  Task<void> recover_file(std::string reason, bool keeps_name) override;
   Status prepare_commit();
 
   std::unique_ptr<StagedFileWriter> writer_;

@@ -2,35 +2,83 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <set>
+#include <tuple>
+
+#include "io/monotonic_time.h"
 
 namespace paldera::mount {
 namespace {
 
-bool overlaps_range(const FileLock& first, const FileLock& second) {
-  return first.is_flock == second.is_flock && first.first_offset <= second.last_offset &&
-         second.first_offset <= first.last_offset;
+// A handle that has had no RELEASE this long after a FLUSH has another descriptor.
+constexpr Duration kClosingDuration = 1s;
+
+LockRange get_range(const FileLock& lock) { return {lock.first_offset, lock.last_offset, lock.is_exclusive}; }
+
+FileLock replace_range(FileLock lock, const LockRange& range) {
+  lock.first_offset = range.first_offset;
+  lock.last_offset = range.last_offset;
+  lock.is_exclusive = range.is_exclusive;
+  return lock;
 }
 
 }  // namespace
+
+pb::FileLock to_site_lock(const LockedFileId& file, const FileLock& lock) {
+  pb::FileLock site_lock;
+  site_lock.set_inode_number(file.inode_number);
+  site_lock.set_is_flock(lock.is_flock);
+  site_lock.set_is_exclusive(lock.is_exclusive);
+  site_lock.set_first_offset(lock.first_offset);
+  site_lock.set_last_offset(lock.last_offset);
+  return site_lock;
+}
 
 LockTable::~LockTable() {
   for (const Waiter& waiter : waiters_) waiter.completion(ENOTCONN);
 }
 
+LockTable::Owner* LockTable::find_owner(const LockedFileId& file, const FileLock& lock) {
+  const auto found = owners_.find(file);
+  if (found == owners_.end()) return nullptr;
+  const auto owner = std::ranges::find_if(found->second, [&](const Owner& candidate) {
+    return candidate.last_lock.owner_id == lock.owner_id && candidate.last_lock.is_flock == lock.is_flock;
+  });
+  return owner == found->second.end() ? nullptr : &*owner;
+}
+
 std::vector<FileLock> LockTable::list_conflicts(const LockedFileId& file, const FileLock& lock) const {
   std::vector<FileLock> conflicts;
-  const auto found = locks_.find(file);
-  if (found == locks_.end()) return conflicts;
-  std::ranges::copy_if(found->second, std::back_inserter(conflicts), [&](const FileLock& held) {
-    return held.owner_id != lock.owner_id && (held.is_exclusive || lock.is_exclusive) && overlaps_range(held, lock);
-  });
+  const auto found = owners_.find(file);
+  if (found == owners_.end()) return conflicts;
+  for (const Owner& owner : found->second) {
+    if (owner.last_lock.owner_id == lock.owner_id || owner.last_lock.is_flock != lock.is_flock) continue;
+    if (const std::optional<LockRange> range = owner.ranges.find_conflict(get_range(lock))) {
+      conflicts.push_back(replace_range(owner.last_lock, *range));
+    }
+  }
   return conflicts;
 }
 
 bool LockTable::has_locks(const LockedFileId& file) {
   const std::lock_guard guard(mutex_);
-  return locks_.contains(file);
+  return owners_.contains(file);
+}
+
+bool LockTable::has_record_lock(const LockedFileId& file, std::uint64_t owner_id) {
+  const std::lock_guard guard(mutex_);
+  return find_owner(file, {.owner_id = owner_id}) != nullptr;
+}
+
+bool LockTable::has_exclusive_lock(const LockedFileId& file, const FileLock& lock) {
+  const std::lock_guard guard(mutex_);
+  const Owner* owner = find_owner(file, lock);
+  return owner != nullptr && owner->ranges.find_conflict({.is_exclusive = false}).has_value();
+}
+
+bool LockTable::has_lost_lock(std::uint64_t handle_id) {
+  if (!has_lost_handles_) return false;
+  const std::lock_guard guard(mutex_);
+  return lost_handle_ids_.contains(handle_id);
 }
 
 std::optional<FileLock> LockTable::find_conflict(const LockedFileId& file, const FileLock& lock) {
@@ -62,22 +110,20 @@ bool LockTable::causes_deadlock(const LockedFileId& file, const FileLock& lock) 
   return false;
 }
 
-void LockTable::erase_range(const LockedFileId& file, const FileLock& range) {
-  std::vector<FileLock> kept;
-  for (const FileLock& held : locks_[file]) {
-    if (held.owner_id != range.owner_id || !overlaps_range(held, range)) {
-      kept.push_back(held);
-      continue;
-    }
-    if (held.first_offset < range.first_offset) kept.emplace_back(held).last_offset = range.first_offset - 1;
-    if (held.last_offset > range.last_offset) kept.emplace_back(held).first_offset = range.last_offset + 1;
-  }
-  locks_[file] = std::move(kept);
+bool LockTable::erase_range(const LockedFileId& file, const FileLock& range) {
+  Owner* owner = find_owner(file, range);
+  if (owner == nullptr || !owner->ranges.erase_range(get_range(range))) return false;
+  owners_.at(file).remove_if([](const Owner& candidate) { return candidate.ranges.get_ranges().empty(); });
+  return true;
 }
 
 void LockTable::insert_lock(const LockedFileId& file, const FileLock& lock) {
-  erase_range(file, lock);
-  locks_[file].push_back(lock);
+  Owner* owner = find_owner(file, lock);
+  if (owner == nullptr) owner = &owners_[file].emplace_back();
+  // The request shows that its handle is open, whatever has been flushed before.
+  owner->last_lock = lock;
+  owner->handle_ids.insert(lock.handle_id);
+  owner->ranges.insert_range(get_range(lock));
 }
 
 // A granted lock can replace an exclusive one of its owner, so the search starts again after each.
@@ -87,11 +133,11 @@ void LockTable::grant_waiters(const LockedFileId& file) {
   };
   for (auto waiter = std::ranges::find_if(waiters_, is_grantable); waiter != waiters_.end();
        waiter = std::ranges::find_if(waiters_, is_grantable)) {
-    insert_lock(file, waiter->lock);
+    if (!waiter->lock.is_site_lock) insert_lock(file, waiter->lock);
     waiter->completion(0);
     waiters_.erase(waiter);
   }
-  if (locks_[file].empty()) locks_.erase(file);
+  if (const auto found = owners_.find(file); found != owners_.end() && found->second.empty()) owners_.erase(found);
 }
 
 void LockTable::acquire_lock(const LockedFileId& file, const FileLock& lock, bool may_block, Completion completion,
@@ -104,13 +150,21 @@ void LockTable::acquire_lock(const LockedFileId& file, const FileLock& lock, boo
   }
   const std::vector<FileLock> conflicts = list_conflicts(file, lock);
   if (conflicts.empty()) {
-    insert_lock(file, lock);
+    if (!lock.is_site_lock) insert_lock(file, lock);
     completion(0);
     return grant_waiters(file);
   }
   if (!may_block && !std::ranges::all_of(conflicts, &FileLock::is_handle_flushed)) return completion(EAGAIN);
   waiters_.push_back({++last_waiter_id_, file, lock, std::move(completion)});
   on_wait(last_waiter_id_);
+}
+
+bool LockTable::insert_site_lock(const LockedFileId& file, const FileLock& lock) {
+  const std::lock_guard guard(mutex_);
+  if (!list_conflicts(file, lock).empty()) return false;
+  insert_lock(file, lock);
+  grant_waiters(file);
+  return true;
 }
 
 bool LockTable::is_waiting(WaiterId id) {
@@ -131,13 +185,13 @@ void LockTable::check_deadlock(WaiterId id) {
 bool LockTable::visit_flushed_handles(const LockedFileId& file, bool requires_waiter,
                                       const std::function<void(std::uint64_t)>& visit) {
   const std::lock_guard guard(mutex_);
-  const auto found = locks_.find(file);
-  if (found == locks_.end()) return false;
+  const auto found = owners_.find(file);
+  if (found == owners_.end()) return false;
   const bool has_waiter = std::ranges::find(waiters_, file, &Waiter::file) != waiters_.end();
   if (requires_waiter && !has_waiter) return false;
   std::set<std::uint64_t> handle_ids;
-  for (const FileLock& held : found->second) {
-    if (held.is_handle_flushed) handle_ids.insert(held.handle_id);
+  for (const Owner& owner : found->second) {
+    if (owner.last_lock.is_handle_flushed) handle_ids.insert(owner.last_lock.handle_id);
   }
   std::ranges::for_each(handle_ids, visit);
   return !handle_ids.empty();
@@ -151,31 +205,86 @@ void LockTable::cancel_request(WaiterId id, int error_number) {
   waiters_.erase(waiter);
 }
 
-void LockTable::release_range(const LockedFileId& file, const FileLock& lock) {
+bool LockTable::release_range(const LockedFileId& file, const FileLock& lock) {
   const std::lock_guard guard(mutex_);
-  erase_range(file, lock);
+  const bool has_changed = erase_range(file, lock);
   grant_waiters(file);
+  return has_changed;
+}
+
+bool LockTable::begin_close(const LockedFileId& file, std::uint64_t handle_id, std::uint64_t owner_id) {
+  const std::lock_guard guard(mutex_);
+  const auto found = owners_.find(file);
+  if (found == owners_.end()) return false;
+  bool has_closing_lock = false;
+  for (Owner& owner : found->second) {
+    if (owner.last_lock.owner_id != owner_id && !owner.handle_ids.contains(handle_id)) continue;
+    owner.closing_end_time = kNoDeadline;
+    has_closing_lock = true;
+  }
+  return has_closing_lock;
 }
 
 void LockTable::record_close(const LockedFileId& file, std::uint64_t handle_id, std::uint64_t owner_id,
                              pid_t process_id) {
   const std::lock_guard guard(mutex_);
-  const auto found = locks_.find(file);
-  if (found == locks_.end()) return;
-  for (FileLock& held : found->second) {
-    const bool may_be_holder = process_id == 0 || held.process_id == 0 || held.process_id == process_id;
-    held.is_handle_flushed |= held.handle_id == handle_id && may_be_holder;
+  const auto found = owners_.find(file);
+  if (found == owners_.end()) return;
+  for (Owner& owner : found->second) {
+    if (!owner.handle_ids.contains(handle_id)) continue;
+    FileLock& held = owner.last_lock;
+    held.is_handle_flushed |= process_id == 0 || held.process_id == 0 || held.process_id == process_id;
+    owner.closing_end_time = get_monotonic_time() + kClosingDuration;
   }
   erase_range(file, {.owner_id = owner_id});
   grant_waiters(file);
 }
 
-void LockTable::release_handle(const LockedFileId& file, std::uint64_t handle_id) {
+bool LockTable::release_handle(const LockedFileId& file, std::uint64_t handle_id) {
   const std::lock_guard guard(mutex_);
-  const auto found = locks_.find(file);
-  if (found == locks_.end()) return;
-  std::erase_if(found->second, [&](const FileLock& held) { return held.handle_id == handle_id; });
+  if (lost_handle_ids_.erase(handle_id) > 0) has_lost_handles_ = !lost_handle_ids_.empty();
+  const auto found = owners_.find(file);
+  if (found == owners_.end()) return false;
+  const std::size_t owner_count =
+      found->second.remove_if([&](const Owner& owner) { return owner.handle_ids.contains(handle_id); });
   grant_waiters(file);
+  return owner_count > 0;
+}
+
+std::vector<pb::FileLock> LockTable::list_site_locks(const std::string& dataset_path) {
+  const TimePoint time = get_monotonic_time();
+  std::vector<pb::FileLock> locks;
+  const std::lock_guard guard(mutex_);
+  for (auto file = owners_.lower_bound({dataset_path});
+       file != owners_.end() && file->first.dataset_path == dataset_path; ++file) {
+    // Many owners can have equal shared locks.
+    std::set<std::tuple<bool, std::uint64_t, std::uint64_t, bool>> listed_locks;
+    for (const Owner& owner : file->second) {
+      if (!owner.last_lock.is_site_lock) continue;
+      const bool is_closing = time < owner.closing_end_time;
+      for (const auto& [offset, range] : owner.ranges.get_ranges()) {
+        if (!listed_locks.emplace(owner.last_lock.is_flock, offset, range.last_offset, is_closing).second) continue;
+        locks.push_back(to_site_lock(file->first, replace_range(owner.last_lock, range)));
+        locks.back().set_is_closing(is_closing);
+      }
+    }
+  }
+  return locks;
+}
+
+void LockTable::revoke_site_locks(const std::string& dataset_path, std::optional<std::uint64_t> inode_number) {
+  const std::lock_guard guard(mutex_);
+  std::vector<LockedFileId> files;
+  for (auto& [file, owners] : owners_) {
+    if (file.dataset_path != dataset_path || file.inode_number != inode_number.value_or(file.inode_number)) continue;
+    for (const Owner& owner : owners) {
+      if (owner.last_lock.is_site_lock) lost_handle_ids_.insert(owner.handle_ids.begin(), owner.handle_ids.end());
+    }
+    owners.remove_if([](const Owner& owner) { return owner.last_lock.is_site_lock; });
+    files.push_back(file);
+  }
+  has_lost_handles_ = !lost_handle_ids_.empty();
+  for (const LockedFileId& file : files) grant_waiters(file);
 }
 
 }  // namespace paldera::mount

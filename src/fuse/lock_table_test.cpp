@@ -6,7 +6,7 @@ namespace paldera::mount {
 namespace {
 
 constexpr int kWaiting = -1;
-const LockedFileId kFile{7, "/b/p/d"};
+const LockedFileId kFile{"/b/p/d", 7};
 
 FileLock make_flock(std::uint64_t owner_id, bool is_exclusive) {
   return {.is_flock = true, .is_exclusive = is_exclusive, .owner_id = owner_id, .handle_id = owner_id};
@@ -40,7 +40,7 @@ TEST_F(LockTableTest, OnlyLocksOfOneFileAndKindConflict) {
   EXPECT_EQ(request_lock(make_flock(1, true)), 0);
   EXPECT_EQ(request_lock(make_flock(2, false)), EAGAIN);
   EXPECT_EQ(request_lock(make_record_lock(2, 0, 9)), 0);
-  EXPECT_EQ(request_lock(make_flock(3, true), false, {7, "/b/p/other"}), 0);
+  EXPECT_EQ(request_lock(make_flock(3, true), false, {"/b/p/other", 7}), 0);
 }
 
 TEST_F(LockTableTest, TwoSharedFlocksCanBothBeConverted) {
@@ -75,6 +75,36 @@ TEST_F(LockTableTest, ReleaseSplitsARecordLockAndAnyCloseOfItsOwnerEndsIt) {
   EXPECT_EQ(result, kWaiting);
   table_.record_close(kFile, 100, 1);
   EXPECT_EQ(result, 0);
+}
+
+TEST_F(LockTableTest, QueryReportsTheFirstMergedRangeOfTheOldestOwner) {
+  EXPECT_EQ(request_lock(make_record_lock(1, 30, 39)), 0);
+  EXPECT_EQ(request_lock(make_record_lock(2, 0, 9)), 0);
+  EXPECT_EQ(request_lock(make_record_lock(1, 20, 29)), 0);
+  const FileLock conflict = table_.find_conflict(kFile, make_record_lock(3, 0, 99)).value_or(FileLock{});
+  EXPECT_EQ(conflict.first_offset, 20U);
+  EXPECT_EQ(conflict.last_offset, 39U);
+}
+
+TEST_F(LockTableTest, SiteLockIsListedFromItsInsertionUntilItsRevocation) {
+  FileLock lock = make_flock(1, true);
+  lock.is_site_lock = true;
+  EXPECT_EQ(request_lock(lock), 0);
+  EXPECT_TRUE(table_.list_site_locks(kFile.dataset_path).empty());
+  EXPECT_TRUE(table_.insert_site_lock(kFile, lock));
+  EXPECT_FALSE(table_.insert_site_lock(kFile, make_flock(2, false)));
+  EXPECT_FALSE(table_.list_site_locks(kFile.dataset_path).at(0).is_closing());
+  EXPECT_TRUE(table_.begin_close(kFile, 1, 100));
+  EXPECT_TRUE(table_.list_site_locks(kFile.dataset_path).at(0).is_closing());
+  const int& result = request_lock(make_flock(2, true), true);
+  table_.revoke_site_locks(kFile.dataset_path, kFile.inode_number + 1);
+  EXPECT_FALSE(table_.has_lost_lock(1));
+  table_.revoke_site_locks(kFile.dataset_path, std::nullopt);
+  EXPECT_EQ(result, 0);
+  EXPECT_TRUE(table_.has_lost_lock(1));
+  EXPECT_TRUE(table_.list_site_locks(kFile.dataset_path).empty());
+  table_.release_handle(kFile, 1);
+  EXPECT_FALSE(table_.has_lost_lock(1));
 }
 
 TEST_F(LockTableTest, CycleOfRecordLocksIsRefused) {

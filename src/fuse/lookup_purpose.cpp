@@ -14,13 +14,6 @@ namespace {
 constexpr Duration kPurposeInspectionTimeout = 10s;
 constexpr Duration kPurposePollInterval = 1ms;
 
-LookupPurpose classify_system_call(const SystemCall& call) {
-#ifdef SYS_mkdir
-  if (call.number == SYS_mkdir) return LookupPurpose::kCreation;
-#endif
-  return call.number == SYS_mkdirat ? LookupPurpose::kCreation : LookupPurpose::kExistenceCheck;
-}
-
 // The default value if the thread cannot be inspected.
 Task<SystemCall> wait_for_system_call(Worker& worker, pid_t thread_id) {
   Clock& clock = worker.get_clock();
@@ -76,10 +69,6 @@ bool is_new_name(const std::filesystem::path& name, std::filesystem::path new_pa
 
 }  // namespace
 
-Task<LookupPurpose> read_lookup_purpose(Worker& worker, pid_t thread_id) {
-  co_return classify_system_call(co_await wait_for_system_call(worker, thread_id));
-}
-
 Task<bool> is_creating_name(Worker& worker, pid_t thread_id, std::string name) {
   const std::optional<PathAddresses> addresses = find_path_addresses(co_await wait_for_system_call(worker, thread_id));
   if (!addresses) co_return false;
@@ -94,6 +83,14 @@ Task<bool> is_creating_name(Worker& worker, pid_t thread_id, std::string name) {
   const Result<bool> is_creating = co_await run_with_deadline(clock, clock.get_deadline(kPurposeInspectionTimeout),
                                                               worker.get_loop().run_blocking(inspect_paths));
   co_return is_creating.is_ok() && *is_creating;
+}
+
+Task<bool> is_renaming(Worker& worker, pid_t thread_id) {
+  const SystemCall call = co_await wait_for_system_call(worker, thread_id);
+#ifdef SYS_rename
+  if (call.number == SYS_rename) co_return true;
+#endif
+  co_return call.number == SYS_renameat || call.number == SYS_renameat2;
 }
 
 }  // namespace paldera::mount

@@ -3,7 +3,6 @@
 #include "base/path.h"
 #include "fuse/file_system.h"
 #include "fuse/lookup_purpose.h"
-#include "topology/purge_suspension.h"
 
 namespace paldera::mount {
 namespace {
@@ -18,6 +17,11 @@ void reply_entry(const Request& request, const NodeState& node) {
 }
 
 void FileSystem::look_up_name(Request request, NodeId parent_id, std::string name) {
+  if (!has_unpublished_file(parent_id, name)) return look_up_after_releases(request, parent_id, std::move(name));
+  barrier_.run_after_received([=, this] { look_up_after_releases(request, parent_id, name); });
+}
+
+void FileSystem::look_up_after_releases(Request request, NodeId parent_id, std::string name) {
   const std::optional<NodeState> child = nodes_.find_child(parent_id, name);
   const std::shared_ptr<WritableFile> file = child && child->is_unpublished() ? child->file : nullptr;
   if (file && !file->is_closing()) {
@@ -27,7 +31,7 @@ void FileSystem::look_up_name(Request request, NodeId parent_id, std::string nam
   worker.post_task([=, this, &worker]() -> Task<void> {
     if (!file) co_return co_await look_up_at_site(worker, request, parent_id, name);
     co_await file->lock_file();  // The close decides whether the name stays.
-    look_up_name(request, parent_id, name);
+    look_up_after_releases(request, parent_id, name);
   });
 }
 
@@ -46,14 +50,29 @@ void FileSystem::bind_found_entry(NodeId parent_id, std::string name, pb::Entry 
   });
 }
 
-Task<Result<NameState>> FileSystem::look_up_child(Worker& worker, NodeId parent_id, std::string name,
-                                                  LookupPurpose purpose) {
+Task<Result<NameState>> FileSystem::look_up_child(Worker& worker, NodeId parent_id, std::string name) {
   const NodeState parent = nodes_.get_node(parent_id);
   Client& client = worker.get_client();
-  Result<NameState> state =
-      co_await client.look_up_name_in(join_path(parent.path, name), expect_directory(parent), purpose);
+  Result<NameState> state = co_await client.look_up_name_in(join_path(parent.path, name), expect_directory(parent));
   if (state.is_ok() && !checks_expected_entries(client)) CO_RETURN_IF_ERROR(co_await check_directory(client, parent));
   co_return state;
+}
+
+Task<Result<bool>> FileSystem::is_overtaken_rename(Worker& worker, pid_t thread_id,
+                                                   const std::optional<pb::Entry>& entry) {
+  if (entry && entry->has_staged() && entry->type() != pb::ENTRY_TYPE_DIRECTORY) {
+    const std::uint64_t entry_key = convert_entry(worker, *entry).entry_key;
+    const std::optional<std::string> source_path = leaf_lookups_.record_lookup(thread_id, entry_key, entry->path());
+    if (!source_path) co_return false;
+    if (co_await is_renaming(worker, thread_id)) {
+      const Result<pb::Entry> source = co_await worker.get_client().look_up_local_entry(*source_path);
+      if (!source.is_ok() && !is_stale_path(to_status(source))) co_return source.get_error();
+      // Otherwise the two names are hard links.
+      if (!source.is_ok() || convert_entry(worker, *source).entry_key != entry_key) co_return true;
+    }
+  }
+  leaf_lookups_.remove_thread(thread_id);
+  co_return false;
 }
 
 Task<void> FileSystem::look_up_at_site(Worker& worker, Request request, NodeId parent_id, std::string name) {
@@ -61,11 +80,6 @@ Task<void> FileSystem::look_up_at_site(Worker& worker, Request request, NodeId p
   const std::string path = get_child_path(parent_id, name);
   const TimePoint time = get_monotonic_time();
   Result<NameState> state = co_await look_up_child(worker, parent_id, name);
-  if (state.has_error(ErrorCode::kPrimaryUnreachable) &&
-      has_interrupted_datasets(worker.get_client().get_view().get_map())) {
-    const LookupPurpose purpose = co_await read_lookup_purpose(worker, request.get_caller().pid);
-    if (purpose != LookupPurpose::kExistenceCheck) state = co_await look_up_child(worker, parent_id, name, purpose);
-  }
   repeated_opens_.record_link_lookup(request.get_caller().pid, {parent_id, name}, state.is_ok() && state->entry);
   // The kernel does not repeat these calls after ESTALE from the lookup of the new name, but after the next request's.
   if (state.has_error(ErrorCode::kExpired) && co_await is_creating_name(worker, request.get_caller().pid, name)) {
@@ -73,10 +87,18 @@ Task<void> FileSystem::look_up_at_site(Worker& worker, Request request, NodeId p
     if (present_state.is_ok() && !present_state->entry) co_return request.reply_error_number(ENOENT);
   }
   if (!state.is_ok()) co_return request.reply_status(state.get_error(), path);
+  const Result<bool> is_overtaken = co_await is_overtaken_rename(worker, request.get_caller().pid, state->entry);
+  if (!is_overtaken.is_ok()) co_return request.reply_status(is_overtaken.get_error(), path);
   if (state->entry) {
     const Status status = co_await fetch_content_change_time(worker, *state->entry);
     if (!status.is_ok()) co_return request.reply_status(status, path);
     const auto reply_node = [=, this](const NodeState& node) {
+      // If both names of a rename have one node, the kernel reports success without a request.
+      if (*is_overtaken) {
+        const NodeState private_node = nodes_.add_private_node(parent_id, name, node.attributes);
+        nodes_.forget_node(node.id, 1);
+        return reply_entry(request, private_node);
+      }
       if (!node.attributes.is_staged_file()) return reply_entry(request, node);
       repeated_opens_.record_name(request.get_caller().pid, parent_id, name);
       const bool takes_lease = repeated_opens_.begin_lease_attempt(request.get_caller().pid, parent_id, name);
@@ -192,6 +214,7 @@ Task<Status> FileSystem::expect_entry_of_owner(Worker& worker, PathReference ref
 }
 
 void FileSystem::remove_file(Request request, NodeId parent_id, std::string name) {
+  leaf_lookups_.remove_thread(request.get_caller().pid);
   post_child_operation(request, parent_id, name, [=, this](Worker& worker, NodeState node) -> Task<void> {
     const PathReference source{parent_id, name};
     const PathLocks::Lock lock = co_await lock_path(worker, parent_id, name);
@@ -234,6 +257,7 @@ void FileSystem::remove_directory(Request request, NodeId parent_id, std::string
 
 void FileSystem::rename_entry(Request request, NodeId parent_id, std::string name, NodeId new_parent_id,
                               std::string new_name, unsigned flags) {
+  leaf_lookups_.remove_thread(request.get_caller().pid);
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     return request.refuse_operation(EINVAL, get_child_path(parent_id, name),
                                     fmt::format("flags={:#x} are not supported", flags));
@@ -283,7 +307,6 @@ Task<Status> FileSystem::rename_stored_entry(Worker& worker, uid_t user_id, cons
   co_return Status{};
 }
 
-// The site learns the new name with the file's next commit.
 Task<Status> FileSystem::rename_open_file(Worker& worker, const NodeState& node, PathReference source,
                                           PathReference target) {
   const std::string new_path = get_child_path(target.node_id, target.name);

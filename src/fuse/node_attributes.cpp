@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/timespec.h"
 #include "base/units.h"
 #include "io/random.h"
 #include "security/hmac.h"
@@ -13,16 +14,10 @@
 namespace paldera::mount {
 namespace {
 
-constexpr std::int64_t kNanosecondsPerSecond = 1'000'000'000;
 // Programs size their buffers by st_blksize. This is the largest request of the kernel.
 constexpr blksize_t kPreferredIoBytes = kMiB;
 // readdir(3) reads this much at a time. The attributes of a larger batch would expire before `ls -l` has used them.
 constexpr blksize_t kDirectoryIoBytes = 32 * kKiB;
-
-timespec to_timespec(std::int64_t unix_ns) {
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(unix_ns));
-  return {seconds.count(), (unix_ns % kNanosecondsPerSecond + kNanosecondsPerSecond) % kNanosecondsPerSecond};
-}
 
 mode_t get_default_mode(pb::EntryType type) {
   if (type == pb::ENTRY_TYPE_DIRECTORY) return S_IFDIR | 0755;
@@ -182,11 +177,6 @@ struct stat to_file_status(const NodeAttributes& attributes) {
                                                                                      : attributes.modification_unix_ns);
   status.st_ctim = to_timespec(std::max(attributes.change_unix_ns, content_unix_ns));
   return status;
-}
-
-std::int64_t to_unix_nanoseconds(const timespec& time) {
-  constexpr std::int64_t kMaxSeconds = INT64_MAX / kNanosecondsPerSecond - 1;
-  return std::clamp<std::int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds) * kNanosecondsPerSecond + time.tv_nsec;
 }
 
 std::int64_t get_current_unix_ns() { return paldera::to_unix_nanoseconds(std::chrono::system_clock::now()); }

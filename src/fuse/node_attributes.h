@@ -85,8 +85,6 @@ pb::Attributes to_inherited_attributes(const NodeAttributes& attributes);
 pb::Attributes to_stored_attributes(const NodeAttributes& attributes);
 struct stat to_file_status(const NodeAttributes& attributes);
 
-// Saturates outside the years 1678 to 2262.
-std::int64_t to_unix_nanoseconds(const timespec& time);
 std::int64_t get_current_unix_ns();
 
 }  // namespace paldera::mount

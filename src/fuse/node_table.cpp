@@ -281,6 +281,16 @@ std::optional<NodeState> NodeTable::add_open_file(
   return make_state(id);
 }
 
+NodeState NodeTable::add_private_node(NodeId parent_id, std::string_view name, const NodeAttributes& attributes) {
+  const std::lock_guard lock(mutex_);
+  const NodeId shared_id = find_staged_id(attributes.entry_key);
+  const NodeId id = add_node(parent_id, name, attributes, TimePoint{});
+  unregister_staged_node(id);
+  if (shared_id != 0) staged_ids_[attributes.entry_key] = shared_id;
+  ++nodes_.at(id).lookup_count;
+  return make_state(id);
+}
+
 bool NodeTable::attach_file(NodeId id, std::shared_ptr<WritableFile> file) {
   const std::lock_guard lock(mutex_);
   Node& node = nodes_.at(id);

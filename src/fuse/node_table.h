@@ -87,6 +87,8 @@ class NodeTable {
   // Declines if the name has an unpublished file.
   std::optional<NodeState> add_open_file(NodeId parent_id, std::string_view name, const NodeAttributes& attributes,
                                          const std::function<std::shared_ptr<WritableFile>(NodeId)>& create_file);
+  // Counts one lookup of a new node that has no name, and that no later lookup returns.
+  NodeState add_private_node(NodeId parent_id, std::string_view name, const NodeAttributes& attributes);
   // Begins the writing of an existing staged file. Declines if it has begun, with this node or another.
   bool attach_file(NodeId id, std::shared_ptr<WritableFile> file);
   // Undoes attach_file().

@@ -11,20 +11,25 @@ namespace {
 
 // Linux 6.6. Before it, a descriptor that bypasses the page cache cannot be mapped.
 constexpr unsigned kCoherentProtocolVersion = 39;
+// At this number of background requests the kernel would hold back a RELEASE, which RequestBarrier would then miss.
+constexpr unsigned kMaxBackgroundCount = 65535;
+// At this number it skips read-ahead, and write-backs that nobody waits for.
+constexpr unsigned kCongestionCount = 64;
 
 FileSystem& get_file_system(fuse_req_t request) { return *static_cast<FileSystem*>(fuse_req_userdata(request)); }
 
 void negotiate_features(void* user_data, fuse_conn_info* connection) {
   static_cast<FileSystem*>(user_data)->set_coherent_direct_io(connection->proto_minor >= kCoherentProtocolVersion);
   // Other hosts never outdate cached pages.
+  // With FUSE_CAP_ASYNC_DIO the kernel would not repeat an asynchronous write that DirectWriteGuard declines.
   // Without FUSE_CAP_ATOMIC_O_TRUNC, O_TRUNC arrives as SETATTR, under the inode lock that orders it with appends.
   const unsigned features = FUSE_CAP_ASYNC_READ | FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO |
                             FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_FLOCK_LOCKS |
                             FUSE_CAP_POSIX_LOCKS;
   connection->want = connection->capable & features;
   connection->max_write = kMaxWriteBytes;
-  connection->max_background = BackgroundRequests::kMaxCount;
-  connection->congestion_threshold = BackgroundRequests::kMaxCount;
+  connection->max_background = kMaxBackgroundCount;
+  connection->congestion_threshold = kCongestionCount;
 }
 
 void add_name_operations(fuse_lowlevel_ops& table) {
@@ -82,7 +87,10 @@ void add_file_operations(fuse_lowlevel_ops& table) {
     get_file_system(request).allocate_range({request, "fallocate"}, id, mode, offset + size);
   };
   table.flush = [](fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
-    get_file_system(request).flush_file({request, "close"}, *info);
+    FileSystem& file_system = get_file_system(request);
+    file_system.announce_close({request, "close"}, *info, [&file_system, owned_info = *info](Request close_request) {
+      file_system.flush_file(close_request, owned_info);
+    });
   };
   table.fsync = [](fuse_req_t request, fuse_ino_t id, int /*is_data_only*/, fuse_file_info* info) {
     get_file_system(request).synchronize_file({request, "fsync"}, id, *info);

@@ -2,11 +2,13 @@
 
 #include <linux/fuse.h>
 #include <poll.h>
+#include <sys/epoll.h>
 #include <sys/uio.h>
 
 #include <array>
 #include <thread>
 
+#include "base/check.h"
 #include "io/monotonic_time.h"
 
 namespace paldera::mount {
@@ -23,19 +25,31 @@ thread_local Buffer body;
 
 }  // namespace
 
+// With EPOLLEXCLUSIVE a request wakes one receiver, as a blocking read does.
+RequestReceiver::RequestReceiver(int descriptor, std::atomic<bool>& poller_permit)
+    : descriptor_(descriptor), epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)), poller_permit_(poller_permit) {
+  epoll_event event{.events = EPOLLIN | EPOLLEXCLUSIVE};
+  CHECK(epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_ADD, descriptor_, &event) == 0);
+}
+
 // Waking a thread on an idle core takes longer than answering a request.
-void RequestReceiver::poll_for_request() {
-  if (!poller_permit_.exchange(false)) return;
+bool RequestReceiver::poll_for_request() {
+  if (!poller_permit_.exchange(false)) return false;
   const Deadline deadline = get_monotonic_time() + kPollDuration;
   pollfd entry{.fd = descriptor_, .events = POLLIN};
   while (poll(&entry, 1, 0) == 0 && get_monotonic_time() < deadline) std::this_thread::yield();
   poller_permit_ = true;
+  return entry.revents != 0;
+}
+
+void RequestReceiver::wait_for_request() {
+  epoll_event event{};
+  if (!poll_for_request()) epoll_wait(epoll_descriptor_.get(), &event, 1, -1);
 }
 
 std::span<std::uint8_t> RequestReceiver::receive_request() {
   if (body.empty()) body = Buffer::allocate(kMaxWriteBytes);
   request_.resize(kWriteHeaderBytes);
-  poll_for_request();
   const std::array pieces{iovec{request_.data(), request_.size()}, iovec{body.data(), body.size()}};
   const ssize_t result = readv(descriptor_, pieces.data(), pieces.size());
   if (result <= 0) return {};

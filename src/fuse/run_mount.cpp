@@ -58,6 +58,8 @@ Status parse_mount_option(std::string_view option, MountOptions& options) {
     ASSIGN_OR_RETURN(options.umask, parse_umask(value));
   } else if (option == "private") {
     options.is_private = true;
+  } else if (option == "export") {
+    options.is_exportable = true;
   } else if (option == "allow_other" && geteuid() != 0) {
     return Error{ErrorCode::kInvalidArgument, "allow_other needs root: the mount must inspect its writers in /proc"};
   } else if (option == "suid" || option == "dev") {
@@ -102,7 +104,8 @@ Result<std::unique_ptr<mount::FileSystem>> create_file_system(EventLoop& loop, c
           .inheritance = make_inheritance_options(options),
           .node_limit = share_bytes * thread_count / mount::NodeTable::kNodeBytes,
           .max_read_ahead_bytes = std::min(kMaxReadAheadBytes, budget.cache_bytes * thread_count / 2),
-          .min_direct_file_bytes = options.min_direct_file_bytes});
+          .min_direct_file_bytes = options.min_direct_file_bytes,
+          .is_exportable = options.is_exportable});
 }
 
 std::vector<std::string> list_kernel_options(const MountOptions& options) {
@@ -120,7 +123,7 @@ Result<std::filesystem::path> resolve_mount_point(const std::filesystem::path& p
   std::error_code error;
   if (std::filesystem::read_symlink("/proc/self", error) != std::to_string(getpid())) {
     return Error{ErrorCode::kIoError,
-                 "/proc is not mounted for this PID namespace; the mount needs it to detect closes"};
+                 "/proc is not mounted for this PID namespace; the mount needs it to detect killed writers"};
   }
   std::filesystem::path mount_point = std::filesystem::canonical(path, error);
   if (!error && std::filesystem::is_directory(mount_point, error)) return mount_point;

@@ -127,6 +127,9 @@ Task<void> FileSystem::reopen_staged_file(Worker& worker, NodeState node, ReadGr
   const Error outdated_error{ErrorCode::kExpired, "the name has another file or version"};
   const auto file = std::make_shared<LeasedFile>(make_file_dependencies(worker), node.id,
                                                  FileIdentity{device_, node.attributes.inode_number});
+  if (const Status status = co_await check_writable_format(worker.get_client()); !status.is_ok()) {
+    co_return on_failure(status, 0);
+  }
   Semaphore::Permit lock = co_await file->lock_file();
   // After ESTALE the kernel looks the name up again. If that has a newer version, this call takes the lease for it.
   if (node.attributes.entry_key == 0 || !nodes_.has_name_of_its_file(node.id)) co_return on_failure(outdated_error, 0);

@@ -8,6 +8,7 @@ namespace {
 
 // What cannot be saved in this time was never acknowledged, and saved drafts are recovered when their leases end.
 constexpr Duration kShutdownTimeout = 20s;
+constexpr Duration kLockReleaseTimeout = 5s;
 constexpr double kSaturatedBusyFraction = 0.9;
 
 }  // namespace
@@ -27,10 +28,11 @@ Task<Status> Worker::connect_client(Loop& caller, ClientOptions options) {
   });
 }
 
-Task<Status> Worker::stop_tasks(Loop& caller) {
-  return call_on_loop(caller, get_loop(), [this]() -> Task<Status> {
+Task<Status> Worker::stop_tasks(Loop& caller, bool are_files_released) {
+  return call_on_loop(caller, get_loop(), [=, this]() -> Task<Status> {
     Clock& clock = get_clock();
-    const Status status = co_await run_with_deadline(clock, clock.get_deadline(kShutdownTimeout), finish_work());
+    const Status status =
+        co_await run_with_deadline(clock, clock.get_deadline(kShutdownTimeout), finish_work(are_files_released));
     destroy_client();
     co_return status;
   });
@@ -41,16 +43,18 @@ void Worker::destroy_client() {
   tasks_.cancel_tasks();
   for (const std::shared_ptr<WritableFile>& file : std::exchange(open_files_, {})) file->stop_file();
   staged_readers_.clear();
+  site_locks_.reset();
   if (const std::lock_guard lock(cache_mutex_); cache_) cache_.reset();
   client_.reset();
 }
 
-Task<Status> Worker::finish_work() {
+Task<Status> Worker::finish_work(bool are_files_released) {
   co_await tasks_.join_tasks();
   for (const std::shared_ptr<WritableFile>& file : open_files_) {
-    tasks_.spawn_task([file] { return file->abandon_file("the file system was unmounted"); });
+    tasks_.spawn_task([=] { return file->abandon_file("the file system was unmounted", are_files_released); });
   }
   co_await tasks_.join_tasks();
+  if (site_locks_) co_await site_locks_->end_leases(get_clock().get_deadline(kLockReleaseTimeout));
   co_await client_->release_segments();
   co_return Status{};
 }
@@ -70,6 +74,10 @@ bool Worker::reserve_write_queue(std::uint64_t size) {
 std::optional<BufferList> Worker::find_cached_range(const StoredFile& file, std::uint64_t offset, std::uint64_t size) {
   const std::lock_guard lock(cache_mutex_);
   return cache_ ? cache_->find_range(file, offset, size) : std::nullopt;
+}
+
+SiteLocks& Worker::get_site_locks(LocalLocks& local_locks) {
+  return site_locks_ ? *site_locks_ : site_locks_.emplace(*client_, local_locks);
 }
 
 void Worker::offload_saturating_stream() {

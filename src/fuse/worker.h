@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "client/site_locks.h"
 #include "fuse/block_cache.h"
 #include "io/core_count.h"
 #include "io/loop_thread.h"
@@ -34,7 +35,8 @@ class Worker {
   // Both are awaited on `caller`, another loop. No other method may be called before the client has connected.
   Task<Status> connect_client(Loop& caller, ClientOptions options);
   // Gives the tasks a limited time to finish, and abandons the files that are still open. Later tasks are not run.
-  Task<Status> stop_tasks(Loop& caller);
+  // With `are_files_released` it publishes those whose close has just returned.
+  Task<Status> stop_tasks(Loop& caller, bool are_files_released);
 
   // Thread-safe. Tasks start in the order of these calls.
   void post_task(std::function<Task<void>()> function);
@@ -56,19 +58,22 @@ class Worker {
   Clock& get_clock() { return get_loop().get_runtime().clock; }
   Client& get_client() { return *client_; }
   BlockCache& get_cache() { return *cache_; }
+  // Every call must pass the same `local_locks`.
+  SiteLocks& get_site_locks(LocalLocks& local_locks);
   // By FileHandle::staged_readers_key.
   std::map<std::uint64_t, StagedReaders>& get_staged_readers() { return staged_readers_; }
   // The dataset that holds the entry of `path`. The view points into the argument.
   std::string_view get_dataset_path(std::string_view path) const;
 
  private:
-  Task<Status> finish_work();
+  Task<Status> finish_work(bool are_files_released);
   void destroy_client();
 
   const WorkerBudget budget_;
   const std::size_t stream_loop_count_ = count_usable_cores() >= 8 ? 3 : 0;
   LoopThread thread_{"mount-worker"};
   std::unique_ptr<Client> client_;
+  std::optional<SiteLocks> site_locks_;
   std::mutex cache_mutex_;  // Held by other threads that use the cache, and for its destruction.
   std::optional<BlockCache> cache_;
   std::set<std::shared_ptr<WritableFile>> open_files_;

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "base/path.h"
+#include "base/scope_exit.h"
 #include "fuse/exhaustion_check.h"
 #include "io/monotonic_time.h"
 #include "topology/datasets.h"
@@ -16,7 +16,12 @@ namespace {
 // An inspection blocks while a process that it reads is in execve(), which may itself be waiting for this mount.
 constexpr Duration kInspectionTimeout = 10s;
 constexpr Duration kExitCodeTimeout = 1s;
-constexpr Duration kMappingPollInterval = 50ms;
+// A process that gets a lock from a FLUSH can run before the closer has queued its RELEASE. This bounds that time.
+constexpr Duration kUnlockingCloseTimeout = 500ms;
+constexpr Duration kReleasePollInterval = 1ms;
+// A close that has no RELEASE after this many ticks was not the last. Unlike a deadline, they stop with the process.
+constexpr int kReleaseTickCount = 10;
+constexpr Duration kReleaseTickInterval = 100ms;
 // How long a file of mknod() waits for its first open for writing.
 constexpr Duration kFirstOpenTimeout = 10s;
 // A write waits for the site once an earlier one has been unsaved for this long. A healthy site needs under half of it.
@@ -30,75 +35,51 @@ constexpr std::size_t kMaxWriterCount = 4096;
 
 Error make_closed_error() { return {ErrorCode::kAlreadyExists, "the last close of the file has been reported"}; }
 
+std::string describe_verdict(const WriterVerdict& verdict) {
+  return fmt::format("its writer, process {}, did not exit normally", verdict.process_id);
+}
+
 bool has_process_ended(pid_t process_id) {
   const std::optional<ThreadStatus> status = read_thread_status(process_id);
   return !status || !status->has_memory;
-}
-
-// Blocks. Whether the process may have a reference that ends without a FLUSH.
-bool has_mapping_or_registration(pid_t process_id, const FileIdentity& file, std::string_view name) {
-  if (find_shared_mapping(process_id, file) != Reference::kAbsent) return true;
-  std::vector<std::size_t> ring_numbers;
-  // If a descriptor ends this search early, its FLUSH starts another watch.
-  find_writable_descriptor(process_id, file, nullptr, nullptr, &ring_numbers);
-  return std::ranges::any_of(ring_numbers,
-                             [&](std::size_t number) { return has_registered_file(process_id, number, file, name); });
 }
 
 }  // namespace
 
 WritableFile::WritableFile(const Dependencies& dependencies, NodeId node_id, FileIdentity identity)
     : nodes_(dependencies.nodes),
-      path_locks_(dependencies.path_locks),
-      descriptors_(dependencies.descriptors),
-      socket_peers_(dependencies.socket_peers),
+      barrier_(dependencies.barrier),
+      publications_(dependencies.publications),
+      mount_id_(dependencies.mount_id),
       worker_(dependencies.worker),
       on_completion_(dependencies.on_completion),
       node_id_(node_id),
-      shared_{.users = {.file = identity, .creation_epoch = ProcessEpoch::get_current()}} {}
+      identity_(identity) {}
 
 pid_t WritableFile::add_writer(pid_t thread_id) {
   if (thread_id == 0) return 0;
-  if (std::exchange(shared_.last_writing_thread_id, thread_id) == thread_id) return shared_.last_writing_process_id;
-  FileUsers& users = shared_.users;
   const ExhaustionCheck exhaustion;
-  if (users.writer_ids.size() >= kMaxWriterCount) {
-    const auto is_gone = [](pid_t id) { return !read_thread_status(id); };
-    std::erase_if(users.writer_ids, is_gone);
-    users.has_unknown_ancestors |= std::erase_if(users.writer_parent_ids, is_gone) > 0;
-    shared_.history.forget_writers(is_gone);
+  if (std::exchange(shared_.last_writing_thread_id, thread_id) != thread_id) {
+    if (shared_.writers.size() >= kMaxWriterCount) {
+      const auto is_gone = [](pid_t id) { return !read_thread_status(id); };
+      std::erase_if(shared_.writers, [&](const auto& writer) { return is_gone(writer.first); });
+      shared_.history.forget_writers(is_gone);
+    }
+    const std::optional<ThreadStatus> status = read_thread_status(thread_id);
+    shared_.is_last_writer_ring_worker = status && status->is_ring_worker;
+    shared_.last_writing_process_id = status ? status->process_id : 0;
   }
-  const std::optional<ThreadStatus> status = read_thread_status(thread_id);
-  if (status) {
-    users.writer_ids.insert(status->process_id);
-    users.writer_parent_ids.insert(status->parent_id);
-  }
+  const pid_t process_id = shared_.last_writing_process_id;
+  // Either may hold the file without a descriptor, and then sends no FLUSH when it is killed.
+  if (process_id != 0 && (shared_.writers[process_id] || shared_.is_last_writer_ring_worker)) watch_process(process_id);
   if (exhaustion.has_failure()) shared_.history.record_failed_inspection();
-  shared_.is_last_writer_ring_worker = status && status->is_ring_worker;
-  shared_.last_writing_process_id = status ? status->process_id : 0;
-  return shared_.last_writing_process_id;
+  return process_id;
 }
 
-FileUsers WritableFile::get_users() {
-  const std::lock_guard lock(mutex_);
-  return shared_.users;
-}
-
-Task<std::shared_ptr<PeerSnapshot>> inspect_creator_peers(Worker& worker, SocketPeers& peers, pid_t thread_id) {
-  const std::optional<ThreadStatus> status = read_thread_status(thread_id);
-  if (!status || status->descriptor_capacity > kMaxSmallTableCapacity) co_return nullptr;
-  const auto inspect = [&peers, thread_id]() -> Result<std::shared_ptr<PeerSnapshot>> {
-    return peers.take_snapshot(thread_id);
-  };
-  Clock& clock = worker.get_clock();
-  const auto snapshot = co_await run_with_deadline(clock, clock.get_deadline(kInspectionTimeout),
-                                                   worker.get_loop().run_blocking(inspect));
-  co_return snapshot.is_ok() ? *snapshot : nullptr;
-}
-
-void WritableFile::set_creator_peers(std::shared_ptr<PeerSnapshot> peers) {
-  const std::lock_guard lock(mutex_);
-  shared_.users.creator_peers = std::move(peers);
+WritableFile::WatchedProcess& WritableFile::watch_process(pid_t process_id) {
+  WatchedProcess& process = shared_.watched_processes[process_id];
+  if (!process.watch) process.watch = std::make_shared<ProcessWatch>(process_id);
+  return process;
 }
 
 bool WritableFile::is_closing() {
@@ -110,26 +91,20 @@ std::optional<WriteHandle> WritableFile::add_handle(pid_t thread_id, int open_fl
   const std::lock_guard lock(mutex_);
   if (shared_.is_closing) return std::nullopt;
   ++shared_.handle_count;
-  ++shared_.unflushed_handle_count;
-  ++shared_.change_count;
   const bool can_map = (open_flags & O_ACCMODE) == O_RDWR;
-  shared_.users.may_be_mapped |= can_map;
+  shared_.may_be_mapped |= can_map;
   const pid_t process_id = add_writer(thread_id);
   shared_.history.record_open(process_id);
-  WriteHandle handle{.opener_id = process_id, .can_map = can_map};
-  if (shared_.is_last_writer_ring_worker) handle.ring_watch = std::make_shared<ProcessWatch>(process_id);
-  return handle;
+  return WriteHandle{.opener_id = process_id, .can_map = can_map};
 }
 
 std::shared_ptr<void> WritableFile::keep_open() {
   const std::lock_guard lock(mutex_);
   if (shared_.is_closing) return nullptr;
   ++shared_.handle_count;
-  ++shared_.unflushed_handle_count;
   const auto release_file = [self = shared_from_this()](void* /*file*/) {
     const std::lock_guard release_lock(self->mutex_);
     --self->shared_.handle_count;
-    --self->shared_.unflushed_handle_count;
     self->worker_.post_task([self]() -> Task<void> {
       const Semaphore::Permit operation_lock = co_await self->lock_file();
       if (self->is_open()) static_cast<void>(co_await self->close_unused_file());
@@ -138,28 +113,65 @@ std::shared_ptr<void> WritableFile::keep_open() {
   return {this, release_file};
 }
 
-void WritableFile::release_handle(Request request, const WriteHandle& handle) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (!handle.is_flushed) --shared_.unflushed_handle_count;
-    if (!handle.is_flushed && handle.ring_watch && !handle.ring_watch->is_running()) {
-      shared_.watched_processes[handle.opener_id] = {
-          .watch = handle.ring_watch,
-          .exited_holder = FileHolder{handle.opener_id, handle.is_written_by_opener, handle.can_map}};
-    }
-    if (--shared_.handle_count > 0 && !shared_.watched_processes.empty()) {
-      worker_.post_task([self = shared_from_this()] { return self->end_unneeded_watches(); });
-    }
-    if (shared_.handle_count > 0 || std::exchange(shared_.is_closing, true)) return request.reply_error_number(0);
-    // No mapping remains, so a signal that arrives from now on does not concern the file.
-    std::erase_if(shared_.watched_processes,
-                  [](const auto& entry) { return !entry.second.exited_holder && entry.second.watch->is_running(); });
+std::shared_ptr<void> WritableFile::begin_name_operation() {
+  const std::lock_guard lock(mutex_);
+  if (shared_.is_closing) return nullptr;
+  ++shared_.name_operation_count;
+  return {this, [self = shared_from_this()](void* /*file*/) {
+            const std::lock_guard end_lock(self->mutex_);
+            --self->shared_.name_operation_count;
+          }};
+}
+
+bool WritableFile::is_released() {
+  const std::lock_guard lock(mutex_);
+  return shared_.is_closing && shared_.name_operation_count == 0;
+}
+
+void WritableFile::release_handle(Request request) {
+  const std::lock_guard lock(mutex_);
+  if (--shared_.handle_count > 0 && shared_.last_mapping_serial != 0) {
+    worker_.post_task([self = shared_from_this()] { return self->end_unneeded_watches(); });
   }
-  worker_.post_task([self = shared_from_this(), request]() -> Task<void> {
-    const Semaphore::Permit lock = co_await self->lock_file();
-    const std::string path = self->get_node().path;
-    request.reply_status(self->is_open() ? co_await self->close_file() : Status{}, path);
+  if (shared_.handle_count > 0 || std::exchange(shared_.is_closing, true)) return request.reply_error_number(0);
+  // No reference remains, so a signal that arrives from now on does not concern the file.
+  std::erase_if(shared_.watched_processes,
+                [](const auto& entry) { return !entry.second.exited_holder && entry.second.watch->is_running(); });
+  // Later closes on this mount are published after a sealed file. Any other may need long to save its bytes.
+  const std::uint64_t last_serial = shared_.preceding_publication.value_or(publications_.get_last_serial());
+  const bool is_ordered = shared_.preceding_publication && shared_.name_operation_count == 0;
+  const std::uint64_t serial = is_ordered ? publications_.begin_operation(dataset_path_) : 0;
+  worker_.post_task([=, self = shared_from_this()]() -> Task<void> {
+    const ScopeExit end_publication([&] { self->publications_.end_operation(self->dataset_path_, serial); });
+    const Semaphore::Permit operation_lock = co_await self->lock_file();
+    const NodeState node = self->get_node();
+    if (!node.attributes.is_staged()) co_await self->wait_for_publications(last_serial);
+    request.reply_status(self->is_open() ? co_await self->close_file() : Status{}, node.path);
   });
+}
+
+Task<void> WritableFile::wait_for_publications(std::uint64_t last_serial) {
+  const Promise<bool> completion;
+  publications_.run_after_operations(dataset_path_, last_serial, [&loop = worker_.get_loop(), completion] {
+    loop.post_function([completion] { completion.set_value(true); });
+  });
+  co_await completion.take_value();
+}
+
+Task<bool> WritableFile::has_handle_after_barrier() {
+  Clock& clock = worker_.get_clock();
+  const Deadline deadline = [this] {
+    const std::lock_guard lock(mutex_);
+    return shared_.unlocking_close_deadline;
+  }();
+  while (!is_released() && clock.get_time() < deadline) co_await clock.sleep_for(kReleasePollInterval);
+  if (is_released()) co_return false;
+  const Promise<bool> completion;
+  barrier_.run_after_queued(node_id_, [&loop = worker_.get_loop(), completion](bool is_certain) {
+    loop.post_function([completion, is_certain] { completion.set_value(is_certain); });
+  });
+  const bool is_certain = co_await completion.take_value();
+  co_return is_certain && !is_released();
 }
 
 Task<Status> WritableFile::close_unused_file() {
@@ -220,13 +232,10 @@ void WritableFile::write_data(Request request, WriteHandle& handle, pid_t thread
   } else {
     const pid_t creator_id = shared_.history.get_creator_id().value_or(0);
     shared_.history.record_write_back(shared_.watched_processes.contains(creator_id) && has_process_ended(creator_id));
-    const auto has_mapping = [this](pid_t id) { return shared_.watched_processes.contains(id); };
-    const std::optional<pid_t> child_id =
-        inherited_mappings_ ? inherited_mappings_->find_exiting_killed_child(has_mapping) : std::nullopt;
-    if (child_id) shared_.history.record_kill({.process_id = *child_id, .can_map = true});
   }
   handle.is_written_by_opener |= process_id == handle.opener_id;
   ++shared_.pending_write_count;
+  shared_.record_content_change();
   const bool is_sequential = std::exchange(shared_.last_write_end_offset, offset + data.size()) == offset;
   const std::uint64_t charged_bytes = data.size() + (is_sequential ? kQueuedWriteOverheadBytes : kSeekOverheadBytes);
   // Like the page cache, the queue lets write() return at once. When it is full, the reply is what throttles.
@@ -260,10 +269,7 @@ void WritableFile::disable_write_queue() {
 }
 
 void WritableFile::refuse_write(const Request& request, pid_t thread_id, const Status& status) {
-  if (thread_id == 0) {
-    descriptors_.disable_caching();
-    nodes_.record_failed_write_back(node_id_);
-  }
+  if (thread_id == 0) nodes_.record_failed_write_back(node_id_);
   request.reply_status(status, nodes_.get_node(node_id_).path);
 }
 
@@ -299,29 +305,34 @@ Task<Status> WritableFile::limit_unsaved_time(TimePoint arrival_time) {
   co_return Status{};
 }
 
-void WritableFile::flush_file(Request request, WriteHandle& handle, DescriptorTableId table_id,
+void WritableFile::flush_file(Request request, WriteHandle& handle, bool ends_record_lock,
                               const std::function<void()>& before_reply) {
-  const pid_t thread_id = request.get_caller().pid;
   const ExhaustionCheck exhaustion;
-  std::optional<Closer> closer;
-  if (const std::optional<ThreadStatus> status = read_thread_status(thread_id)) closer = {thread_id, *status, table_id};
-  std::unique_lock lock(mutex_);
-  if (closer) shared_.history.record_close(closer->status.process_id);
-  if (!std::exchange(handle.is_flushed, true)) --shared_.unflushed_handle_count;
-  const pid_t process_id = closer ? closer->status.process_id : 0;
-  const FileHolder holder{.process_id = process_id,
-                          .is_writing_opener = process_id == handle.opener_id && handle.is_written_by_opener,
-                          .can_map = handle.can_map};
-  const std::uint64_t change_count = ++shared_.change_count;
-  lock.unlock();
-  // Deciding here saves the close two thread switches.
-  const bool is_evidently_last = closer && is_evident_last_close(get_users(), *closer) && !exhaustion.has_failure();
-  if (exhaustion.has_failure()) record_verdict({.is_unreliable = true}, holder);
-  worker_.post_task([=, self = shared_from_this()]() -> Task<void> {
-    Status status = co_await self->handle_flush(closer, is_evidently_last, holder, change_count);
-    if (status.is_ok()) status = self->check_inspections();
-    before_reply();
-    request.reply_status(status, status.is_ok() ? "" : self->nodes_.get_node(self->node_id_).path);
+  Closer closer{.thread_id = request.get_caller().pid, .status = read_thread_status(request.get_caller().pid)};
+  const pid_t process_id = closer.status ? closer.status->process_id : 0;
+  {
+    const std::lock_guard lock(mutex_);
+    if (exhaustion.has_failure()) shared_.history.record_failed_inspection();
+    const auto writer = shared_.writers.find(process_id);
+    if (writer != shared_.writers.end()) writer->second = true;
+    handle.is_closed_by_opener |= process_id == handle.opener_id;
+    closer.holder = {process_id, process_id == handle.opener_id && handle.is_written_by_opener, handle.can_map};
+    closer.is_writer = process_id == 0 || writer != shared_.writers.end();
+    closer.may_be_last = closer.is_writer || handle.is_closed_by_opener;
+  }
+  // Afterwards earlier closes have begun their publications. The read-ahead and the write-backs of this handle, which
+  // would delay its RELEASE, are answered before this request.
+  barrier_.run_after_received([=, self = shared_from_this()] {
+    self->worker_.post_task([=, last_serial = self->publications_.get_last_serial()]() -> Task<void> {
+      Status status = co_await self->handle_flush(closer, last_serial);
+      if (status.is_ok()) status = self->check_inspections();
+      if (ends_record_lock) {
+        const std::lock_guard lock(self->mutex_);
+        self->shared_.unlocking_close_deadline = self->worker_.get_clock().get_deadline(kUnlockingCloseTimeout);
+      }
+      before_reply();
+      request.reply_status(status, status.is_ok() ? "" : self->get_node().path);
+    });
   });
 }
 
@@ -333,55 +344,94 @@ void WritableFile::synchronize_file(Request request) {
   });
 }
 
-Task<Status> WritableFile::handle_flush(std::optional<Closer> closer, bool is_evidently_last, FileHolder holder,
-                                        std::uint64_t change_count) {
-  Result<CloseVerdict> verdict = CloseVerdict{.is_last = is_evidently_last};
-  // Inspecting a process whose execve() is closing this descriptor would deadlock.
-  const bool can_inspect = closer && !closer->status.is_in_exec;
-  if (can_inspect && !is_evidently_last) {
-    Clock& clock = worker_.get_clock();
-    FileUsers users = get_users();
-    users.name = get_base_name(get_node().path);
-    const auto inspect = [users, closer, &cache = descriptors_, &peers = socket_peers_]() -> Result<CloseVerdict> {
-      const ExhaustionCheck exhaustion;
-      CloseVerdict result = inspect_close(users, *closer, cache, peers);
-      result.is_unreliable = exhaustion.has_failure();
-      result.is_last &= !result.is_unreliable;
-      return result;
-    };
-    verdict = co_await run_with_deadline(clock, clock.get_deadline(kInspectionTimeout),
-                                         worker_.get_loop().run_blocking(inspect));
-    if (!verdict.is_ok()) verdict = CloseVerdict{.watched_ids = {closer->status.process_id}};
-  }
-  const Semaphore::Permit lock = co_await lock_file();
+Task<Status> WritableFile::handle_flush(Closer closer, std::uint64_t preceding_publication) {
+  if (closer.status) co_await inspect_closer(closer);
+  const Semaphore::Permit operation_lock = co_await lock_file();
   if (!is_open()) co_return final_status_;
-  if (closer) record_verdict(*verdict, holder);
-  if (verdict->has_mapping && !inherited_mappings_) {
-    {
-      const std::lock_guard state_lock(mutex_);
-      inherited_mappings_ = std::make_shared<InheritedMappings>(shared_.users.creation_epoch);
-    }
-    polling_tasks_.spawn_task(poll_inherited_mappings());
+  const WriterVerdict verdict = get_verdict();
+  const bool is_interrupted = verdict.outcome == WriterOutcome::kInterrupted;
+  // A child that only drops an inherited descriptor causes no commit unless the file has changed.
+  if (!closer.may_be_last && !has_content()) co_return Status{};
+  if (!closer.may_be_last || (!closer.is_writer && is_sealed())) co_return co_await save_changes();
+  const auto is_file_open = [file = weak_from_this()]() -> Task<bool> {
+    const std::shared_ptr<WritableFile> self = file.lock();
+    if (!self) co_return false;
+    co_return co_await self->has_handle_after_barrier();
+  };
+  const NodeState node = get_node();
+  std::unique_lock lock(mutex_);
+  if (dataset_path_.empty()) dataset_path_ = worker_.get_dataset_path(node.path);
+  // A write that is still queued ends the seal.
+  const std::optional<std::uint64_t> change_count =
+      shared_.pending_write_count == 0 ? std::optional(shared_.change_count) : std::nullopt;
+  shared_.preceding_publication.reset();
+  lock.unlock();
+  DraftSeal seal{mount_id_, is_file_open};
+  CO_RETURN_IF_ERROR(co_await seal_file(std::move(seal), is_interrupted));
+  if (is_interrupted && node.is_unpublished() && !node.is_detached) {
+    co_return make_error(ErrorCode::kIoError, "the file will not be published: {}", describe_verdict(verdict));
   }
-  if (verdict->is_last && begin_closing(change_count)) co_return co_await close_file();
-  if (!can_inspect) co_return co_await save_changes();
-  // A child that only drops an inherited descriptor takes nothing for acknowledged.
-  const bool is_writer = get_users().writer_ids.contains(holder.process_id);
-  // A shell closes a duplicate before the first write, when there is nothing to save, and has another close to come.
-  if (!has_content() && (verdict->is_held_by_closer || !is_writer)) co_return Status{};
-  co_return co_await (is_writer ? save_for_later_publication() : save_changes());
+  lock.lock();
+  if (change_count == shared_.change_count && !is_interrupted) shared_.preceding_publication = preceding_publication;
+  lock.unlock();
+  restart_release_timer();
+  co_return Status{};
 }
 
-void WritableFile::record_verdict(const CloseVerdict& verdict, const FileHolder& holder) {
-  const std::lock_guard lock(mutex_);
-  for (const pid_t id : verdict.watched_ids) {
-    WatchedProcess& process = shared_.watched_processes[id];
-    if (!process.watch) process.watch = std::make_shared<ProcessWatch>(id);
-    process.serial_number = ++shared_.last_watch_serial_number;
-    if (id == holder.process_id && verdict.closer_state == ExitState::kUnknown) process.exited_holder = holder;
+Task<void> WritableFile::inspect_closer(Closer closer) {
+  struct Inspection {
+    ExitState state = ExitState::kRunning;
+    bool has_mapping = false;
+    bool has_failed = false;
+  };
+  const bool is_exiting = !closer.status->has_memory;
+  std::unique_lock lock(mutex_);
+  // Inspecting a process whose execve() is closing this descriptor would deadlock. It has no mapping any more.
+  const bool may_have_mapping = closer.is_writer && shared_.may_be_mapped && !is_exiting && !closer.status->is_in_exec;
+  lock.unlock();
+  Inspection inspection;
+  if (is_exiting || may_have_mapping) {
+    const auto inspect = [is_exiting, thread_id = closer.thread_id, file = identity_]() -> Result<Inspection> {
+      const ExhaustionCheck exhaustion;
+      return Inspection{.state = is_exiting ? read_exit_state(thread_id) : ExitState::kRunning,
+                        .has_mapping = !is_exiting && find_shared_mapping(thread_id, file) != Reference::kAbsent,
+                        .has_failed = exhaustion.has_failure()};
+    };
+    Clock& clock = worker_.get_clock();
+    const Result<Inspection> result = co_await run_with_deadline(clock, clock.get_deadline(kInspectionTimeout),
+                                                                 worker_.get_loop().run_blocking(inspect));
+    inspection = result.is_ok() ? *result : Inspection{.has_mapping = true};
   }
-  if (verdict.closer_state == ExitState::kKilled) shared_.history.record_kill(holder);
-  if (verdict.is_unreliable) shared_.history.record_failed_inspection();
+  const pid_t process_id = closer.holder.process_id;
+  const ExhaustionCheck exhaustion;
+  lock.lock();
+  if (inspection.has_mapping) {
+    watch_process(process_id).mapping_serial = ++shared_.last_mapping_serial;
+  } else if (inspection.state == ExitState::kUnknown && closer.is_writer) {
+    watch_process(process_id).exited_holder = closer.holder;
+  } else {
+    shared_.watched_processes.erase(process_id);
+  }
+  if (inspection.state == ExitState::kKilled) shared_.history.record_kill(closer.holder);
+  if (inspection.has_failed || exhaustion.has_failure()) shared_.history.record_failed_inspection();
+}
+
+void WritableFile::restart_release_timer() {
+  if (std::exchange(release_tick_count_, kReleaseTickCount) > 0) return;
+  polling_tasks_.spawn_task([this]() -> Task<void> {
+    for (; release_tick_count_ > 0 && !barrier_.is_disconnected(); --release_tick_count_)
+      co_await worker_.get_clock().sleep_for(kReleaseTickInterval);
+  });
+}
+
+WriterVerdict WritableFile::get_verdict() {
+  const std::lock_guard lock(mutex_);
+  return shared_.history.get_verdict();
+}
+
+bool WritableFile::is_sealed() {
+  const std::lock_guard lock(mutex_);
+  return shared_.preceding_publication.has_value();
 }
 
 Status WritableFile::check_inspections() {
@@ -394,14 +444,13 @@ Status WritableFile::check_inspections() {
 // A process needs a descriptor to map the file again, and the FLUSH of that starts another watch.
 Task<void> WritableFile::end_unneeded_watches() {
   if (!is_open()) co_return;
-  const std::string name(get_base_name(get_node().path));
   std::unique_lock lock(mutex_);
   const std::map<pid_t, WatchedProcess> processes = shared_.watched_processes;
-  const FileIdentity file = shared_.users.file;
   lock.unlock();
   for (const auto& [id, process] : processes) {
-    const auto is_unmapped = [file, name, watch = process.watch]() -> Result<bool> {
-      return !has_mapping_or_registration(watch->get_process_id(), file, name) && watch->is_running();
+    if (process.mapping_serial == 0) continue;
+    const auto is_unmapped = [file = identity_, watch = process.watch]() -> Result<bool> {
+      return find_shared_mapping(watch->get_process_id(), file) == Reference::kAbsent && watch->is_running();
     };
     Clock& clock = worker_.get_clock();
     const Result<bool> is_unneeded = co_await run_with_deadline(clock, clock.get_deadline(kInspectionTimeout),
@@ -409,19 +458,10 @@ Task<void> WritableFile::end_unneeded_watches() {
     if (!is_unneeded.is_ok() || !*is_unneeded) continue;
     const std::lock_guard erase_lock(mutex_);
     const auto current = shared_.watched_processes.find(id);
-    if (current != shared_.watched_processes.end() && current->second.serial_number == process.serial_number) {
+    if (current != shared_.watched_processes.end() && current->second.mapping_serial == process.mapping_serial) {
       shared_.watched_processes.erase(current);
     }
   }
-}
-
-bool WritableFile::begin_closing(std::uint64_t change_count) {
-  const std::lock_guard lock(mutex_);
-  if (shared_.change_count != change_count || shared_.pending_write_count > 0 || shared_.unflushed_handle_count > 0) {
-    return false;
-  }
-  shared_.is_closing = true;
-  return true;
 }
 
 Task<void> WritableFile::check_watched_processes() {
@@ -436,46 +476,19 @@ Task<void> WritableFile::check_watched_processes() {
     if (state == ExitState::kKilled && process.exited_holder) {
       shared_.history.record_kill(*process.exited_holder);
     } else {
-      shared_.history.record_mapper_end(id, state == ExitState::kKilled);
+      shared_.history.record_watched_end(id, state == ExitState::kKilled);
     }
   }
 }
 
-Task<void> WritableFile::poll_inherited_mappings() {
-  while (true) {
-    co_await check_inherited_mappings(true);
-    co_await worker_.get_clock().sleep_for(kMappingPollInterval);
-  }
-}
-
-Task<void> WritableFile::check_inherited_mappings(bool finds_new_mappers) {
-  const auto inspect = [=, mappings = inherited_mappings_, users = get_users()]() -> Result<std::optional<pid_t>> {
-    const ExhaustionCheck exhaustion;
-    if (finds_new_mappers) mappings->find_new_mappers(users);
-    const std::optional<pid_t> mapper_id = mappings->find_killed_mapper(users.file);
-    if (exhaustion.has_failure()) return Error{ErrorCode::kLimitExceeded, "the mount has no free descriptor"};
-    return mapper_id;
-  };
-  Clock& clock = worker_.get_clock();
-  const Result<std::optional<pid_t>> killed_id = co_await run_with_deadline(
-      clock, clock.get_deadline(kInspectionTimeout), worker_.get_loop().run_blocking(inspect));
-  const std::lock_guard lock(mutex_);
-  if (killed_id.has_error(ErrorCode::kLimitExceeded)) shared_.history.record_failed_inspection();
-  if (killed_id.is_ok() && *killed_id) shared_.history.record_kill({.process_id = **killed_id, .can_map = true});
-}
-
 Task<Status> WritableFile::close_file() {
   co_await check_watched_processes();
-  if (inherited_mappings_) co_await check_inherited_mappings(false);
-  const WriterVerdict verdict = [this] {
-    const std::lock_guard lock(mutex_);
-    return shared_.history.get_verdict();
-  }();
+  const WriterVerdict verdict = get_verdict();
   if (verdict.outcome != WriterOutcome::kComplete) {
     const NodeState node = get_node();
-    const std::string reason = fmt::format("its writer, process {}, did not exit normally", verdict.process_id);
+    const std::string reason = describe_verdict(verdict);
     if (!prepare_doubtful_publication(verdict.outcome)) {
-      co_await recover_file(reason);
+      co_await recover_file(reason, false);
       if (final_status_.is_ok() && node.is_unpublished() && !node.is_detached) {
         final_status_ = make_error(ErrorCode::kIoError, "the file is not published: {}", reason);
       }
@@ -485,15 +498,20 @@ Task<Status> WritableFile::close_file() {
   }
   const Status status = co_await publish_file();
   if (status.is_ok()) co_return final_status_;
-  co_await recover_file(status.get_error().message);
+  co_await recover_file(status.get_error().message, is_sealed());
   final_status_ = status;
   co_return status;
 }
 
-Task<void> WritableFile::abandon_file(std::string reason) {
+Task<void> WritableFile::abandon_file(std::string reason, bool is_released) {
   const Semaphore::Permit lock = co_await lock_file();
   co_await close_unopened_file();
-  if (is_open()) co_await recover_file(std::move(reason));
+  // A forced unmount also ends every handle, by failing the calls of its writer.
+  if (is_open() && is_released && is_sealed() && release_tick_count_ > 0) {
+    co_await wait_for_publications(publications_.get_last_serial());
+    static_cast<void>(co_await close_file());
+  }
+  if (is_open()) co_await recover_file(std::move(reason), is_sealed());
 }
 
 void WritableFile::stop_file() {
@@ -518,6 +536,13 @@ void WritableFile::adopt_permissions(const pb::Entry& entry) {
   nodes_.change_attributes(node_id_, [&](NodeAttributes& attributes) { copy_permissions(attributes, source); });
 }
 
+void WritableFile::advance_directory_times() {
+  const NodeState directory = get_node_and_ancestors().second.front();
+  const NodeAttributes& attributes = directory.attributes;
+  nodes_.record_content_change(directory.id,
+                               std::max(attributes.change_unix_ns, attributes.content_change_unix_ns) + 1);
+}
+
 void WritableFile::replace_removed_parent(NodeId parent_id, const pb::Entry& directory) {
   nodes_.replace_removed_parent(node_id_, parent_id,
                                 make_node_attributes(directory, worker_.get_dataset_path(directory.path())));
@@ -527,6 +552,7 @@ Task<Status> WritableFile::truncate_file(std::uint64_t size, pid_t thread_id) {
   {
     const std::lock_guard lock(mutex_);
     shared_.history.record_resize(add_writer(thread_id));
+    shared_.record_content_change();
   }
   is_truncated_ = true;
   CO_RETURN_IF_ERROR(co_await store_size(size));

@@ -3,9 +3,7 @@
 namespace paldera::mount {
 
 void WriterHistory::record_write(pid_t process_id) {
-  has_several_writers_ |= first_writer_id_.value_or(process_id) != process_id;
-  first_writer_id_ = first_writer_id_.value_or(process_id);
-  has_write_after_creator_close_ = true;
+  has_write_ = true;
   writer_ids_.insert(process_id);
 }
 
@@ -18,14 +16,13 @@ void WriterHistory::record_write_back(bool has_creator_ended) {
 void WriterHistory::record_kill(const FileHolder& holder) {
   const pid_t id = holder.process_id;
   if (id == creator_id_ || holder.is_writing_opener) interrupted_id_ = id;
-  is_first_writer_killed_ |= id == first_writer_id_;
   if (writer_ids_.contains(id)) killed_writer_id_ = id;
   if (holder.can_map) killed_mapper_id_ = id;
   killed_holder_id_ = id;
 }
 
 // munmap() waits for the write-back, so one that follows the creator's end shows that the signal ended the mapping.
-void WriterHistory::record_mapper_end(pid_t process_id, bool is_killed) {
+void WriterHistory::record_watched_end(pid_t process_id, bool is_killed) {
   if (process_id != creator_id_) {
     killed_writer_id_ = process_id;
   } else if (is_killed && has_write_back_after_creator_end_) {
@@ -43,13 +40,10 @@ void WriterHistory::record_missing_open(pid_t process_id, bool is_killed) {
 
 WriterVerdict WriterHistory::get_verdict() const {
   if (interrupted_id_) return {WriterOutcome::kInterrupted, *interrupted_id_};
-  if (is_first_writer_killed_ && !has_several_writers_ && has_write_after_creator_close_) {
-    return {WriterOutcome::kInterrupted, first_writer_id_.value_or(0)};
-  }
   if (is_creator_end_unobserved_) return {WriterOutcome::kCreatorEndUnobserved, creator_id_.value_or(0)};
   if (killed_writer_id_) return {WriterOutcome::kHelperKilled, *killed_writer_id_};
   if (killed_mapper_id_ && has_write_back_) return {WriterOutcome::kHelperKilled, *killed_mapper_id_};
-  if (killed_holder_id_ && !first_writer_id_) return {WriterOutcome::kHelperKilled, *killed_holder_id_};
+  if (killed_holder_id_ && !has_write_) return {WriterOutcome::kHelperKilled, *killed_holder_id_};
   return {};
 }
 

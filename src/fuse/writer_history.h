@@ -13,7 +13,7 @@ enum class WriterOutcome {
   // A process that may have written the file was killed. A terminated worker of a pool cannot be told from a child that
   // was interrupted.
   kHelperKilled,
-  // The creator was killed or has an unknown exit status, and may have had the file mapped then. Or it has not
+  // The creator was killed or has an unknown exit status, and may have held the file then. Or it has not
   // opened its file of mknod() in time, or the mount had no file descriptor to inspect a writer.
   kCreatorEndUnobserved,
   kInterrupted,
@@ -42,11 +42,10 @@ class WriterHistory {
   // Of mapped pages, whose writer is unknown.
   void record_write_back(bool has_creator_ended);
   void record_resize(pid_t process_id) { writer_ids_.insert(process_id); }
-  void record_close(pid_t process_id) { has_write_after_creator_close_ &= process_id != creator_id_; }
   // The signal has closed the holder's descriptor.
   void record_kill(const FileHolder& holder);
-  // The process had the file mapped at its last close, and is not known to have exited normally.
-  void record_mapper_end(pid_t process_id, bool is_killed);
+  // The process held the file without a descriptor, and is not known to have exited normally.
+  void record_watched_end(pid_t process_id, bool is_killed);
   // The process has created the file with mknod(), has not opened it, and is not known to have exited normally.
   void record_missing_open(pid_t process_id, bool is_killed);
   // The mount had no file descriptor to inspect a process that uses the file.
@@ -58,10 +57,8 @@ class WriterHistory {
 
  private:
   std::optional<pid_t> creator_id_;
-  std::optional<pid_t> first_writer_id_;
   std::set<pid_t> writer_ids_;
-  bool has_several_writers_ = false;
-  bool has_write_after_creator_close_ = false;
+  bool has_write_ = false;
   bool has_write_back_ = false;
   bool has_write_back_after_creator_end_ = false;
 
@@ -69,7 +66,6 @@ class WriterHistory {
   std::optional<pid_t> killed_writer_id_;
   std::optional<pid_t> killed_mapper_id_;  // It matters only if pages are written back.
   std::optional<pid_t> killed_holder_id_;  // It matters only if nobody writes.
-  bool is_first_writer_killed_ = false;
   bool is_creator_end_unobserved_ = false;
   bool has_failed_inspection_ = false;
 };

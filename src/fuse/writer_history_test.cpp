@@ -20,16 +20,14 @@ TEST_F(WriterHistoryTest, KilledChildThatWroteMarksTheFileAlsoBesideOtherWriters
   history_.record_write(kCreatorId);
   history_.record_write(kChildId);
   history_.record_kill({.process_id = kChildId});
-  history_.record_close(kCreatorId);
   EXPECT_EQ(get_outcome(), WriterOutcome::kHelperKilled);
   EXPECT_EQ(history_.get_verdict().process_id, kChildId);
 }
 
-TEST_F(WriterHistoryTest, KilledOnlyWriterInterruptsAFileThatItsCreatorHasClosed) {
-  history_.record_close(kCreatorId);
+TEST_F(WriterHistoryTest, KilledOnlyWriterMarksAFileThatItDidNotOpen) {
   history_.record_write(kChildId);
   history_.record_kill({.process_id = kChildId});
-  EXPECT_EQ(get_outcome(), WriterOutcome::kInterrupted);
+  EXPECT_EQ(get_outcome(), WriterOutcome::kHelperKilled);
 }
 
 TEST_F(WriterHistoryTest, KilledHolderMattersOnlyIfNobodyWrites) {
@@ -57,12 +55,12 @@ TEST_F(WriterHistoryTest, KilledHolderThatCouldMapMattersOnceAPageIsWrittenBack)
 
 TEST_F(WriterHistoryTest, CreatorWithOnlyAMappingInterruptsTheFileIfItsKillWroteBackPages) {
   history_.record_write_back(false);
-  history_.record_mapper_end(kCreatorId, true);
+  history_.record_watched_end(kCreatorId, true);
   EXPECT_EQ(get_outcome(), WriterOutcome::kCreatorEndUnobserved);
   history_.record_write_back(true);
-  history_.record_mapper_end(kCreatorId, false);
+  history_.record_watched_end(kCreatorId, false);
   EXPECT_EQ(get_outcome(), WriterOutcome::kCreatorEndUnobserved);
-  history_.record_mapper_end(kCreatorId, true);
+  history_.record_watched_end(kCreatorId, true);
   EXPECT_EQ(get_outcome(), WriterOutcome::kInterrupted);
 }
 

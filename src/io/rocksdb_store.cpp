@@ -33,12 +33,14 @@ constexpr std::size_t kMinBackgroundKeyCount = 256;
 // One iteration of the loop can commit several batches. A read searches each of them.
 constexpr std::size_t kMaxPendingWriteCount = 4;
 
+bool names_error_number(const rocksdb::Status& outcome, int error_number) {
+  return outcome.ToString().find(std::generic_category().message(error_number)) != std::string::npos;
+}
+
 // Only damage permits replacing a store. A full file system, a wrong owner or an exhausted limit can affect all
 // replicas of a shard at once. RocksDB reports most of these only in its message, and some as corruption.
 bool is_damage(const rocksdb::Status& outcome) {
-  const auto has_cause = [message = outcome.ToString()](int error_number) {
-    return message.find(std::generic_category().message(error_number)) != std::string::npos;
-  };
+  const auto has_cause = std::bind_front(names_error_number, outcome);
   constexpr std::array kHostErrors{EACCES, EPERM, EROFS, ENOSPC, EDQUOT, EFBIG, EMFILE, ENFILE, ENOMEM};
   return (outcome.IsCorruption() || has_cause(EIO)) && std::ranges::none_of(kHostErrors, has_cause);
 }
@@ -357,7 +359,8 @@ class RocksDbStore final : public KeyValueStore {
     unwritten_changes_.reset();
     // Opening for writing creates a manifest. Without space for it, the shards can still serve from memory.
     may_open_read_only_ |= outcome.ok();
-    if (outcome.IsNoSpace() && may_open_read_only_ &&
+    // RocksDB reports an exceeded quota as a plain I/O error.
+    if ((outcome.IsNoSpace() || names_error_number(outcome, EDQUOT)) && may_open_read_only_ &&
         rocksdb::DB::OpenForReadOnly(options_, directory_, &handle).ok()) {
       log_warning("the metadata store {} keeps its changes in memory until there is space", directory_.string());
       unwritten_changes_.emplace();

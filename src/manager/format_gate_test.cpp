@@ -39,7 +39,7 @@ TEST(FormatGate, RisesOnlyWhileEveryServerRunsTheProgram) {
   EXPECT_TRUE(state.can_raise_format(view.get_map(), TimePoint{}));
   EXPECT_FALSE(state.can_raise_format(view.get_map(), TimePoint{} + 1h));
 
-  ASSERT_TRUE(record_heartbeat(state, 3, 2, 0).is_ok());
+  ASSERT_TRUE(record_heartbeat(state, 3, 2, kProgramFormatVersion - 1).is_ok());
   pb::ClusterMap map = view.get_map();
   map.mutable_servers(2)->set_incarnation(2);
   EXPECT_FALSE(state.can_raise_format(map, TimePoint{}));
@@ -48,7 +48,7 @@ TEST(FormatGate, RisesOnlyWhileEveryServerRunsTheProgram) {
 TEST(FormatGate, RefusesHeartbeatOfOlderProgram) {
   const ClusterView view(make_map_of_format(kProgramFormatVersion));
   SiteState state(view, ServerId{}, TimePoint{});
-  EXPECT_TRUE(record_heartbeat(state, 1, 1, 0).has_error(ErrorCode::kUnsupportedVersion));
+  EXPECT_TRUE(record_heartbeat(state, 1, 1, kProgramFormatVersion - 1).has_error(ErrorCode::kUnsupportedVersion));
 }
 
 TEST(FormatGate, StartOfServerKeepsTheFormat) {

@@ -53,7 +53,7 @@ pb::HistorySample HistoryRecorder::make_sample(const pb::SiteStatus& status) con
   sample.set_drain_bytes_per_second(static_cast<float>(status.drain_bytes_per_second()));
   sample.set_replication_bytes_per_second(static_cast<float>(status.replication_bytes_per_second()));
   sample.set_flash_used_fraction(static_cast<float>(status.flash_used_fraction()));
-  sample.set_has_rebuild(status.repair().remaining_bytes() > 0);
+  sample.set_last_rebuild_end_unix_ns(status.last_rebuild_end_unix_ns());
   sample.set_is_replication_idle(status.backlog_bytes() > 0 && status.replication_bytes_per_second() == 0);
   if (peer_contact_.unix_ns() != 0) *sample.mutable_peer_contact() = peer_contact_;
   pb::WriterActivity total;
@@ -76,7 +76,7 @@ void HistoryRecorder::add_sample(const pb::SiteStatus& status) {
 
 void HistoryRecorder::fill_status(pb::SiteStatus& status, bool includes_history, TimePoint now) const {
   std::map<std::string, pb::StallSummary> stalls;
-  bool had_rebuild = false;
+  std::int64_t rebuild_end_ns = 0;
   const auto add_sample = [&](const pb::HistorySample& sample) {
     const Duration age(status.measured_unix_ns() - sample.end_unix_ns());
     if (age >= kHistoryDuration) return;
@@ -87,9 +87,7 @@ void HistoryRecorder::fill_status(pb::SiteStatus& status, bool includes_history,
     if (sample.has_close_p99_seconds() && age < 2 * kHistoryInterval) {
       status.set_close_p99_seconds(std::max<double>(status.close_p99_seconds(), sample.close_p99_seconds()));
     }
-    if (std::exchange(had_rebuild, sample.has_rebuild()) && !sample.has_rebuild()) {
-      status.set_last_rebuild_end_unix_ns(sample.end_unix_ns());
-    }
+    rebuild_end_ns = std::max(rebuild_end_ns, sample.last_rebuild_end_unix_ns());
     if (!sample.is_replication_idle()) {
       status.clear_replication_idle_seconds();
     } else if (status.replication_idle_seconds() == 0) {
@@ -102,6 +100,8 @@ void HistoryRecorder::fill_status(pb::SiteStatus& status, bool includes_history,
   };
   std::ranges::for_each(history_.get_samples(), add_sample);
   add_sample(make_sample(status));
+  const bool is_rebuild_recent = Duration(status.measured_unix_ns() - rebuild_end_ns) < kHistoryDuration;
+  status.set_last_rebuild_end_unix_ns(is_rebuild_recent ? rebuild_end_ns : 0);
 
   for (const auto& [name, stall] : ongoing_stalls_) {
     if (now - stall.report_time > kOngoingStallLifetime) continue;

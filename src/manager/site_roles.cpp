@@ -41,8 +41,6 @@ void start_epoch(pb::ClusterMap& map, std::int64_t unix_time_ns) {
 void complete_role_change(pb::ClusterMap& map, pb::SiteRole role) {
   change_role(map, role);
   map.mutable_role_state()->clear_takeover_token();
-  // The new primary may not have copied the last value.
-  if (role == pb::SITE_ROLE_REPLICA) map.mutable_role_state()->clear_contact_serial();
   pb::DatasetOrigin& origin = *map.mutable_role_state()->mutable_dataset_origin();
   origin.set_serial(origin.serial() + 1);
   origin.set_is_peer(role == pb::SITE_ROLE_REPLICA);
@@ -90,13 +88,7 @@ Status check_configured_role(const pb::ClusterMap& map, pb::SiteRole configured_
 }
 
 void apply_configured_role(pb::ClusterMap& map, const pb::ClusterMap& configured_map) {
-  if (configured_map.role() != pb::SITE_ROLE_PRIMARY) return;
-  if (map.role() != pb::SITE_ROLE_STANDALONE && map.role() != pb::SITE_ROLE_PROMOTED) return;
-  // A configuration from before a handover names the lost primary as the peer.
-  if (map.role_state().outdated_configured_role() == pb::SITE_ROLE_PRIMARY &&
-      map.peer().SerializeAsString() == configured_map.peer().SerializeAsString()) {
-    return;
-  }
+  if (configured_map.role() != pb::SITE_ROLE_PRIMARY || map.role() != pb::SITE_ROLE_STANDALONE) return;
   change_role(map, pb::SITE_ROLE_PRIMARY);
   *map.mutable_peer() = configured_map.peer();
 }
@@ -108,6 +100,19 @@ Status promote_site(pb::ClusterMap& map, std::int64_t unix_time_ns) {
   start_epoch(map, unix_time_ns);
   map.set_has_lost_primary(true);
   map.set_has_resumed_purges(false);
+  return {};
+}
+
+Status attach_replica(pb::ClusterMap& map, std::string_view site_name) {
+  if (map.role() != pb::SITE_ROLE_PROMOTED && map.role() != pb::SITE_ROLE_PRIMARY) {
+    return make_role_error(map, "only a promoted site can attach a replica");
+  }
+  if (map.peer().site_name() != site_name) {
+    return make_role_error(map, fmt::format("its peer is '{}', not '{}'; set role=\"primary\" and the new [peer] in "
+                                            "its configuration, and run `paldera admin reload` first",
+                                            map.peer().site_name(), site_name));
+  }
+  if (map.role() == pb::SITE_ROLE_PROMOTED) change_role(map, pb::SITE_ROLE_PRIMARY);
   return {};
 }
 

@@ -89,7 +89,7 @@ Status SiteState::record_heartbeat(const pb::SendHeartbeat::Request& request, Ti
     return make_error(ErrorCode::kUnavailable, "server_id={} is not in the manager's cluster map", server_id);
   }
   // Such a server was started with an older program while the format rose. It is marked down.
-  if (view_.get_format_version() > std::max(request.program_format_version(), 2U)) {
+  if (view_.get_format_version() > request.program_format_version()) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "the program of server_id={} does not support the site's format {}", server_id,
                       view_.get_format_version());

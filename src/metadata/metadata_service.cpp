@@ -1,12 +1,15 @@
 #include "metadata/metadata_service.h"
 
 #include "base/scope_exit.h"
+#include "metadata/service/ancestor_access.h"
+#include "metadata/service/close_waits.h"
 #include "metadata/service/crowded_segments.h"
 #include "metadata/service/discarded_history.h"
 #include "metadata/service/draft_leases.h"
 #include "metadata/service/history_checks.h"
 #include "metadata/service/list_deleted_files.h"
 #include "metadata/service/list_packed_segments.h"
+#include "metadata/service/lock_methods.h"
 #include "metadata/service/loss_backfill.h"
 #include "metadata/service/mutate_method.h"
 #include "metadata/service/pending_events.h"
@@ -21,12 +24,15 @@
 namespace paldera::metadata {
 namespace {
 
+using RequestKind = HistoryGate::RequestKind;
+
 class MetadataServiceImpl final : public MetadataService {
  public:
   MetadataServiceImpl(Dependencies dependencies, ChunkStore& chunk_store, KeyValueStore& store, ShardRouter& router,
                       AdmissionGate& admission_gate, LoopChannel chunk_store_channel)
       : dependencies_(dependencies),
         proposal_table_(dependencies.runtime.clock, dependencies.view, dependencies.coordinator),
+        read_scheduler_(dependencies.runtime.clock),
         lifecycle_(router),
         chunk_servers_(dependencies.runtime.clock, dependencies.view, dependencies.rpc_client),
         allocator_(lifecycle_, chunk_servers_, admission_gate),
@@ -51,11 +57,7 @@ class MetadataServiceImpl final : public MetadataService {
   }
 
   void set_read_observer(ReadObserver observer) override { read_observer_ = std::move(observer); }
-  void set_read_gate(ReadGate gate) override { read_gate_ = std::move(gate); }
-  void set_miss_gate(MissGate gate) override { miss_gate_ = std::move(gate); }
-  void set_comparison_observer(std::function<void(ShardId)> observer) override {
-    comparison_observer_ = std::move(observer);
-  }
+  void set_history_gate(HistoryGate& gate) override { history_gate_ = &gate; }
 
  private:
   void register_methods() {
@@ -63,6 +65,7 @@ class MetadataServiceImpl final : public MetadataService {
                                                  Access::kAnyKey,
                                                  std::bind_front(&MetadataServiceImpl::serve_serialized_mutate, this));
     register_method<pb::RenewDrafts>(Access::kAnyKey, serve_renew_drafts);
+    register_method<pb::ReportOpenDrafts>(Access::kAnyKey, serve_report_open_drafts);
     register_read_method<pb::LookUp>(serve_look_up);
     register_method<pb::ListDrafts>(Access::kAnyKey, serve_list_drafts);
     register_read_method<pb::GetLayout>(serve_get_layout);
@@ -73,10 +76,13 @@ class MetadataServiceImpl final : public MetadataService {
                                           std::bind_front(&PendingEventFinder::serve_request, &pending_event_finder_));
     register_method<pb::ListDatasets>(Access::kAdmin,
                                       std::bind_front(&MetadataServiceImpl::serve_dataset_listing, this));
+    register_method<pb::UpdateLocks>(Access::kAnyKey, serve_update_locks);
     register_method<pb::BackfillLostFiles>(Access::kServer, serve_backfill_lost_files);
+    register_method<pb::GetDirectoryAccess>(Access::kServer, serve_get_directory_access);
     register_method<pb::ListReusableFiles>(Access::kServer, serve_list_reusable_files);
     register_method<pb::FindPurgedReusableFiles>(Access::kServer, serve_find_purged_reusable_files);
     register_method<pb::ListDiscardedEvents>(Access::kServer, serve_list_discarded_events);
+    register_method<pb::GetDiscardedState>(Access::kAnyKey, serve_get_discarded_state);
     register_method<pb::OpenSegment>(Access::kAnyKey, std::bind_front(&SegmentAllocator::open_segment, &allocator_));
     register_method<pb::ExtendSegment>(Access::kAnyKey,
                                        std::bind_front(&SegmentAllocator::extend_segment, &allocator_));
@@ -99,25 +105,39 @@ class MetadataServiceImpl final : public MetadataService {
 
   template <typename Method, typename Handler>
   void register_read_method(Handler handler) {
-    register_method<Method>(Access::kAnyKey, add_history_checks<Method>(read_gate_, miss_gate_, handler));
+    register_method<Method>(Access::kAnyKey, add_history_checks<Method>(handler));
   }
 
   template <typename Method, typename Handler>
   void register_method(Access access, Handler handler) {
-    dependencies_.rpc_server.register_method<Method>(access, [this, handler](CallContext& call,
-                                                                             typename Method::Request request) {
+    dependencies_.rpc_server.register_method<Method>(access, [this, access, handler](CallContext& call,
+                                                                                     typename Method::Request request) {
       const ShardId shard_id{request.shard_id()};
       // This request becomes part of a command, which every replica must be able to parse.
       if constexpr (std::is_same_v<Method, pb::ReleaseSegment>) request.DiscardUnknownFields();
-      return call_in_session(shard_id, [&handler, &call, owned = std::move(request)](ShardSession& session) mutable {
-        return handler(session, call, std::move(owned));
-      });
+      std::optional<RequestKind> kind;
+      // Recovery commands use the admin methods. An open file keeps its draft and its locks.
+      if (access == Access::kAnyKey && !std::is_same_v<Method, pb::RenewDrafts> &&
+          !std::is_same_v<Method, pb::ReportOpenDrafts> && !std::is_same_v<Method, pb::UpdateLocks>) {
+        const bool is_write = std::is_same_v<Method, pb::OpenSegment> || std::is_same_v<Method, pb::ExtendSegment> ||
+                              std::is_same_v<Method, pb::ReleaseSegment>;
+        kind = is_write ? RequestKind::kWrite : RequestKind::kRead;
+      }
+      return call_in_session(shard_id, call, kind,
+                             [&handler, &call, owned = std::move(request)](ShardSession& session) mutable {
+                               return handler(session, call, std::move(owned));
+                             });
     });
   }
 
+  // A user's request with a `kind` passes the history gate of a primary.
   template <typename Handler>
-  std::invoke_result_t<Handler&, ShardSession&> call_in_session(ShardId shard_id, Handler handler) {
+  std::invoke_result_t<Handler&, ShardSession&> call_in_session(ShardId shard_id, const CallContext& call,
+                                                                std::optional<RequestKind> kind, Handler handler) {
     CO_ASSIGN_OR_RETURN(const std::shared_ptr<ShardSession> session, find_session(shard_id));
+    if (kind && !call.principal->is_server() && is_primary_site(session->get_role())) {
+      CO_RETURN_IF_ERROR(history_gate_->check_primary_history(shard_id, *kind));
+    }
     auto response = co_await handler(*session);
     // After a failure of the local store, reads find nothing, so not even an error may be passed on.
     CO_RETURN_IF_ERROR(session->check_active());
@@ -129,7 +149,7 @@ class MetadataServiceImpl final : public MetadataService {
     const bool is_compared =
         call.principal->is_server() && request.compared_leadership_id() == session.get_leadership_id();
     Result<pb::ListDatasets::Response> response = co_await serve_list_datasets(session, call, std::move(request));
-    if (is_compared && response.is_ok()) comparison_observer_(session.get_shard_id());
+    if (is_compared && response.is_ok()) history_gate_->record_comparison(session.get_shard_id());
     co_return response;
   }
 
@@ -141,9 +161,10 @@ class MetadataServiceImpl final : public MetadataService {
       co_return make_error(ErrorCode::kInvalidArgument, "malformed {} of {} bytes", request.GetTypeName(),
                            bytes.size());
     }
-    co_return co_await call_in_session(ShardId{request.shard_id()}, [&](ShardSession& session) {
-      return serve_mutate(session, lifecycle_, allocator_.get_admission_gate(), call, request);
-    });
+    co_return co_await call_in_session(
+        ShardId{request.shard_id()}, call, RequestKind::kWrite, [&](ShardSession& session) {
+          return serve_mutate(session, lifecycle_, allocator_.get_admission_gate(), call, request);
+        });
   }
 
   Result<std::shared_ptr<ShardSession>> find_session(ShardId shard_id) {
@@ -170,9 +191,9 @@ class MetadataServiceImpl final : public MetadataService {
     co_await proposal_table_.wait_until_loaded();
     co_await wait_for_stored_depths(*leader);
     const ShardId shard_id = leader->get_shard_id();
-    const auto session =
-        std::make_shared<ShardSession>(dependencies_.runtime, dependencies_.server_id, dependencies_.view,
-                                       dependencies_.key_ring, std::move(leader), read_observer_, proposal_table_);
+    const auto session = std::make_shared<ShardSession>(
+        dependencies_.runtime, dependencies_.server_id, dependencies_.view, dependencies_.key_ring, std::move(leader),
+        read_observer_, proposal_table_, read_scheduler_, *history_gate_);
     sessions_[shard_id] = session;
     const ScopeExit end_session([&] {
       session->end_session();
@@ -180,6 +201,7 @@ class MetadataServiceImpl final : public MetadataService {
       if (current != sessions_.end() && current->second == session) sessions_.erase(current);
     });
     TaskGroup tasks;
+    tasks.spawn_task(session->sealed_drafts.load_drafts(session->get_state(), session->get_failure_timeout()));
     tasks.spawn_task(count_crowded_segments(*session));
     co_await run_shard_maintenance(*session, allocator_, lifecycle_);
   }
@@ -195,10 +217,10 @@ class MetadataServiceImpl final : public MetadataService {
 
   Dependencies dependencies_;
   ReadObserver read_observer_;
-  ReadGate read_gate_;
-  MissGate miss_gate_;
-  std::function<void(ShardId)> comparison_observer_ = [](ShardId) {};
+  HistoryGate open_gate_;
+  HistoryGate* history_gate_ = &open_gate_;
   ProposalTable proposal_table_;
+  ReadScheduler read_scheduler_;
   DatasetLifecycle lifecycle_;
   PendingEventFinder pending_event_finder_;
   ChunkServerClient chunk_servers_;

@@ -8,6 +8,7 @@
 #include "io/coordinator.h"
 #include "io/runtime.h"
 #include "metadata/admission_gate.h"
+#include "metadata/history_gate.h"
 #include "proto/segments.pb.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
@@ -45,13 +46,8 @@ class MetadataService {
   virtual std::vector<pb::ShardSummary> get_shard_summaries() = 0;
   // `observer` is called for each authorized lookup, listing, and read of a layout or of events, except by servers.
   virtual void set_read_observer(std::function<void(std::string_view dataset_path)> observer) = 0;
-  // At a replica site, each such read first awaits `gate`, and fails with its error.
-  virtual void set_read_gate(std::function<Task<Status>(ShardId, Deadline)> gate) = 0;
-  // At a primary site, a user's lookup that has found no entry fails with the error of `gate`. `is_provisional` is set
-  // if the lookup may precede a write of the name.
-  virtual void set_miss_gate(std::function<Status(ShardId, bool is_provisional)> gate) = 0;
-  // `observer` is called when the replica site has compared all datasets of a shard that this server leads.
-  virtual void set_comparison_observer(std::function<void(ShardId)> observer) = 0;
+  // `gate` must stay valid until the replicas are stopped. Call it before they start.
+  virtual void set_history_gate(HistoryGate& gate) = 0;
 };
 
 }  // namespace paldera

@@ -240,7 +240,9 @@ Task<void> RepairCoordinator::run_task(RepairTask task) {
 void RepairCoordinator::record_progress() {
   const std::uint64_t repaired_bytes = scheduler_.get_counters().repaired_bytes;
   if (scheduler_.get_running_count() == 0) progress_window_.clear_samples();
-  if (scheduler_.get_segment_count() == 0) initial_repaired_bytes_ = repaired_bytes;
+  if (scheduler_.get_segment_count() == 0 && std::exchange(initial_repaired_bytes_, repaired_bytes) < repaired_bytes) {
+    rebuild_end_unix_ns_ = to_unix_nanoseconds(clock_.get_wall_time());
+  }
   progress_window_.add_sample(repaired_bytes, clock_.get_time());
 }
 
@@ -272,6 +274,7 @@ void RepairCoordinator::fill_status(pb::SiteStatus& status) {
   status.set_degraded_segment_count(degraded_count);
   status.mutable_repair()->set_unexamined_shard_count(unexamined_count);
   fill_progress(*status.mutable_repair());
+  status.set_last_rebuild_end_unix_ns(rebuild_end_unix_ns_);
   // The bounds of the degraded segments, which the DomainMonitor lowers to those of the whole site.
   const RepairCounters& counters = scheduler_.get_counters();
   if (counters.segments_by_margin.empty()) return;

@@ -52,6 +52,7 @@ class RepairCoordinator {
   Deadline suspension_renewal_time_ = kNoDeadline;
   ProgressWindow progress_window_;
   std::uint64_t initial_repaired_bytes_ = 0;  // When the site was last fully protected.
+  std::int64_t rebuild_end_unix_ns_ = 0;
   TaskGroup tasks_;
 };
 

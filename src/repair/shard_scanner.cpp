@@ -86,7 +86,7 @@ Task<Status> ShardScanner::run_step() {
   if (needs_damage_listing()) CO_RETURN_IF_ERROR(co_await list_damaged_segments());
   if (!stale_segments_.empty()) CO_RETURN_IF_ERROR(co_await refresh_segments());
   if (!unlisted_servers_.empty()) {
-    const bool is_packed = view_.get_format_version() >= 2 && (unlisted_servers_.size() == 1 || was_page_full_);
+    const bool is_packed = unlisted_servers_.size() == 1 || was_page_full_;
     co_return co_await (is_packed ? list_packed_page() : list_server_page());
   }
   examined_change_count_ = listed_change_count_;

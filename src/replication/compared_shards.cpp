@@ -1,5 +1,7 @@
 #include "replication/compared_shards.h"
 
+#include "base/log.h"
+#include "rpc/audited_method.h"
 #include "topology/map_entries.h"
 
 namespace paldera {
@@ -21,6 +23,18 @@ ComparedShards::ComparedShards(Clock& clock, ServerId server_id, ClusterView& vi
                                        *response.mutable_shards() = make_message();
                                        co_return response;
                                      });
+  register_audited_method<pb::ConfirmHistory>(rpc_server,
+                                              [this](CallContext&, auto) -> Task<Result<pb::ConfirmHistory::Response>> {
+                                                CO_RETURN_IF_ERROR(co_await confirm_history());
+                                                co_return pb::ConfirmHistory::Response{};
+                                              });
+  rpc_server.register_method<pb::GetEarlierLease>(
+      Access::kAdmin, [this](CallContext&, auto) -> Task<Result<pb::GetEarlierLease::Response>> {
+        CO_ASSIGN_OR_RETURN(const Duration remaining, get_earlier_lease());
+        pb::GetEarlierLease::Response response;
+        response.set_remaining_ns(remaining.count());
+        co_return response;
+      });
   tasks_.spawn_task(run_exchanges());
   tasks_.spawn_task([this]() -> Task<void> {
     for (;; co_await view_.get_map_change_condition().wait()) apply_role();
@@ -34,23 +48,48 @@ void ComparedShards::apply_role() {
   const std::uint32_t old_serial = std::exchange(handover_serial_, serial);
   const bool had_stored_map = std::exchange(has_stored_map_, view_.get_map().version() != 0);
   const bool keeps_role = role_ == old_role || (is_primary_site(role_) && is_primary_site(old_role));
-  if (!keeps_role || serial != old_serial) {
-    shard_ids_.clear();
-    const bool has_switched =
-        old_role == pb::SITE_ROLE_SWITCHING && role_ == pb::SITE_ROLE_REPLICA && serial == old_serial + 1;
-    if (has_switched || (had_stored_map && is_primary_site(role_))) add_all_shards();
-    changed_.notify_all();
+  if (keeps_role && serial == old_serial) return;
+  shard_ids_.clear();
+  is_confirmed_ = false;
+  reset_time_ = clock_.get_time();
+  // The peer has accepted the handover, which ends its leases.
+  if (had_stored_map && serial != old_serial) earlier_lease_end_ = reset_time_;
+  const bool has_switched =
+      old_role == pb::SITE_ROLE_SWITCHING && role_ == pb::SITE_ROLE_REPLICA && serial == old_serial + 1;
+  if (has_switched || (had_stored_map && is_primary_site(role_))) {
+    for (std::uint32_t index = 0; index < view_.get_settings().shard_count(); ++index) shard_ids_.insert(index);
+    record_addition();
   }
-  // A primary has no instance_id until just after its creation or its upgrade to format 4. A replica of an earlier
-  // format has none either, and does not report its comparisons.
-  const pb::RoleState& state = view_.get_map().role_state();
-  const bool is_exempt = state.peer_instance_id() == 0 && (state.instance_id() == 0 || state.contact_serial() != 0);
-  if (has_stored_map_ && is_primary_site(role_) && is_exempt) add_all_shards();
+  changed_.notify_all();
 }
 
-void ComparedShards::add_all_shards() {
-  for (std::uint32_t shard_id = 0; shard_id < view_.get_settings().shard_count(); ++shard_id)
-    shard_ids_.insert(shard_id);
+void ComparedShards::record_addition() {
+  addition_time_ = clock_.get_time();
+  changed_.notify_all();
+}
+
+Result<Duration> ComparedShards::get_earlier_lease() {
+  apply_role();
+  if (!has_stored_map_)
+    return make_error(ErrorCode::kUnavailable, "server {} has not read the cluster map", server_id_);
+  if (role_ != pb::SITE_ROLE_REPLICA || is_confirmed_ || has_all_shards()) return Duration::zero();
+  return std::max(earlier_lease_end_ - clock_.get_time(), Duration::zero());
+}
+
+Task<Status> ComparedShards::confirm_history() {
+  CO_ASSIGN_OR_RETURN(const Duration earlier_lease, get_earlier_lease());
+  CO_RETURN_IF_ERROR(check_no_earlier_lease(earlier_lease));
+  if (role_ != pb::SITE_ROLE_REPLICA && !is_primary_site(role_)) {
+    co_return make_error(ErrorCode::kConflict, "site {} is neither a primary nor a replica, so it waits for no peer",
+                         view_.get_settings().site_name());
+  }
+  if (!std::exchange(is_confirmed_, true)) log_warning("an operator has confirmed the history of this site");
+  TaskGroup calls;
+  for (const pb::ServerInfo& server : view_.get_map().servers()) {
+    if (ServerId{server.server_id()} != server_id_) calls.spawn_task(exchange_shards(ServerId{server.server_id()}));
+  }
+  co_await calls.join_tasks();
+  co_return Status{};
 }
 
 bool ComparedShards::has_shard(ShardId shard_id) {
@@ -60,9 +99,8 @@ bool ComparedShards::has_shard(ShardId shard_id) {
 
 void ComparedShards::add_shard(ShardId shard_id) {
   apply_role();
-  if (!shard_ids_.insert(to_integer(shard_id)).second) return;
-  has_new_shard_ = true;
-  changed_.notify_all();
+  has_new_shard_ |= shard_ids_.insert(to_integer(shard_id)).second;
+  record_addition();
 }
 
 pb::ComparedShardSet ComparedShards::make_message() {
@@ -70,22 +108,23 @@ pb::ComparedShardSet ComparedShards::make_message() {
   pb::ComparedShardSet message;
   message.set_handover_serial(handover_serial_);
   message.mutable_shard_ids()->Assign(shard_ids_.begin(), shard_ids_.end());
-  message.mutable_timed_out_shard_ids()->Assign(timed_out_shard_ids_.begin(), timed_out_shard_ids_.end());
+  message.set_is_confirmed(is_confirmed_);
   return message;
 }
 
 void ComparedShards::merge_message(const pb::ComparedShardSet& message) {
   apply_role();
-  timed_out_shard_ids_.insert(message.timed_out_shard_ids().begin(), message.timed_out_shard_ids().end());
   if (message.handover_serial() != handover_serial_) return;
+  is_confirmed_ |= message.is_confirmed();
+  const std::size_t old_count = shard_ids_.size();
   shard_ids_.insert(message.shard_ids().begin(), message.shard_ids().end());
+  if (shard_ids_.size() > old_count) record_addition();
 }
 
 // Calls the servers in rotation, while this one lacks a shard or has one that no other may have.
 Task<void> ComparedShards::run_exchanges() {
   for (std::size_t index = to_integer(server_id_);;) {
-    while ((role_ != pb::SITE_ROLE_REPLICA && !is_primary_site(role_)) ||
-           (!has_new_shard_ && shard_ids_.size() >= view_.get_settings().shard_count())) {
+    while ((role_ != pb::SITE_ROLE_REPLICA && !is_primary_site(role_)) || (!has_new_shard_ && has_all_shards())) {
       co_await changed_.wait();
     }
     has_new_shard_ = false;
@@ -107,6 +146,14 @@ Task<void> ComparedShards::exchange_shards(ServerId server_id) {
   const auto response = co_await rpc_client_.call_method<pb::ExchangeComparedShards>(
       server_id, request, clock_.get_deadline(kExchangeInterval));
   if (response.is_ok()) merge_message(response->shards());
+}
+
+Status check_no_earlier_lease(Duration remaining) {
+  if (remaining == Duration::zero()) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "this site has not been compared since all of its servers restarted, and the primary may call "
+                    "files remote-safe that it lacks for another {:.0f} s; repeat the command then",
+                    to_seconds(remaining));
 }
 
 }  // namespace paldera

@@ -19,6 +19,12 @@ using Response = pb::CheckDatasetCopy::Response;
 Task<Result<pb::Dataset>> read_primary_dataset(SiteClients& clients, std::string dataset_path) {
   CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients.get_peer_client());
   CO_ASSIGN_OR_RETURN(pb::Dataset dataset, co_await read_local_dataset(*peer_client, dataset_path));
+  // A listing waits until the files whose close has returned are published.
+  if (dataset.open_file_count() > 0 && !dataset.has_staging()) {
+    const ListRequest listing{.path = dataset_path, .limit = 1};
+    CO_RETURN_IF_ERROR(co_await peer_client->list_directory(listing));
+    CO_ASSIGN_OR_RETURN(dataset, co_await read_local_dataset(*peer_client, dataset_path));
+  }
   if (has_interrupted_datasets(peer_client->get_view().get_map())) {
     CO_ASSIGN_OR_RETURN(const pb::Dataset deciding,
                         co_await read_deciding_dataset(*peer_client, peer_client->get_view(), dataset_path));

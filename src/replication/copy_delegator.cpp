@@ -64,7 +64,6 @@ bool CopyDelegator::add_range(const SourceFile& file, std::uint64_t offset, std:
 
 void CopyDelegator::add_layout(Batch& batch, const SourceFile& file, pb::Layout& layout) const {
   layout = file.layout;
-  if (!has_format_2()) return attach_segment_locations(*file.segments, layout);
   for (const pb::Extent& extent : layout.extents()) {
     const auto found = file.segments->find(extent.segment_id());
     if (found != file.segments->end() && batch.segment_ids.insert(found->first).second) {

@@ -1,5 +1,6 @@
 #include "replication/dataset_replicator.h"
 
+#include "base/format_version.h"
 #include "base/path.h"
 #include "base/scope_exit.h"
 #include "manager/admission/tier_levels.h"
@@ -7,6 +8,7 @@
 #include "metadata/state/site_role_checks.h"
 #include "proto/monitoring.pb.h"
 #include "proto/purged_files.pb.h"
+#include "replication/ancestor_adoption.h"
 #include "replication/dataset_positions.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
@@ -104,6 +106,7 @@ Task<Status> DatasetReplicator::replicate_dataset(SlotPolicy policy) {
   CO_RETURN_IF_ERROR(load_status);
   const ScopeExit cancel([this] { stages_.cancel_tasks(); });
   spawn_stage(fetch_events(policy));
+  spawn_stage(adopt_ancestors());
   spawn_stage(publish_events());
   spawn_stage(acknowledge_events());
   while (failure_.is_ok() &&
@@ -204,6 +207,7 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
       }
       PendingEvent& pending = pending_events_.emplace_back(PendingEvent{std::move(*response.mutable_events(index))});
       pending.ignores_dependency = ignores_dependency;
+      require_ancestors(pending);
       if (const auto target = move_targets.find(pending.event.sequence()); target != move_targets.end()) {
         *pending.copy.publication.mutable_move_target() = target->second;
       }
@@ -298,16 +302,41 @@ void DatasetReplicator::add_missing_file(PendingEvent& pending) {
   if (!may_have_unlisted_files_) missing_file_ids_.push_back(pending.event.sequence());
 }
 
+void DatasetReplicator::require_ancestors(PendingEvent& pending) {
+  const std::uint32_t format_version = std::min(resources_.local_client.get_view().get_format_version(),
+                                                resources_.peer_client.get_view().get_format_version());
+  pending.needs_ancestors = has_ancestor_dependencies(format_version) && may_expose_entry(pending.event);
+  if (!pending.needs_ancestors) return;
+  exposing_sequence_ = pending.event.sequence();
+  changed_.notify_all();
+}
+
+// One adoption covers all events that were fetched before it, and overlaps the copies of their files.
+Task<Status> DatasetReplicator::adopt_ancestors() {
+  while (true) {
+    while (protected_sequence_ == exposing_sequence_) co_await changed_.wait();
+    const std::uint64_t sequence = exposing_sequence_;
+    CO_RETURN_IF_ERROR(co_await adopt_ancestor_access(resources_.local_client, resources_.peer_client, dataset_path_));
+    protected_sequence_ = sequence;
+    changed_.notify_all();
+  }
+}
+
+bool DatasetReplicator::is_publishable(const PendingEvent& pending) const {
+  return pending.is_ready && (!pending.needs_ancestors || pending.event.sequence() <= protected_sequence_);
+}
+
 // Sends one ordered batch at a time. The shard refuses any event that does not follow its last one.
 Task<Status> DatasetReplicator::publish_events() {
   const std::uint64_t client_id = resources_.local_client.get_runtime().random.generate_uint64();
   std::uint64_t request_serial = 0;
   while (true) {
-    while (pending_events_.empty() || !pending_events_.front().is_ready) co_await changed_.wait();
+    while (pending_events_.empty() || !is_publishable(pending_events_.front())) co_await changed_.wait();
     pb::Mutate::Request request;
     request.set_shard_id(to_integer(shard_id_));
     for (std::size_t size_bytes = 0; PendingEvent & pending : pending_events_) {
-      if (!pending.is_ready || request.mutations_size() == kEventsPerPublication || size_bytes > kPublicationBytes)
+      if (!is_publishable(pending) || request.mutations_size() == kEventsPerPublication ||
+          size_bytes > kPublicationBytes)
         break;
       pb::Mutation& mutation = *request.add_mutations();
       mutation.set_client_id(client_id);

@@ -48,6 +48,7 @@ class DatasetReplicator {
     pb::Event event;
     bool is_ready = false;
     bool ignores_dependency = false;
+    bool needs_ancestors = false;         // See replication/ancestor_adoption.h.
     bool has_peer_content = false;        // False if the peer published the file without its bytes, or freed them.
     bool precedes_loss_or_purge = false;  // A later event is the reason to publish the file without its bytes.
     CopiedFile copy;
@@ -65,6 +66,9 @@ class DatasetReplicator {
   Task<Result<bool>> may_defer_content(const pb::Event& event, ErrorCode code);
   bool has_format_at_both_sites(std::uint32_t format_version) const;
   void add_missing_file(PendingEvent& pending);
+  void require_ancestors(PendingEvent& pending);
+  Task<Status> adopt_ancestors();
+  bool is_publishable(const PendingEvent& pending) const;
   Task<Status> publish_events();
   Task<Status> acknowledge_events();
   void spawn_stage(Task<Status> stage);
@@ -80,6 +84,8 @@ class DatasetReplicator {
   std::uint64_t published_sequence_ = 0;
   Checksum published_digest_ = 0;
   std::uint64_t acknowledged_sequence_ = 0;
+  std::uint64_t exposing_sequence_ = 0;   // Of the last fetched event that needs the ancestors' access.
+  std::uint64_t protected_sequence_ = 0;  // That access was adopted after this event was fetched.
   // Up to published_sequence_, a superset of the dataset's missing files, unless may_have_unlisted_files_ is set.
   std::vector<std::uint64_t> missing_file_ids_;
   bool may_have_unlisted_files_ = false;

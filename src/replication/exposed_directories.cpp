@@ -9,21 +9,11 @@
 namespace paldera {
 namespace {
 
-bool has_private_mode(const pb::Attributes& directory) {
-  return directory.has_mode() && is_private_directory_mode(directory.mode());
-}
-
 bool is_absent(const Result<pb::Entry>& entry) {
   return entry.has_error(ErrorCode::kNotFound) || entry.has_error(ErrorCode::kNotDirectory);
 }
 
 }  // namespace
-
-bool loses_restrictions(const pb::Attributes& directory, const pb::Attributes& replacement) {
-  return has_private_mode(directory) &&
-         (!replacement.has_mode() || (replacement.mode() & ~directory.mode() & (S_IXGRP | S_IXOTH)) != 0 ||
-          directory.user_id() != replacement.user_id() || directory.group_id() != replacement.group_id());
-}
 
 Task<Result<bool>> is_directory_exposed(Client& peer_client, pb::Entry directory) {
   if (!has_private_mode(directory.attributes())) co_return false;

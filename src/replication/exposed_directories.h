@@ -9,9 +9,6 @@
 // group or a wider mode. A merge restricts the files below it to their owners.
 namespace paldera {
 
-// Whether `directory` keeps some users from its entries, whom `replacement` may admit.
-bool loses_restrictions(const pb::Attributes& directory, const pb::Attributes& replacement);
-
 Task<Result<bool>> is_directory_exposed(Client& peer_client, pb::Entry directory);
 // Checks the directory `path` and its ancestors, except those whose entries were in a history that is discarded.
 Task<Result<bool>> has_exposed_ancestor(Client& local_client, Client& peer_client, std::string path);

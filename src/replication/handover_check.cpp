@@ -11,7 +11,6 @@
 #include "metadata/state/missing_files.h"
 #include "replication/dataset_positions.h"
 #include "replication/reconciliation_client.h"
-#include "replication/site_identity.h"
 #include "replication/surviving_datasets.h"
 #include "topology/map_entries.h"
 #include "topology/purge_suspension.h"
@@ -205,14 +204,14 @@ Task<Status> check_common_events(Client& local_client, Client& peer_client) {
                        paths.size(), *paths.begin());
 }
 
-Task<Status> check_rejoin_preconditions(Client& peer_client, pb::ClusterMap map, pb::ClusterMap peer_map) {
-  if (!is_older_copy(map, peer_map)) co_return Status{};
+Task<Status> check_rejoin_preconditions(Client& peer_client, pb::ClusterMap map) {
   const Status status = co_await check_interrupted_datasets(peer_client);
   if (!status.has_error(ErrorCode::kConflict)) co_return status;
-  co_return add_context(status.get_error(),
-                        fmt::format("site {} was restored from an older copy. Its files are now at site {}, where the "
-                                    "rejoin can end only after a finish",
-                                    map.settings().site_name(), peer_map.settings().site_name()));
+  co_return add_context(
+      status.get_error(),
+      fmt::format("the files of site {0} are now at site {1}. If site {0} was not restored from an older copy, repeat "
+                  "the rejoin with --not-restored. Otherwise it can end only after a finish at site {1}",
+                  map.settings().site_name(), map.peer().site_name()));
 }
 
 Task<Status> check_peer_accepts_missing_files(Client& local_client, pb::ClusterMap peer_map) {

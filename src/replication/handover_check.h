@@ -22,9 +22,9 @@ Task<Status> check_switch_preconditions(Client& local_client, pb::ClusterMap map
 // kConflict if this site has missing files, and the format of `peer_map` would ignore their list.
 Task<Status> check_peer_accepts_missing_files(Client& local_client, pb::ClusterMap peer_map);
 
-// Fails if the fenced site of `map` is an older copy, and the rejoin would make the promoted site call the files absent
-// that neither site has.
-Task<Status> check_rejoin_preconditions(Client& peer_client, pb::ClusterMap map, pb::ClusterMap peer_map);
+// Fails if the rejoin would make the promoted site call the files absent that neither site has. The fenced site of
+// `map` may be an older copy, and no site can tell.
+Task<Status> check_rejoin_preconditions(Client& peer_client, pb::ClusterMap map);
 
 // True from the commit of a handover at this site until the peer has taken over.
 inline bool is_takeover_pending(const pb::ClusterMap& map) { return map.role_state().peer_takeover_token() != 0; }

@@ -38,6 +38,7 @@ Task<Result<std::string>> HandoverClient::advance_handover() {
   pb::AdvanceHandover::Request request;
   request.set_handover_id(*handover_id_);
   request.set_is_rejoin(is_rejoin_);
+  request.set_is_not_restored(is_not_restored_);
   CO_ASSIGN_OR_RETURN(const auto response, co_await client_.call_site<pb::AdvanceHandover>(request));
   if (response.blockers().empty()) co_return response.peer_error();
   for (const Blocker& blocker : response.blockers()) {

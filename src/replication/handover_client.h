@@ -15,8 +15,12 @@ class HandoverClient {
   // Receives the outcome for each dataset whose unreplicated entries a rejoin has copied to the peer.
   using MergeObserver = std::function<Task<void>(std::string dataset_path, pb::ReconcileDataset::Response outcome)>;
 
-  HandoverClient(Client& client, bool is_rejoin, MergeObserver observe_merge = {})
-      : client_(client), is_rejoin_(is_rejoin), observe_merge_(std::move(observe_merge)) {}
+  // Without `is_not_restored`, a rejoining site counts as an older copy. See check_rejoin_preconditions().
+  HandoverClient(Client& client, bool is_rejoin, bool is_not_restored = false, MergeObserver observe_merge = {})
+      : client_(client),
+        is_rejoin_(is_rejoin),
+        is_not_restored_(is_not_restored),
+        observe_merge_(std::move(observe_merge)) {}
 
   // Returns an empty text once the peer is the primary, and otherwise what the handover waits for. Call it again then,
   // and after a transient error.
@@ -25,6 +29,7 @@ class HandoverClient {
  private:
   Client& client_;
   bool is_rejoin_;
+  bool is_not_restored_;
   MergeObserver observe_merge_;
   std::optional<std::uint64_t> handover_id_;
   bool has_recorded_move_targets_ = false;

@@ -199,10 +199,8 @@ HandoverService::Outcome<pb::AdvanceHandover> HandoverService::serve_advance(Cal
     CO_ASSIGN_OR_RETURN(auto response,
                         co_await find_handover_blockers(*local_client, *peer_client, map.version(), is_rejoin));
     if (response.blocker_count() > 0) co_return response;
-    if (is_rejoin) {
-      const Result<pb::ClusterMap> peer_map = co_await read_peer_map();
-      if (!peer_map.is_ok()) co_return report_peer_error(peer_map.get_error());
-      CO_RETURN_IF_ERROR(co_await check_rejoin_preconditions(*peer_client, map, *peer_map));
+    if (is_rejoin && !request.is_not_restored()) {
+      CO_RETURN_IF_ERROR(co_await check_rejoin_preconditions(*peer_client, map));
     }
     const auto commit = [&](pb::ClusterMap& stored_map) {
       return commit_handover(stored_map, request.handover_id(), *token,

@@ -78,7 +78,7 @@ Task<Status> HistoryComparer::compare_shard() {
   co_return Status{};
 }
 
-// A primary that has missed the report refuses to call names absent. Any other leader ignores it.
+// A restarted primary serves no user before this report. Any other leader ignores it.
 Task<Status> HistoryComparer::report_comparison() {
   pb::ListDatasets::Request request;
   request.set_shard_id(to_integer(shard_id_));

@@ -97,12 +97,15 @@ Task<Result<pb::Entry>> MergeTarget::make_symlink(pb::Entry entry, std::string p
 Task<Status> MergeTarget::move_staged_file_aside(pb::Entry existing) {
   pb::ReconciliationNote note;
   note.set_path(existing.path());
-  note.set_stored_path(fmt::format("{}/{}{}", dataset_path_, kDisplacedNamePrefix, existing.staged().staged_id()));
+  const std::string name = fmt::format("{}{}", kDisplacedNamePrefix, existing.staged().staged_id());
+  note.set_stored_path(join_path(dataset_path_, name));
+  // Its directories no longer protect it, and a change of its own mode would also affect its other names.
   if (existing.type() == pb::ENTRY_TYPE_FILE && get_parent_path(existing.path()) != dataset_path_) {
-    pb::Attributes restriction;
-    if (existing.attributes().has_mode()) restriction.set_mode(existing.attributes().mode());
-    restrict_to_owner(restriction);
-    CO_RETURN_IF_ERROR(co_await primary_.set_attributes(existing.path(), restriction));
+    const std::string directory_path = note.stored_path() + ".private";
+    pb::Attributes access = get_access_attributes(existing.attributes());
+    access.set_mode(S_IRWXU);
+    CO_RETURN_IF_ERROR(co_await primary_.make_directory(directory_path, true, access));
+    note.set_stored_path(join_path(directory_path, name));
   }
   CO_RETURN_IF_ERROR(co_await primary_.rename_entry(existing.path(), note.stored_path()));
   // A rename onto another link of the same file keeps both names.

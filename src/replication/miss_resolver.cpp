@@ -11,7 +11,6 @@
 #include "replication/dataset_positions.h"
 #include "topology/datasets.h"
 #include "topology/event_identity.h"
-#include "topology/purge_suspension.h"
 
 namespace paldera {
 namespace {
@@ -36,13 +35,6 @@ bool is_finished_or_aborted(const pb::Dataset& dataset) {
   return dataset.state() == pb::DATASET_STATE_FINISHED || dataset.state() == pb::DATASET_STATE_ABORTED;
 }
 
-// True if the nearest dataset is one that this site has created, and can still gain entries.
-Task<Result<bool>> accepts_new_names(Client& client, std::string dataset_path) {
-  CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_nearest_dataset(client, std::move(dataset_path)));
-  co_return !dataset.is_replicated_from_peer() && !dataset.may_lack_events() &&
-      (!is_finished_or_aborted(dataset) || metadata::is_shallow_dataset(client.get_settings(), dataset.path()));
-}
-
 }  // namespace
 
 MissResolver::MissResolver(Clock& clock, ClusterView& view, RpcServer& rpc_server, SiteClients& clients)
@@ -55,12 +47,7 @@ MissResolver::MissResolver(Clock& clock, ClusterView& view, RpcServer& rpc_serve
           CO_RETURN_IF_ERROR(call.principal->check_permission(pb::PERMISSION_READ, request.path()));
         }
         const std::string& path = request.path();
-        if (view_.get_map().role() != pb::SITE_ROLE_REPLICA) {
-          const bool may_write = call.principal->has_permission(pb::PERMISSION_WRITE, path);
-          // A mount of an earlier format does not set precedes_write, and could otherwise create no file.
-          const bool is_old_client = call.client_format_version < kDeclarationFormatVersion && !request.is_from_peer();
-          co_return co_await resolve_locally(path, (request.precedes_write() || is_old_client) && may_write);
-        }
+        if (view_.get_map().role() != pb::SITE_ROLE_REPLICA) co_return co_await resolve_locally(path);
         if (request.is_from_peer()) {
           co_return make_error(ErrorCode::kPrimaryUnreachable, "{} may exist, but neither site is the primary", path);
         }
@@ -148,8 +135,8 @@ Task<Result<pb::Entry>> MissResolver::look_up_at_primary(std::string path) {
 
 // The name may have arrived since the caller's lookup, and a handover or a finish may have followed. So the lookup is
 // repeated once the dataset is known to be complete. No staged entry comes from the peer.
-Task<Error> MissResolver::resolve_locally(std::string path, bool precedes_write) {
-  Error error = co_await explain_after_loss(path, precedes_write);
+Task<Error> MissResolver::resolve_locally(std::string path) {
+  Error error = co_await explain_after_loss(path);
   const Result<Client*> client = co_await clients_.get_local_client();
   if (error.code != ErrorCode::kNotFound || !client.is_ok()) co_return error;
   const Result<pb::Entry> entry = co_await (*client)->look_up_local_entry(path);
@@ -160,15 +147,10 @@ Task<Error> MissResolver::resolve_locally(std::string path, bool precedes_write)
 }
 
 // If the deciding dataset may lack events of the primary, the name may have existed there.
-Task<Error> MissResolver::explain_after_loss(std::string path, bool precedes_write) {
+Task<Error> MissResolver::explain_after_loss(std::string path) {
   const Result<Client*> client = co_await clients_.get_local_client();
   if (!client.is_ok()) co_return client.get_error();
   const std::string entry_dataset_path(get_entry_dataset(view_.get_settings(), path));
-  if (precedes_write) {
-    const Result<bool> accepts_names = co_await accepts_new_names(**client, entry_dataset_path);
-    if (!accepts_names.is_ok()) co_return accepts_names.get_error();
-    if (*accepts_names) co_return make_error(ErrorCode::kNotFound, "{} is not at this site", path);
-  }
   const Result<pb::Dataset> dataset = co_await read_deciding_dataset(**client, view_, entry_dataset_path);
   if (!dataset.is_ok()) co_return dataset.get_error();
   const bool is_finished = is_finished_or_aborted(*dataset);

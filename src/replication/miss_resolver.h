@@ -26,8 +26,8 @@ class MissResolver {
                                                                                PendingTargets reached_targets);
   Task<Result<pb::Entry>> look_up_at_primary(std::string path);
   // At a site without a primary.
-  Task<Error> resolve_locally(std::string path, bool precedes_write);
-  Task<Error> explain_after_loss(std::string path, bool precedes_write);
+  Task<Error> resolve_locally(std::string path);
+  Task<Error> explain_after_loss(std::string path);
 
   Clock& clock_;
   ClusterView& view_;

@@ -55,6 +55,11 @@ Task<void> PeerSiteService::report_held_back_datasets(ActiveManager& manager) {
   const auto alerts = std::make_shared<std::vector<pb::HeldBackDataset>>();
   manager.add_status_source([alerts, &manager, &view = view_](pb::SiteStatus& status) {
     status.mutable_held_back_datasets()->Add(alerts->begin(), alerts->end());
+    for (const auto& [shard_id, summary] : manager.get_shard_summaries()) {
+      if (summary.has_history_wait_seconds()) {
+        status.set_history_wait_seconds(std::max(status.history_wait_seconds(), summary.history_wait_seconds()));
+      }
+    }
     if (!metadata::enforces_history_marks(view.get_map().role())) return;
     for (const auto& [shard_id, summary] : manager.get_shard_summaries()) {
       status.set_diverged_dataset_count(status.diverged_dataset_count() + summary.diverged_dataset_count());

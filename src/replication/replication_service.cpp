@@ -17,8 +17,7 @@ namespace {
 
 constexpr Duration kConnectRetryDelay = 500ms;
 constexpr Duration kFirstContactTimeout = 5s;
-constexpr Duration kPrimaryStartTimeout = 30s;
-constexpr Duration kProvisionalMissDelay = 15s;
+constexpr Duration kReplicaContactTimeout = 30s;
 constexpr Duration kMismatchLogInterval = 10min;
 constexpr Duration kRestoreInterval = 10s;
 
@@ -35,15 +34,12 @@ ReplicationService::ReplicationService(Dependencies dependencies, ShardRouter& r
                       metadata_service.get_shard_host()),
       miss_resolver_(dependencies.runtime.clock, dependencies.view, dependencies.rpc_server, clients_),
       compared_shards_(dependencies.runtime.clock, dependencies.server_id, dependencies.view, dependencies.rpc_server,
-                       dependencies.rpc_client) {
+                       dependencies.rpc_client),
+      replica_lease_(dependencies.runtime.clock, dependencies.view, clients_, compared_shards_) {
   register_copy_check_method(dependencies.runtime.clock, dependencies.view, dependencies.rpc_server, clients_);
   register_shard_methods();
   clients_.set_transfer_check([this] { return link_shares_.get_transfer_latency() > Duration::zero(); });
-  metadata_service.set_read_gate(std::bind_front(&ReplicationService::wait_for_first_comparison, this));
-  metadata_service.set_miss_gate(std::bind_front(&ReplicationService::check_primary_comparison, this));
-  metadata_service.set_comparison_observer([this](ShardId shard_id) {
-    if (is_primary_site(dependencies_.view.get_map().role())) compared_shards_.add_shard(shard_id);
-  });
+  metadata_service.set_history_gate(*this);
   metadata_service.set_read_observer(std::bind_front(&LinkShares::record_read, &link_shares_));
   metadata_service.get_shard_host().add_leader_task([this](const std::shared_ptr<ShardLeader>& leader) {
     return run_in_role(dependencies_.view, pb::SITE_ROLE_REPLICA, [this, leader] {
@@ -55,9 +51,6 @@ ReplicationService::ReplicationService(Dependencies dependencies, ShardRouter& r
   metadata_service.get_shard_host().add_leader_task([this](const std::shared_ptr<ShardLeader>& leader) {
     return run_in_role(dependencies_.view, pb::SITE_ROLE_FENCED,
                        [this, shard_id = leader->get_shard_id()] { return serve_fenced_shard(shard_id); });
-  });
-  metadata_service.get_shard_host().add_leader_task([this](const std::shared_ptr<ShardLeader>& leader) {
-    return end_provisional_miss_delay(leader->get_shard_id());
   });
   for (const pb::SiteRole role : {pb::SITE_ROLE_PRIMARY, pb::SITE_ROLE_REPLICA}) {
     tasks_.spawn_task(run_in_role(dependencies_.view, role, [this] { return restore_lost_segments(); }));
@@ -99,32 +92,42 @@ Result<ReplicaShard*> ReplicationService::find_replica_shard(ShardId shard_id) {
   return make_error(ErrorCode::kUnavailable, "shard {} is not connected to a primary site", shard_id);
 }
 
-Task<Status> ReplicationService::wait_for_first_comparison(ShardId shard_id, Deadline deadline) {
+Task<Status> ReplicationService::wait_for_replica_history(ShardId shard_id, Deadline deadline) {
   Clock& clock = dependencies_.runtime.clock;
   deadline = std::min(deadline, clock.get_deadline(dependencies_.view.get_failure_timeout()));
   while (!read_statuses_.contains(shard_id)) {
     if (!co_await clock.wait_for_notification(read_status_changed_, deadline)) {
       co_return make_error(ErrorCode::kUnavailable,
-                           "shard {} answers no reads until it has been compared with the primary site", shard_id);
+                           "shard {} answers no reads until it has been compared with the primary site, or until "
+                           "`paldera admin confirm-history`",
+                           shard_id);
     }
   }
   co_return read_statuses_.at(shard_id);
 }
 
-Status ReplicationService::check_primary_comparison(ShardId shard_id, bool is_provisional) {
-  if (compared_shards_.has_shard(shard_id)) return {};
-  if (is_provisional && compared_shards_.has_timed_out_shard(shard_id)) return {};
-  // Clients repeat the lookup while the replica site may still be connecting.
-  const bool is_starting = dependencies_.runtime.clock.get_time() < start_time_ + kPrimaryStartTimeout;
-  return make_error(is_starting ? ErrorCode::kUnavailable : ErrorCode::kPrimaryUnreachable,
-                    "the name is not at this site, but may be at site {}, which has not compared shard {} since all "
-                    "servers of this site were restarted",
-                    dependencies_.view.get_map().peer().site_name(), shard_id);
+Status ReplicationService::check_primary_history(ShardId shard_id, RequestKind kind) {
+  if (compared_shards_.is_history_known(shard_id)) return {};
+  // Clients repeat a request after kUnavailable. A read can precede a write, so it waits while the replica answers.
+  const bool is_replica_silent =
+      dependencies_.runtime.clock.get_time() >= replica_lease_.get_contact_time() + kReplicaContactTimeout;
+  return make_error(
+      kind == RequestKind::kRead && is_replica_silent ? ErrorCode::kPrimaryUnreachable : ErrorCode::kUnavailable,
+      "all servers of this site were restarted, so it may be an older copy; shard {} serves users once site {} has "
+      "compared it, or after `paldera admin confirm-history`",
+      shard_id, dependencies_.view.get_map().peer().site_name());
 }
 
-Task<void> ReplicationService::end_provisional_miss_delay(ShardId shard_id) {
-  co_await dependencies_.runtime.clock.sleep_until(start_time_ + kProvisionalMissDelay);
-  compared_shards_.add_timed_out_shard(shard_id);
+std::optional<Duration> ReplicationService::get_history_wait(ShardId shard_id) {
+  const pb::SiteRole role = dependencies_.view.get_map().role();
+  if ((role != pb::SITE_ROLE_REPLICA && !is_primary_site(role)) || compared_shards_.is_history_known(shard_id)) {
+    return std::nullopt;
+  }
+  return dependencies_.runtime.clock.get_time() - compared_shards_.get_reset_time();
+}
+
+void ReplicationService::record_comparison(ShardId shard_id) {
+  if (is_primary_site(dependencies_.view.get_map().role())) compared_shards_.add_shard(shard_id);
 }
 
 void ReplicationService::set_read_status(ShardId shard_id, Status status) {
@@ -133,7 +136,7 @@ void ReplicationService::set_read_status(ShardId shard_id, Status status) {
 }
 
 void ReplicationService::update_read_status(ShardId shard_id) {
-  if (compared_shards_.has_shard(shard_id)) set_read_status(shard_id, {});
+  if (compared_shards_.is_history_known(shard_id)) set_read_status(shard_id, {});
 }
 
 Task<void> ReplicationService::replicate_shard(ShardId shard_id) {

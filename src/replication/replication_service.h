@@ -11,6 +11,7 @@
 #include "replication/file_copier.h"
 #include "replication/link_shares.h"
 #include "replication/miss_resolver.h"
+#include "replication/replica_lease.h"
 #include "replication/replica_shard.h"
 #include "replication/replication_status_service.h"
 #include "replication/site_clients.h"
@@ -23,7 +24,7 @@ namespace paldera {
 
 // What a server does with the files of the peer site, according to its own site's role. At a replica, the leader of
 // each shard pulls the same shard of the primary.
-class ReplicationService {
+class ReplicationService final : private HistoryGate {
  public:
   // All of them outlive the service, and belong to its loop.
   struct Dependencies {
@@ -43,14 +44,12 @@ class ReplicationService {
   void register_shard_methods();
   Result<ReplicaShard*> find_replica_shard(ShardId shard_id);
   // Delays users' reads at a replica, which may have been rolled back, until it has compared the shard with the
-  // primary's or has found the primary unreachable. In that case it refuses them unless the shard is in
-  // compared_shards_.
-  Task<Status> wait_for_first_comparison(ShardId shard_id, Deadline deadline);
-  // A primary that may have been rolled back calls no name absent until the replica has compared the shard. Ingest
-  // must continue without the replica, so a provisional miss waits for that only just after the start.
-  Status check_primary_comparison(ShardId shard_id, bool is_provisional);
-  // For the shard's leader. The other servers learn the result, so the restart of one does not repeat the delay.
-  Task<void> end_provisional_miss_delay(ShardId shard_id);
+  // primary's or has found the primary unreachable. In that case it refuses them unless the history is known.
+  Task<Status> wait_for_replica_history(ShardId shard_id, Deadline deadline) override;
+  Status check_primary_history(ShardId shard_id, RequestKind kind) override;
+  std::optional<Duration> get_history_wait(ShardId shard_id) override;
+  LeaseState get_lease_state(ShardId shard_id) override { return replica_lease_.get_lease_state(shard_id); }
+  void record_comparison(ShardId shard_id) override;
   void set_read_status(ShardId shard_id, Status status);
   // For a shard whose comparison has failed or cannot start.
   void update_read_status(ShardId shard_id);
@@ -71,9 +70,9 @@ class ReplicationService {
   std::map<ShardId, ReplicaShard*> replica_shards_;
   std::map<ShardId, ReconciliationRunner*> fenced_shards_;
   ComparedShards compared_shards_;
+  ReplicaLease replica_lease_;
   std::map<ShardId, Status> read_statuses_;  // What users' reads get. They wait for a shard that has none.
   Condition read_status_changed_;
-  TimePoint start_time_ = dependencies_.runtime.clock.get_time();
   TimePoint next_mismatch_log_time_{};
   TaskGroup tasks_;
 };

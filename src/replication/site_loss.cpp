@@ -6,6 +6,7 @@
 #include "proto/replication.pb.h"
 #include "proto/site_loss.pb.h"
 #include "replication/common_event_restore.h"
+#include "replication/compared_shards.h"
 #include "replication/dataset_positions.h"
 #include "replication/handover_check.h"
 #include "rpc/audited_method.h"
@@ -32,6 +33,15 @@ Task<Status> send_fence(SiteClients& clients, std::uint64_t role_epoch, bool is_
   request.set_role_epoch(role_epoch);
   request.set_is_promoted(is_promoted);
   co_return to_status(co_await peer_client->call_site<pb::FencePrimary>(request));
+}
+
+Task<void> repeat_fence(Clock& clock, const ClusterView& view, SiteClients& clients, bool is_promoted) {
+  for (;; co_await clock.sleep_for(kFenceInterval)) {
+    const Status status =
+        co_await run_with_deadline(clock, clock.get_deadline(kFenceTimeout),
+                                   send_fence(clients, view.get_map().role_state().epoch(), is_promoted));
+    if (!status.is_ok()) log_debug("cannot fence the former primary site: {}", status.get_error().message);
+  }
 }
 
 // True if the peer may believe that it is the primary.
@@ -73,6 +83,15 @@ Task<Status> withdraw_acknowledgements(SiteClients& clients, std::uint64_t promo
   co_return Status{};
 }
 
+// A replica that was rolled back must not be read while the primary still reports its earlier acknowledgements.
+Task<Status> check_earlier_lease(SiteClients& clients) {
+  CO_ASSIGN_OR_RETURN(Client* const client, co_await clients.get_local_client());
+  const auto lease = co_await client->call_site<pb::GetEarlierLease>({});
+  // A server of version 0.6.0 does not have the method.
+  if (!lease.is_ok()) co_return is_transient(lease.get_error().code) ? to_status(lease) : Status{};
+  co_return check_no_earlier_lease(Duration(lease->remaining_ns()));
+}
+
 }  // namespace
 
 Task<void> run_in_role(ClusterView& view, pb::SiteRole role, std::function<Task<void>()> create_task) {
@@ -91,7 +110,7 @@ void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_
     const pb::SiteRole old_role = view.get_map().role();
     if (is_needed) CO_RETURN_IF_ERROR(co_await manager_service.change_map(std::move(change), deadline));
     if (const pb::SiteRole role = view.get_map().role(); role != old_role) {
-      log_warning("the primary site was replaced; this site now has the role {}", pb::SiteRole_Name(role));
+      log_warning("this site now has the role {}", pb::SiteRole_Name(role));
     }
     co_return co_await run_with_deadline(clock, deadline, barrier());
   };
@@ -99,6 +118,9 @@ void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_
       rpc_server,
       [&clock, &view, &clients, change_role, site_barrier](CallContext& call,
                                                            auto) -> Task<Result<pb::DeclarePrimaryLost::Response>> {
+        if (view.get_map().role() != pb::SITE_ROLE_PROMOTED) {
+          CO_RETURN_IF_ERROR(co_await run_with_deadline(clock, call.deadline, check_earlier_lease(clients)));
+        }
         const bool restores_events = may_lack_common_events(view.get_map());
         if (restores_events) {
           CO_ASSIGN_OR_RETURN(Client* const client, co_await clients.get_local_client());
@@ -121,6 +143,23 @@ void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_
         pb::DeclarePrimaryLost::Response response;
         response.set_map_version(view.get_map().version());
         co_return response;
+      });
+  register_audited_method<pb::AttachReplica>(
+      rpc_server,
+      [&clock, &view, &clients, change_role, site_barrier](
+          CallContext& call, pb::AttachReplica::Request request) -> Task<Result<pb::AttachReplica::Response>> {
+        const auto attach = [&](pb::ClusterMap& map) { return attach_replica(map, request.site_name()); };
+        // This server's map may be outdated.
+        CO_RETURN_IF_ERROR(co_await change_role([](pb::ClusterMap&) { return Status{}; }, true, call.deadline));
+        pb::ClusterMap attached_map = view.get_map();
+        CO_RETURN_IF_ERROR(attach(attached_map));
+        if (view.get_map().role() == pb::SITE_ROLE_PROMOTED && view.get_format_version() >= 6) {
+          CO_RETURN_IF_ERROR(co_await run_with_deadline(clock, call.deadline,
+                                                        withdraw_acknowledgements(clients, view.get_map().version())));
+        }
+        CO_RETURN_IF_ERROR(co_await change_role(attach, true, call.deadline));
+        co_await site_barrier();
+        co_return pb::AttachReplica::Response{};
       });
   register_audited_method<pb::ResumePurges>(
       rpc_server,
@@ -146,11 +185,11 @@ void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_
 Task<void> fence_former_primary(Clock& clock, ClusterView& view, SiteClients& clients) {
   while (true) {
     while (!has_succeeded_peer(view.get_map())) co_await view.get_map_change_condition().wait();
-    const Status status = co_await run_with_deadline(
-        clock, clock.get_deadline(kFenceTimeout),
-        send_fence(clients, view.get_map().role_state().epoch(), view.get_map().role() == pb::SITE_ROLE_PROMOTED));
-    if (!status.is_ok()) log_debug("cannot fence the former primary site: {}", status.get_error().message);
-    co_await clock.sleep_for(kFenceInterval);
+    // A request of the promoted role would fence a new replica that has accepted a switch, so it ends with that role.
+    const pb::SiteRole role = view.get_map().role();
+    TaskGroup requests;
+    requests.spawn_task(repeat_fence(clock, view, clients, role == pb::SITE_ROLE_PROMOTED));
+    while (view.get_map().role() == role) co_await view.get_map_change_condition().wait();
   }
 }
 

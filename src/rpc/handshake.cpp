@@ -1,7 +1,5 @@
 #include "rpc/handshake.h"
 
-#include <algorithm>
-
 #include "base/format_version.h"
 #include "proto/rpc.pb.h"
 #include "rpc/conversions.h"
@@ -13,8 +11,7 @@ namespace {
 
 constexpr std::uint32_t kProtocolVersion = 1;
 constexpr std::size_t kNonceBytes = 32;
-// A program of format 1 sends a nonce of this size, and does not sign the channel binding.
-constexpr std::size_t kUnboundNonceBytes = 16;
+constexpr std::uint32_t kMinProgramFormatVersion = 6;  // That of version 0.6.0.
 constexpr std::size_t kMaxHandshakeFrameBytes = 1024;
 constexpr std::size_t kMaxAccessKeyBytes = 128;
 
@@ -24,15 +21,12 @@ Task<Result<Message>> receive_message(Connection& connection) {
   co_return parse_message<Message>(frame.header);
 }
 
-// Both nonces are signed, so a relay that shortens one to avoid the channel binding invalidates the signature.
 std::string sign_handshake(std::string_view role, const std::string& secret_key, const Connection& connection,
                            const pb::ServerGreeting& greeting, const std::string& client_nonce) {
-  const bool is_bound = greeting.nonce().size() != kUnboundNonceBytes && client_nonce.size() != kUnboundNonceBytes;
   const std::string binding = connection.get_channel_binding();
-  const std::string prefix = is_bound ? fmt::format("bound:{}:{}", binding.size(), binding) : "";
   return Hmac(secret_key)
-      .sign_message(fmt::format("{}{}:{}:{}:{}{}", prefix, role, greeting.server_id(), greeting.nonce().size(),
-                                greeting.nonce(), client_nonce));
+      .sign_message(fmt::format("bound:{}:{}{}:{}:{}:{}{}", binding.size(), binding, role, greeting.server_id(),
+                                greeting.nonce().size(), greeting.nonce(), client_nonce));
 }
 
 Status check_protocol_version(std::uint32_t version) {
@@ -40,8 +34,11 @@ Status check_protocol_version(std::uint32_t version) {
   return make_error(ErrorCode::kUnsupportedVersion, "protocol versions differ: {} and {}", version, kProtocolVersion);
 }
 
-std::uint32_t get_client_format_version(const pb::ClientProof& proof) {
-  return proof.nonce().size() == kUnboundNonceBytes ? 1 : std::max(proof.program_format_version(), 2U);
+Error make_old_program_error(std::string_view program) {
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "{} is older than version 0.6.0. Upgrade all servers and clients to 0.6.0 first, or stop them all "
+                    "and start them with the new version",
+                    program);
 }
 
 Error make_long_key_error() {
@@ -52,6 +49,8 @@ Error make_long_key_error() {
 Task<Result<std::string>> verify_client_proof(KeyRing& key_ring, const Connection& connection,
                                               const pb::ServerGreeting& greeting, const pb::ClientProof& proof) {
   CO_RETURN_IF_ERROR(check_protocol_version(proof.protocol_version()));
+  if (proof.program_format_version() < kMinProgramFormatVersion)
+    co_return make_old_program_error("the connecting program");
   if (proof.access_key().size() > kMaxAccessKeyBytes) co_return make_long_key_error();
   const CredentialCheck check = [&](const Credentials& candidate) {
     return are_signatures_equal(proof.signature(),
@@ -68,6 +67,10 @@ Task<Status> authenticate_to_server(Connection& connection, Random& random, Cred
   if (credentials.access_key.size() > kMaxAccessKeyBytes) co_return make_long_key_error();
   CO_ASSIGN_OR_RETURN(const auto greeting, co_await receive_message<pb::ServerGreeting>(connection));
   CO_RETURN_IF_ERROR(check_protocol_version(greeting.protocol_version()));
+  // Version 0.1.0 has a shorter nonce. The greetings of later versions do not differ.
+  if (greeting.nonce().size() < kNonceBytes) {
+    co_return make_old_program_error(fmt::format("the server at {}", connection.get_peer_address()));
+  }
   if (expected_server_id && *expected_server_id != ServerId{greeting.server_id()}) {
     co_return make_error(ErrorCode::kUnavailable, "{} is server {}, expected server {}", connection.get_peer_address(),
                          greeting.server_id(), *expected_server_id);
@@ -105,7 +108,7 @@ Task<Status> authenticate_client(Connection& connection, Random& random, KeyRing
   const Result<std::string> secret_key = co_await verify_client_proof(key_ring, connection, greeting, proof);
   const Status status = secret_key.is_ok()
                             ? admit_connection(proof.access_key(), proof.is_bulk() ? Lane::kBulk : Lane::kControl,
-                                               get_client_format_version(proof))
+                                               proof.program_format_version())
                             : to_status(secret_key);
   pb::ServerProof reply;
   *reply.mutable_status() = to_proto(status);

@@ -12,6 +12,7 @@ constexpr std::uint64_t kRequestOverheadBytes = 4 * kKiB;
 
 RequestMemory::RequestMemory(std::uint64_t rpc_memory_bytes)
     : client_messages_(rpc_memory_bytes / 8),
+      reader_messages_(rpc_memory_bytes / 64 * 7),
       client_polls_(rpc_memory_bytes / 32 * 3, rpc_memory_bytes / 1024),
       client_payloads_(rpc_memory_bytes / 16),
       server_payloads_(rpc_memory_bytes / 16),
@@ -20,6 +21,10 @@ RequestMemory::RequestMemory(std::uint64_t rpc_memory_bytes)
 
 std::uint64_t RequestMemory::get_request_bytes(FrameSizes sizes) {
   return sizes.header_size + sizes.payload_size + kRequestOverheadBytes;
+}
+
+Semaphore* RequestMemory::choose_reader_memory(FrameSizes sizes) {
+  return sizes.payload_size < kLargeFrameBytes ? &reader_messages_ : nullptr;
 }
 
 // Pings and commits do not wait behind large appends.

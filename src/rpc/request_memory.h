@@ -15,6 +15,7 @@ namespace paldera {
 class RequestMemory {
  public:
   struct Reservation {
+    Semaphore::Permit reader_permit;
     Semaphore::Permit frame_permit;
     FairBudget::Permit method_permit;
   };
@@ -24,6 +25,8 @@ class RequestMemory {
   // What a request occupies until it is answered.
   static std::uint64_t get_request_bytes(FrameSizes sizes);
 
+  // The source of Reservation::reader_permit, which a key without a write grant acquires first. It may be null.
+  Semaphore* choose_reader_memory(FrameSizes sizes);
   // The source of Reservation::frame_permit. Null if the frame may be read without one.
   Semaphore* choose_frame_memory(FrameSizes sizes, bool is_server);
   // Once the frame has been read. kUnavailable if the request must not start.
@@ -31,7 +34,8 @@ class RequestMemory {
 
  private:
   Semaphore client_messages_;
-  FairBudget client_polls_;  // By access key. A part of client_messages_, which a long poll holds for minutes.
+  Semaphore reader_messages_;  // A part of client_messages_, so that queued reads leave memory for commits.
+  FairBudget client_polls_;    // By access key. A part of client_messages_, which a long poll holds for minutes.
   Semaphore client_payloads_;
   Semaphore server_payloads_;
   Semaphore incomplete_server_messages_;

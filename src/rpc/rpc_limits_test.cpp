@@ -19,6 +19,11 @@ class RpcLimitsTest : public testing::Test {
   std::unique_ptr<RpcClient> create_client(std::string_view access_key) {
     pb::AccessKey key;
     key.set_access_key(std::string(access_key));
+    if (access_key.starts_with("WRITER")) {
+      pb::Grant& grant = *key.add_grants();
+      grant.set_permission(pb::PERMISSION_WRITE);
+      grant.set_path_prefix("/beamline");
+    }
     key_ring_.update_key(key);
     auto client = RpcClient::create(client_runtime_, {key_ring_.get_credentials(access_key)});
     client->set_addresses(kServerId, {address_});
@@ -40,6 +45,29 @@ class RpcLimitsTest : public testing::Test {
     return max_count;
   }
 
+  // Takes all connections with one key for each, whose name starts with `key_prefix`.
+  void fill_connections(std::string_view key_prefix) {
+    for (std::size_t index = 0; index < kLimits.connection_count; ++index) {
+      ASSERT_EQ(open_connections(fmt::format("{}{}", key_prefix, index), 1), 1);
+    }
+  }
+
+  // SealChunk then returns after the next notification of `released_`.
+  void register_blocking_method() {
+    server_->register_method<pb::SealChunk>(
+        Access::kAnyKey, [this](CallContext&, pb::SealChunk::Request) -> Task<Result<pb::SealChunk::Response>> {
+          co_await released_.wait();
+          co_return pb::SealChunk::Response{};
+        });
+  }
+
+  Task<void> make_blocking_call(RpcClient& client) {
+    EXPECT_TRUE(is_ok(co_await call_server<pb::SealChunk>(client)));
+    ++answered_count_;
+  }
+
+  Condition released_;
+  std::size_t answered_count_ = 0;
   SimulatedWorld world_;
   const std::string address_ = "server:7000";
   Runtime runtime_ = world_.get_host("server").get_runtime();
@@ -63,6 +91,53 @@ TEST_F(RpcLimitsTest, ClientsAtTheConnectionLimitLockOutNeitherServersNorAdmins)
   clients_.clear();
   world_.run_for(1s);
   EXPECT_EQ(open_connections("GREEDY", 100), kLimits.connection_count / 2);
+}
+
+TEST_F(RpcLimitsTest, WritersHaveReserveWhileReadersHoldAllConnections) {
+  fill_connections("READER");
+  EXPECT_EQ(open_connections("READER", 1), 0);
+  EXPECT_EQ(open_connections("WRITER", 100), kLimits.connection_count / 16);
+  EXPECT_EQ(open_connections("WRITER2", 1), 1);
+}
+
+TEST_F(RpcLimitsTest, NewConnectionsReplaceIdleOnesWhoseClientsReconnect) {
+  fill_connections("WRITER");
+  for (int round = 0; round < 2; ++round) {
+    world_.run_for(6s);
+    fill_connections(fmt::format("READER{}-", round));
+    EXPECT_EQ(open_connections("READER", 1), 0);
+  }
+  world_.run_for(6s);
+  EXPECT_TRUE(is_ok(world_.run_task(call_server<pb::Ping>(*clients_.front()))));
+}
+
+TEST_F(RpcLimitsTest, ConnectionsWithCallsInProgressAreNotReplaced) {
+  register_blocking_method();
+  fill_connections("READER");
+  TaskGroup calls;
+  for (const auto& client : clients_) calls.spawn_task(make_blocking_call(*client));
+  world_.run_for(20s);
+  EXPECT_EQ(open_connections("READER", 1), 0);
+  released_.notify_all();
+  world_.run_task(calls.join_tasks());
+  EXPECT_EQ(answered_count_, kLimits.connection_count);
+}
+
+TEST_F(RpcLimitsTest, WaitingCallsOfReadersLeaveMemoryForWriters) {
+  constexpr std::size_t kCallCount = 1000;  // Twice the memory for the messages of clients.
+  register_blocking_method();
+  const auto reader = create_client("READER");
+  TaskGroup calls;
+  for (std::size_t index = 0; index < kCallCount; ++index) calls.spawn_task(make_blocking_call(*reader));
+  world_.run_for(100ms);
+  const TimePoint start_time = world_.get_clock().get_time();
+  EXPECT_EQ(open_connections("WRITER", 1), 1);
+  EXPECT_LT(world_.get_clock().get_time() - start_time, 100ms);
+  for (int round = 0; round < 3; ++round) {
+    released_.notify_all();
+    world_.run_for(100ms);
+  }
+  EXPECT_EQ(answered_count_, kCallCount);
 }
 
 TEST_F(RpcLimitsTest, NewConnectionsReplaceTheOldestUnauthenticatedOnes) {

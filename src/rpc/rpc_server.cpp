@@ -1,5 +1,7 @@
 #include "rpc/rpc_server.h"
 
+#include <algorithm>
+#include <boost/intrusive/list.hpp>
 #include <list>
 #include <map>
 
@@ -22,6 +24,8 @@ constexpr Duration kHandshakeTimeout = 10s;
 constexpr std::size_t kMaxHandshakeCount = 1024;
 // The buffers of a TLS connection are as large as those of this many plain ones.
 constexpr std::uint64_t kTlsConnectionWeight = 16;
+// At max_connections, a new connection replaces those that have had no call for this long. Their clients reconnect.
+constexpr Duration kMinEvictedIdleDuration = 5s;
 constexpr Duration kMaxCallTimeout = 1h;
 // A connection is not read while its requests in progress exceed this size.
 constexpr std::uint64_t kConnectionRequestBytes = 128 * kMiB;
@@ -31,6 +35,12 @@ constexpr Duration kResponseDrainPollInterval = 2ms;
 constexpr Duration kMaxResponseDrainTime = 5min;
 
 Error make_unread_error() { return {ErrorCode::kTimeout, "responses are not being read"}; }
+
+bool has_write_grant(const Principal& principal) {
+  return std::ranges::any_of(principal.get_key().grants(), [](const pb::Grant& grant) {
+    return grant.permission() == pb::PERMISSION_WRITE || grant.permission() == pb::PERMISSION_ADMIN;
+  });
+}
 
 void compute_payload_checksums(Connection& /*connection*/, Frame& frame) {
   frame.payload_checksums = compute_piece_checksums(frame.payload);
@@ -43,11 +53,11 @@ class RpcServerImpl final : public RpcServer {
         server_id_(server_id),
         key_ring_(key_ring),
         audit_log_(audit_log),
-        requires_channel_binding_(limits.requires_channel_binding),
         get_site_id_(limits.get_site_id),
         max_connection_count_(limits.connection_count),
         client_connections_(limits.connection_count, limits.connection_count / 64),
         admin_connections_(limits.connection_count / 8, limits.connection_count / 8),
+        writer_connections_(limits.connection_count / 8, limits.connection_count / 64),
         request_memory_(limits.memory_bytes),
         paced_responses_(limits.memory_bytes / 8),
         response_budget_(runtime.clock, limits.memory_bytes / 4) {
@@ -89,13 +99,19 @@ class RpcServerImpl final : public RpcServer {
     EvictionQueue handshakes{kMaxHandshakeCount};
   };
 
+  using SessionHook = boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
   struct Session {
     std::unique_ptr<Connection> connection;  // Null once it has ended.
     Endpoint& endpoint;
+    const Promise<Error> end{};  // Setting it closes the connection.
     std::string access_key;
+    bool is_reader = false;  // The key had no write grant at the handshake.
     Lane lane = Lane::kControl;
     std::uint32_t client_format_version = 0;
     FairBudget::Permit connection_permit;
+    SessionHook activity_hook;
+    TimePoint activity_time;                           // Of the handshake or the last response.
     std::optional<ResponseBudget::Account> responses;  // Set from the handshake until the connection ends.
     Semaphore request_memory{kConnectionRequestBytes};
     std::shared_ptr<std::atomic<bool>> disconnection_flag = std::make_shared<std::atomic<bool>>(false);
@@ -119,11 +135,11 @@ class RpcServerImpl final : public RpcServer {
 
   Task<void> serve_connection(std::unique_ptr<Connection> connection, Endpoint& endpoint) {
     Session session{std::move(connection), endpoint};
-    const Promise<Error> end;
     const std::string peer_address = session.connection->get_peer_address();
     TaskGroup receiver;
-    receiver.spawn_task([&]() -> Task<void> { end.set_value((co_await receive_requests(session, end)).get_error()); });
-    const Error error = co_await end.take_value();
+    receiver.spawn_task(
+        [&]() -> Task<void> { session.end.set_value((co_await receive_requests(session)).get_error()); });
+    const Error error = co_await session.end.take_value();
     receiver.cancel_tasks();
     *session.disconnection_flag = true;
     if (!is_transient(error.code)) {
@@ -132,31 +148,51 @@ class RpcServerImpl final : public RpcServer {
     session.responses.reset();
     session.connection.reset();
     session.connection_permit = {};
+    session.activity_hook.unlink();
     co_await session.handlers.join_tasks();
   }
 
-  // A peer site that still runs version 0.1.0 must replicate, and its gateways connect with their users' keys.
-  Status check_channel_binding(const Session& session, const Principal& principal) {
-    if (session.connection->get_channel_binding().empty()) return {};
-    const bool is_unbound = session.client_format_version == 1;
-    has_unbound_peer_ |= is_unbound && principal.is_server();
-    if (!is_unbound || has_unbound_peer_ || !requires_channel_binding_ || !requires_channel_binding_()) return {};
-    return Error{
-        ErrorCode::kUnsupportedVersion,
-        "the handshake of version 0.1.0 is not bound to its TLS session; upgrade this client to reach the other site"};
+  void record_activity(Session& session) {
+    if (!session.connection_permit) return;
+    session.activity_time = runtime_.clock.get_time();
+    session.activity_hook.unlink();
+    client_sessions_.push_back(session);
+  }
+
+  // Closes the connection that has been idle for the longest time. Returns false if none has been idle long enough.
+  bool evict_idle_connection() {
+    const TimePoint now = runtime_.clock.get_time();
+    while (!client_sessions_.empty() && now - client_sessions_.front().activity_time >= kMinEvictedIdleDuration) {
+      Session& session = client_sessions_.front();
+      // The connection is null while it moves to an I/O loop.
+      if (session.handlers.get_task_count() > 0 || !session.connection || session.connection->get_queued_bytes() > 0) {
+        record_activity(session);
+        continue;
+      }
+      session.activity_hook.unlink();
+      session.connection_permit = {};
+      session.end.set_value({ErrorCode::kUnavailable, "the connection was idle at max_connections"});
+      return true;
+    }
+    return false;
   }
 
   // The connections of servers are bounded by the number of servers.
   Status admit_connection(Session& session, const std::string& access_key) {
     ASSIGN_OR_RETURN(const auto principal, key_ring_.find_principal(access_key));
-    RETURN_IF_ERROR(check_channel_binding(session, *principal));
     session.access_key = access_key;
     if (principal->is_server()) return {};
     const std::uint64_t weight = session.endpoint.connection_weight;
-    session.connection_permit = client_connections_.try_acquire_permit(access_key, weight);
-    if (!session.connection_permit && principal->has_permission(pb::PERMISSION_ADMIN, "/")) {
-      session.connection_permit = admin_connections_.try_acquire_permit(access_key, weight);
+    session.is_reader = !has_write_grant(*principal);
+    do {
+      session.connection_permit = client_connections_.try_acquire_permit(access_key, weight);
+    } while (!session.connection_permit && evict_idle_connection());
+    if (!session.connection_permit && !session.is_reader) {
+      FairBudget& reserve =
+          principal->has_permission(pb::PERMISSION_ADMIN, "/") ? admin_connections_ : writer_connections_;
+      session.connection_permit = reserve.try_acquire_permit(access_key, weight);
     }
+    record_activity(session);
     if (session.connection_permit) return {};
     return make_error(ErrorCode::kUnavailable,
                       "server {} refuses further connections of access key {}: max_connections is {}", server_id_,
@@ -178,13 +214,14 @@ class RpcServerImpl final : public RpcServer {
   }
 
   // Ends only with an error.
-  Task<Status> receive_requests(Session& session, Promise<Error> end) {
+  Task<Status> receive_requests(Session& session) {
     CO_RETURN_IF_ERROR(co_await run_handshake(session));
     if (session.lane == Lane::kBulk) {
       session.connection =
           co_await runtime_.io_loops.offload_connection(std::move(session.connection), compute_payload_checksums);
     }
-    session.responses.emplace(response_budget_, *session.connection, [end] { end.set_value(make_unread_error()); });
+    session.responses.emplace(response_budget_, *session.connection,
+                              [end = session.end] { end.set_value(make_unread_error()); });
     const bool is_server = session.access_key == kServerAccessKey;
     while (true) {
       CO_ASSIGN_OR_RETURN(Request request, co_await receive_request(session, is_server));
@@ -201,6 +238,9 @@ class RpcServerImpl final : public RpcServer {
     CO_ASSIGN_OR_RETURN(const FrameSizes sizes, co_await session.connection->peek_frame_sizes());
     const std::uint64_t size = RequestMemory::get_request_bytes(sizes);
     Request request{.connection_permit = co_await session.request_memory.acquire_permit(size)};
+    if (Semaphore* const memory = session.is_reader ? request_memory_.choose_reader_memory(sizes) : nullptr) {
+      request.reservation.reader_permit = co_await memory->acquire_permit(size);
+    }
     if (Semaphore* const memory = request_memory_.choose_frame_memory(sizes, is_server)) {
       request.reservation.frame_permit = co_await memory->acquire_permit(size);
     }
@@ -243,6 +283,7 @@ class RpcServerImpl final : public RpcServer {
       if (!paced.is_ok()) response = paced.get_error();
     }
     if (!session.connection) co_return;
+    record_activity(session);
     Status status =
         response.is_ok() ? check_frame_size(response->size(), context.response_payload) : to_status(response);
     if (status.is_ok()) {
@@ -290,12 +331,15 @@ class RpcServerImpl final : public RpcServer {
   KeyRing& key_ring_;
   AuditLog& audit_log_;
   std::map<MethodId, Method> methods_;
-  const std::function<bool()> requires_channel_binding_;
   const std::function<std::uint64_t()> get_site_id_;
-  bool has_unbound_peer_ = false;
   const std::uint64_t max_connection_count_;
   FairBudget client_connections_;
   FairBudget admin_connections_;
+  FairBudget writer_connections_;
+  // The sessions with a connection permit, in the order of their activity times.
+  boost::intrusive::list<Session, boost::intrusive::member_hook<Session, SessionHook, &Session::activity_hook>,
+                         boost::intrusive::constant_time_size<false>>
+      client_sessions_;
   std::list<Endpoint> endpoints_;
   RequestMemory request_memory_;
   FairBudget paced_responses_;

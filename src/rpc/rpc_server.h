@@ -39,8 +39,6 @@ struct RpcLimits {
   std::uint64_t memory_bytes = 2 * kGiB;  // For requests in progress and unsent responses.
   // Of clients; one with TLS counts as 16. Admin keys have an eighth more, and servers are not counted.
   std::uint64_t connection_count = 32768;
-  // Optional. While it is true, a TLS listener refuses the users of version 0.1.0, whose handshake can be relayed.
-  std::function<bool()> requires_channel_binding;
   // Optional. The handshake passes its result to RpcClientOptions::check_site_id.
   std::function<std::uint64_t()> get_site_id;
 };

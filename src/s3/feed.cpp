@@ -45,28 +45,30 @@ struct FeedOptions {
   pb::EventIdentity expected_event;
 };
 
-// "SEQUENCE-TIME", or only the sequence number.
-Result<pb::EventIdentity> parse_event_id(std::string_view text) {
-  const std::size_t separator = text.find('-');
-  const std::optional<std::uint64_t> sequence = http::parse_unsigned(text.substr(0, separator));
-  const std::optional<std::uint64_t> time_unix_ns =
-      separator == std::string_view::npos ? 0 : http::parse_unsigned(text.substr(separator + 1));
-  if (!sequence || *sequence + 1 == 0 || !time_unix_ns) {
-    return Error{ErrorCode::kInvalidArgument, "Last-Event-ID is not a sequence number or the id of an event"};
-  }
-  return make_event_identity(*sequence, static_cast<std::int64_t>(*time_unix_ns));
-}
-
 Result<FeedOptions> parse_feed_options(const Call& call) {
   FeedOptions options{.is_newest_only = call.get_parameters().has_field("newest")};
   ASSIGN_OR_RETURN(options.from_sequence, call.parse_number("from", 1));
   ASSIGN_OR_RETURN(options.file_interval, call.parse_number("every", 1));
   ASSIGN_OR_RETURN(options.expected_event, parse_expected_event(call));
   if (options.file_interval == 0) return Error{ErrorCode::kInvalidArgument, "every must be at least 1"};
+  bool has_expected_time = call.get_parameters().has_field(kExpectedTimeParameter);
   if (const std::optional<std::string_view> text = call.get_fields().find_value("last-event-id")) {
-    ASSIGN_OR_RETURN(const pb::EventIdentity last_event, parse_event_id(*text));
+    const bool is_bare_number = text->find('-') == std::string_view::npos;
+    ASSIGN_OR_RETURN(const pb::EventIdentity last_event,
+                     parse_event_id(std::string(*text) + (is_bare_number ? "-0" : "")));
     options.from_sequence = last_event.sequence() + 1;
-    if (last_event.time_unix_ns() != 0) options.expected_event = last_event;
+    if (!is_bare_number) options.expected_event = last_event;
+    has_expected_time = has_expected_time || !is_bare_number;
+  }
+  // The command line checks its own options, and its mirror resumes from a checkpoint that it has verified.
+  const bool accepts_any_history =
+      call.get_parameters().has_field(kAnyHistoryParameter) || call.get_fields().has_field(kEntryField);
+  if (options.from_sequence > 1 && !accepts_any_history &&
+      !(has_expected_time && options.expected_event.sequence() >= options.from_sequence - 1)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a rollback can give sequence number {} to another event; send the last event's id in "
+                      "Last-Event-ID, or add the parameter {}",
+                      options.from_sequence, kAnyHistoryParameter);
   }
   options.from_sequence = std::max<std::uint64_t>(options.from_sequence, 1);
   return options;
@@ -150,7 +152,7 @@ class Follower {
     }
     BufferList messages = select_messages(*batch);
     next_sequence_ = batch->next_sequence;
-    if (batch->previous_event.sequence() != 0) previous_event_ = batch->previous_event;
+    advance_expected_event(previous_event_, batch->previous_event);
     if (messages.empty()) co_return Status{};
     co_return co_await call_.exchange.write_body(std::move(messages));
   }

@@ -10,6 +10,7 @@
 #include "s3/digest.h"
 #include "s3/errors.h"
 #include "s3/text_formats.h"
+#include "topology/event_identity.h"
 
 namespace paldera::s3 {
 namespace {
@@ -95,10 +96,7 @@ std::string format_event_message(const pb::Event& event, std::string_view datase
   // Every gateway formats every event that it serves, so this path builds no JSON tree.
   std::string text;
   const auto output = std::back_inserter(text);
-  fmt::format_to(output, "id: {}", event.sequence());
-  // A trimmed event has another time at each site.
-  if (event.type() != pb::EVENT_TYPE_TRIMMED && event.time_unix_ns() > 0)
-    fmt::format_to(output, "-{}", event.time_unix_ns());
+  fmt::format_to(output, "id: {}", format_event_id(get_event_identity(event)));
   fmt::format_to(output, "\nevent: {1}\ndata: {{\"sequence\":{0},\"type\":\"{1}\"", event.sequence(), type_name);
   append_name(text, "path",
               event.path().empty() && event.type() != pb::EVENT_TYPE_RENAME ? dataset_path : event.path());

@@ -83,20 +83,18 @@ class GatewayClientImpl final : public GatewayClient {
                                                          connection_.get_operation_deadline());
   }
 
-  Task<Result<pb::DatasetState>> follow_dataset(std::string dataset_path, std::uint64_t from_sequence,
-                                                EventVisitor visitor) override {
+  Task<Result<pb::DatasetState>> resume_dataset(std::string dataset_path, pb::EventIdentity expected_event,
+                                                std::uint64_t from_sequence, EventVisitor visitor) override {
     Status visit_status;
-    pb::EventIdentity last_event;
     const auto visit_event = [&](pb::Event event) -> Task<Status> {
       from_sequence = event.sequence() + 1;
-      last_event =
-          make_event_identity(event.sequence(), event.type() == pb::EVENT_TYPE_TRIMMED ? 0 : event.time_unix_ns());
+      advance_expected_event(expected_event, get_event_identity(event));
       co_return visit_status = co_await visitor(std::move(event));
     };
     while (true) {
       const Result<std::string> state = co_await read_stream(
           {dataset_path,
-           add_expected_event({{kFeedParameter, ""}, {"from", std::to_string(from_sequence)}}, last_event)},
+           add_expected_event({{kFeedParameter, ""}, {"from", std::to_string(from_sequence)}}, expected_event)},
           kNoDeadline, visit_event);
       CO_RETURN_IF_ERROR(visit_status);
       if (state.is_ok() && *state == "finished") co_return pb::DATASET_STATE_FINISHED;

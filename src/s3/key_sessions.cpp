@@ -51,8 +51,7 @@ Task<Result<std::shared_ptr<KeySession>>> KeySessions::open_session(Credentials 
                         .memory_budget_bytes = may_write(*session->principal) ? kWriterMemoryBytes : kReaderMemoryBytes,
                         .operation_timeout = kOperationTimeout,
                         .shared_budgets = &budgets_.transfers,
-                        .hides_open_files = true,
-                        .accepts_provisional_misses = true};
+                        .hides_open_files = true};
   CO_RETURN_IF_ERROR(co_await connect_client(*session, std::move(options)));
   co_return session;
 }

@@ -30,7 +30,7 @@ class KeyWalker {
   KeyWalker(Client& client, std::shared_ptr<const Principal> principal, ListingQuery query)
       : client_(client),
         principal_(std::move(principal)),
-        resolver_(client, /*is_for_listing=*/true),
+        resolver_(client, principal_, /*is_for_listing=*/true),
         query_(std::move(query)),
         position_(std::move(query_.start)) {}
 
@@ -80,10 +80,9 @@ class KeyWalker {
     return {std::move(key), std::move(path), std::move(trail), dataset_id};
   }
 
-  // Clients move or copy an empty directory only if it has a key. Deleting a key below a link would fail.
+  // Clients move or copy an empty directory only if it has a key.
   Directory add_marker(Directory directory, const pb::Entry& entry) const {
     if (has_directory_marker(client_.get_settings(), directory.path, entry) &&
-        (query_.lists_linked_markers || !directory.trail.has_links()) &&
         principal_->has_permission(pb::PERMISSION_READ, directory.path)) {
       directory.marker = ListedObject{.last_modified = get_last_modified(entry)};
     }
@@ -242,11 +241,7 @@ class KeyWalker {
         !status.has_error(ErrorCode::kPermissionDenied)) {
       CO_RETURN_IF_ERROR(status);
     }
-    // Clients send no request for an empty object, so it has the size that lstat() reports.
-    const std::string& text = link.symlink_target();
-    co_return ListedObject{.tag = {compute_checksum(as_byte_span(text)), text.size()},
-                           .last_modified = parent.trail.get_last_modified(link),
-                           .is_alias = true};
+    co_return ListedObject{.tag = get_unresolved_link_tag(link), .last_modified = get_last_modified(link)};
   }
 
   // Keeps what the page shows. If too much is retained, the entries end with the first one that may be a directory, and
@@ -297,7 +292,7 @@ class KeyWalker {
   std::size_t get_item_count() const { return page_.files.size() + page_.common_prefixes.size(); }
 
   static ListedObject describe_file(const pb::Entry& file, const LinkTrail& trail) {
-    return {.tag = get_entity_tag(file), .last_modified = trail.get_last_modified(file), .is_alias = trail.has_links()};
+    return {.tag = get_entity_tag(file), .last_modified = trail.get_last_modified(file)};
   }
 
   void add_file(std::string key, const pb::Entry& file, const LinkTrail& trail, const Sequences& sequences) {

@@ -9,6 +9,7 @@
 #include "s3/operations.h"
 #include "s3/upload_drafts.h"
 #include "topology/datasets.h"
+#include "topology/entry_identity.h"
 
 namespace paldera::s3 {
 namespace {
@@ -58,12 +59,14 @@ std::optional<EntityTag> find_self_copy_tag(const std::vector<Part>& parts) {
   return offset == tag->size ? tag : std::nullopt;
 }
 
-// Whether `entry`, the lookup of the upload's path, differs from what `part` was copied from.
-bool is_source_replaced(const Result<pb::Entry>& entry, const Part& part, EntityTag source_tag) {
+// Whether `entry`, the lookup of the upload's path, differs from the file that the parts were copied from.
+bool is_source_replaced(const Result<pb::Entry>& entry, EntityTag source_tag) {
   if (!entry.is_ok()) return true;
-  if (!entry->has_staged()) return false;
-  if (entry->type() != pb::ENTRY_TYPE_FILE) return part.own_file_tag.has_value();
-  return get_entity_tag(*entry) != source_tag;
+  return entry->has_staged() && (entry->type() != pb::ENTRY_TYPE_FILE || get_entity_tag(*entry) != source_tag);
+}
+
+Error make_changed_source_error(const Call& call) {
+  return make_error(ErrorCode::kConflict, "{} has changed since its parts were copied from it", call.get_path());
 }
 
 // After a success, a client that moves the object would delete it. s3fs, which uses aiobotocore, changes metadata only
@@ -90,10 +93,8 @@ Task<Status> copy_part(Call& call, Part& part, FileWriter& writer) {
                          size);
   }
   part.has_incomplete_source = source->get_entry().is_incomplete();
-  if (source->get_entry().path() == call.get_path()) part.own_file_tag = get_entity_tag(source->get_entry());
-  // For a link, the key differs from the path of the source's entry.
-  CO_ASSIGN_OR_RETURN(const Resource source_key, parse_copy_source(call));
-  if (source_key.path == call.get_path() || source->get_entry().path() == call.get_path()) {
+  if (source->get_entry().path() == call.get_path()) {
+    part.own_file_tag = get_entity_tag(source->get_entry());
     // An append, also one of no bytes, starts with a copy that has no range.
     part.self_copy_source = range ? format_source_range(get_entity_tag(source->get_entry()), range->offset) : "true";
   }
@@ -185,9 +186,15 @@ Task<Result<pb::Entry>> confirm_repeated_parts(Call& call, const std::vector<Par
   co_return co_await call.get_client().confirm_repeated_write(call.get_path(), tag.size, tag.checksum, read_block);
 }
 
-// Removes the parts that it consumes from `upload`.
-Task<Result<pb::Entry>> write_parts(Call& call, Upload& upload, const std::vector<Part>& parts, EntityTag tag) {
+// Removes the parts that it consumes from `upload`. If `source` is a staged file, only that version may be replaced.
+Task<Result<pb::Entry>> write_parts(Call& call, Upload& upload, const std::vector<Part>& parts, EntityTag tag,
+                                    pb::Entry source) {
   pb::Mutation mutation;
+  if (source.has_staged()) {
+    pb::ExpectedEntry& expected = *mutation.add_expected_entries();
+    expected = make_expected_entry(call.get_path(), source);
+    expected.mutable_identity()->set_staged_version(source.staged().version());
+  }
   pb::WriteFile& write = *mutation.mutable_write_file();
   write.set_path(call.get_path());
   write.set_size(tag.size);
@@ -207,6 +214,7 @@ Task<Result<pb::Entry>> write_parts(Call& call, Upload& upload, const std::vecto
     write.set_accepts_identical(true);
     result = co_await call.apply_mutation(mutation);
   }
+  if (source.has_staged() && result.has_error(ErrorCode::kExpired)) co_return make_changed_source_error(call);
   const std::set<std::uint64_t> consumed_ids(write.part_draft_ids().begin(), write.part_draft_ids().end());
   Result<pb::Entry> entry = result.is_ok() ? Result<pb::Entry>(result->entry()) : result.get_error();
   if (result.has_error(ErrorCode::kAlreadyExists) && accepts_identical) {
@@ -243,14 +251,12 @@ Task<Result<pb::Entry>> publish_parts(Call& call, const std::vector<Part>& reque
     if (source_tag) CO_RETURN_IF_ERROR(co_await check_self_copy(call, upload));
     entry = co_await call.get_client().look_up_local_entry(call.get_path());
     if (!entry.has_error(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(entry);
-    is_outdated = is_source_replaced(entry, parts.front(), *copied_tag);
+    is_outdated = is_source_replaced(entry, *copied_tag);
   }
   // A replacement would drop the staged file's attributes, hard links and `incomplete` mark.
   const bool keeps_file = entry.is_ok() && entry->has_staged() && get_entity_tag(*entry) == source_tag;
-  if (is_outdated || has_mixed_source_versions(parts)) {
-    co_return make_error(ErrorCode::kConflict, "{} has changed since its parts were copied from it", call.get_path());
-  }
-  if (!keeps_file) entry = co_await write_parts(call, upload, parts, tag);
+  if (is_outdated || has_mixed_source_versions(parts)) co_return make_changed_source_error(call);
+  if (!keeps_file) entry = co_await write_parts(call, upload, parts, tag, *entry);
   if (entry.has_error(ErrorCode::kExpired)) co_return Error{kNoSuchUpload, entry.get_error().message};
   // Clients change the metadata of a large object by copying it onto itself in parts.
   const bool replaces_metadata = std::ranges::count(parts, std::string(), &Part::self_copy_source) == 0;

@@ -38,38 +38,15 @@ Task<bool> may_have_linked_parent(Client& client, std::string path) {
   co_return !parent.is_ok() || parent->type() == pb::ENTRY_TYPE_SYMLINK;
 }
 
-Task<bool> is_name_free_for_upload(Client& client, std::string path) {
-  const Result<NameState> name = co_await client.look_up_name(path, LookupPurpose::kExistenceCheck);
-  if (!name.is_ok() || name->entry) co_return false;
-  // The nearest existing ancestor may be a link.
-  while (get_path_depth(path) > 1) {
-    path = std::string(get_parent_path(path));
-    const Result<pb::Entry> ancestor = co_await client.look_up_local_entry(path);
-    if (!ancestor.has_error(ErrorCode::kNotFound)) {
-      co_return ancestor.is_ok() && ancestor->type() == pb::ENTRY_TYPE_DIRECTORY;
-    }
-  }
-  co_return true;
-}
-
-Task<bool> is_request_for_free_name(Call& call, std::string path) {
-  const auto& method = call.exchange.get_request().method;
-  if ((method != "HEAD" && method != "GET") || call.get_fields().has_field(kEntryField)) co_return false;
-  co_return co_await is_name_free_for_upload(call.get_client(), std::move(path));
-}
-
 Task<Result<OpenObject>> open_object(Call& call, std::string path) {
   auto reader = co_await open_file(call, path);
-  if (reader.has_error(ErrorCode::kPrimaryUnreachable) && co_await is_request_for_free_name(call, path)) {
-    co_return make_error(ErrorCode::kNotFound, "{} is not at this site", path);
-  }
   LinkTrail trail;
   bool is_directory = reader.has_error(ErrorCode::kIsDirectory);
   // A key that cannot follow a redirect gets none for a name that is a link or a directory at the primary.
   const bool is_unproxied =
       reader.has_error(ErrorCode::kNotReplicated) && call.session->principal->get_key().proxies_reads();
   if (!reader.is_ok() && (is_unproxied || co_await needs_resolution(call, path, reader.get_error().code))) {
-    LinkResolver resolver(call.get_client());
+    LinkResolver resolver(call.get_client(), call.session->principal);
     CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await resolver.resolve_path(path, trail));
     is_directory = entry.type() == pb::ENTRY_TYPE_DIRECTORY;
     if (!is_directory && trail.has_links()) reader = co_await open_file(call, entry.path());

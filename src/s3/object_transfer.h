@@ -17,11 +17,6 @@ struct OpenObject {
 Task<Result<OpenObject>> open_object(Call& call, std::string path);
 // For a `path` that does not name a file or a directory: false if no link can be among its ancestors.
 Task<bool> may_have_linked_parent(Client& client, std::string path);
-// Uploading clients send a HEAD or list their target first. For a `path` whose lookup has failed with
-// kPrimaryUnreachable: whether those requests may call it absent. See LookupPurpose::kExistenceCheck.
-Task<bool> is_name_free_for_upload(Client& client, std::string path);
-// The same, but false unless `call` is a HEAD or GET of another client than the command line.
-Task<bool> is_request_for_free_name(Call& call, std::string path);
 // Reads at the key's share of the gateway's read rate. Ends when the key expires or is revoked.
 Task<Status> stream_object(GatewayContext& gateway, KeySession& session, FileReader& reader, ByteRange range,
                            FileReader::Consumer consumer);

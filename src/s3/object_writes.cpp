@@ -1,14 +1,14 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "base/condition.h"
 #include "base/path.h"
 #include "io/base64.h"
 #include "s3/implicit_directories.h"
-#include "s3/key_walker.h"
 #include "s3/md5_cache.h"
-#include "s3/object_aliases.h"
 #include "s3/object_metadata.h"
 #include "s3/object_transfer.h"
 #include "s3/operations.h"
+#include "s3/self_copy_guard.h"
 #include "topology/datasets.h"
 
 namespace paldera::s3 {
@@ -23,6 +23,63 @@ Task<Result<std::unique_ptr<FileWriter>>> create_object(Call& call, const pb::At
                                         .accepts_identical = !call.get_fields().has_field("if-none-match"),
                                         .recovers_after_finish = false,
                                         .check_caller = call.get_caller_check()});
+}
+
+// `entry` is the outcome of the close, and `checksums` are the verified fields of the request.
+struct StoredPayload {
+  Result<pb::Entry> entry;
+  http::Fields checksums;
+};
+
+// A PUT of the bytes that its name already has needs no space. Returns `refusal` for any other.
+Task<Result<StoredPayload>> confirm_repeated_payload(Call& call, Error refusal) {
+  const http::Fields& fields = call.get_fields();
+  const std::optional<std::uint64_t> size = http::parse_unsigned(
+      fields.find_value("x-amz-decoded-content-length").value_or(fields.get_value("content-length")));
+  if (!size || fields.has_field("if-none-match")) co_return refusal;
+  std::optional<Result<pb::Entry>> entry;
+  AsyncQueue<Buffer> blocks;
+  bool needs_block = false;
+  Condition changed;
+  const auto read_block = [&]() -> Task<Result<Buffer>> {
+    needs_block = true;
+    changed.notify_all();
+    co_return co_await blocks.pop();
+  };
+  const auto wait_for_comparison = [&]() -> Task<Status> {
+    while (!entry && !needs_block) co_await changed.wait();
+    const bool is_refused = entry && (!entry->is_ok() || (*entry)->is_lost() || (*entry)->has_staged());
+    co_return is_refused ? Status(refusal) : Status{};
+  };
+  const auto compare_block = [&](Buffer block) -> Task<Status> {
+    needs_block = false;
+    blocks.push(std::move(block));
+    return wait_for_comparison();
+  };
+  TaskGroup tasks;
+  tasks.spawn_task([&]() -> Task<void> {
+    entry = co_await call.get_client().confirm_repeated_write(call.get_path(), *size, std::nullopt, read_block);
+    changed.notify_all();
+  });
+  // The body is not requested unless the name has a file of its size.
+  CO_RETURN_IF_ERROR(co_await wait_for_comparison());
+  CO_ASSIGN_OR_RETURN(http::Fields checksums, co_await call.receive_payload(*size, compare_block));
+  // The empty block ends a comparison that expects more bytes.
+  CO_RETURN_IF_ERROR(co_await compare_block(Buffer()));
+  co_return StoredPayload{entry.value_or(refusal), std::move(checksums)};
+}
+
+Task<Result<StoredPayload>> store_payload(Call& call, pb::Attributes attributes) {
+  Result<std::unique_ptr<FileWriter>> created = co_await create_object(call, attributes);
+  if (created.has_error(ErrorCode::kFull)) co_return co_await confirm_repeated_payload(call, created.get_error());
+  CO_ASSIGN_OR_RETURN(const auto writer, std::move(created));
+  CO_ASSIGN_OR_RETURN(http::Fields checksums, co_await call.receive_payload(kMaxFileBytes, [&](Buffer data) {
+    return writer->append_data(std::move(data));
+  }));
+  store_fields(checksums, attributes);
+  writer->set_attributes(attributes);
+  Result<pb::Entry> entry = co_await writer->close_file();
+  co_return StoredPayload{std::move(entry), std::move(checksums)};
 }
 
 // kAlreadyExists for any entry at `path`. MakeDirectory with creates_parents would accept a directory.
@@ -119,12 +176,9 @@ Task<Result<pb::Entry>> copy_directory_marker(Call& call, bool replaces_metadata
 Task<Result<pb::Entry>> copy_source_file(Call& call, bool replaces_metadata) {
   CO_RETURN_IF_ERROR(check_object_write(call));
   CO_ASSIGN_OR_RETURN(const auto source, co_await open_copy_source(call));
-  // For a link, the key differs from the path of the source's entry.
-  CO_ASSIGN_OR_RETURN(const Resource source_key, parse_copy_source(call));
-  const bool has_same_key = source_key.path == call.get_path();
+  const bool has_same_key = source->get_entry().path() == call.get_path();
   // After a success, a client that moves the object would delete it.
-  if ((has_same_key || source->get_entry().path() == call.get_path()) &&
-      !(replaces_metadata && has_own_metadata(call.get_fields()))) {
+  if (has_same_key && !(replaces_metadata && has_own_metadata(call.get_fields()))) {
     co_return make_error(kInvalidRequest,
                          "a copy of {} onto itself needs x-amz-metadata-directive: REPLACE and new metadata",
                          call.get_path());
@@ -150,39 +204,13 @@ Task<Status> copy_object(Call& call) {
   co_return co_await call.send_document(document);
 }
 
-// The key is listed, so success would be false. Deleting its file would also delete another key, the link's target.
-Task<Status> refuse_linked_object(const Call& call, Resource resource) {
-  const std::string& path = resource.path;
-  Client& client = call.get_client();
-  if (!resource.names_directory && !co_await may_have_linked_parent(client, path)) co_return Status{};
-  LinkResolver resolver(client);
+// Read-only keys list such a key, so success would be false. Deleting its file would also delete the link's target.
+Task<Status> refuse_linked_object(const Call& call, std::string path) {
+  if (!co_await may_have_linked_parent(call.get_client(), path)) co_return Status{};
+  LinkResolver resolver(call.get_client(), call.session->principal);
   LinkTrail trail;
-  const Result<pb::Entry> entry = co_await resolver.resolve_path(path, trail);
-  const bool has_other_type = entry.is_ok() && (entry->type() == pb::ENTRY_TYPE_DIRECTORY) != resource.names_directory;
-  if (!trail.has_links() || has_other_type) co_return Status{};
-  // A link to a directory is listed only once it dangles, so a recursive deletion must delete its files first.
-  if (!resource.names_directory) {
-    const Status removal = co_await remove_alias(call, path, trail, entry);
-    if (!removal.is_ok() && is_transient(removal.get_error().code)) co_return removal;
-  }
-  if (entry.is_ok() && !resource.names_directory) {
-    co_return make_error(kParentIsLink, "{} lies below a symbolic link; delete the link, or the file {}", path,
-                         entry->path());
-  }
-  // rclone's purge may just have deleted the target. After an error it lists again, and finds a link that now dangles.
-  if (!requires_md5(call.get_fields())) co_return Status{};
-  // "name/" is the only key of a link to an empty directory, so its deletion is that of the link.
-  if (entry.is_ok() && trail.link_paths.front() == path &&
-      call.session->principal->has_permission(pb::PERMISSION_READ, entry->path()) &&
-      has_directory_marker(client.get_settings(), entry->path(), *entry)) {
-    const ListRequest request{.path = entry->path(), .limit = 1};
-    const auto page = co_await client.list_directory(request);
-    if (page.is_ok() && page->entries().empty() && !page->has_more()) {
-      CO_RETURN_IF_ERROR(co_await check_single_deletion(call, path));
-      const Status removal = co_await call.remove_entry(path, /*is_directory=*/false);
-      co_return removal.has_error(ErrorCode::kNotFound) ? Status{} : removal;
-    }
-  }
+  static_cast<void>(co_await resolver.resolve_path(std::string(get_parent_path(path)), trail));
+  if (!trail.has_links()) co_return Status{};
   co_return make_error(kParentIsLink, "{} lies below the symbolic link {}; delete the link", path,
                        trail.link_paths.front());
 }
@@ -194,10 +222,7 @@ Task<Status> delete_resource(const Call& call, Result<Resource> resource, bool i
     CO_RETURN_IF_ERROR(co_await check_single_deletion(call, resource->path));
   }
   const Status status = co_await call.remove_entry(resource->path, resource->names_directory);
-  if (status.has_error(ErrorCode::kNotFound) ||
-      (resource->names_directory && status.has_error(ErrorCode::kNotDirectory))) {
-    co_return co_await refuse_linked_object(call, *resource);
-  }
+  if (status.has_error(ErrorCode::kNotFound)) co_return co_await refuse_linked_object(call, resource->path);
   const bool is_absent = status.has_error(ErrorCode::kIsDirectory) || status.has_error(ErrorCode::kNotDirectory);
   co_return is_absent ? Status{} : status;
 }
@@ -219,13 +244,9 @@ Task<Status> put_object(Call& call) {
   if (call.resource.names_directory) co_return co_await put_directory_marker(call);
   CO_RETURN_IF_ERROR(check_object_write(call));
   CO_ASSIGN_OR_RETURN(pb::Attributes attributes, parse_metadata(call.get_fields()));
-  CO_ASSIGN_OR_RETURN(const auto writer, co_await create_object(call, attributes));
-  CO_ASSIGN_OR_RETURN(const http::Fields checksums, co_await call.receive_payload(kMaxFileBytes, [&](Buffer data) {
-    return writer->append_data(std::move(data));
-  }));
-  store_fields(checksums, attributes);
-  writer->set_attributes(attributes);
-  CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await conclude_close(call, co_await writer->close_file(), attributes));
+  CO_ASSIGN_OR_RETURN(const StoredPayload payload, co_await store_payload(call, attributes));
+  store_fields(payload.checksums, attributes);
+  CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await conclude_close(call, payload.entry, attributes));
   // rclone asks for the digest next, and receive_payload() has verified this one.
   if (const auto md5 = call.get_fields().find_value("content-md5"); md5 && requires_md5(call.get_fields())) {
     if (std::optional<std::string> digest = decode_base64(*md5)) {
@@ -233,7 +254,7 @@ Task<Status> put_object(Call& call) {
     }
   }
   http::Fields fields = describe_object(entry, call.get_site_role());
-  for (const auto& [name, value] : checksums) fields.add_field(name, value);
+  for (const auto& [name, value] : payload.checksums) fields.add_field(name, value);
   co_return co_await call.exchange.send_response({200, std::move(fields)});
 }
 

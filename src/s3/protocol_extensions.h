@@ -10,6 +10,8 @@ inline constexpr char kFileIdParameter[] = "paldera-file-id";
 // With kRemoteSafeParameter: the only event to wait for.
 inline constexpr char kExpectedSequenceParameter[] = "expected-sequence";
 inline constexpr char kExpectedTimeParameter[] = "expected-time-ns";
+// With kFeedParameter: accept a sequence number without the time of the event before it.
+inline constexpr char kAnyHistoryParameter[] = "any-history";
 // With kRemoteSafeParameter: send an "awaited" message for the events that the wait depends on.
 inline constexpr char kAwaitedEventsParameter[] = "awaited-events";
 // The responses to these five are serialized Protocol Buffers messages.

@@ -74,7 +74,7 @@ Task<Status> RemoteSafeWait::add_request_path() {
   if (status.is_ok()) status = co_await wait_for_arrival();
   // A path below a link has no entry of its own.
   if (!is_absent(status)) CO_RETURN_IF_ERROR(status);
-  LinkResolver resolver(client_);
+  LinkResolver resolver(client_, /*reader=*/nullptr);
   LinkTrail trail;
   const Result<pb::Entry> target = co_await resolver.resolve_path(path, trail);
   if (trail.has_links() || has_server_error(target)) {
@@ -96,10 +96,7 @@ Task<Status> RemoteSafeWait::add_path(std::string path, bool is_required) {
   if (pending_paths_.contains(path)) co_return Status{};
   const Status status = co_await client_.wait_until_remote_safe(path, TimePoint{});
   if (!status.has_error(ErrorCode::kTimeout)) co_return status;
-  // Format 1 does not report the times that identify events, and only those tell a rollback from a deletion.
-  const bool identifies_events = client_.get_view().get_format_version() >= 2;
-  pending_paths_.emplace(path, is_required || !identifies_events);
-  if (!identifies_events) co_return Status{};
+  pending_paths_.emplace(path, is_required);
   std::vector<std::string> paths{std::move(path)};
   const auto results = co_await fetch_pending_events(client_, std::move(paths));
   CO_RETURN_IF_ERROR(results);
@@ -137,7 +134,7 @@ Task<Status> RemoteSafeWait::add_tree_links(std::string path) {
 }
 
 Task<Status> RemoteSafeWait::add_listed_link(pb::Entry link) {
-  LinkResolver resolver(client_);
+  LinkResolver resolver(client_, /*reader=*/nullptr);
   LinkTrail trail;
   const Result<pb::Entry> target = co_await resolver.resolve_link(std::move(link), trail);
   if (has_server_error(target)) co_return target.get_error();

@@ -279,6 +279,17 @@ Task<Status> EtcdMember::check_state_directory_is_writable() {
   });
 }
 
+Task<Result<std::uint64_t>> EtcdMember::read_free_bytes() {
+  co_return co_await loop_.run_blocking([directory = data_directory_]() -> Result<std::uint64_t> {
+    std::error_code error;
+    const std::uint64_t free_bytes = std::filesystem::space(directory, error).available;
+    if (error)
+      return make_error(ErrorCode::kIoError, "cannot read the free space of {}: {}", directory.string(),
+                        error.message());
+    return free_bytes;
+  });
+}
+
 Task<bool> EtcdMember::check_directory() {
   if (!is_directory_intact_) co_return false;
   const std::string expected_stamp = std::exchange(directory_stamp_, generate_token(loop_.get_runtime().random));

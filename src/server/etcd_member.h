@@ -59,6 +59,7 @@ class EtcdMember {
   // such as a lack of descriptors or space, proves nothing.
   Task<bool> check_directory();
   Task<Status> check_state_directory_is_writable();
+  Task<Result<std::uint64_t>> read_free_bytes();
 
  private:
   EtcdMember(EventLoop& loop, const SiteConfig& site, const ServerConfig& server, std::filesystem::path program);

@@ -16,6 +16,7 @@ constexpr std::int64_t kMaxDisarmedBytes = kQuotaBytes / 10 * 9;
 constexpr std::int64_t kRetainedRevisionCount = 1000;
 // A defragmentation blocks the member, so it must free at least this part of the file.
 constexpr std::int64_t kMinFreeDivisor = 4;
+constexpr std::int64_t kDefragmentationMarginBytes = 128 * kMiB;
 constexpr Duration kCallTimeout = 60s;
 constexpr const char* kStatusTarget = "/v3/maintenance/status";
 constexpr const char* kAlarmTarget = "/v3/maintenance/alarm";
@@ -31,8 +32,8 @@ bool has_space_alarm(const json& status) {
 }  // namespace
 
 EtcdSpaceReclaimer::EtcdSpaceReclaimer(Clock& clock, EtcdClient& client, std::string address, Duration period,
-                                       std::function<bool()> is_member_healthy)
-    : clock_(clock), client_(client), address_(std::move(address)) {
+                                       std::function<bool()> is_member_healthy, FreeSpaceReader read_free_bytes)
+    : clock_(clock), client_(client), address_(std::move(address)), read_free_bytes_(std::move(read_free_bytes)) {
   tasks_.spawn_task(run_checks(period, std::move(is_member_healthy)));
 }
 
@@ -61,7 +62,7 @@ Task<Status> EtcdSpaceReclaimer::reclaim_space() {
   }
   if (!has_alarm_ && get_json_integer(status, "dbSize") < kReclaimThresholdBytes) co_return Status{};
 
-  // The alarm has stopped all writes, so no read needs an earlier revision.
+  // The retained revisions alone may fill the quota. A change in progress may then end with an unknown outcome.
   const std::int64_t revision =
       get_json_integer(get_json_field(status, "header"), "revision") - (has_alarm_ ? 0 : kRetainedRevisionCount);
   if (revision > 0) {
@@ -74,6 +75,13 @@ Task<Status> EtcdSpaceReclaimer::reclaim_space() {
   const std::int64_t size_bytes = get_json_integer(status, "dbSize");
   // dbSizeInUse falls only with a later commit than the compaction's, which the alarm may prevent.
   if (is_new_alarm || size_bytes - get_json_integer(status, "dbSizeInUse") >= size_bytes / kMinFreeDivisor) {
+    // etcd writes a copy of the data in use, and panics if that runs out of space.
+    const std::int64_t required_bytes = get_json_integer(status, "dbSizeInUse") + kDefragmentationMarginBytes;
+    CO_ASSIGN_OR_RETURN(const std::uint64_t free_bytes, co_await read_free_bytes_());
+    if (std::cmp_less(free_bytes, required_bytes)) {
+      co_return make_error(ErrorCode::kFull, "a defragmentation needs {} bytes, but free_bytes={}", required_bytes,
+                           free_bytes);
+    }
     CO_RETURN_IF_ERROR(co_await call_member("/v3/maintenance/defragment"));
     CO_ASSIGN_OR_RETURN(status, co_await call_member(kStatusTarget));
     log_info("defragmented the etcd member from {} to {} bytes", size_bytes, get_json_integer(status, "dbSize"));

@@ -8,13 +8,17 @@
 
 namespace paldera {
 
-// Keeps the database of one etcd member below its quota. etcd never shrinks that file, and once the file has reached
-// the quota, the whole cluster refuses writes until the NOSPACE alarm is disarmed.
+// Keeps the database of one etcd member below its quota. etcd never shrinks that file. At the quota it raises the
+// NOSPACE alarm, which refuses writes until it is disarmed, except nested transactions: etcd 3.4 checks neither for
+// them.
 class EtcdSpaceReclaimer {
  public:
+  // Returns the available bytes of the member's file system.
+  using FreeSpaceReader = std::function<Task<Result<std::uint64_t>>()>;
+
   // Examines the member at the client address `address` every `period`, if `is_member_healthy` returns true.
   EtcdSpaceReclaimer(Clock& clock, EtcdClient& client, std::string address, Duration period,
-                     std::function<bool()> is_member_healthy);
+                     std::function<bool()> is_member_healthy, FreeSpaceReader read_free_bytes);
 
   bool has_alarm() const { return has_alarm_; }
 
@@ -27,6 +31,7 @@ class EtcdSpaceReclaimer {
   Clock& clock_;
   EtcdClient& client_;
   std::string address_;
+  FreeSpaceReader read_free_bytes_;
   bool has_alarm_ = false;
   TaskGroup tasks_;
 };

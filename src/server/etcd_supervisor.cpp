@@ -37,8 +37,9 @@ EtcdSupervisor::EtcdSupervisor(Clock& clock, ClusterView& view, RpcServer& rpc_s
           choose_initial_etcd_members(make_configured_map(site, ""),
                                       get_etcd_member_count(site.settings.parity_chunk_count(), site.servers.size()))),
       no_quorum_since_(clock_.get_time()),
-      space_reclaimer_(clock_, client, server.etcd_client_address, kMembershipPollPeriod * failure_timeout_,
-                       [this] { return is_healthy_voter_; }) {
+      space_reclaimer_(
+          clock_, client, server.etcd_client_address, kMembershipPollPeriod * failure_timeout_,
+          [this] { return is_healthy_voter_; }, [this] { return member_.read_free_bytes(); }) {
   rpc_server_.register_method<pb::GetEtcdHostState>(
       Access::kServer,
       [this](CallContext&, pb::GetEtcdHostState::Request) -> Task<Result<pb::GetEtcdHostState::Response>> {

@@ -53,11 +53,12 @@ Task<void> HeartbeatExchange::exchange_heartbeat(ServerId server_id, pb::ShardHe
 pb::ShardHeartbeat::Response HeartbeatExchange::process_heartbeat(const pb::ShardHeartbeat::Request& request,
                                                                   pb::ShardHeartbeat::Response response) {
   const ServerId sender_id{request.sender_id()};
+  const bool proves_contact = !request.is_unanswered() && !listeners_.is_unreachable(sender_id);
   for (int index = 0; index < request.shards_size(); ++index) {
     const pb::ShardHeartbeat::Shard& heartbeat = request.shards(index);
     if (heartbeat.shard_id() >= replicas_.size()) continue;
     Replica& replica = replicas_[heartbeat.shard_id()];
-    replica.process_heartbeat(sender_id, !request.is_unanswered(), heartbeat);
+    replica.process_heartbeat(sender_id, proves_contact, heartbeat);
     *response.mutable_shards(index)->mutable_status() = replica.get_status(heartbeat.revision());
   }
   const bool is_peer = sender_id != host_.server_id && host_.view.find_server(sender_id) != nullptr;

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "shardlog/listener_prober.h"
 #include "shardlog/replica.h"
 
 namespace paldera::shardlog {
@@ -13,7 +14,8 @@ namespace paldera::shardlog {
 class HeartbeatExchange {
  public:
   // `replicas` is indexed by shard, and is empty while the replicas are not started.
-  HeartbeatExchange(HostContext& host, std::deque<Replica>& replicas) : host_(host), replicas_(replicas) {}
+  HeartbeatExchange(HostContext& host, std::deque<Replica>& replicas, const ListenerProber& listeners)
+      : host_(host), replicas_(replicas), listeners_(listeners) {}
 
   // To every peer that has no heartbeat outstanding.
   void send_heartbeats();
@@ -33,6 +35,7 @@ class HeartbeatExchange {
 
   HostContext& host_;
   std::deque<Replica>& replicas_;
+  const ListenerProber& listeners_;
   std::map<ServerId, Link> links_;
   std::set<ServerId> watched_servers_;
   TaskGroup tasks_;

@@ -51,6 +51,28 @@ TEST_F(LaggingServerTest, LeaderIsReplacedBeforeTheFailureTimeout) {
   EXPECT_NE(site_.get_record().leader_id(), 1);
 }
 
+TEST_F(LaggingServerTest, LeaderThatReceivesNoCallsIsReplacedOnceWithinOneSecond) {
+  site_.block_listener(1);
+  site_.world.run_for(1s);
+  const std::uint32_t leader_id = site_.get_record().leader_id();
+  EXPECT_NE(leader_id, 1);
+  const std::uint64_t count = site_.get_acknowledged_count(0);
+  for (int step = 0; step < 100; ++step) {
+    site_.world.run_for(100ms);
+    ASSERT_EQ(site_.get_record().leader_id(), leader_id);
+  }
+  EXPECT_GT(site_.get_acknowledged_count(0), count);
+  EXPECT_LT(site_.take_longest_latency(), 1s);
+}
+
+TEST_F(LaggingServerTest, LeaderThatOnlyTheClientCannotReachKeepsItsShard) {
+  const std::uint64_t epoch = site_.get_record().epoch();
+  site_.world.get_network().set_blocked("client", site_.get_host(1).get_name(), true);
+  site_.world.run_for(5s);
+  EXPECT_GT(site_.leader_query_count, 0U);
+  EXPECT_EQ(site_.get_record().epoch(), epoch);
+}
+
 TEST_F(LaggingServerTest, ServersThatWereDescheduledWaitForTheWholeFailureTimeout) {
   const std::uint64_t epoch = site_.get_record().epoch();
   pause_servers({1, 2, 3, 4, 5, 6, 7, 8}, 200ms);

@@ -70,6 +70,7 @@ class ReplicaHost final : public ShardHost {
     stopped_.notify_all();
     tasks_.cancel_tasks();
     heartbeats_.stop_heartbeats();
+    listeners_.stop_probes();
     stop_store_users();
   }
 
@@ -161,6 +162,7 @@ class ReplicaHost final : public ShardHost {
       if (request.shard_ids_size() == 1 && !state.is_replica()) {
         co_await replica->refresh_stale_record(2 * host_.get_failure_timeout());
       }
+      if (state.is_replica()) listeners_.start_probe(state.get_leader_id());
       pb::FindShardLeaders::Hint& hint = *response.add_hints();
       hint.set_epoch(state.get_record().epoch());
       hint.set_leader_id(state.get_record().leader_id());
@@ -319,7 +321,8 @@ class ReplicaHost final : public ShardHost {
   Condition stopped_;
   std::deque<Replica> replicas_;
   SnapshotServer snapshots_{host_};
-  HeartbeatExchange heartbeats_{host_, replicas_};
+  ListenerProber listeners_{host_, replicas_};
+  HeartbeatExchange heartbeats_{host_, replicas_, listeners_};
   TaskGroup tasks_;
 };
 

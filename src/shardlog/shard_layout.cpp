@@ -21,15 +21,12 @@ std::vector<ServerId> get_home_servers(const ClusterView& view, ShardId shard_id
   const FailureDomains& domains = view.get_domains();
   std::vector<ServerId> site_servers = domains.get_interleaved_servers();
   if (site_servers.empty()) return {};
-  // Servers of format 1 know no domains, and leaders that disagree on the home servers hand a shard back and forth.
-  const bool is_spread = view.get_format_version() >= 2;
-  if (!is_spread) std::ranges::sort(site_servers, {}, [&](ServerId server_id) { return view.find_server(server_id); });
   const pb::SiteSettings& settings = view.get_settings();
   const std::uint64_t shard_index = to_integer(shard_id);
   const std::uint64_t leader_index = shard_index * site_servers.size() / std::max(settings.shard_count(), 1U);
   std::ranges::rotate(site_servers,
                       site_servers.begin() + static_cast<std::ptrdiff_t>(leader_index % site_servers.size()));
-  std::vector<ServerId> servers = Spread(domains, is_spread ? domains.get_copy_limits() : SpreadLimits())
+  std::vector<ServerId> servers = Spread(domains, domains.get_copy_limits())
                                       .add_best_candidates(std::move(site_servers), settings.parity_chunk_count() + 1);
   // The rotation spreads the shards of a failed leader over its followers.
   const std::span followers = std::span(servers).subspan(1);

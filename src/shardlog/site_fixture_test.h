@@ -39,6 +39,7 @@ class SiteFixture final : private StateMachine {
   void set_paused(int server, bool is_paused) { get_host(server).get_clock().set_paused(is_paused); }
   // One direction. kEtcd is a valid destination.
   void set_blocked(int source, int destination, bool is_blocked = true);
+  void block_listener(int server) { world.get_network().block_listeners(get_host_name(server)); }
   void partition_servers(const std::vector<int>& first_side, const std::vector<int>& second_side);
   // Ends partitions, pauses and the faults of etcd, replaces dead devices and starts all servers.
   void heal_site();

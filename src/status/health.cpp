@@ -18,7 +18,8 @@ using Lines = std::vector<std::string>;
 using pb::SiteStatus;
 
 constexpr double kCapacityWarningFraction = 0.8;
-constexpr double kClockOffsetWarningSeconds = 600;  // A capability is valid for an hour.
+constexpr std::uint64_t kHistoryWaitAlertSeconds = 30;  // Longer than a normal start.
+constexpr double kClockOffsetWarningSeconds = 600;      // A capability is valid for an hour.
 constexpr double kThrottlingWarningSeconds = 600;
 constexpr double kStagedAgeWarningSeconds = 24 * 3600;
 constexpr double kBacklogWarningSeconds = 4 * 3600;
@@ -191,6 +192,11 @@ constexpr HealthCondition kConditions[] = {
      [](const SiteStatus& status) {
        return describe_count("Datasets that have diverged between the sites", status.diverged_dataset_count(),
                              "; see `paldera admin diverged`");
+     }},
+    {"history_unknown", Severity::kCritical,
+     [](const SiteStatus& status) {
+       return describe_if(status.history_wait_seconds() >= kHistoryWaitAlertSeconds,
+                          "Users wait for a comparison with the peer site; see `paldera admin confirm-history`");
      }},
     {"peer_unreachable", Severity::kWarning,
      [](const SiteStatus& status) {

@@ -13,12 +13,17 @@ const REQUEST_TIMEOUT_MS = 15000;
 const STALE_AGE_MS = 10000;
 let refreshTime = Date.now();
 
+function hasSelection() {
+  const selection = getSelection();
+  return !selection.isCollapsed && selection.containsNode(document.querySelector("main"), true);
+}
+
 async function refreshPage() {
   try {
     const response = await fetch(location.href, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
     const page = new DOMParser().parseFromString(await response.text(), "text/html");
     const main = page.querySelector("main");
-    if (main) {
+    if (main && !hasSelection()) {
       const shownForm = document.getElementById("token-form");
       const form = page.getElementById("token-form");
       if (form && !shownForm) document.querySelector("main").before(form);
@@ -36,6 +41,7 @@ async function refreshPage() {
 function updateBanner() {
   const ageMs = Date.now() - refreshTime;
   document.body.classList.toggle("stale", ageMs > STALE_AGE_MS);
+  document.body.classList.toggle("selected", hasSelection());
   document.getElementById("stale-age").textContent = Math.round(ageMs / 1000);
 }
 

@@ -34,6 +34,8 @@ svg { display: block; width: 100%; height: 90px; overflow: visible; border: soli
 path { fill: none; stroke: currentColor; stroke-width: 2px; stroke-linecap: round; stroke-linejoin: round;
   vector-effect: non-scaling-stroke; }
 .series0 { color: var(--accent); } .series1 { color: #b0489c; } .series2 { color: #12908e; }
+#plot-rates path.series0 { stroke-width: 6px; } #plot-rates path.series2 { stroke-dasharray: 2 6; }
+.selected #no-answer, body:not(.selected) #selection { display: none; }
 .axis { display: flex; justify-content: space-between; gap: 8px; }
 .rate { white-space: nowrap; }
 .beamlines { display: grid; gap: 8px 20px; grid-template-columns: repeat(auto-fill, minmax(220px, 1fr)); }

@@ -27,8 +27,10 @@ std::string format_document(std::string_view title, const Html& form, const Html
   return fmt::format(
       R"(<!doctype html><html lang="en"><head><meta charset="utf-8">)"
       R"(<meta name="viewport" content="width=device-width, initial-scale=1">{}<title>{}</title><style>{}</style></head>)"
-      R"(<body><p id="stale" role="alert">These figures are <span id="stale-age"></span> s old: this server does not )"
-      "answer. Open the page of another server.</p><h1>{}</h1>{}<main>{}</main></body></html>\n",
+      R"(<body><p id="stale" role="alert">These figures are <span id="stale-age"></span> s old: )"
+      R"(<span id="no-answer">this server does not answer. Open the page of another server.</span>)"
+      R"(<span id="selection">updates pause while text is selected.</span>)"
+      "</p><h1>{}</h1>{}<main>{}</main></body></html>\n",
       refresh.get_markup(), escape_html(title), kPageStyle, escape_html(title), form.get_markup(), main.get_markup());
 }
 

@@ -34,6 +34,7 @@ class Library:
     def __init__(self, path):
         self.functions = ctypes.CDLL(str(path))
         self.functions.paldera_get_error_message.restype = ctypes.c_char_p
+        self.functions.paldera_get_event_id.restype = ctypes.c_char_p
 
     def call_function(self, name, *arguments):
         converters = {int: ctypes.c_int64, str: str.encode}
@@ -169,6 +170,23 @@ def test_follower_loses_no_event_by_a_timeout_and_outlives_its_client(library, c
         library.require_success("read_event", follower, -1, ctypes.byref(event))
         assert (event.type, event.path) == expected
     library.call_function("close_follower", follower)
+
+
+def test_follower_resumes_only_from_an_event_id(library, client):
+    dataset, event = "/c/p1/resume", Event()
+    for name in "ab":
+        library.require_success("close_writer", library.create_handle("create_file", client, f"{dataset}/{name}"))
+    follower = library.create_handle("follow_dataset", client, dataset, 1)
+    library.require_success("read_event", follower, -1, ctypes.byref(event))
+    event_id = library.call_function("get_event_id")
+    library.call_function("close_follower", follower)
+    assert library.call_function("follow_dataset", client, dataset, 2, ctypes.byref(follower)) == INVALID_ARGUMENT
+    assert library.call_function("resume_dataset", client, dataset, "1", ctypes.byref(follower)) == INVALID_ARGUMENT
+    for resumed_id, expected_status in [(event_id, OK), (b"1-0", OK), (b"1-1", CONFLICT)]:
+        follower = library.create_handle("resume_dataset", client, dataset, resumed_id)
+        assert library.call_function("read_event", follower, -1, ctypes.byref(event)) == expected_status
+        assert expected_status != OK or event.path == b"/c/p1/resume/b"
+        library.call_function("close_follower", follower)
 
 
 def test_failures_have_a_status_and_a_message(library, client):

@@ -243,8 +243,12 @@ def test_follow_is_live_and_resumable(cluster, dataset, tmp_path, site):
         assert (tmp_path / f"f{sequence}").read_bytes() == b"data"
     cluster.run_command("finish", dataset)
     assert follower.wait() == 0
-    events = cluster.run_json_lines_command("follow", dataset, "--from", 2, site=site)
-    assert [(event["sequence"], event["type"]) for event in events] == [(2, "file"), (3, "finished")]
+    first_id = cluster.run_json_lines_command("follow", dataset, site=site)[0]["id"]
+    for options in (("--after", first_id), ("--from", 2, "--any-history")):
+        events = cluster.run_json_lines_command("follow", dataset, *options, site=site)
+        assert [(event["sequence"], event["type"]) for event in events] == [(2, "file"), (3, "finished")]
+    for options, status in ((("--from", 2), 2), (("--after", 1), 2), (("--after", "1-1"), 1), (("--after", "9-1"), 1)):
+        assert cluster.run_command("follow", dataset, *options, site=site, expected_status=status).stdout == b""
     cluster.put_bytes(f"{dataset}/late", b"data", expected_status=1)
 
 

@@ -23,9 +23,10 @@ def test_north_cannot_know_while_wan_is_cut(create_cluster):
     cluster.run_command("wait", DATASET, "--remote-safe")
     cluster.cut_wan()
     cluster.put_bytes(f"{DATASET}/new", b"new")
-    cluster.run_command("wait", f"{DATASET}/old", "--remote-safe", "--timeout", 0)
+    assert cluster.run_json_command("stat", f"{DATASET}/old")["acknowledged"]
     cluster.run_command("wait", DATASET, "--remote-safe", "--timeout", 0.5, expected_status=4)
-    assert cluster.run_json_command("stat", f"{DATASET}/new")["remote_safe"] is False
+    entry = cluster.run_json_command("stat", f"{DATASET}/new")
+    assert entry["remote_safe"] is False and entry["acknowledged"] is False
     assert list_paths(cluster, DATASET, site="north") == [f"{DATASET}/old"]
     assert cluster.get_bytes(f"{DATASET}/old", site="north") == b"old"
     cluster.run_command("get", f"{DATASET}/new", "-", site="north", expected_status=4)
@@ -134,7 +135,8 @@ def test_names_that_changed_only_at_the_primary_are_not_known_at_north(create_cl
     new_paths = (f"{DATASET}/new name", f"{DATASET}/new directory/file")
     for path in new_paths:
         cluster.run_command("wait", path, "--remote-safe", "--timeout", 0, expected_status=4)
-    cluster.run_command("wait", f"{DATASET}/unchanged", "--remote-safe", "--timeout", 0)
+        assert not cluster.run_json_command("stat", path)["acknowledged"]
+    assert cluster.run_json_command("stat", f"{DATASET}/unchanged")["acknowledged"]
     cluster.heal_wan()
     for path in new_paths:
         cluster.run_command("wait", path, "--remote-safe")

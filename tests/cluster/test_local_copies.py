@@ -69,7 +69,7 @@ def test_follow_equals_the_dataset_after_a_retake(cluster, dataset, tmp_path, re
     cluster.run_command("finish", dataset)
     if resumption == "from_second_series":
         sequence = cluster.run_json_command("stat", f"{dataset}/run/0")["sequence"] - 1
-    options = ("--from", sequence + 1) if resumption.startswith("from") else ()
+    options = ("--from", sequence + 1, "--any-history") if resumption.startswith("from") else ()
     if follower:
         assert follower.wait() == 0
     else:
@@ -116,7 +116,7 @@ def test_follow_completes_a_rename_that_was_interrupted(cluster, dataset, tmp_pa
         os.setxattr(tmp_path, "user.paldera.checkpoint", b"pending " + checkpoint)
         if not is_renamed:
             (tmp_path / "done").rename(tmp_path / "work")
-        cluster.run_command("follow", dataset, "--output-directory", tmp_path, "--from", 3)
+        cluster.run_command("follow", dataset, "--output-directory", tmp_path, "--from", 3, "--any-history")
         assert read_files(tmp_path) == {"done/a": b"a", "done/b": b"b"}
 
 

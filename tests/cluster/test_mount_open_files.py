@@ -49,7 +49,7 @@ def test_finish_is_refused_until_a_saved_file_is_closed(shared_cluster, mounts):
     assert (dataset / "out").read_bytes() == b"firstsecond"
 
 
-def test_file_without_a_draft_at_finish_is_recovered_before_its_close_returns(shared_cluster, mounts):
+def test_file_without_a_draft_at_finish_is_recovered_at_both_sites(shared_cluster, mounts):
     primary, north = mounts
     dataset = primary.create_dataset()
     store_path = primary.get_store_path(dataset)
@@ -67,6 +67,8 @@ def test_file_without_a_draft_at_finish_is_recovered_before_its_close_returns(sh
         finish.communicate(b"\n")
         file.write(content)
     assert finish.returncode == 0
+    # The recovery follows the RELEASE, and then North's acknowledgement that the names are no longer sealed.
+    assert wait_for_file(dataset / ".recovered/out") == content
     shared_cluster.run_command("wait", store_path, "--remote-safe")
     assert north.get_path(f"{store_path}/.recovered/out").read_bytes() == content
 

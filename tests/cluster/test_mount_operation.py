@@ -1,12 +1,16 @@
 """Mounting, unmounting, and the mount under failures."""
 
+import ctypes
 import errno
 import json
+import mmap
 import os
 import shutil
 import signal
 import subprocess
 import time
+
+import pytest
 
 from local_cluster import PALDERA, destroy_device, kill_servers, make_environment, wait_until
 from local_mount import create_mount_point, is_mounted, open_mount
@@ -91,9 +95,11 @@ def test_killed_mount_loses_nothing_acknowledged_or_written_earlier(shared_clust
             with expect_error(errno.ENOTCONN):
                 os.close(descriptor)
         dataset = other.get_path(mount.get_store_path(dataset))
-        for name in ("closed", ".recovered/synchronized", ".recovered/flushed"):
+        for name in ("closed", ".recovered/synchronized", "flushed"):
             assert wait_for_file(dataset / name) == content
-        assert sorted(os.listdir(dataset)) == [".recovered", "closed"]
+        assert sorted(os.listdir(dataset)) == [".recovered", "closed", "flushed"]
+        marks = [os.getxattr(dataset / name, "user.paldera.incomplete") for name in ("closed", "flushed")]
+        assert marks == [b"false", b"true"]
         assert (dataset / ".recovered/written").read_bytes() == b"00800000" + frames
         assert (dataset / ".recovered/written").stat().st_mode & 0o777 == 0o600
 
@@ -192,3 +198,26 @@ def test_server_and_disk_failures_are_invisible_to_an_open_file(single_site_clus
             assert all((dataset / str(index)).read_bytes() == content for index in range(len(faults)))
         finally:
             servers[2].send_signal(signal.SIGCONT)
+
+
+@requires_root
+@pytest.mark.skipif(not os.path.isdir("/sys/class/bdi"), reason="the mount cannot see the end of its superblock")
+def test_unmount_right_after_a_close_leaves_a_complete_file(shared_cluster):
+    """The mount is stopped from the end of the close until the unmount has dropped its RELEASE."""
+    with open_mount(shared_cluster) as mount:
+        path = mount.create_dataset() / "frame"
+        descriptor = os.open(path, os.O_RDWR | os.O_CREAT)
+        os.write(descriptor, b"frame")
+        libc = ctypes.CDLL(None)
+        libc.mmap.restype = ctypes.c_void_p
+        address = libc.mmap(None, ctypes.c_size_t(5), mmap.PROT_READ, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+        os.close(descriptor)
+        mount.process.send_signal(signal.SIGSTOP)
+        try:
+            os.waitid(os.P_PID, mount.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            assert libc.munmap(ctypes.c_void_p(address), ctypes.c_size_t(5)) == 0
+            assert libc.umount2(bytes(mount.root), 0) == 0
+        finally:
+            mount.process.send_signal(signal.SIGCONT)
+    (entry,) = shared_cluster.run_json_lines_command("ls", mount.get_store_path(path.parent))
+    assert (entry["path"], entry["size"], entry.get("incomplete", False)) == (mount.get_store_path(path), 5, False)

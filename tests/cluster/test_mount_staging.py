@@ -292,6 +292,7 @@ def test_fsync_and_close_survive_a_killed_mount(shared_cluster, views):
     with open_mount(shared_cluster) as mount:
         path = mount.get_path(views.store_path)
         path.with_name("closed").write_bytes(content)
+        assert views.second.with_name("closed").exists()  # This waits until the mount has ended the lease.
         descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
         os.write(descriptor, content)
         os.fsync(descriptor)

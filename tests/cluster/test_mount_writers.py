@@ -6,6 +6,7 @@ import os
 import signal
 import socket
 import subprocess
+import time
 
 import pytest
 
@@ -15,6 +16,9 @@ from local_mount import open_mount
 from mount_helpers import expect_error, generate_bytes, make_python_command, requires_fuse, wait_for_file
 
 pytestmark = requires_fuse
+
+# A close that has waited this long for another mount may overtake that mount's file.
+ANSWER_TIMEOUT_S = 0.8
 
 H5PY_CHUNKED = """
 import h5py, numpy
@@ -236,7 +240,7 @@ def test_killed_writers_publish_only_under_recovered(mounts):
         assert (views[1] / "out").read_bytes() == b"second attempt"
 
 
-def test_killed_sole_writer_publishes_nothing_after_the_creator_has_closed(mounts):
+def test_killed_sole_writer_marks_the_file_after_the_creator_has_closed(mounts):
     written, other, _ = create_dataset(mounts)
     with open(written / "out", "wb") as file:
         child = subprocess.Popen(
@@ -244,8 +248,8 @@ def test_killed_sole_writer_publishes_nothing_after_the_creator_has_closed(mount
         )
     child.communicate(b"\n")
     assert child.returncode == -signal.SIGKILL
-    assert wait_for_file(other / ".recovered/out") == b"partial\n"
-    assert not (other / "out").exists()
+    assert read_files(other) == {"out": b"partial\n"}
+    assert os.getxattr(other / "out", "user.paldera.incomplete") == b"true"
 
 
 def test_other_host_cannot_take_a_name_after_a_close_that_is_not_the_last(shared_cluster, mounts):
@@ -324,3 +328,50 @@ for prefix in "abcd":
     subprocess.run(make_python_command(script), cwd=written, check=True)
     wait_until(lambda: len(os.listdir(other)) == 60, "every file is published")
     assert set(read_files(other).values()) == {b"firstsecond"}
+
+
+def test_closes_on_two_hosts_are_visible_at_once_and_get_sequences_in_their_order(mounts):
+    views = create_dataset(mounts)[:2]
+    durations_s = []
+    for index in range(60):
+        start_time = time.monotonic()
+        (views[index % 3 // 2] / f"{index:02}").write_bytes(b"frame")
+        durations_s.append(time.monotonic() - start_time)
+        if index % 4 == 0:
+            assert len(os.listdir(views[1 - index % 3 // 2])) == index + 1
+    sequences = [int(os.getxattr(path, "user.paldera.sequence")) for path in sorted(views[0].iterdir())]
+    assert len(sequences) == 60
+    overtaking_indexes = [index for index in range(1, 60) if sequences[index] < sequences[index - 1]]
+    assert [index for index in overtaking_indexes if durations_s[index] < ANSWER_TIMEOUT_S] == []
+
+
+def test_stopped_mount_holds_back_no_other_name_and_keeps_its_open_file(shared_cluster, mounts, tmp_path):
+    written, other, _ = create_dataset(mounts)
+    script = "exec 3>out; printf first >&3; echo; read line; printf second >&3"
+    with subprocess.Popen(["bash", "-ec", script], cwd=written, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as shell:
+        assert shell.stdout.readline() == b"\n"
+        mounts[0].process.send_signal(signal.SIGSTOP)
+        try:
+            os.waitid(os.P_PID, mounts[0].process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            (other / "mount").write_bytes(b"mount")
+            shared_cluster.put_bytes(mounts[1].get_store_path(other / "put"), b"put")
+            assert (other / "mount").read_bytes() == b"mount"
+            with expect_error(errno.EBUSY):
+                os.listdir(other)
+            store_path = mounts[1].get_store_path(other)
+            shared_cluster.run_command("wait", f"{store_path}/put", "--remote-safe")
+            shared_cluster.run_command("get", "-r", store_path, tmp_path / "copy", site="north", expected_status=4)
+        finally:
+            mounts[0].process.send_signal(signal.SIGCONT)
+        shell.communicate(b"\n", timeout=60)
+    assert read_files(other) == {"out": b"firstsecond", "mount": b"mount", "put": b"put"}
+
+
+def test_dataset_is_listed_while_a_script_with_a_lock_starts_programs(mounts):
+    written, other, _ = create_dataset(mounts)
+    script = "exec 9>lock; flock 9; echo; until read -t 0; do sleep 0.05; done"
+    with subprocess.Popen(["bash", "-ec", script], cwd=written, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as shell:
+        assert shell.stdout.readline() == b"\n"
+        assert os.listdir(other) == []
+        shell.communicate(b"\n", timeout=60)
+    assert os.listdir(other) == ["lock"]

@@ -20,8 +20,8 @@ def wait_for_more_files(cluster, site, beamtime):
     )
 
 
-def list_remote_safe_paths(cluster):
-    return {entry["path"] for entry in list_files(cluster) if entry["remote_safe"]}
+def list_acknowledged_paths(cluster):
+    return {entry["path"] for entry in list_files(cluster) if entry["acknowledged"]}
 
 
 def declare_primary_lost(cluster):
@@ -67,7 +67,7 @@ def test_backlog_bytes_agrees_with_the_listings_of_both_sites(create_cluster):
             cluster.start_cluster()
         # An acknowledgement that was in flight may still be recorded, so the listing is taken between two statuses.
         max_backlog_bytes = cluster.get_status()["backlog_bytes"]
-        safe_paths = list_remote_safe_paths(cluster)
+        safe_paths = list_acknowledged_paths(cluster)
         unsafe_bytes = sum(size for path, size in list_file_sizes(cluster).items() if path not in safe_paths)
         assert max_backlog_bytes >= unsafe_bytes >= cluster.get_status()["backlog_bytes"] > 0
         assert safe_paths <= list_file_sizes(cluster, "north").keys()
@@ -80,7 +80,7 @@ def test_backlog_bytes_agrees_with_the_listings_of_both_sites(create_cluster):
     cluster.cut_wan()
     kill_servers(cluster.get_servers("north"))
     cluster.start_cluster()
-    safe_paths = list_remote_safe_paths(cluster)
+    safe_paths = list_acknowledged_paths(cluster)
     cluster.run_command("admin", "declare-primary-lost", "--yes", site="north")
     assert safe_paths and safe_paths <= list_file_sizes(cluster, "north").keys()
 
@@ -146,9 +146,9 @@ def test_empty_site_is_filled_from_the_promoted_survivor(create_cluster):
     declare_primary_lost(cluster)
     files |= put_files(cluster, ["/mx1/p1/promoted/file"], site="north")
 
+    cluster.attach_replica()
     cluster.stop_cluster()
     cluster.replace_setting("primary", "role", "replica")
-    cluster.replace_setting("north", "role", "primary")
     cluster.start_cluster()
     cluster.wait_for_status(lambda status: status["role"] == "primary", "North is the primary", "north")
     files |= put_files(cluster, ["/mx1/p1/reversed/file"], site="north")

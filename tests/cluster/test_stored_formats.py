@@ -1,15 +1,15 @@
 """Opens the stopped cluster of every stored-data format. A failure means that the program cannot read existing data."""
 
 import json
-import subprocess
 
 import pytest
 
-from create_format_fixture import DRAFT_CONTENT, DRAFT_DATASET, FIXTURE_DIRECTORY, STAGED_DATASET, STAGED_FILES
+from create_format_fixture import DRAFT_CONTENT, DRAFT_DATASET, STAGED_DATASET, STAGED_FILES
 from create_format_fixture import describe_site, list_proposal_rules, lock_fixture_ports
 from local_cluster import make_key_variables, wait_until
+from stored_clusters import extract_fixture
 
-FORMAT_VERSIONS = [1, 2, 3, 4, 5]
+FORMAT_VERSIONS = [1, 2, 3, 4, 5, 6, 7]
 
 
 @pytest.fixture
@@ -38,10 +38,9 @@ def check_staged_files_and_drafts(cluster):
 
 @pytest.mark.parametrize("version", FORMAT_VERSIONS)
 def test_stored_cluster_is_read_whole_and_accepts_writes(version, fixture_ports, create_cluster):
-    archive = FIXTURE_DIRECTORY / f"format-{version}.tar.xz"
     cluster = create_cluster(start=False)
     root = cluster.directory.parent
-    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", archive, "-C", root], check=True)
+    extract_fixture(f"format-{version}", root)
     (root / "cluster").rename(cluster.directory)
     expected = json.loads((root / "expected.json").read_text())
 
@@ -59,7 +58,7 @@ def test_stored_cluster_is_read_whole_and_accepts_writes(version, fixture_ports,
         assert cluster.run_json_command("verify", "/", site=site)["damaged_cell_count"] == 0
         cluster.run_command("admin", "fsck", site=site)
         assert cluster.get_status(site)["failed_device_count"] == 0
-        assert cluster.get_status(site)["format_version"] == 6
+        assert cluster.get_status(site)["format_version"] == 7
     assert not any("repair start" in server.read_log() for server in cluster.get_all_servers())
 
     cluster.run_command("ls", "/tomo", environment=make_key_variables(expected["keys"]["valid"]))

@@ -1,5 +1,8 @@
 """Two clusters serve the tests of this directory: both sites over TLS, and one site over plain HTTP."""
 
+import sys
+from pathlib import Path
+
 import pytest
 
 from client_installation import install_current_clients
@@ -20,3 +23,8 @@ def plain_gateway(create_session_cluster):
 @pytest.fixture(scope="session")
 def current_clients():
     return install_current_clients("s3-clients")
+
+
+@pytest.fixture(params=["debian", "current"])
+def rclone_directory(request):
+    return Path(sys.executable).parent if request.param == "debian" else request.getfixturevalue("current_clients")

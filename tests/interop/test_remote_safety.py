@@ -3,6 +3,7 @@
 import errno
 import itertools
 import os
+import time
 
 import pytest
 
@@ -16,6 +17,8 @@ from s3_helpers import Gateway
 from site_helpers import SMALL_CLUSTER, put_files
 
 pytestmark = [requires_fuse, pytest.mark.timeout(180)]
+
+MIN_LEASE_S = 40  # The primary renews North's lease of 58 s every 12 s.
 
 
 @pytest.fixture(scope="module")
@@ -50,6 +53,7 @@ def test_all_interfaces_agree_after_a_restore_and_renames(cluster, tmp_path):
     dataset = make_dataset_path()
     files = put_files(cluster, [f"{dataset}/{name}" for name in ("restored", "old", "old_tree/f", "kept/f")], size=100)
     cluster.run_command("rm", f"{dataset}/restored")
+    lease_end_time = time.monotonic() + MIN_LEASE_S
     cut_wan_when_remote_safe(cluster)
     cluster.run_command("restore", f"{dataset}/restored")
     cluster.run_command("mv", f"{dataset}/old", f"{dataset}/new")
@@ -58,21 +62,34 @@ def test_all_interfaces_agree_after_a_restore_and_renames(cluster, tmp_path):
     expected = {f"{dataset}/{name}": False for name in (*sources, "new_tree")}
     expected |= {f"{dataset}/kept": True, f"{dataset}/kept/f": True}
 
+    def check_answer(path, is_remote_safe):
+        may_lack_lease = time.monotonic() > lease_end_time
+        assert is_remote_safe == expected[path] or (may_lack_lease and not is_remote_safe), path
+
     gateway = Gateway.create_for_admin(cluster)
     through_gateway = run_paldera("ls", "-r", "--json", dataset, environment=gateway.get_paldera_environment()).stdout
-    for listing in (cluster.run_json_lines_command("ls", "-r", dataset), parse_json_lines(through_gateway)):
-        assert {entry["path"]: entry["remote_safe"] for entry in listing} == expected
+    native_listing = cluster.run_json_lines_command("ls", "-r", dataset)
+    assert {entry["path"]: entry["acknowledged"] for entry in native_listing} == expected
+    for listing in (native_listing, parse_json_lines(through_gateway)):
+        assert {entry["path"] for entry in listing} == expected.keys()
+        for entry in listing:
+            check_answer(entry["path"], entry["remote_safe"])
     expected |= {path: False for path in (dataset, os.path.dirname(dataset), "/mx1", "/")}
     with open_mount(cluster) as mount:
-        for path, is_remote_safe in expected.items():
-            assert cluster.run_json_command("stat", path)["remote_safe"] == is_remote_safe, path
-            assert (os.getxattr(mount.get_path(path), "user.paldera.remote_safe") == b"true") == is_remote_safe, path
-            cluster.run_command("wait", path, "--remote-safe", "--timeout", 0, expected_status=4 * (not is_remote_safe))
-    for name in (*sources, "kept/f"):
-        status = gateway.send_request("HEAD", f"{dataset}/{name}").headers["x-amz-replication-status"]
-        assert status == ("COMPLETED" if name == "kept/f" else "PENDING"), name
+        for path, is_acknowledged in expected.items():
+            entry = cluster.run_json_command("stat", path)
+            assert entry["acknowledged"] == is_acknowledged, path
+            check_answer(path, entry["remote_safe"])
+            check_answer(path, os.getxattr(mount.get_path(path), "user.paldera.remote_safe") == b"true")
+            wait = cluster.run_command("wait", path, "--remote-safe", "--timeout", 0, expected_status=None)
+            check_answer(path, {0: True, 4: False}[wait.returncode])
+    for path in (f"{dataset}/{name}" for name in (*sources, "kept/f")):
+        status = gateway.send_request("HEAD", path).headers["x-amz-replication-status"]
+        check_answer(path, {"COMPLETED": True, "PENDING": False}[status])
     events = itertools.islice(paldera.follow(dataset, connection=gateway.get_connection()), 10)
-    assert [event.path for event in events if event.remote_safe and event.type != "delete"] == [f"{dataset}/kept/f"]
+    safe_paths = [event.path for event in events if event.remote_safe and event.type != "delete"]
+    assert safe_paths in ([], [f"{dataset}/kept/f"])
+    check_answer(f"{dataset}/kept/f", bool(safe_paths))
     cluster.run_command("admin", "export-unreplicated", tmp_path)
     exported_files = read_files(tmp_path / dataset[1:])
     assert exported_files == {name: files[f"{dataset}/{source}"] for name, source in sources.items()}

@@ -31,21 +31,27 @@ def test_live_cursor_resumes_at_the_other_site(gateway):
             put_frames(gateway, dataset, range(1, 4))
 
     events = paldera.follow(dataset, connection=gateway.get_connection(), on_heartbeat=record_heartbeat)
-    assert [(event.sequence, event.type, event.path, event.size) for event in itertools.islice(events, 3)] == [
+    first_events = list(itertools.islice(events, 3))
+    assert [(event.sequence, event.type, event.path, event.size) for event in first_events] == [
         (index, "file", f"{dataset}/frame-{index}", index) for index in range(1, 4)
     ]
     assert heartbeats[0] == paldera.Heartbeat(last_sequence=0, remote_safe_sequence=0, lag=0, site_lag=0)
     put_frames(gateway, dataset, range(4, 6))
     gateway.cluster.run_command("finish", dataset)
     north = gateway.select_server("north", 3)
-    events = list(paldera.follow(dataset, from_sequence=4, connection=north.get_connection()))
+    events = list(paldera.follow(dataset, after=first_events[-1].id, connection=north.get_connection()))
     assert [(event.sequence, event.type, event.remote_safe) for event in events] == [
         (4, "file", True),
         (5, "file", True),
         (6, "finished", True),
     ]
     assert events[0].checksum == gateway.cluster.run_json_command("stat", events[0].path)["checksum"]
-    body = north.send_request("GET", dataset + "?paldera-feed", headers={"last-event-id": "5"}).body
+    # A bare sequence number needs any-history.
+    assert north.send_request("GET", dataset + "?paldera-feed", headers={"last-event-id": "5"}).status == 400
+    assert north.send_request("GET", dataset + "?from=6&paldera-feed=").status == 400
+    with pytest.raises(ValueError, match="any_history"):
+        follow_sequences(north, dataset, from_sequence=6)
+    body = north.send_request("GET", dataset + "?any-history=&paldera-feed=", headers={"last-event-id": "5"}).body
     assert b"id: 5-" not in body and b"id: 6-" in body and body.endswith(b'data: {"state":"finished"}\n\n')
     last_id = f"5-{events[1].time_unix_ns}"
     assert b"id: 6-" in north.send_request("GET", dataset + "?paldera-feed", headers={"last-event-id": last_id}).body
@@ -59,7 +65,7 @@ def test_modes_and_abort(gateway):
     gateway.cluster.run_command("finish", dataset)
     assert follow_sequences(gateway, dataset, every=4) == [4, 8]
     assert follow_sequences(gateway, dataset, newest_only=True) == [10]
-    assert follow_sequences(gateway, dataset, from_sequence=99) == []
+    assert follow_sequences(gateway, dataset, from_sequence=99, any_history=True) == []
     dataset = make_dataset_path()
     put_frames(gateway, dataset, [1])
     gateway.cluster.run_command("finish", "--aborted", dataset)

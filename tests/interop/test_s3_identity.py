@@ -3,8 +3,6 @@
 import base64
 import hashlib
 import random
-import sys
-from pathlib import Path
 
 import pytest
 
@@ -19,11 +17,6 @@ MD5_REQUEST = {"x-paldera-md5": "1", "accept": "*/*"}
 
 def encode_md5(content):
     return base64.b64encode(hashlib.md5(content).digest()).decode()
-
-
-@pytest.fixture(params=["debian", "current"])
-def rclone_directory(request):
-    return Path(sys.executable).parent if request.param == "debian" else request.getfixturevalue("current_clients")
 
 
 def test_rclone_tells_other_bytes_of_equal_size_at_both_sites(gateway, rclone_directory, tmp_path):

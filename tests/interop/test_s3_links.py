@@ -1,5 +1,7 @@
-"""A symbolic link stands for its target. One that cannot be followed makes a copy fail."""
+"""For a read-only key, a symbolic link stands for its target. One that is not followed makes a copy fail."""
 
+import os
+import time
 import random
 import urllib.parse
 
@@ -65,7 +67,8 @@ def test_copy_has_every_target_or_fails(gateway, linked_proposal, current_client
 
 @pytest.mark.parametrize("operation", ["list_objects", "list_objects_v2"])
 def test_listings_with_links_equal_a_model(gateway, linked_proposal, operation):
-    client, root = gateway.create_boto3_client(), get_object_key(linked_proposal) + "/scan/"
+    client = gateway.create_key("--read", linked_proposal).wait_until_key_is_known().create_boto3_client()
+    root = get_object_key(linked_proposal) + "/scan/"
     keys = sorted(root + name for name in SCAN_CONTENTS)
     for prefix in (root + suffix for suffix in ("", "l", "l.", "l/", "l/d", "l.1/", "o/", "m/", "l/absent/")):
         for delimiter in ("", "/", "."):
@@ -94,13 +97,15 @@ def quote_key(path):
 
 
 def test_listing_and_head_agree_and_a_deletion_spares_the_target(gateway):
-    client, dataset = gateway.create_boto3_client(), make_dataset_path()
+    dataset = make_dataset_path()
+    reader = gateway.create_key("--read", dataset).wait_until_key_is_known()
+    client = reader.create_boto3_client()
     gateway.send_request("PUT", dataset + "/run/f", b"data")
     create_links(gateway.cluster, dataset, {"latest": "run", "master": "run/f"})
     for item in client.list_objects_v2(Bucket=BUCKET, Prefix=get_object_key(dataset))["Contents"]:
         head = client.head_object(Bucket=BUCKET, Key=item["Key"])
         assert (item["ETag"], item["Size"], item["LastModified"]) == (head["ETag"], 4, head["LastModified"])
-    assert [gateway.send_request("HEAD", dataset + name).status for name in ("/latest/", "/latest/g")] == [200, 404]
+    assert [reader.send_request("HEAD", dataset + name).status for name in ("/latest/", "/latest/g")] == [200, 404]
     assert gateway.send_request("DELETE", dataset + "/latest/f").get_error() == (409, "ParentIsLink")
     for name in ("/latest", "/master"):
         assert gateway.send_request("DELETE", dataset + name).status == 204
@@ -144,46 +149,91 @@ def test_north_never_denies_a_path_through_a_link_that_it_lacks(create_cluster):
     assert listing.find_texts("Key") == [f"{get_object_key(dataset)}/early/f"]
 
 
-@pytest.mark.parametrize("links_directory", [False, True])
-def test_file_that_was_compared_through_a_link_is_deleted_only_after_the_link(gateway, links_directory):
-    source, destination = make_dataset_path(), make_dataset_path()
-    rclone_fields = {"user-agent": "rclone/v1.60.1"}
-    for path in (source + "/frame", source + "/other", destination + "/notes"):
-        gateway.send_request("PUT", path, b"data")
-    create_links(gateway.cluster, destination, {"link": source if links_directory else source + "/frame"})
-    alias = destination + ("/link/frame" if links_directory else "/link")
-    assert gateway.send_request("HEAD", alias, headers=rclone_fields).status == 200
-
-    other_gateway = gateway.select_server(index=1)
-    response = other_gateway.send_request("DELETE", source + "/frame", headers=rclone_fields)
-    assert (response.status, response.find_texts("Code")) == (409, ["ObjectHasAlias"])
-    assert destination + "/link" in response.find_texts("Message")[0]
-    narrow_key = gateway.create_key("--read", source, "--delete", source)
-    response = narrow_key.send_request("DELETE", source + "/frame", headers=rclone_fields)
-    assert response.status == 409 and destination not in response.find_texts("Message")[0]
-    assert gateway.send_request("GET", alias).body == b"data"
-
-    for path in (source + "/other", destination + "/link", source + "/frame"):
-        assert other_gateway.send_request("DELETE", path, headers=rclone_fields).status == 204
-    assert gateway.send_request("GET", source + "/frame").status == 404
-
-
-@pytest.mark.parametrize("alias_fields", [{}, {"user-agent": "aws-cli/2"}])
-def test_refused_deletion_of_an_alias_does_not_permit_a_concurrent_move(gateway, alias_fields):
+@pytest.mark.parametrize(
+    "option, prefix, unresolved_names",
+    [
+        ("--write", "other", set()),
+        ("--write", "links", {"chain", "directory", "file"}),
+        ("--delete", "middle", {"chain"}),
+        ("--write", "raw/frame", {"chain", "directory", "file"}),
+        ("--delete", "raw/scratch", {"directory"}),
+    ],
+)
+def test_link_is_followed_only_for_a_key_that_cannot_modify_it_or_its_target(gateway, option, prefix, unresolved_names):
     dataset = make_dataset_path()
-    rclone_fields = {"user-agent": "rclone/v1.60.1"}
-    source, alias = dataset + "/raw/frame", dataset + "/latest/frame"
-    gateway.send_request("PUT", source, b"data")
-    create_links(gateway.cluster, dataset, {"latest": "raw"})
-    # Each attempt of a move compares the alias, and then deletes the source once.
-    for _ in range(3):
-        assert gateway.send_request("HEAD", alias, headers=rclone_fields).status == 200
-        assert gateway.send_request("DELETE", alias, headers=alias_fields).get_error() == (409, "ParentIsLink")
-        assert gateway.send_request("DELETE", source, headers=rclone_fields).get_error() == (409, "ObjectHasAlias")
-    # The second attempt of a purge compares nothing.
-    assert gateway.send_request("DELETE", source, headers=rclone_fields).status == 204
-    assert gateway.send_request("DELETE", alias, headers=rclone_fields).get_error() == (409, "ParentIsLink")
-    assert gateway.send_request("DELETE", dataset + "/latest", headers=rclone_fields).status == 204
+    links = {"chain": "../middle/link", "directory": "../raw", "file": "../raw/frame"}
+    gateway.send_request("PUT", dataset + "/raw/frame", b"data")
+    gateway.cluster.run_command("mkdir", dataset + "/links", dataset + "/middle")
+    create_links(gateway.cluster, dataset + "/links", {**links, "../middle/link": "../raw/frame"})
+    user = gateway.create_key("--read", dataset, option, f"{dataset}/{prefix}").wait_until_key_is_known()
+    client = user.create_boto3_client()
+    items = client.list_objects_v2(Bucket=BUCKET, Prefix=get_object_key(dataset + "/links/"))["Contents"]
+    for (name, target), item in zip(links.items(), items, strict=True):
+        path = f"/{BUCKET}/{item['Key']}"
+        head = client.head_object(Bucket=BUCKET, Key=item["Key"])
+        assert (item["ETag"], item["Size"], item["LastModified"]) == (
+            head["ETag"],
+            head["ContentLength"],
+            head["LastModified"],
+        )
+        if name not in unresolved_names:
+            assert user.send_request("GET", path).body == b"data"
+            continue
+        assert (path, item["Size"]) == (f"{dataset}/links/{name}", len(target))
+        for unreadable_path in (path, path + "/frame"):
+            assert user.send_request("GET", unreadable_path).get_error() == (409, "UnresolvedLink")
+        assert user.send_request("HEAD", path + "/frame").status == 409
+        copy = gateway.send_request("PUT", dataset + "/copy", headers={"x-amz-copy-source": path})
+        assert copy.get_error() == (409, "UnresolvedLink")
+
+
+def stage_link(gateway, tmp_path, is_file_newer):
+    """Return a staging dataset with the link "best", and a local directory with a file of the link's size."""
+    dataset, tree = make_dataset_path(), tmp_path / "tree"
+    tree.mkdir()
+    (tree / "frame").write_bytes(b"frame")
+    (tree / "best").symlink_to("frame")
+    gateway.cluster.run_command("stage", dataset)
+    gateway.cluster.run_command("put", "-r", tree, dataset)
+    for path in list(tree.iterdir()):
+        path.unlink()
+    (tree / "best").write_bytes(b"local")
+    file_time_s = time.time() + 3600 if is_file_newer else 1e9
+    os.utime(tree / "best", (file_time_s, file_time_s))
+    return dataset, tree
+
+
+@pytest.mark.parametrize("options", [[], ["--checksum"], ["--update"], ["--update", "--use-server-modtime"]])
+def test_rclone_move_replaces_a_link_of_equal_size(gateway, rclone_directory, tmp_path, options):
+    dataset, tree = stage_link(gateway, tmp_path, is_file_newer="--update" in options)
+    runner = ProgramRunner(gateway, rclone_directory, tmp_path)
+    runner.run_rclone_command("move", *options, tree, f"store:{dataset[1:]}")
+    assert [gateway.cluster.get_bytes(f"{dataset}/{name}") for name in ("best", "frame")] == [b"local", b"frame"]
+
+
+def test_age_filters_of_rclone_see_the_time_of_a_link(gateway, current_clients, tmp_path):
+    dataset, _ = stage_link(gateway, tmp_path, is_file_newer=False)
+    runner, remote = ProgramRunner(gateway, current_clients, tmp_path), f"store:{dataset[1:]}"
+    runner.run_rclone_command("delete", "--min-age", "30d", remote)
+    gateway.cluster.run_command("stat", dataset + "/best")
+    runner.run_rclone_command("copy", "--max-age", "1d", remote, tmp_path / "copy", succeeds=False)
+
+
+def test_aws_sync_never_takes_a_link_of_equal_size_for_a_newer_file(gateway, current_clients, tmp_path):
+    dataset, tree = stage_link(gateway, tmp_path, is_file_newer=True)
+    runner = ProgramRunner(gateway, current_clients, tmp_path)
+    runner.run_aws_command("s3", "sync", "s3:/" + dataset, tree, succeeds=False)
+    assert read_files(tree) == {"best": b"local", "frame": b"frame"}
+    runner.run_aws_command("s3", "sync", tree, "s3:/" + dataset)
+    assert gateway.cluster.get_bytes(dataset + "/best") == b"local"
+
+
+def test_rclone_move_keeps_a_link_that_differs_from_its_destination(gateway, current_clients, tmp_path):
+    dataset, runner = make_dataset_path(), ProgramRunner(gateway, current_clients, tmp_path)
+    gateway.cluster.run_command("mkdir", "-p", dataset + "/new", dataset + "/old")
+    create_links(gateway.cluster, dataset, {"new/latest": "run2", "old/latest": "run1"})
+    runner.run_rclone_command("move", f"store:{dataset[1:]}/new", f"store:{dataset[1:]}/old", succeeds=False)
+    gateway.cluster.run_command("stat", dataset + "/new/latest")
 
 
 @pytest.mark.parametrize(
@@ -218,25 +268,25 @@ def test_move_that_compares_only_listings_deletes_nothing(
 
 
 @pytest.mark.parametrize("is_move", [False, True])
-def test_purge_deletes_a_tree_that_was_listed_through_links(gateway, current_clients, tmp_path, is_move):
+def test_purge_deletes_a_tree_with_links_in_one_pass(gateway, current_clients, tmp_path, is_move):
     dataset, runner = make_dataset_path(), ProgramRunner(gateway, current_clients, tmp_path)
     for index in range(10):
         gateway.send_request("PUT", f"{dataset}/raw/frame{index}", b"data")
-    create_links(gateway.cluster, dataset, {"latest": "raw", "master": "raw/frame0"})
+    gateway.cluster.run_command("mkdir", dataset + "/empty")
+    create_links(gateway.cluster, dataset, {"latest": "raw", "master": "raw/frame0", "scratch": "empty"})
     remote = f"store:{dataset[1:]}"
-    command = "move" if is_move else "copy"
-    runner.run_rclone_command(command, "--check-first", "--retries=1", remote, tmp_path / "copy", succeeds=not is_move)
-    assert len(read_files(tmp_path / "copy")) == 21
-    runner.run_rclone_command("purge", "--retries=3", remote)
+    runner.run_rclone_command("move" if is_move else "copy", remote, tmp_path / "copy", succeeds=False)
+    assert read_files(tmp_path / "copy") == {f"raw/frame{index}": b"data" for index in range(10)}
+    runner.run_rclone_command("purge", remote)
     assert not list(list_items(gateway.create_boto3_client(), "list_objects_v2", 1000, Prefix=get_object_key(dataset)))
 
 
-def test_directory_key_deletes_only_a_link_to_an_empty_directory(gateway):
-    dataset, rclone_fields = make_dataset_path(), {"user-agent": "rclone/v1.60.1"}
+def test_directory_key_deletes_no_link(gateway):
+    dataset = make_dataset_path()
     gateway.cluster.run_command("mkdir", "-p", dataset + "/raw/empty")
     create_links(gateway.cluster, dataset, {"latest": "raw", "scratch": "raw/empty"})
-    for key in ("/latest/", "/latest/empty/"):
-        assert gateway.send_request("DELETE", dataset + key, headers=rclone_fields).get_error() == (409, "ParentIsLink")
-    assert gateway.send_request("DELETE", dataset + "/scratch/", headers=rclone_fields).status == 204
+    assert gateway.send_request("DELETE", dataset + "/latest/empty/").get_error() == (409, "ParentIsLink")
+    for key in ("/latest/", "/scratch/"):
+        assert gateway.send_request("DELETE", dataset + key).status == 204
     paths = {entry["path"] for entry in gateway.cluster.run_json_lines_command("ls", "-r", dataset)}
-    assert paths == {f"{dataset}/{name}" for name in ("latest", "raw", "raw/empty")}
+    assert paths == {f"{dataset}/{name}" for name in ("latest", "raw", "raw/empty", "scratch")}

@@ -27,6 +27,19 @@ static int run_request(void) {
   return result;
 }
 
+/* Only the requests refer to the file after the close. They write 8 MiB. */
+static int close_during_writes(int descriptor) {
+  static char block[1 << 20];
+  for (int index = 0; index < 8; ++index) {
+    io_uring_prep_write(io_uring_get_sqe(&ring), descriptor, block, sizeof block, index * sizeof block);
+  }
+  if (io_uring_submit(&ring) != 8 || close(descriptor) != 0) return -1;
+  for (int index = 0; index < 8; ++index) {
+    if (run_request() != sizeof block) return -1;
+  }
+  return 0;
+}
+
 /* The arguments are a path, another path, and the steps. The exit status is the index of a step that fails. */
 int main(int count, char** arguments) {
   int descriptor = -1, offset = 0;
@@ -57,6 +70,7 @@ int main(int count, char** arguments) {
       request->flags |= IOSQE_FIXED_FILE;
       offset += result = run_request();
     }
+    if (!strcmp(step, "close_during_writes")) result = close_during_writes(descriptor);
     if (result < 0) return index;
   }
 }

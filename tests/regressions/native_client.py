@@ -3,6 +3,7 @@
 It follows docs/disk-format.md ("Wire format") and reads its message definitions from proto/.
 """
 
+import functools
 import hmac
 import itertools
 import os
@@ -14,6 +15,7 @@ import time
 
 from local_cluster import REPOSITORY
 
+PROGRAM_FORMAT_VERSION = 6
 UINT64_MASK = 2**64 - 1
 TRANSIENT_CODES = {16, 17, 18}
 FIXED_FORMATS = {"fixed64": "<Q", "sfixed64": "<q", "double": "<d", "fixed32": "<I", "float": "<f"}
@@ -157,6 +159,17 @@ def encode_row(data, data_count, parity_count, cell_size=None):
     return cells
 
 
+@functools.lru_cache(maxsize=8)
+def prepare_row(data, data_count, parity_count, cell_size):
+    """Return the cells of `data`, their checksums and the checksum of `data`.
+
+    Encoding in Python is slow, and a segment without mutations is sealed after its idle timeout. Call this for a
+    large row before open_segment, so that append_row finds the result in the cache.
+    """
+    cells = encode_row(data, data_count, parity_count, cell_size)
+    return cells, tuple(map(compute_checksum, cells)), compute_checksum(data)
+
+
 class RpcError(Exception):
     """`code` is a value of ErrorCode in src/base/result.h."""
 
@@ -177,7 +190,7 @@ class Connection:
         text = f"bound:0:client:{greeting['server_id']}:32:".encode() + greeting["nonce"] + nonce
         signature = hmac.digest(key["secret_key"].encode(), text, "sha256")
         proof = {"protocol_version": 1, "access_key": key["access_key"], "nonce": nonce, "signature": signature}
-        self.send_frame(encode_message("ClientProof", proof))
+        self.send_frame(encode_message("ClientProof", proof | {"program_format_version": PROGRAM_FORMAT_VERSION}))
         check_status(decode_message("ServerProof", self.receive_frame()[0]))
 
     def send_frame(self, header, payload=b""):
@@ -288,8 +301,7 @@ class NativeClient:
     def append_row(self, location, data, file_offset=0, cell_size=None):
         """Store `data` as one row at the end of the segment, and return its Extent."""
         segment = location["segment"]
-        cells = encode_row(data, self.data_count, self.parity_count, cell_size)
-        checksums = list(map(compute_checksum, cells))
+        cells, checksums, data_checksum = prepare_row(bytes(data), self.data_count, self.parity_count, cell_size)
         chunk_offset = segment.get("length", 0)
         for index, chunk in enumerate(segment["chunks"]):
             chunk_id = {"segment_id": segment["segment_id"], "index": index}
@@ -307,8 +319,8 @@ class NativeClient:
             "segment_id": segment["segment_id"],
             "chunk_offset": chunk_offset,
             "cell_size": len(cells[0]),
-            "cell_checksums": checksums,
-            "data_checksum": compute_checksum(data),
+            "cell_checksums": list(checksums),
+            "data_checksum": data_checksum,
         }
 
     def read_layout(self, layout):

@@ -1,4 +1,4 @@
-"""Installs, starts and adds single servers, also with the program of format 1."""
+"""Installs, starts and adds single servers, also with the program of release 0.6.0."""
 
 import contextlib
 import json
@@ -13,7 +13,7 @@ import local_cluster
 from local_cluster import REPOSITORY, is_process_running, make_environment, open_new_cluster, wait_until
 
 NEW_PROGRAM = Path(local_cluster.PALDERA)
-OLD_PROGRAM = REPOSITORY / "build/format-1/paldera"
+OLD_PROGRAM = REPOSITORY / "build/release-0.6.0/paldera"
 SMALL_SITE = (
     "--servers",
     8,

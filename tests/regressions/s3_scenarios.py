@@ -16,7 +16,7 @@ import boto3
 from botocore.config import Config
 from botocore.exceptions import ClientError
 
-from local_cluster import REPOSITORY
+from local_cluster import REPOSITORY, wait_until
 
 CLIENT_DIRECTORY = REPOSITORY / "build/s3-clients/bin"
 
@@ -28,6 +28,13 @@ def get_admin_key(cluster):
 
 def get_endpoint(cluster, site="primary", index=0):
     return cluster.get_servers(site)[index].s3_endpoint
+
+
+def create_reader_key(cluster, prefix="/mx1"):
+    """Return a read-only key that the first gateway accepts. The gateway follows symbolic links for it."""
+    key = cluster.run_json_command("key", "create", "--read", prefix)
+    wait_until(lambda: send_request(get_endpoint(cluster), key, "GET", "/")[0] == 200, "the gateway accepts the key")
+    return key
 
 
 def create_s3_client(cluster, site="primary", index=0, key=None, **config):

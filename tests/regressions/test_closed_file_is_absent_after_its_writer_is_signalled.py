@@ -3,18 +3,18 @@
 The bytes are published below `.recovered/`. With --control the child exits by itself.
 """
 
+import os
 import subprocess
 
 from guard_scenarios import open_cluster
 from local_cluster import wait_until
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 CONTENT = b"a line of the log\n"
 
 
-@known_issue
 def test_closed_file_is_absent_after_its_writer_is_signalled():
     with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
         path = mount.create_dataset() / "job.log"
@@ -34,3 +34,5 @@ def test_closed_file_is_absent_after_its_writer_is_signalled():
 
         file_paths = wait_until(list_file_paths, "the file is published")
         require_promise(file_paths == [mount.get_store_path(path)], "the file has its name", file_paths)
+        is_marked = os.getxattr(path, "user.paldera.incomplete") == b"true"
+        require_promise(is_marked != IS_CONTROL, f"incomplete={not IS_CONTROL}", is_marked)

@@ -28,7 +28,7 @@ def test_dataset_stays_unsealed_after_rejoin():
         cluster.put_bytes(f"{DATASET_PATH}/frame", b"frame", site="north", **options)
         cluster.run_command("finish", DATASET_PATH, site="north", **options)
         restart_lost_primary(cluster)
-        cluster.run_command("admin", "rejoin", "--yes")
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes")
         wait_for_role(cluster, "north", "primary")
         update_role_settings(cluster, "north", "primary")
         wait_until_remote_safe(cluster, "north")

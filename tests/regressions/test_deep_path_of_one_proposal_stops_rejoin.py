@@ -18,7 +18,8 @@ def test_deep_path_of_one_proposal_stops_rejoin():
         cluster.cut_wan()
         promote_north_and_fence_primary(cluster)
         results = [
-            cluster.run_command("admin", "rejoin", "--yes", "--timeout", "40s", expected_status=None) for _ in range(2)
+            cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", "40s", expected_status=None)
+            for _ in range(2)
         ]
         print(results[-1].stdout.decode(), results[-1].stderr.decode())
         removal = cluster.run_command("rm", "-r", "/bl/p1/work", expected_status=None)

@@ -40,13 +40,13 @@ def test_depth_added_during_wan_cut_blocks_rejoin():
         cluster.put_bytes(PATH, b"frame")
         lose_primary(cluster)
         restart_lost_primary(cluster)
-        rejoin = try_command(cluster, "admin", "rejoin", "--yes", "--timeout", 40)
+        rejoin = try_command(cluster, "admin", "rejoin", "--not-restored", "--yes", "--timeout", 40)
         if rejoin.returncode != 0:
             print("first rejoin:", format_result(rejoin))
             time.sleep(3)
             print("reload of North with the depth:", format_result(add_beamline(cluster, "north"))[:200])
             time.sleep(5)
-            rejoin = try_command(cluster, "admin", "rejoin", "--yes", "--timeout", 40)
+            rejoin = try_command(cluster, "admin", "rejoin", "--not-restored", "--yes", "--timeout", 40)
         read = try_command(cluster, "get", PATH, "-", site="north")
         require_promise(
             rejoin.returncode == 0 and read.stdout == b"frame",

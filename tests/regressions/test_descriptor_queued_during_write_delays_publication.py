@@ -10,12 +10,11 @@ import socket
 from guard_scenarios import open_cluster
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 FILE_COUNT = 30
 
 
-@intermittent_known_issue
 def test_descriptor_queued_during_write_delays_publication():
     with open_cluster("--sites=1") as cluster:
         with open_mount(cluster, *MOUNT_ARGUMENTS) as mount, open_mount(cluster, *MOUNT_ARGUMENTS) as other_mount:

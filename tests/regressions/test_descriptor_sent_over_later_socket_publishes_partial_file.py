@@ -12,10 +12,9 @@ import time
 from guard_scenarios import open_cluster
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS, RECEIVER_PROGRAM
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 
-@known_issue
 def test_descriptor_sent_over_later_socket_publishes_partial_file():
     with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
         path = mount.create_dataset() / "frame"

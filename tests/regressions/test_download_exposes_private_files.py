@@ -68,7 +68,9 @@ def test_follow_from_exposes_file_deleted_before_chmod():
         (dataset / "results/table").unlink()
         (dataset / "results").chmod(0o755)
         cluster.run_command("finish", store_path)
-        cluster.run_command("follow", store_path, "--from", 1 if IS_CONTROL else 2, "--output-directory", output / "m")
+        cluster.run_command(
+            "follow", store_path, "--any-history", "--from", 1 if IS_CONTROL else 2, "--output-directory", output / "m"
+        )
         (path,) = output.rglob("table")
         content = read_as_other_user(output, path.relative_to(output))
         require_promise(content == b"", "another user cannot read the superseded copy", content)

@@ -27,7 +27,7 @@ from verdict import IS_CONTROL, require_promise
 def test_failback_revives_purged_files():
     with open_cluster_after_promotion() as cluster:
         restart_lost_primary(cluster)
-        cluster.run_command("admin", "rejoin", "--yes", "--timeout", 60)
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 60)
         update_role_settings(cluster, "north", "primary")
         cluster.run_command("admin", "resume-purges", "--yes", site="north")
         cluster.run_command("admin", "switch-roles", "primary", "--yes", "--timeout", 60, site="north")

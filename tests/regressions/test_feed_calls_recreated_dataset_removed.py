@@ -17,7 +17,7 @@ DATASET = "/b/p/scan"
 def read_end_state(gateway, from_sequence):
     """Return the state of the `end` message, or None if the feed is still open at its second heartbeat."""
     heartbeat_count = 0
-    for name, data in gateway.read_feed(DATASET, **{"from": from_sequence}):
+    for name, data in gateway.read_feed(DATASET, **{"from": from_sequence, "any-history": ""}):
         heartbeat_count += name == "heartbeat"
         if name == "end" or heartbeat_count == 2:
             return data.get("state")

@@ -24,7 +24,7 @@ def test_feed_repeats_outdated_remote_safe():
         cluster.run_command("admin", "purge", "--yes", DATASET)
         cluster.run_command("wait", "--remote-safe", DATASET)
         time.sleep(5)
-        messages = read_feed_messages(open_response(*request, {"paldera-feed": "", "from": 2}), 5)
+        messages = read_feed_messages(open_response(*request, {"paldera-feed": "", "from": 2, "any-history": ""}), 5)
         event = next(data for name, data in messages if name == "file")
         got = f"remote_safe={event['remote_safe']} for {event['path']} with {len(other_responses)} other follower"
         require_promise(not event["remote_safe"], "remote_safe=False for the purged file", got)

@@ -15,12 +15,11 @@ from two_site_scenarios import (
     wait_for_contact,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/b/p/aborted"
 
 
-@known_issue
 def test_fenced_site_forgets_state_of_merged_dataset():
     with open_cluster(base_options=CODE_4_3_SITES + SMALL_DEVICES) as (cluster, scratch_directory):
         for name in ("frame", "dark"):
@@ -36,7 +35,10 @@ def test_fenced_site_forgets_state_of_merged_dataset():
         damage_file(cluster, content)
         restart_lost_primary(cluster)
         if not IS_CONTROL:
-            assert DATASET.encode() in cluster.run_command("admin", "rejoin", "--yes", expected_status=1).stdout
+            assert (
+                DATASET.encode()
+                in cluster.run_command("admin", "rejoin", "--not-restored", "--yes", expected_status=1).stdout
+            )
         kill_servers(cluster.get_servers("north"))
         state = cluster.run_json_command("stat", DATASET).get("dataset_state")
         summary = cluster.run_json_command("get", "-r", "--replicated-prefix", DATASET, scratch_directory / "copy")

@@ -52,7 +52,7 @@ def test_file_on_late_disks_stays_lost_after_rejoin():
                 disk.with_suffix(".absent").rename(disk)
         print(cluster.run_command("admin", "declare-primary-lost", "--yes", site="north").stdout.decode())
         restart_lost_primary(cluster)
-        print(cluster.run_command("admin", "rejoin", "--yes", "--timeout", 120).stdout.decode())
+        print(cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 120).stdout.decode())
         deadline = time.monotonic() + RESTORATION_TIMEOUT_S
         while (read := try_command(cluster, "get", PATH, "-", site="north")).returncode and time.monotonic() < deadline:
             time.sleep(1)

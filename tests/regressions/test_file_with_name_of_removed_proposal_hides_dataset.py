@@ -31,7 +31,7 @@ def test_file_with_name_of_removed_proposal_hides_dataset():
         kill_servers(cluster.get_servers("primary"))
         promotion = try_command(cluster, "admin", "declare-primary-lost", "--yes", site="north")
         restart_lost_primary(cluster)
-        cluster.run_command("admin", "rejoin", "--yes")
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes")
         wait_for_role(cluster, "north", "primary")
         if not IS_CONTROL:
             paths = [path for path in list_entries(cluster, "north") if path.startswith(f"{PROPOSAL}.reconciled-")]

@@ -126,7 +126,9 @@ def test_follow_from_exposes_file_of_private_directory():
         (dataset / "private").mkdir(0o700)
         (dataset / "private/table").write_bytes(b"private")
         cluster.run_command("finish", store_path)
-        cluster.run_command("follow", store_path, "--from", 1 if IS_CONTROL else 2, "--output-directory", output / "m")
+        cluster.run_command(
+            "follow", store_path, "--any-history", "--from", 1 if IS_CONTROL else 2, "--output-directory", output / "m"
+        )
         assert (output / "m/private/table").exists()
         content = read_as_other_user(output, "m/private/table")
         require_promise(content == b"", "another user cannot read the copy", content)
@@ -148,7 +150,9 @@ def test_follow_from_exposes_file_of_renamed_directory():
             (dataset / "removed/table").unlink()
             (dataset / "removed").rmdir()
         cluster.run_command("finish", store_path)
-        cluster.run_command("follow", store_path, "--from", len(modes) + 1, "--output-directory", output / "mirror")
+        cluster.run_command(
+            "follow", store_path, "--any-history", "--from", len(modes) + 1, "--output-directory", output / "mirror"
+        )
         contents = {
             path.read_text(): read_as_other_user(output, path.relative_to(output)) for path in output.rglob("table")
         }

@@ -27,6 +27,6 @@ def test_follow_from_drops_directory_renamed_within_grants():
         cluster.put_bytes(f"{DATASET}/final/summary/table", b"table")
         sequence = cluster.run_json_command("stat", f"{DATASET}/final/summary/table")["sequence"]
         cluster.run_command("finish", DATASET)
-        run_with_key(cluster, key, *arguments, "--from", sequence, expected_status=0)
+        run_with_key(cluster, key, *arguments, "--any-history", "--from", sequence, expected_status=0)
         expected, actual = {"plot": b"plot", "table": b"table"}, read_tree(mirror / "final/summary")
         require_promise(actual == expected, expected, actual)

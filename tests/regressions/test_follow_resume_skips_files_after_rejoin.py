@@ -41,7 +41,7 @@ def test_follow_resume_skips_files_after_rejoin():
         cluster.put_bytes(f"{DATASET}/last.h5", b"last")
         wait_until(lambda: b"last.h5" in log_path.read_bytes(), "the follower has printed last.h5")
         promote_north_and_fence_primary(cluster)
-        cluster.run_command("admin", "rejoin", "--yes", timeout_s=100)
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes", timeout_s=100)
         for name in LATER_NAMES:
             cluster.put_bytes(f"{DATASET}/{name}", name.encode(), site="north")
         for path in (DATASET, PROPOSAL):

@@ -36,7 +36,7 @@ def test_follow_skips_files_after_rejoin():
         cluster.run_command("admin", "declare-primary-lost", "--yes", site="north")
         cluster.heal_wan()
         wait_for_role(cluster, "primary", "fenced")
-        cluster.run_command("admin", "rejoin", "--yes", "--timeout", 60)
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 60)
         wait_until_remote_safe(cluster, "north")
         if IS_CONTROL:
             follower = start_follower()

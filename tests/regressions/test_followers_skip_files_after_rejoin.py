@@ -58,7 +58,7 @@ def test_followers_skip_files_after_rejoin():
         cluster.run_command("admin", "declare-primary-lost", "--yes", site="north")
         cluster.heal_wan()
         cluster.wait_for_status(lambda status: status["role"] == "fenced", "the former primary is fenced", timeout_s=60)
-        cluster.run_command("admin", "rejoin", "--yes", timeout_s=100)
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes", timeout_s=100)
         for name in LATER_NAMES:
             cluster.put_bytes(f"{DATASET}/{name}", name.encode(), site="north")
         cluster.run_command("wait", "--remote-safe", "/", "--timeout", 60, site="north")

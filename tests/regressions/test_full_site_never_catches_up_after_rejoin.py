@@ -33,7 +33,7 @@ def check_catch_up(timeout_s):
         cluster.put_bytes("/b/p/scan/frames", os.urandom(10_000_000 if IS_CONTROL else 32_000_000))
         lose_primary(cluster)
         restart_lost_primary(cluster)
-        cluster.run_command("admin", "rejoin", "--yes")
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes")
         arguments = ("wait", "/b/p/scan/frames", "--remote-safe", "--timeout", timeout_s)
         result = try_command(cluster, *arguments, site="north", timeout_s=timeout_s + 40)
         status = try_command(cluster, "status").stdout.decode()

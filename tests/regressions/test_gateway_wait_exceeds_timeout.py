@@ -12,7 +12,7 @@ import pytest
 from guard_scenarios import open_cluster
 from local_cluster import PALDERA, make_environment, make_key_variables
 from s3_scenarios import get_admin_key, get_endpoint
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 MAX_DURATION_S = 20  # The timeout, 10 s for a site that does not answer, and a margin.
 MAX_PYTHON_DURATION_S = 18  # Likewise, but below the package's socket timeout of 20 s.
@@ -59,12 +59,10 @@ def test_gateway_wait_exceeds_timeout_during_response():
     check_wait_through_stalled_proxy(b"text/event-stream")
 
 
-@known_issue
 def test_gateway_wait_exceeds_timeout_while_connecting():
     check_wait_through_stalled_proxy(b"GET ")
 
 
-@known_issue
 def test_python_wait_exceeds_timeout():
     with socket.socket() as listener:
         listener.bind(("127.0.0.1", 0))

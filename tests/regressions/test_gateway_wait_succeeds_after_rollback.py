@@ -17,7 +17,7 @@ from verdict import IS_CONTROL, require_promise
 DATASET = "/b/p/d"
 PATH = f"{DATASET}/frame"
 CONTENT = b"the only copy"
-PYTHON_PROGRAM = f"import paldera; paldera.wait_until_remote_safe('{DATASET}', timeout_s=60)"
+PYTHON_PROGRAM = f"import paldera; print(flush=True); paldera.wait_until_remote_safe('{DATASET}', timeout_s=60)"
 
 
 def test_gateway_wait_succeeds_after_rollback():
@@ -32,8 +32,11 @@ def test_gateway_wait_succeeds_after_rollback():
         waits = {
             "native": cluster.start_command(*arguments),
             "endpoint": subprocess.Popen([PALDERA, *arguments], env=os.environ | variables),
-            "python": subprocess.Popen([sys.executable, "-c", PYTHON_PROGRAM], env=os.environ | variables),
+            "python": subprocess.Popen(
+                [sys.executable, "-c", PYTHON_PROGRAM], env=os.environ | variables, stdout=subprocess.PIPE
+            ),
         }
+        waits["python"].stdout.readline()  # The interpreter can take seconds to start.
         time.sleep(2)
         if IS_CONTROL:
             kill_servers(cluster.get_servers())

@@ -42,7 +42,7 @@ def test_get_stores_other_file_after_rejoin():
         cluster.run_command("admin", "declare-primary-lost", "--yes", site="north")
         cluster.heal_wan()
         wait_for_role(cluster, "primary", "fenced")
-        cluster.run_command("admin", "rejoin", "--yes", "--timeout", 120)
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 120)
         wait_until_remote_safe(cluster, "north")
         if IS_CONTROL:
             download = start_download()

@@ -41,7 +41,7 @@ def test_interrupted_rejoin_calls_partial_dataset_complete():
         cluster.run_command("stat", paths[-1], site="north", expected_status=4)
         restart_lost_primary(cluster)
         if not IS_CONTROL:
-            rejoin = cluster.start_command("admin", "rejoin", "--yes")
+            rejoin = cluster.start_command("admin", "rejoin", "--not-restored", "--yes")
             deadline = time.monotonic() + MAX_MERGE_WAIT_S
             while count_files(cluster) == 0 and time.monotonic() < deadline:
                 time.sleep(0.1)

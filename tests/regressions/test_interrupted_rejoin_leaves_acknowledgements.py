@@ -18,13 +18,12 @@ from two_site_scenarios import (
     wait_for_role,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 PATH = "/b/p/scan/frame"
 MARKER_PATH = "/b/p/late/marker"
 
 
-@known_issue
 def test_interrupted_rejoin_leaves_acknowledgements():
     with open_cluster("--wan-rate", "1MB/s") as (cluster, _):
         cluster.put_bytes(PATH, os.urandom(100_000))
@@ -37,7 +36,7 @@ def test_interrupted_rejoin_leaves_acknowledgements():
         lose_primary(cluster)
         restart_lost_primary(cluster)
         if not IS_CONTROL:
-            rejoin = cluster.start_command("admin", "rejoin", "--yes")
+            rejoin = cluster.start_command("admin", "rejoin", "--not-restored", "--yes")
             wait_until(lambda: MARKER_PATH in list_entries(cluster, "north"), "the rejoin has merged MARKER_PATH")
             rejoin.kill()
         kill_servers(cluster.get_servers("primary"))
@@ -49,8 +48,7 @@ def test_interrupted_rejoin_leaves_acknowledgements():
         for directory in ("/b/p", "/b", "/"):
             cluster.run_command("finish", directory, site="north")
         assert not cluster.run_json_command("stat", PATH, site="north")["remote_safe"]
-        cluster.replace_setting("north", "role", "primary")
-        cluster.run_command("admin", "restart", site="north")
+        cluster.attach_replica()
         wait_for_role(cluster, "north", "primary")
         is_remote_safe = cluster.run_json_command("stat", PATH, site="north")["remote_safe"]
         result = try_command(cluster, "wait", PATH, "--remote-safe", "--timeout", 2, site="north")

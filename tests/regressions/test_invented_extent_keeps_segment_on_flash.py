@@ -7,7 +7,7 @@ import os
 import time
 
 from guard_scenarios import create_key, open_cluster
-from native_client import NativeClient
+from native_client import NativeClient, prepare_row
 from verdict import IS_CONTROL, require_promise
 
 DATASET = "/bl/p1/scan1"
@@ -47,8 +47,9 @@ def test_invented_extent_keeps_segment_on_flash():
         client = NativeClient(cluster, create_key(cluster, "--write", "/bl/p1"))
         empty_status = fetch_baseline_status(cluster)
         empty_fraction = empty_status["capacity_used_fraction"]
-        location = client.open_segment(DATASET, minimum_length=(PADDING_ROW_COUNT + 1) * PADDING_CELL_BYTES)
         padding_row = os.urandom(client.data_count * PADDING_CELL_BYTES)
+        prepare_row(padding_row, client.data_count, client.parity_count, None)
+        location = client.open_segment(DATASET, minimum_length=(PADDING_ROW_COUNT + 1) * PADDING_CELL_BYTES)
         padding_extents = [client.append_row(location, padding_row) for _ in range(PADDING_ROW_COUNT)]
         first_extent = client.append_row(location, os.urandom(ROW_BYTES))
         if IS_CONTROL:

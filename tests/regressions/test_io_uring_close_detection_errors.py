@@ -10,12 +10,11 @@ import subprocess
 from io_uring_scenarios import open_scenario, wait_for_files
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS
-from verdict import IS_CONTROL, intermittent_known_issue, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 FILE_COUNT = 40
 
 
-@known_issue
 def test_signal_after_direct_close_withholds_complete_file():
     """The writer is killed after its close, before the mount reads the RELEASE. With --control it exits normally."""
     steps = ["open_direct", "write", "pause", "close_direct", *([] if IS_CONTROL else ["kill"])]
@@ -72,6 +71,5 @@ def test_registered_local_source_does_not_delay_publication():
     check_copy_from_registered_source(is_source_on_mount=False)
 
 
-@intermittent_known_issue
 def test_registered_source_on_mount_delays_publication():
     check_copy_from_registered_source(is_source_on_mount=True)

@@ -6,7 +6,7 @@ No move is involved. --control omits the listing.
 import pytest
 
 from client_scenarios import open_cluster
-from s3_scenarios import run_client
+from s3_scenarios import create_reader_key, run_client
 from verdict import IS_CONTROL, require_promise
 
 DATASET, OTHER_DATASET = "/mx1/p1/work", "/mx1/p2/analysis"
@@ -21,7 +21,8 @@ def test_rclone_cannot_update_staged_file_after_aws_download():
         cluster.run_command("stage", DATASET)
         cluster.run_command("put", "-r", tree, DATASET)
         if not IS_CONTROL:
-            assert run_client(cluster, "aws", "s3", "sync", f"s3:/{DATASET}", tree / "download").returncode == 0
+            arguments = ("s3", "sync", f"s3:/{DATASET}", tree / "download")
+            assert run_client(cluster, "aws", *arguments, key=create_reader_key(cluster)).returncode == 0
         (tree / "run/result").write_text("second")
         arguments = ("copy", tree / "run", f"store:{DATASET[1:]}/run")
         statuses = [run_client(cluster, "rclone", *arguments).returncode for _ in range(3)]

@@ -11,7 +11,7 @@ from botocore.exceptions import ClientError
 
 from guard_scenarios import open_cluster
 from local_mount import open_mount
-from s3_scenarios import create_s3_client
+from s3_scenarios import create_reader_key, create_s3_client
 from verdict import IS_CONTROL, require_promise
 
 
@@ -56,9 +56,10 @@ def test_listing_pages_resolve_links_anew():
         def rename_target():
             cluster.run_command("mv", "/mx1/p1/scan9/data", "/mx1/p1/scan9/old")
 
+        reader = create_s3_client(cluster, key=create_reader_key(cluster))
         results = [
-            list_keys_with_change(s3, "p1/latest/", replace_link),
-            list_keys_with_change(s3, "p1/scan9/", rename_target),
+            list_keys_with_change(reader, "p1/latest/", replace_link),
+            list_keys_with_change(reader, "p1/scan9/", rename_target),
         ]
         holds = all(paged_keys in (None, before, after) for before, paged_keys, after in results)
         require_promise(

@@ -25,11 +25,11 @@ def test_long_path_blocks_rejoin():
         lose_primary(cluster)
         cluster.run_command("finish", "/b/p/d", "--aborted", site="north")
         restart_lost_primary(cluster)
-        rejoin = try_command(cluster, "admin", "rejoin", "--yes", "--timeout", 60)
+        rejoin = try_command(cluster, "admin", "rejoin", "--not-restored", "--yes", "--timeout", 60)
         if rejoin.returncode != 0:
             for arguments in (("rm", PATH), ("admin", "record-lost", PATH, "--yes")):
                 print(format_result(try_command(cluster, *arguments)))
-            rejoin = try_command(cluster, "admin", "rejoin", "--yes", "--timeout", 60)
+            rejoin = try_command(cluster, "admin", "rejoin", "--not-restored", "--yes", "--timeout", 60)
         got = format_result(rejoin).replace("/x" * 56, "/x...").replace("\n", " ")
         require_promise(
             rejoin.returncode == 0, "rejoin succeeds, at the latest after rm or record-lost of the file", got

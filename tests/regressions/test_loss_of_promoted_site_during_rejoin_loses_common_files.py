@@ -36,7 +36,7 @@ def test_loss_of_promoted_site_during_rejoin_loses_common_files():
         damage_file(cluster, content)
         lose_primary(cluster)
         restart_lost_primary(cluster)
-        cluster.run_command("admin", "rejoin", "--yes", "--timeout", 60, expected_status=1)
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 60, expected_status=1)
         cluster.kill_site("north")
         read = try_command(cluster, "get", "--no-redirect", COMMON_PATH, "-")
         require_promise(read.stdout == b"remote-safe", f"an admin key reads {COMMON_PATH}", format_result(read))

@@ -41,8 +41,7 @@ def test_lost_file_blocks_filling_new_site():
         erase_site(cluster, "primary")
         cluster.replace_setting("primary", "role", "replica")
         cluster.start_cluster()
-        cluster.replace_setting("north", "role", "primary")
-        cluster.run_command("admin", "restart", site="north")
+        cluster.attach_replica()
 
         def wait_for_later_file(timeout_s):
             return try_command(cluster, "wait", LATER_PATH, "--remote-safe", "--timeout", timeout_s, site="north")

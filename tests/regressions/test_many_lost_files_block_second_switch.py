@@ -56,7 +56,7 @@ def test_many_lost_files_block_second_switch():
         wait_until(lambda: f"{DATASET}/marker" in list_entries(cluster, "north"), "the marker replicates", 90)
         lose_primary(cluster)
         restart_lost_primary(cluster)
-        cluster.run_command("admin", "rejoin", "--yes", "--timeout", 100)
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 100)
         update_role_settings(cluster, "north", "primary")
         cluster.run_command("admin", "resume-purges", "--yes", site="north")
         cluster.run_command("admin", "switch-roles", "primary", "--yes", "--timeout", 60, site="north")

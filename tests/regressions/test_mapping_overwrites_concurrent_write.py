@@ -1,7 +1,8 @@
 """Write() and a shared mapping work together as on a local disk.
 
 One process updates a counter in the first 8 bytes of a file through a shared mapping. Another writes 8-byte records to
-other offsets of the same page with pwrite(), each once. --control puts the records into the next page.
+other offsets of the same page with pwrite(), each once, with or without O_DIRECT. --control puts the records into the
+next page.
 """
 
 import os
@@ -32,8 +33,8 @@ os.close(descriptor)
 """
 
 
-def write_records(path):
-    with open(path, "w+b", buffering=0) as file:
+def write_records(path, open_flags=0):
+    with open(os.open(path, os.O_RDWR | os.O_CREAT | open_flags, 0o666), "r+b", buffering=0) as file:
         file.truncate(2 * PAGE_BYTES)
         command = [sys.executable, "-c", COUNTER_PROGRAM, path]
         counter = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
@@ -50,7 +51,7 @@ def count_lost_records(content):
     return sum(content[FIRST_OFFSET + 8 * index :][:8] != b"%08d" % index for index in range(RECORD_COUNT))
 
 
-def test_mapping_overwrites_concurrent_write():
+def check_records(open_flags):
     with tempfile.TemporaryDirectory() as local_directory:
         write_records(Path(local_directory, "table.dat"))
         if count_lost_records(Path(local_directory, "table.dat").read_bytes()) != 0:
@@ -62,8 +63,16 @@ def test_mapping_overwrites_concurrent_write():
         for dataset in counts:
             for index in range(FILE_COUNT):
                 store_path = f"{dataset}/table{index}.dat"
-                write_records(mount.get_path(store_path))
+                write_records(mount.get_path(store_path), open_flags)
                 counts[dataset] += count_lost_records(cluster.get_bytes(store_path))
         require_promise(
             not any(counts.values()), f"0 of {FILE_COUNT * RECORD_COUNT} records lost in each dataset", counts
         )
+
+
+def test_mapping_overwrites_concurrent_write():
+    check_records(open_flags=0)
+
+
+def test_mapping_overwrites_direct_write():
+    check_records(open_flags=os.O_DIRECT)

@@ -56,7 +56,9 @@ def test_rejoin_exposes_file_below_private_proposal():
         write_private_files(cluster)
         lose_primary(cluster)
         restart_lost_primary(cluster)
-        check_file_modes(cluster, "north", cluster.run_command("admin", "rejoin", "--yes").stdout.decode())
+        check_file_modes(
+            cluster, "north", cluster.run_command("admin", "rejoin", "--not-restored", "--yes").stdout.decode()
+        )
 
 
 def test_reconcile_exposes_file_below_private_proposal():

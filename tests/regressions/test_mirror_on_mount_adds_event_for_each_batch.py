@@ -1,13 +1,13 @@
 """`follow --output-directory` into an existing dataset on a mount adds an event to its proposal for each batch.
 
-The follower stores its applied prefix in an extended attribute of the output directory. With --control it creates that
-directory, and so stores none.
+The follower stored its progress in an extended attribute of the output directory. With --control it creates that
+directory.
 """
 
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS
 from two_site_scenarios import open_cluster
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 SOURCE_DATASET, TARGET_PROPOSAL = "/b/p/scan", "/b/q"
 TARGET_DATASET = f"{TARGET_PROPOSAL}/copy"
@@ -20,7 +20,6 @@ def append_proposal_event(cluster, file_name):
     return int(cluster.run_json_command("stat", f"{TARGET_PROPOSAL}/{file_name}")["sequence"])
 
 
-@known_issue
 def test_mirror_on_mount_adds_event_for_each_batch():
     with open_cluster("--sites", 1) as (cluster, _), open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
         cluster.run_command("mkdir", "-p", SOURCE_DATASET, TARGET_PROPOSAL if IS_CONTROL else TARGET_DATASET)

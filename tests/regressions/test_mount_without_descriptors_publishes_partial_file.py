@@ -9,12 +9,11 @@ import os
 import resource
 import subprocess
 import sys
-import time
 
 from guard_scenarios import open_cluster
 from local_cluster import wait_until
 from local_mount import open_mount
-from mount_scenarios import MAPPER_PROGRAM, MOUNT_ARGUMENTS
+from mount_scenarios import MOUNT_ARGUMENTS
 from verdict import IS_CONTROL, require_promise
 
 HARD_LIMIT = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -74,20 +73,6 @@ def test_close_succeeds_on_mount_without_descriptors():
         outcome = (error_number, wait_for_incomplete_marks(cluster, mount.get_store_path(dataset)))
         expected = (0, [False]) if IS_CONTROL else (errno.EIO, [True])
         require_promise(outcome == expected, expected, outcome)
-
-
-def test_mount_without_descriptors_forgets_inherited_mapping():
-    with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
-        dataset = mount.create_dataset()
-        program = MAPPER_PROGRAM.replace("time.sleep(float(sys.argv[2]))", "print(flush=True); sys.stdin.read()")
-        command = [sys.executable, "-c", program, dataset / "frame", "0", "True", "False"]
-        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
-            writer.stdout.readline()
-            with exhaust_descriptors(mount.process.pid):
-                time.sleep(2)  # The mount inspects the child every 50 ms.
-            writer.communicate(timeout=90)
-        marks = wait_for_incomplete_marks(cluster, mount.get_store_path(dataset))
-        require_promise(marks == [True], "the file is marked incomplete", marks)
 
 
 def test_mount_keeps_soft_descriptor_limit():

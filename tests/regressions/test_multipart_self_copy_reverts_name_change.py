@@ -9,8 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from client_scenarios import open_cluster
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS
-from s3_scenarios import create_s3_client, get_http_status
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from s3_scenarios import create_reader_key, create_s3_client, get_http_status
+from verdict import IS_CONTROL, require_promise
 
 OBJECT = {"Bucket": "mx1", "Key": "p1/analysis/mask"}
 RACE_COUNT = 50
@@ -37,9 +37,10 @@ def change_name_during_self_copy(change_name, has_range=True):
         status = get_http_status(client.complete_multipart_upload, **completion)
         if IS_CONTROL:
             change_name(path)
-        if get_http_status(client.head_object, **OBJECT) == 404:
+        reader = create_s3_client(cluster, key=create_reader_key(cluster))
+        if get_http_status(reader.head_object, **OBJECT) == 404:
             return None, status
-        return client.get_object(**OBJECT)["Body"].read(), status
+        return reader.get_object(**OBJECT)["Body"].read(), status
 
 
 def replace_with_link(path):
@@ -63,7 +64,6 @@ def test_self_copy_part_without_range_reverts_write():
     require_promise(content == b"new", "the file has the later bytes", f"{content=}, {status=}")
 
 
-@intermittent_known_issue
 def test_self_copy_part_without_range_reverts_concurrent_write():
     with open_cluster("--sites=1") as (cluster, _), ThreadPoolExecutor(1) as executor:
         cluster.run_command("stage", "/mx1/p1/analysis")

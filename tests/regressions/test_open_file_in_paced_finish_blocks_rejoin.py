@@ -45,7 +45,9 @@ def test_open_file_in_paced_finish_blocks_rejoin():
         finish.kill()
         lose_primary(cluster)
         restart_lost_primary(cluster)
-        rejoin = try_command(cluster, "admin", "rejoin", "--yes", "--timeout", REJOIN_TIMEOUT_S, timeout_s=200)
+        rejoin = try_command(
+            cluster, "admin", "rejoin", "--not-restored", "--yes", "--timeout", REJOIN_TIMEOUT_S, timeout_s=200
+        )
         if rejoin.returncode != 0:
             for arguments in (
                 ("finish", "--aborted", DATASET_PATH),

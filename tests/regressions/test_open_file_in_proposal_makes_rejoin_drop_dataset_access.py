@@ -43,7 +43,7 @@ def test_open_file_in_proposal_makes_rejoin_drop_dataset_access():
                 with contextlib.suppress(OSError):
                     os.close(descriptor)
         restart_lost_primary(cluster)
-        report = cluster.run_command("admin", "rejoin", "--yes").stdout.decode()
+        report = cluster.run_command("admin", "rejoin", "--not-restored", "--yes").stdout.decode()
         with open_mount(cluster, site="north") as mount:
             directory = os.stat(mount.get_path(DATASET))
             content = run_as_user(OTHER_ID, "cat", mount.get_path(PATH)).stdout

@@ -38,7 +38,7 @@ def promote_north_and_rejoin(cluster):
     cluster.run_command("admin", "declare-primary-lost", "--yes", site="north")
     cluster.heal_wan()
     wait_for_role(cluster, "primary", "fenced")
-    cluster.run_command("admin", "rejoin", "--yes", "--timeout", 120)
+    cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 120)
     wait_until_remote_safe(cluster, "north")
 
 

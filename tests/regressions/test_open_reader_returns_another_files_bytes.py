@@ -69,7 +69,7 @@ def test_open_reader_returns_another_files_bytes():
             cluster.run_command("admin", "declare-primary-lost", "--yes", site="north")
             cluster.heal_wan()
             cluster.wait_for_status(lambda status: status["role"] == "fenced", "the old primary is fenced")
-            print(cluster.run_command("admin", "rejoin", "--yes").stdout.decode())
+            print(cluster.run_command("admin", "rejoin", "--not-restored", "--yes").stdout.decode())
             cluster.run_command("wait", "/", "--remote-safe", "--timeout", 60, site="north")
 
             # The readers fetch the layout again once the chunks of the discarded history are deleted, within 70 s.

@@ -45,7 +45,7 @@ def test_outdated_catch_up_mark_refuses_dataset():
         lose_primary(cluster)
         cluster.run_command("admin", "resume-purges", "--yes", site="north")
         restart_lost_primary(cluster)
-        cluster.run_command("admin", "rejoin", "--yes", "--timeout", 90)
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 90)
         wait_until_remote_safe(cluster, "north")
         update_role_settings(cluster, "north", "primary")
         cluster.run_command("admin", "switch-roles", "primary", "--yes", "--timeout", 60, site="north")

@@ -35,7 +35,7 @@ def test_permission_notes_displace_rejoin_report():
         cluster.run_command("rm", DELETED_PATH)
         lose_primary(cluster)
         restart_lost_primary(cluster)
-        report = cluster.run_command("admin", "rejoin", "--yes").stdout.decode()
+        report = cluster.run_command("admin", "rejoin", "--not-restored", "--yes").stdout.decode()
         require_promise(
             f"{DELETED_PATH} is stored as" in report and "group_and_other_permissions" not in report,
             "the report names the file that is set aside, and no unchanged file",

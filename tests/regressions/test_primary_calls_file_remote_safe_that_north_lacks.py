@@ -4,12 +4,11 @@ With --control North is not rolled back.
 """
 
 from two_site_scenarios import format_result, open_cluster, snapshot_site, try_command, wait_until_remote_safe
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 FILE_PATH = "/mx/p1/scan/frame"
 
 
-@known_issue
 def test_primary_calls_file_remote_safe_that_north_lacks():
     with open_cluster() as (cluster, scratch_directory):
         roll_back_north = snapshot_site(cluster, "north", scratch_directory / "snapshot")
@@ -26,3 +25,7 @@ def test_primary_calls_file_remote_safe_that_north_lacks():
             "the promoted North returns a file with remote_safe=True",
             f"remote_safe={is_remote_safe}; get at North: {format_result(read)}",
         )
+        if not IS_CONTROL:
+            entries = [cluster.run_json_command("stat", path) for path in (FILE_PATH, "/mx/p1")]
+            entries += cluster.run_json_lines_command("ls", "-r", "/mx")
+            assert {(entry["remote_safe"], entry["acknowledged"]) for entry in entries} == {(False, True)}

@@ -22,9 +22,9 @@ def test_primary_restored_to_before_rejoin_diverges_unnoticed():
         wait_for_role(cluster, "primary", "fenced")
         cluster.put_bytes("/b/p/new/first", b"first", site="north")
         if IS_CONTROL:
-            cluster.run_command("admin", "rejoin", "--yes")
+            cluster.run_command("admin", "rejoin", "--not-restored", "--yes")
         roll_back_site = snapshot_site(cluster, "north", scratch_directory / "snapshot")
-        cluster.run_command("admin", "rejoin", "--yes")
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes")
         update_role_settings(cluster, "north", "primary")
         cluster.put_bytes(PATH, b"remote-safe bytes", site="north")
         wait_until_remote_safe(cluster, "north")

@@ -23,7 +23,7 @@ def test_promoted_site_confirms_deletion_of_unknown_file():
         s3_status = create_s3_client(cluster, "north").send_request("DELETE", PATH).status
         cluster.heal_wan()
         wait_for_role(cluster, "primary", "fenced")
-        cluster.run_command("admin", "rejoin", "--yes")
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes")
         assert cluster.get_bytes(PATH, site="north") == b"frame"
         require_promise(
             3 not in exit_statuses.values() and s3_status >= 400,

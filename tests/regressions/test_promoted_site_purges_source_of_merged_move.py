@@ -45,7 +45,7 @@ def test_promoted_site_purges_source_of_merged_move():
         cluster.run_command("admin", "resume-purges", "--yes", site="north")
         if not IS_CONTROL:
             restart_lost_primary(cluster)
-            cluster.run_command("admin", "rejoin", "--yes", expected_status=1)
+            cluster.run_command("admin", "rejoin", "--not-restored", "--yes", expected_status=1)
             assert cluster.get_bytes(TARGET_PATH, site="north") == b"moved"
         purge = try_command(cluster, "admin", "purge", "/b/p/raw", "--yes", site="north")
         require_promise(b"may have been moved" in purge.stderr, "the purge is refused", format_result(purge))

@@ -40,7 +40,7 @@ def test_promotion_during_reconcile_stops_replication():
         for path in DATASET_PATHS:
             wait_until(lambda: try_command(cluster, "finish", path, site="north").returncode == 0, "finish succeeds")
         restart_lost_primary(cluster)
-        cluster.run_command("admin", "rejoin", "--yes", "--timeout", 60)
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 60)
         wait = try_command(cluster, "wait", "/", "--remote-safe", "--timeout", 40, site="north")
         read = try_command(cluster, "get", "--no-redirect", "/b/p/scan2/frame1", "-")
         health = [cluster.get_status(site)["health"] for site in ("primary", "north")]

@@ -26,7 +26,7 @@ UNREADABLE_PATH = f"{DATASET_PATH}/unreadable"
 
 
 def try_to_become_replica(cluster):
-    try_command(cluster, "admin", "rejoin", "--yes", "--timeout", 3)
+    try_command(cluster, "admin", "rejoin", "--not-restored", "--yes", "--timeout", 3)
     return cluster.get_status("primary")["role"] == "replica"
 
 

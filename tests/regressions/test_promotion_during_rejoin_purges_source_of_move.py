@@ -28,7 +28,7 @@ TARGET_PATH = "/b/p/archive/frame"
 def fail_wan_at_rejoin_commit(cluster):
     emulator_pid = int((cluster.directory / "wan" / "emulator.pid").read_text().split()[0])
     logs = [open(server.state_directory.parent / "server.log", "rb") for server in cluster.get_servers()]
-    rejoin = cluster.start_command("admin", "rejoin", "--yes")
+    rejoin = cluster.start_command("admin", "rejoin", "--not-restored", "--yes")
     deadline = time.monotonic() + 90
     while not any(b"has handed the primary role" in log.read() for log in logs):
         assert time.monotonic() < deadline
@@ -50,7 +50,7 @@ def test_promotion_during_rejoin_purges_source_of_move():
         assert "Restored" in lose_primary(cluster)
         restart_lost_primary(cluster)
         if IS_CONTROL:
-            cluster.run_command("admin", "rejoin", "--yes")
+            cluster.run_command("admin", "rejoin", "--not-restored", "--yes")
             wait_until_remote_safe(cluster, "north")
         else:
             fail_wan_at_rejoin_commit(cluster)

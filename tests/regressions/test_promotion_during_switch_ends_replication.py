@@ -42,7 +42,7 @@ def run_attempt():
         def wait_for_file():
             return try_command(cluster, "wait", PATH, "--remote-safe", "--timeout", 15, site=writable_site)
 
-        rejoin = try_command(cluster, "admin", "rejoin", "--yes", "--timeout", 40, site=other_site)
+        rejoin = try_command(cluster, "admin", "rejoin", "--not-restored", "--yes", "--timeout", 40, site=other_site)
         wait_after_rejoin = wait_for_file()
         update_role_settings(cluster, writable_site, other_site)
         cluster.run_command("admin", "restart", site=writable_site)

@@ -34,6 +34,8 @@ def require_refused_purge_after_power_loss(cluster):
     time.sleep(START_DELAY_S)
     for server in servers[early_count:]:
         server.start_process()
+    if cluster.is_wan_cut():
+        cluster.confirm_history("north")
     output = purge.communicate(timeout=120)[0]
     restore = try_command(cluster, "restore", SOURCE_PATH, site="north")
     require_promise(

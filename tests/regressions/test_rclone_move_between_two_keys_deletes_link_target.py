@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from guard_scenarios import create_key, open_cluster
-from s3_scenarios import get_admin_key, get_endpoint, run_client, send_request
+from s3_scenarios import create_reader_key, get_endpoint, run_client, send_request
 from verdict import IS_CONTROL, require_promise
 
 SOURCE = "/mx1/p1/work"
@@ -30,8 +30,9 @@ def test_rclone_move_between_two_keys_deletes_link_target():
         remote = 'store,access_key_id={access_key},secret_access_key="{secret_key}"'.format(**destination_key)
         arguments = ("move", f"store:{SOURCE[1:]}", f"{remote}:{DESTINATION[1:]}")
         result = run_client(cluster, "rclone", *arguments, key=source_key)
+        reader_key = create_reader_key(cluster)
         statuses = {
-            path: send_request(get_endpoint(cluster), get_admin_key(cluster), "GET", f"{path}/frame.h5")[0]
+            path: send_request(get_endpoint(cluster), reader_key, "GET", f"{path}/frame.h5")[0]
             for path in (SOURCE, DESTINATION)
         }
         require_promise(

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from guard_scenarios import open_cluster
-from s3_scenarios import get_admin_key, get_endpoint, run_client, send_request
+from s3_scenarios import create_reader_key, get_endpoint, run_client, send_request
 from verdict import IS_CONTROL, require_promise
 
 DATASET = "/mx1/p1/work"
@@ -26,8 +26,9 @@ def test_rclone_move_deletes_link_that_its_destination_needs():
         Path(tree, "final/frame.h5").symlink_to("../raw/frame.h5" if IS_CONTROL else "../selected/frame.h5")
         cluster.run_command("put", "-r", tree, DATASET)
         result = run_client(cluster, "rclone", "move", f"store:{DATASET[1:]}/selected", f"store:{DATASET[1:]}/final")
+        reader_key = create_reader_key(cluster)
         statuses = {
-            name: send_request(get_endpoint(cluster), get_admin_key(cluster), "GET", f"{DATASET}/{name}/frame.h5")[0]
+            name: send_request(get_endpoint(cluster), reader_key, "GET", f"{DATASET}/{name}/frame.h5")[0]
             for name in ("selected", "final")
         }
         require_promise(

@@ -9,18 +9,18 @@ import shutil
 import pytest
 
 from client_scenarios import open_cluster
-from s3_scenarios import run_client
-from verdict import IS_CONTROL, known_issue, require_promise
+from s3_scenarios import create_reader_key, run_client
+from verdict import IS_CONTROL, require_promise
 
 SOURCE, DESTINATION = "/mx1/p1/work", "/mx1/p1/archive"
 FILE_COUNT = 20
 
 
 def list_keys(cluster, path):
-    return sorted(run_client(cluster, "rclone", "lsf", "-R", "--files-only", f"store:{path[1:]}").stdout.split())
+    arguments = ("lsf", "-R", "--files-only", f"store:{path[1:]}")
+    return sorted(run_client(cluster, "rclone", *arguments, key=create_reader_key(cluster)).stdout.split())
 
 
-@known_issue
 @pytest.mark.needs_current_clients
 def test_rclone_move_omits_keys_below_link():
     with open_cluster("--sites=1") as (cluster, tree):

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from guard_scenarios import open_cluster
-from s3_scenarios import get_admin_key, get_endpoint, run_client, send_request
+from s3_scenarios import create_reader_key, get_endpoint, run_client, send_request
 from verdict import IS_CONTROL, require_promise
 
 DATASET = "/mx1/p1/work"
@@ -30,8 +30,9 @@ def test_rclone_move_onto_link_deletes_target():
         cluster.run_command("stage", DATASET)
         cluster.run_command("put", "-r", tree, DATASET)
         result = run_client(cluster, "rclone", "move", f"store:{DATASET[1:]}/raw", f"store:{DATASET[1:]}/selected")
+        reader_key = create_reader_key(cluster)
         statuses = {
-            name: send_request(get_endpoint(cluster), get_admin_key(cluster), "GET", f"{DATASET}/{name}/frame.h5")[0]
+            name: send_request(get_endpoint(cluster), reader_key, "GET", f"{DATASET}/{name}/frame.h5")[0]
             for name in ("raw", "selected")
         }
         require_promise(

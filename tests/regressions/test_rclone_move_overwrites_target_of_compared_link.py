@@ -1,7 +1,7 @@
 """A plain `rclone move` into a staging dataset exits with 0, and the bytes of one local file are nowhere.
 
 Its destination is a link with equal bytes, so rclone only deletes the local file. The same move replaces the link's
-target with another local file, which no alias prevents. --control stores a copy instead of the link.
+target with another local file. --control stores a copy instead of the link.
 """
 
 import os
@@ -9,15 +9,14 @@ import os
 import pytest
 
 from client_scenarios import open_cluster
-from s3_scenarios import create_s3_client, run_client
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from s3_scenarios import create_reader_key, create_s3_client, run_client
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/mx1/p1/work"
 # Its upload ends after the comparison of the link.
 REPLACEMENT_BYTES = 20 << 20
 
 
-@intermittent_known_issue
 @pytest.mark.needs_current_clients
 def test_rclone_move_overwrites_target_of_compared_link():
     with open_cluster("--sites=1") as (cluster, work_directory):
@@ -27,10 +26,17 @@ def test_rclone_move_overwrites_target_of_compared_link():
         (tree / "applied_mask").write_bytes(b"first") if IS_CONTROL else (tree / "applied_mask").symlink_to("mask")
         cluster.run_command("stage", DATASET)
         cluster.run_command("put", "-r", tree, DATASET)
-        assert run_client(cluster, "rclone", "copy", remote, output_directory).returncode == 0
+        assert (
+            run_client(cluster, "rclone", "copy", remote, output_directory, key=create_reader_key(cluster)).returncode
+            == 0
+        )
         (output_directory / "mask").write_bytes(os.urandom(REPLACEMENT_BYTES))
         move = run_client(cluster, "rclone", "move", output_directory, remote)
-        content = create_s3_client(cluster).get_object(Bucket="mx1", Key="p1/work/applied_mask")["Body"].read()
+        content = (
+            create_s3_client(cluster, key=create_reader_key(cluster))
+            .get_object(Bucket="mx1", Key="p1/work/applied_mask")["Body"]
+            .read()
+        )
         require_promise(
             content == b"first" or (output_directory / "applied_mask").exists(),
             "the 5 bytes of applied_mask are stored, or the local file remains",

@@ -8,7 +8,7 @@ import stat
 from local_cluster import wait_until
 from local_mount import open_mount
 from two_site_scenarios import open_cluster, snapshot_site, try_command, wait_for_contact, wait_until_remote_safe
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/b/p/analysis"
 PATH, LINK_PATH = f"{DATASET}/output/iteration1", f"{DATASET}/output/latest"
@@ -19,7 +19,6 @@ def get_mode(cluster):
         return stat.S_IMODE(mount.get_path(PATH).stat().st_mode)
 
 
-@known_issue
 def test_reconcile_changes_mode_of_finished_hard_link():
     os.umask(0o022)
     with open_cluster() as (cluster, scratch_directory):

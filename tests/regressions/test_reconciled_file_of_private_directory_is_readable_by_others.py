@@ -30,7 +30,7 @@ def test_reconciled_file_of_private_directory_is_readable_by_others():
             assert run_as_user(OWNER_ID, "sh", "-c", 'echo confidential > "$0"', mount.get_path(PATH)).returncode == 0
             assert not run_as_user(OTHER_ID, "cat", mount.get_path(PATH)).stdout
         promote_north_and_fence_primary(cluster)
-        print(cluster.run_command("admin", "rejoin", "--yes", timeout_s=100).stdout.decode())
+        print(cluster.run_command("admin", "rejoin", "--not-restored", "--yes", timeout_s=100).stdout.decode())
         with open_mount(cluster, site="north") as mount:
             paths = [PATH, f"/reconciled{PATH}"]
             assert any(mount.get_path(path).exists() for path in paths)

@@ -49,7 +49,7 @@ def test_recreated_dataset_loses_source_of_move_after_switch():
         print("purge:", format_result(purge), flush=True)
         assert purge.returncode == 0 or b"may have been moved" in purge.stderr, format_result(purge)
         restart_lost_primary(cluster, "north")
-        cluster.run_command("admin", "rejoin", "--yes", site="north")
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes", site="north")
         cluster.put_bytes(f"{SOURCE_DATASET}/marker", b"follows the purge")
         wait_until_remote_safe(cluster, "primary", f"{SOURCE_DATASET}/marker")
         wait_until(lambda: not is_source_listed(cluster), "the rejoined site has the deletion")

@@ -53,7 +53,7 @@ def test_recreated_dataset_stays_removed_after_rejoin():
         if not IS_CONTROL:
             purge_deleted_file(cluster)
         restart_lost_primary(cluster)
-        cluster.run_command("admin", "rejoin", "--yes", "--timeout", 120)
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 120)
         update_role_settings(cluster, "north", "primary")
         if IS_CONTROL:
             purge_deleted_file(cluster)

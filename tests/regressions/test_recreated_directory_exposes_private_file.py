@@ -12,7 +12,7 @@ from guard_scenarios import open_cluster
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS
 from request_proxy import open_request_proxy
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 OWNER_ID, OTHER_USER_ID = 1000, 1001
 NAME_CACHE_EXPIRY_S = 1.2
@@ -85,7 +85,7 @@ def test_file_keeps_its_mode_if_the_private_directory_remains():
 def close_with_change_before_commit(cluster, proxy, mount, directory, change_directory):
     """Remove the private `directory` of an open file, and close the file. Return the file's mode.
 
-    change_directory() runs after the mount has looked `directory` up, and before the site gets the next commit.
+    change_directory() runs after the mount has sent the commit, and before the site gets it.
     """
     (directory / "results").mkdir(parents=True)
     directory.chmod(0o700)
@@ -94,13 +94,11 @@ def close_with_change_before_commit(cluster, proxy, mount, directory, change_dir
         file.write(b"private")
         os.fsync(file.fileno())
         cluster.run_command("rm", "-r", mount.get_store_path(directory))
-        is_looked_up = is_changed = False
+        is_changed = False
 
         def inspect_request(request):
-            nonlocal is_looked_up, is_changed
-            if b"results/table" not in request:
-                is_looked_up |= mount.get_store_path(directory).encode() in request
-            elif is_looked_up and not is_changed:
+            nonlocal is_changed
+            if b"results/table" in request and not is_changed:
                 is_changed = True
                 change_directory()
 
@@ -111,7 +109,7 @@ def close_with_change_before_commit(cluster, proxy, mount, directory, change_dir
     return stat.S_IMODE((directory / "results/table").stat().st_mode)
 
 
-def test_directory_created_after_access_check_exposes_private_file():
+def test_directory_created_before_commit_exposes_private_file():
     with open_cluster("--sites=1") as cluster, open_request_proxy(cluster) as proxy:
         with open_mount(cluster, *MOUNT_ARGUMENTS, preexec_fn=proxy.enter_namespace) as mount:
             directory = mount.create_dataset() / "private"
@@ -125,7 +123,7 @@ def test_directory_created_after_access_check_exposes_private_file():
             require_promise(content == b"", "another user cannot read the file", content)
 
 
-def test_file_keeps_its_mode_if_equal_directory_is_created_after_access_check():
+def test_file_keeps_its_mode_if_equal_directory_is_created_before_commit():
     with open_cluster("--sites=1") as cluster, open_request_proxy(cluster) as proxy:
         with open_mount(cluster, *MOUNT_ARGUMENTS, preexec_fn=proxy.enter_namespace) as mount:
             with open_mount(cluster, *MOUNT_ARGUMENTS) as other_mount:
@@ -137,7 +135,6 @@ def test_file_keeps_its_mode_if_equal_directory_is_created_after_access_check():
                 require_promise(mode == 0o644, "mode=0o644", oct(mode))
 
 
-@known_issue
 def test_directory_removed_twice_exposes_private_file():
     os.umask(0o022)
     with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:

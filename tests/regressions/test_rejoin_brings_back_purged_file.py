@@ -25,7 +25,7 @@ def test_rejoin_brings_back_purged_file():
         cluster.put_bytes("/b/p/d/late", b"late")
         lose_primary(cluster)
         restart_lost_primary(cluster)
-        print(cluster.run_command("admin", "rejoin", "--yes", "--timeout", 60).stdout.decode())
+        print(cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 60).stdout.decode())
         wait_until_remote_safe(cluster, "north")
         copies = [
             f"{site}:{path}"

@@ -35,7 +35,7 @@ def test_rejoin_exposes_file_of_renamed_private_directory():
             assert not run_as_user(OTHER_ID, "cat", mount.get_path(PATH)).stdout
         lose_primary(cluster)
         restart_lost_primary(cluster)
-        print(cluster.run_command("admin", "rejoin", "--yes").stdout.decode())
+        print(cluster.run_command("admin", "rejoin", "--not-restored", "--yes").stdout.decode())
         with open_mount(cluster, site="north") as mount:
             directory = os.stat(mount.get_path(NEW_DIRECTORY))
             content = run_as_user(OTHER_ID, "cat", mount.get_path(PATH)).stdout
@@ -61,7 +61,7 @@ def check_file_after_chmod_during_cut(directory):
             assert run_as_user(OWNER_ID, "sh", "-c", 'echo private > "$0"', mount.get_path(path)).returncode == 0
         lose_primary(cluster)
         restart_lost_primary(cluster)
-        report = cluster.run_command("admin", "rejoin", "--yes").stdout.decode()
+        report = cluster.run_command("admin", "rejoin", "--not-restored", "--yes").stdout.decode()
         with open_mount(cluster, site="north") as mount:
             contents = [run_as_user(user_id, "cat", mount.get_path(path)).stdout for user_id in (OWNER_ID, OTHER_ID)]
         require_promise(contents[0] and not contents[1], "only the owner reads the file", contents)

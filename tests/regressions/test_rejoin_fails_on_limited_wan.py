@@ -36,7 +36,9 @@ def test_rejoin_fails_on_limited_wan():
         lose_primary(cluster)
         restart_lost_primary(cluster)
         start_time = time.monotonic()
-        rejoin = try_command(cluster, "admin", "rejoin", "--yes", "--timeout", REJOIN_TIMEOUT_S, timeout_s=200)
+        rejoin = try_command(
+            cluster, "admin", "rejoin", "--not-restored", "--yes", "--timeout", REJOIN_TIMEOUT_S, timeout_s=200
+        )
         duration_s = time.monotonic() - start_time
         merged_count = len(list_entries(cluster, "north", "/b/p/scan"))
         got = f"{merged_count} files merged after {duration_s:.0f} s; {format_result(rejoin)}".replace("\n", " | ")

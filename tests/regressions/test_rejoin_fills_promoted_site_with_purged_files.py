@@ -66,7 +66,7 @@ def test_rejoin_fills_promoted_site_with_purged_files():
     with open_cluster_after_promotion() as cluster:
         cluster.put_bytes("/tomo/p/new/before", b"frame", site="north")
         restart_lost_primary(cluster)
-        rejoin = try_command(cluster, "admin", "rejoin", "--yes", "--timeout", 60)
+        rejoin = try_command(cluster, "admin", "rejoin", "--not-restored", "--yes", "--timeout", 60)
         put = try_command(cluster, "put", "-", "/tomo/p/new/after", stdin=b"frame", site="north")
         read = try_command(cluster, "get", PURGED_PATHS[0], os.devnull, site="north")
         require_promise(

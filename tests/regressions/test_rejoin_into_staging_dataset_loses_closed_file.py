@@ -36,7 +36,7 @@ def test_rejoin_into_staging_dataset_loses_closed_file():
         cluster.run_command("mkdir" if IS_CONTROL else "stage", DATASET, site="north")
         restart_lost_primary(cluster)
 
-        rejoin = cluster.start_command("admin", "rejoin", "--yes", "--timeout", 120)
+        rejoin = cluster.start_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 120)
         deadline = time.monotonic() + MAX_MERGE_WAIT_S
         while (
             time.monotonic() < deadline and try_command(cluster, "stat", f"{DATASET}/result", site="north").returncode

@@ -28,7 +28,7 @@ def test_rejoin_marks_deletions_as_lost_moves():
         cluster.put_bytes(UNREPLICATED_PATH, b"last")
         lose_primary(cluster)
         restart_lost_primary(cluster)
-        cluster.run_command("admin", "rejoin", "--yes", "--timeout", 60)
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 60)
         wait_until_remote_safe(cluster, "north")
         update_role_settings(cluster, "north", "primary")
 

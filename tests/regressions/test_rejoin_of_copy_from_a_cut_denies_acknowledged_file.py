@@ -11,12 +11,11 @@ from two_site_scenarios import (
     try_command,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 FILE_PATH = "/mx/p1/scan/second"
 
 
-@known_issue
 def test_rejoin_of_copy_from_a_cut_denies_acknowledged_file():
     with open_cluster() as (cluster, scratch_directory):
         cluster.put_bytes("/mx/p1/scan/first", b"first")
@@ -28,8 +27,12 @@ def test_rejoin_of_copy_from_a_cut_denies_acknowledged_file():
         if not IS_CONTROL:
             roll_back_primary()
         restart_lost_primary(cluster)
-        cluster.run_command("admin", "rejoin", "--yes")
+        rejoin = cluster.run_command("admin", "rejoin", "--yes", expected_status=1)
+        assert b"--not-restored" in rejoin.stderr, format_result(rejoin)
         read = try_command(cluster, "get", FILE_PATH, "-", site="north")
         require_promise(
             read.stdout == b"second" or read.returncode == 4, "the file, or exit status 4", format_result(read)
         )
+        cluster.run_command("admin", "resume-ingest", "--yes", site="north")
+        cluster.run_command("finish", "/mx/p1/scan", "--aborted", site="north")
+        cluster.run_command("admin", "rejoin", "--yes")

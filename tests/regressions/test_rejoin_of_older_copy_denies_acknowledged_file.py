@@ -4,7 +4,6 @@ With --control the primary returns with its current directories.
 """
 
 from two_site_scenarios import (
-    find_contact_serial,
     format_result,
     open_cluster,
     restart_lost_primary,
@@ -24,8 +23,6 @@ def test_rejoin_of_older_copy_denies_acknowledged_file():
         wait_until_remote_safe(cluster)
         wait_for_contact(cluster)
         roll_back_primary = snapshot_site(cluster, "primary", scratch_directory / "snapshot")
-        logs = "".join(log.read_text(errors="replace") for log in (scratch_directory / "snapshot").rglob("server.log"))
-        wait_for_contact(cluster, find_contact_serial(logs) + 1)
         cluster.cut_wan()
         cluster.put_bytes(FILE_PATH, b"second")
         cluster.run_command("admin", "declare-primary-lost", "--yes", site="north")

@@ -40,7 +40,7 @@ def test_rejoin_omits_file_published_without_bytes():
         assert cluster.get_bytes(FILE_PATH) == content
         lose_primary(cluster)
         restart_lost_primary(cluster)
-        cluster.run_command("admin", "rejoin", "--yes", "--timeout", 60)
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 60)
         wait = try_command(cluster, "wait", "/", "--remote-safe", "--timeout", 30, site="north")
         reads = [
             try_command(cluster, "get", "--no-redirect", FILE_PATH, "-", site=site) for site in ("north", "primary")

@@ -33,7 +33,7 @@ def test_rejoin_publishes_files_out_of_close_order():
         else:
             lose_primary(cluster)
             restart_lost_primary(cluster)
-            cluster.start_command("admin", "rejoin", "--yes")
+            cluster.start_command("admin", "rejoin", "--not-restored", "--yes")
         wait_until(lambda: paths[-1] in list_entries(cluster, "north"), "North lists the last file")
         visible_paths = sorted(list_entries(cluster, "north", DATASET))
         wait_until(lambda: len(list_entries(cluster, "north", DATASET)) == len(paths), "North lists all files")

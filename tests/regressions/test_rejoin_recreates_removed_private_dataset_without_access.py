@@ -34,7 +34,7 @@ def test_rejoin_recreates_removed_private_dataset_without_access():
             cluster.run_command("finish", "/b/p", site="north")
             cluster.run_command("rm", "-r", DATASET, site="north")
         restart_lost_primary(cluster)
-        report = cluster.run_command("admin", "rejoin", "--yes").stdout.decode()
+        report = cluster.run_command("admin", "rejoin", "--not-restored", "--yes").stdout.decode()
         with open_mount(cluster, site="north") as mount:
             content = run_as_user(OTHER_ID, "cat", mount.get_path(PATH)).stdout
         require_promise(not content, "another user cannot read the file", f"{content=}, {report=}")

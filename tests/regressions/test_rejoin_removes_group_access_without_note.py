@@ -32,6 +32,6 @@ def test_rejoin_removes_group_access_without_note():
             os.chmod(mount.get_path(DIRECTORY), 0o750)
         lose_primary(cluster)
         restart_lost_primary(cluster)
-        report = cluster.run_command("admin", "rejoin", "--yes").stdout.decode()
+        report = cluster.run_command("admin", "rejoin", "--not-restored", "--yes").stdout.decode()
         mode = cluster.run_json_command("stat", PATH, site="north")["mode"]
         require_promise(mode == "0640", "the file keeps mode 0640", f"{mode=}, {report=}")

@@ -29,7 +29,7 @@ def test_rejoin_removes_incomplete_mark():
                 os.close(descriptor)
         lose_primary(cluster)
         restart_lost_primary(cluster)
-        report = cluster.run_command("admin", "rejoin", "--yes", "--timeout", 120).stdout.decode()
+        report = cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 120).stdout.decode()
         print(report)
         (entry,) = [entry for entry in list_entries(cluster, "north").values() if "volume.h5" in entry["path"]]
         is_marked = entry.get("incomplete", False) or "incomplete" in entry["path"] or ".recovered" in entry["path"]

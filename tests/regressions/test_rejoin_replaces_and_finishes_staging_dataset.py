@@ -32,7 +32,7 @@ def test_rejoin_replaces_and_finishes_staging_dataset():
             cluster.run_command("stage", DATASET, site="north")
         cluster.put_bytes(f"{DATASET}/result", NEW_CONTENT, site="north")
         restart_lost_primary(cluster)
-        print(format_result(try_command(cluster, "admin", "rejoin", "--yes", "--timeout", 60)))
+        print(format_result(try_command(cluster, "admin", "rejoin", "--not-restored", "--yes", "--timeout", 60)))
 
         content = cluster.get_bytes(f"{DATASET}/result", site="north")
         state = cluster.run_json_command("stat", DATASET, site="north")["dataset_state"]

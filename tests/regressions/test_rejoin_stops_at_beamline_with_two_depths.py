@@ -23,7 +23,7 @@ def test_rejoin_stops_at_beamline_with_two_depths():
         if not IS_CONTROL:
             cluster.put_bytes(PATHS[1], b"frame", site="north")
         restart_lost_primary(cluster)
-        rejoin = try_command(cluster, "admin", "rejoin", "--yes", "--timeout", 100)
+        rejoin = try_command(cluster, "admin", "rejoin", "--not-restored", "--yes", "--timeout", 100)
         wait = try_command(cluster, "wait", "/", "--remote-safe", "--timeout", 100, site="north")
         reads = [try_command(cluster, "get", "--no-redirect", path, "-") for path in PATHS]
         require_promise(

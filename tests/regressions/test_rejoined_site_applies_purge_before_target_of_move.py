@@ -24,7 +24,7 @@ CONTENT = b"moved"
 
 def rejoin_primary(cluster):
     restart_lost_primary(cluster)
-    cluster.run_command("admin", "rejoin", "--yes")
+    cluster.run_command("admin", "rejoin", "--not-restored", "--yes")
 
 
 def is_source_unlisted(cluster, *options):

@@ -36,7 +36,7 @@ def test_remote_safe_files_missing_after_rejoin():
         restart_lost_primary(cluster)
 
         emulator_pid = int((cluster.directory / "wan" / "emulator.pid").read_text().split()[0])
-        cluster.run_command("admin", "rejoin", "--yes", "--timeout", 60)
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 60)
         if IS_CONTROL:
             time.sleep(10)
         os.kill(emulator_pid, signal.SIGKILL)

@@ -7,7 +7,7 @@ import os
 import paldera
 from guard_scenarios import open_cluster
 from local_mount import open_mount
-from s3_scenarios import get_admin_key, get_endpoint, send_request
+from s3_scenarios import create_reader_key, get_admin_key, get_endpoint, send_request
 from verdict import IS_CONTROL, require_promise
 
 
@@ -18,13 +18,14 @@ def test_remote_safe_wait_ignores_link_target():
         with open_mount(cluster) as mount:
             os.symlink("scan7", mount.get_path("/mx1/p1/latest"))
             os.symlink("scan7/master.h5", mount.get_path("/mx1/p1/master.h5"))
+        reader_key = create_reader_key(cluster)
         cluster.run_command("wait", "--remote-safe", "/mx1")
         cluster.cut_wan()
         cluster.put_bytes("/mx1/p1/scan7/master.h5", b"only at the primary")
         file_path, directory_path = (
             ("/mx1/p1/scan7/master.h5", "/mx1/p1/scan7") if IS_CONTROL else ("/mx1/p1/master.h5", "/mx1/p1/latest")
         )
-        _, fields, body = send_request(endpoint, key, "GET", file_path)
+        _, fields, body = send_request(endpoint, reader_key, "GET", file_path)
         safe_paths = []
         for path in (file_path, directory_path):
             try:
@@ -33,7 +34,7 @@ def test_remote_safe_wait_ignores_link_target():
             except (TimeoutError, paldera.PalderaError):
                 pass
         cluster.run_command("admin", "declare-primary-lost", "--yes", site="north")
-        north_status = send_request(get_endpoint(cluster, "north"), key, "GET", file_path)[0]
+        north_status = send_request(get_endpoint(cluster, "north"), reader_key, "GET", file_path)[0]
         got = (
             f"GET {body!r} with {fields['x-amz-replication-status']}; remote-safe: {safe_paths}; promoted North: HTTP"
             f" {north_status}"

@@ -73,7 +73,7 @@ def test_restored_beamline_replicates_after_rejoin():
         lose_primary(cluster)
         require_later_files(cluster, scratch_directory / "output")
         restart_lost_primary(cluster)
-        cluster.run_command("admin", "rejoin", "--yes")
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes")
         wait_for_role(cluster, "north", "primary")
         update_role_settings(cluster, "north", "primary")
         wait_until_remote_safe(cluster, "north")

@@ -1,10 +1,12 @@
 """At a quota, S3 requests that add no file fail with 503. With --control the quota is not reached."""
 
+import itertools
 import time
 
 from guard_scenarios import open_cluster
+from local_cluster import wait_until
 from s3_scenarios import create_s3_client, get_http_status
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 OBJECT = {"Bucket": "mx1", "Key": "p1/scan/frame"}
 CONTENT = b"f" * 2_000_000
@@ -20,16 +22,23 @@ def wait_for_quota(cluster):
     time.sleep(2)  # The refusal begins about 1 s late.
 
 
-@known_issue
 def test_repeated_put_is_refused_at_quota():
     """The file itself reaches the quota, so a client that lost the response cannot confirm it by a retry."""
     with open_cluster("--sites=1") as cluster:
         set_quota(cluster, "1MB")
         client = create_s3_client(cluster)
         client.put_object(**OBJECT, Body=CONTENT)
-        wait_for_quota(cluster)
-        status = get_http_status(client.put_object, **OBJECT, Body=CONTENT)
+        probe_keys = (f"p1/scan/probe{index}" for index in itertools.count())
+
+        def put_object(key, content, **parameters):
+            return get_http_status(client.put_object, Bucket="mx1", Key=key, Body=content, **parameters)
+
+        wait_until(lambda: IS_CONTROL or put_object(next(probe_keys), b"probe") == 503, "new files are refused")
+        status = put_object(OBJECT["Key"], CONTENT)
         require_promise(status == 200, 200, status)
+        assert put_object(OBJECT["Key"], CONTENT[:-1] + b"g") == (409 if IS_CONTROL else 503)
+        assert put_object(OBJECT["Key"], CONTENT, ContentMD5="A" * 22 + "==") == 400
+        assert client.get_object(**OBJECT)["Body"].read() == CONTENT
 
 
 def test_refused_completion_changes_metadata():

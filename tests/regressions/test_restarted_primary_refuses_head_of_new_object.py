@@ -1,10 +1,9 @@
 """After a restart of the primary during a WAN cut, HeadObject of a new key gives 503, so rclone cannot upload.
 
-docs/replication.md says that S3's HEAD answers from the primary's own history. With --control nothing is restarted.
+After `admin confirm-history`, S3's HEAD answers from the primary's own history. With --control nothing is restarted.
 """
 
 import subprocess
-import time
 
 import pytest
 from botocore.exceptions import ClientError
@@ -20,7 +19,6 @@ def test_restarted_primary_refuses_head_of_new_object():
     with open_cluster() as (cluster, scratch_directory):
         cluster.put_bytes("/mx1/p1/scan/first", b"first")
         wait_until_remote_safe(cluster)
-        time.sleep(3)  # The primary records the identity of North once per second.
         cluster.cut_wan()
         if not IS_CONTROL:
             kill_servers(cluster.get_servers())

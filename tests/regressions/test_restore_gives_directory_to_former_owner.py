@@ -9,7 +9,7 @@ import os
 from local_mount import open_mount
 from test_reconciled_file_of_private_directory_is_readable_by_others import OTHER_ID, OWNER_ID, run_as_user
 from two_site_scenarios import open_cluster
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 PARENT_DIRECTORY = "/b/p/scan/work"
 DIRECTORY = f"{PARENT_DIRECTORY}/output"
@@ -43,11 +43,9 @@ def check_restore(former_uid, former_mode, current_mode):
         )
 
 
-@known_issue
 def test_restore_gives_directory_to_former_owner():
     check_restore(OTHER_ID, 0o700, 0o750)
 
 
-@known_issue
 def test_restore_gives_directory_to_former_group():
     check_restore(OWNER_ID, 0o750, 0o770)

@@ -43,7 +43,7 @@ def test_restored_move_source_serves_stale_bytes():
             cluster.get_bytes(TARGET_PATH if IS_CONTROL else f"/reconciled{SOURCE_PATH}", site="north") == OLD_CONTENT
         )
         restart_lost_primary(cluster)
-        print(cluster.run_command("admin", "rejoin", "--yes", "--timeout", 120).stdout.decode())
+        print(cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 120).stdout.decode())
         rejoined_read = try_command(cluster, "get", SOURCE_PATH, "-", site="north")
         require_promise(
             promoted_read.returncode != 0 and rejoined_read.stdout == NEW_CONTENT,

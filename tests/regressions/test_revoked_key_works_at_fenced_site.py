@@ -27,7 +27,7 @@ def test_revoked_key_works_at_fenced_site():
         lose_primary(cluster)
         restart_lost_primary(cluster)
         if IS_CONTROL:
-            cluster.run_command("admin", "rejoin", "--yes", "--timeout", 60)
+            cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 60)
         revocation = try_command(cluster, "key", "revoke", key["access_key"], site="north")
         time.sleep(15)
         read = read_with_key("primary")

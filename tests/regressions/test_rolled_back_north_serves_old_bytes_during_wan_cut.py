@@ -3,7 +3,14 @@
 With --control North is not rolled back.
 """
 
-from two_site_scenarios import format_result, open_cluster, snapshot_site, try_command, wait_until_remote_safe
+from two_site_scenarios import (
+    format_result,
+    open_cluster,
+    set_operation_timeout,
+    snapshot_site,
+    try_command,
+    wait_until_remote_safe,
+)
 from verdict import IS_CONTROL, require_promise
 
 FILE_PATH = "/mx/p1/scan/frame"
@@ -21,8 +28,7 @@ def test_rolled_back_north_serves_old_bytes_during_wan_cut():
         cluster.cut_wan()
         if not IS_CONTROL:
             roll_back_north()
-            config_path = cluster.get_client_config("north")
-            config_path.write_text('operation_timeout = "12s"\n' + config_path.read_text())
+            set_operation_timeout(cluster, "north", 12)
         read = try_command(cluster, "get", "--no-redirect", FILE_PATH, "-", site="north")
         require_promise(
             read.stdout == b"new bytes" or read.returncode in (1, 4), "the new bytes, or an error", format_result(read)

@@ -5,12 +5,11 @@ With --control the primary is not rolled back.
 
 from history_scenarios import create_s3_client
 from two_site_scenarios import open_cluster, snapshot_site, wait_for_contact, wait_until_remote_safe
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 FILE_PATH = "/tomo/p1/scan/frame"
 
 
-@known_issue
 def test_rolled_back_primary_denies_file_to_head_request():
     with open_cluster() as (cluster, scratch_directory):
         cluster.put_bytes("/tomo/p1/scan/first", b"first")
@@ -20,6 +19,6 @@ def test_rolled_back_primary_denies_file_to_head_request():
         wait_until_remote_safe(cluster)
         cluster.cut_wan()
         if not IS_CONTROL:
-            roll_back_primary()
+            roll_back_primary(confirms_history=False)
         http_status = create_s3_client(cluster).send_request("HEAD", FILE_PATH).status
         require_promise(http_status in (200, 503), "HTTP status 200 or 503", f"{http_status=}")

@@ -35,7 +35,7 @@ def test_rolled_back_primary_denies_file_to_key_without_write_grant():
         wait_until_remote_safe(cluster)
         cluster.cut_wan()
         if not IS_CONTROL:
-            roll_back_primary()
+            roll_back_primary(confirms_history=False)
         http_status = get_http_status(
             create_s3_client(cluster, key=key).head_object, Bucket="tomo", Key="p1/scan/frame"
         )
@@ -63,7 +63,7 @@ def test_copy_from_before_first_contact_denies_file():
         wait_until_remote_safe(cluster)
         cluster.cut_wan()
         if not IS_CONTROL:
-            roll_back_primary()
+            roll_back_primary(confirms_history=False)
         read = try_command(cluster, "get", FILE_PATH, "-")
         require_promise(
             read.stdout == b"frame" or read.returncode == 4, "the file, or exit status 4", format_result(read)

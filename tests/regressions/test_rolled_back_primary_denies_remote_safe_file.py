@@ -24,9 +24,10 @@ def test_rolled_back_primary_denies_remote_safe_file():
         wait_until_remote_safe(cluster)
         cluster.cut_wan()
         if not IS_CONTROL:
-            roll_back_primary()
-        cluster.put_bytes("/mx/p2/scan/frame", b"ingest continues")
+            roll_back_primary(confirms_history=False)
         read = try_command(cluster, "get", FILE_PATH, "-")
         require_promise(
             read.stdout == b"first bytes" or read.returncode == 4, "the file, or exit status 4", format_result(read)
         )
+        cluster.confirm_history()
+        cluster.put_bytes("/mx/p2/scan/frame", b"ingest continues")

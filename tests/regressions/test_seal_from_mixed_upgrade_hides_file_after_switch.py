@@ -1,46 +1,27 @@
 """A dataset that is finished between the upgrades of the two sites is sealed at the primary only.
 
 After a planned switch the new primary therefore renames in it without ending the seal, and the new replica answers
-"does not exist" (exit status 3) for the acknowledged name while the WAN is cut. Step 9 of the upgrade (repeat `finish`)
-is followed, and has no effect. With --control the dataset is finished after both upgrades.
+"does not exist" (exit status 3) for the acknowledged name while the WAN is cut. A repeated `finish` has no
+effect. The fixture has the file frame.tmp in DATASET. With --control the dataset is finished after both upgrades.
 """
 
-from operator_scenarios import (
-    OLD_PROGRAM,
-    describe_result,
-    list_server_names,
-    open_cluster,
-    require_success,
-    run_client,
-    upgrade_servers,
-)
+from operator_scenarios import describe_result, require_success, run_client
+from stored_clusters import open_stored_cluster, start_without_servers, wait_for_newest_format
 from verdict import IS_CONTROL, require_promise
 
-SITE_OPTIONS = (
-    "--servers",
-    6,
-    "--code",
-    "2+3",
-    "--disks-per-server",
-    1,
-    "--shards",
-    2,
-    "--flash-size",
-    "128MiB",
-    "--disk-size",
-    "512MiB",
-)
-DATASET = "/mx/p1/scan"
+DATASET = "/mx/p1/open"
 
 
 def test_seal_from_mixed_upgrade_hides_file_after_switch():
-    with open_cluster(*SITE_OPTIONS, program=OLD_PROGRAM) as cluster:
-        require_success(run_client(cluster, "put", "-", f"{DATASET}/frame.tmp", stdin=b"frame", program=OLD_PROGRAM))
-        require_success(upgrade_servers(cluster, list_server_names(cluster)))
+    with open_stored_cluster("format-1-names") as cluster:
+        start_without_servers(cluster, {"north-05"})
+        wait_for_newest_format(cluster, ["primary"])
         if not IS_CONTROL:
             require_success(run_client(cluster, "finish", DATASET))
         require_success(run_client(cluster, "wait", "/", "--remote-safe", "--timeout", 60))
-        require_success(upgrade_servers(cluster, list_server_names(cluster, "north"), "north"))
+        assert cluster.get_status("north")["format_version"] == 1
+        cluster.start_cluster()
+        wait_for_newest_format(cluster)
         require_success(run_client(cluster, "finish", DATASET))
 
         require_success(run_client(cluster, "wait", "/", "--remote-safe", "--timeout", 60))

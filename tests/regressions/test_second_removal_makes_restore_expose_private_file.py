@@ -7,13 +7,12 @@ import os
 from local_mount import open_mount
 from test_reconciled_file_of_private_directory_is_readable_by_others import OTHER_ID, OWNER_ID, run_as_user
 from two_site_scenarios import open_cluster
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 DIRECTORY = "/b/p/scan/output"
 PATH = f"{DIRECTORY}/result"
 
 
-@known_issue
 def test_second_removal_makes_restore_expose_private_file():
     os.umask(0o022)
     with open_cluster("--sites", 1) as (cluster, _):

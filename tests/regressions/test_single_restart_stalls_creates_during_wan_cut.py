@@ -1,7 +1,7 @@
 """During a WAN outage, the restart of one server stalls creates on the mount for up to 15 s.
 
-The primary has had a power loss earlier in the outage, so North has not compared its shards. The delay of provisional
-misses is measured from the start of the shard leader's process, so it applies again after every later restart.
+The primary has had a power loss earlier in the outage, so North has not compared its shards. The operator's
+confirmation of its history must outlast the restart of each server.
 With --control the power loss precedes the WAN cut.
 """
 
@@ -13,7 +13,6 @@ from two_site_scenarios import open_cluster, wait_for_contact, wait_until_remote
 from verdict import IS_CONTROL, require_promise
 
 DATASET_PATH = "/mx/p1/scan"
-PRIMARY_START_TIMEOUT_S = 30
 MAX_STALL_S = 5
 
 
@@ -26,7 +25,6 @@ def test_single_restart_stalls_creates_during_wan_cut():
             cluster.cut_wan()
         cluster.kill_site("primary")
         cluster.start_cluster()
-        time.sleep(PRIMARY_START_TIMEOUT_S)
         cluster.cut_wan()
         with open_mount(cluster) as mount:
             restart = cluster.start_command("admin", "restart")

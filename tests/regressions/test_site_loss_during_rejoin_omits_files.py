@@ -44,7 +44,7 @@ def lose_primary_with_unreadable_file(cluster, unreadable_path):
 
 def lose_north_during_rejoin(cluster):
     restart_lost_primary(cluster)
-    cluster.run_command("admin", "rejoin", "--yes", expected_status=1)
+    cluster.run_command("admin", "rejoin", "--not-restored", "--yes", expected_status=1)
     cluster.kill_site("north")
 
 

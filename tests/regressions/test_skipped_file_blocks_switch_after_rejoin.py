@@ -52,7 +52,7 @@ def test_skipped_file_blocks_switch_after_rejoin():
         lose_primary(cluster)
         restart_lost_primary(cluster)
         cluster.run_command("admin", "record-lost", SECOND_PATH, "--yes")
-        cluster.run_command("admin", "rejoin", "--yes")
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes")
         wait_for_role(cluster, "north", "primary")
         update_role_settings(cluster, "north", "primary")
         cluster.run_command("admin", "resume-purges", "--yes", site="north")

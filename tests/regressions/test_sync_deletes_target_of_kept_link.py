@@ -7,8 +7,8 @@ The key is a link to an object that the source lacks. The client skips the key a
 import pytest
 
 from client_scenarios import open_cluster
-from s3_scenarios import run_client
-from verdict import IS_CONTROL, known_issue, require_promise
+from s3_scenarios import create_reader_key, run_client
+from verdict import IS_CONTROL, require_promise
 
 DATASET = "/mx1/p1/work"
 
@@ -21,10 +21,11 @@ def check_sync(*command):
         (tree / "best").write_bytes(b"frame") if IS_CONTROL else (tree / "best").symlink_to("frame7")
         cluster.run_command("stage", DATASET)
         cluster.run_command("put", "-r", tree, DATASET)
-        assert run_client(cluster, "aws", "s3", "sync", url, output_directory).returncode == 0
+        key = create_reader_key(cluster)
+        assert run_client(cluster, "aws", "s3", "sync", url, output_directory, key=key).returncode == 0
         (output_directory / "frame7").unlink()
         sync = run_client(cluster, *command, "--delete", f"{output_directory}/", f"{url}/")
-        read = run_client(cluster, "aws", "s3", "cp", f"{url}/best", "-")
+        read = run_client(cluster, "aws", "s3", "cp", f"{url}/best", "-", key=key)
         require_promise(
             sync.returncode != 0 or read.stdout == "frame",
             "best is readable, or the sync fails",
@@ -32,13 +33,11 @@ def check_sync(*command):
         )
 
 
-@known_issue
 @pytest.mark.needs_current_clients
 def test_aws_sync_deletes_target_of_kept_link():
     check_sync("aws", "s3", "sync")
 
 
-@known_issue
 @pytest.mark.needs_current_clients
 def test_sync_deletes_target_of_kept_link():
     check_sync("s5cmd", "sync", "--size-only")

@@ -1,7 +1,7 @@
-"""A server that returned to 0.1.0 (CHANGELOG.md, upgrade step 6) still counts as a server of format 2.
+"""A server that returned to the previous release still counts as a server of the newest format.
 
-Four servers are upgraded as a trial and then returned to 0.1.0 by the documented steps. The later rolling upgrade
-changes the site to format 2 while those four still run 0.1.0, and they abort together.
+Four servers are upgraded as a trial and then returned to the previous release. The later rolling upgrade changes the
+site's format while those four still run that release, and they abort together.
 With --control the trial is left out.
 """
 

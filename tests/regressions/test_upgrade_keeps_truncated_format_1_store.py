@@ -1,48 +1,27 @@
 """Release 0.1.0 seeds a replica from a damaged store without an error. The upgrade takes the truncated store as true.
 
-The damaged stores are removed, as 0.1.0 does when it finds the damage. With --control no store is damaged.
+Each fixture has one shard with 4,000 files of `bench fill`, a trimmed log, and only such a truncated store.
 """
 
-import shutil
-
-from fault_helpers import get_only_shard
-from local_cluster import wait_until
-from operator_scenarios import OLD_PROGRAM, open_cluster, require_success, run_client, run_program
-from test_store_damage import DATASET, ENTRY_TABLE, FILE_COUNT, SITE, damage_table
-from verdict import IS_CONTROL, require_promise
-
-FILL_OPTIONS = ("--files", FILE_COUNT, "--datasets", 1, "--writers", 64, "--threads", 1)
-
-
-def start_old_cluster(cluster):
-    require_success(run_program(OLD_PROGRAM, "cluster", "up", cluster.directory))
-
-
-def upgrade_truncated_store(cluster, table, fill_options):
-    require_success(run_client(cluster, "bench", "fill", "run", *fill_options))
-    cluster.stop_cluster()
-    start_old_cluster(cluster)
-    wait_until(lambda: get_only_shard(cluster)["log_segments"][0]["begin_position"] > 0, "the log is trimmed")
-    leader, successor, *sources = (cluster.get_server(row["server"]) for row in get_only_shard(cluster)["replicas"])
-    cluster.stop_cluster()
-    for source in () if IS_CONTROL else (leader, *sources):
-        damage_table(source, table)
-    shutil.rmtree(successor.state_directory / "metadata")
-    start_old_cluster(cluster)
-    wait_until(lambda: "has seeded" in successor.read_log(), f"{successor.name} is seeded")
-    cluster.stop_cluster()
-    for source in (leader, *sources):
-        shutil.rmtree(source.state_directory / "metadata")
-    cluster.start_cluster()
+from operator_scenarios import describe_result, run_client
+from stored_clusters import open_stored_cluster
+from verdict import require_promise
 
 
 def test_upgrade_keeps_truncated_format_1_store():
-    with open_cluster(*SITE, program=OLD_PROGRAM) as cluster:
-        upgrade_truncated_store(cluster, ENTRY_TABLE, FILL_OPTIONS)
-        listing = run_client(cluster, "ls", DATASET, "--json")
-        file_count = len(listing.stdout.splitlines())
-        require_promise(
-            listing.returncode != 0 or file_count == FILE_COUNT,
-            f"an error, or {FILE_COUNT} files",
-            f"exit status {listing.returncode} and {file_count} files",
-        )
+    """The store ends among the entries of its only dataset."""
+    with open_stored_cluster("format-1-truncated-entries") as cluster:
+        cluster.start_cluster()
+        listing = run_client(cluster, "ls", "/bl01/run/scan-0001")
+        is_refused = listing.returncode != 0 and b"has lost entries" in listing.stderr
+        require_promise(is_refused, "the error 'has lost entries'", describe_result(listing))
+
+
+def test_truncated_format_1_store_hides_datasets():
+    """The store ends among the records of 400 datasets, so the later ones would be "not found"."""
+    with open_stored_cluster("format-1-truncated-datasets") as cluster:
+        cluster.start_cluster()
+        listings = [run_client(cluster, "ls", f"/bl{index:02}/run") for index in range(1, 15)]
+        exit_statuses = [listing.returncode for listing in listings]
+        require_promise(3 not in exit_statuses, "no exit status 3", exit_statuses)
+        assert any(b"has lost dataset records" in listing.stderr for listing in listings)

@@ -27,7 +27,7 @@ def test_wait_succeeds_for_file_set_aside_by_rejoin():
             cluster.put_bytes(PATH, b"written at the promoted site", site="north")
         cluster.heal_wan()
         wait_for_role(cluster, "primary", "fenced")
-        cluster.run_command("admin", "rejoin", "--yes", "--timeout", 60)
+        cluster.run_command("admin", "rejoin", "--not-restored", "--yes", "--timeout", 60)
         wait_until_remote_safe(cluster, "north")
         wait.communicate(timeout=90)
         contents = [cluster.get_bytes(PATH, site=site) for site in ("primary", "north")]

@@ -7,8 +7,10 @@ import socket
 import ssl
 
 from guard_scenarios import create_key, open_cluster
-from native_client import Connection, decode_message, encode_message
+from native_client import PROGRAM_FORMAT_VERSION, Connection, decode_message, encode_message
 from verdict import IS_CONTROL, require_promise
+
+UNAUTHENTICATED_CODE = 10
 
 
 def test_wan_accepts_handshake_without_tls_binding():
@@ -26,6 +28,8 @@ def test_wan_accepts_handshake_without_tls_binding():
         text = f"client:{greeting['server_id']}:32:".encode() + greeting["nonce"] + nonce
         signature = hmac.digest(key["secret_key"].encode(), text, "sha256")
         proof = {"protocol_version": 1, "access_key": key["access_key"], "nonce": nonce, "signature": signature}
-        connection.send_frame(encode_message("ClientProof", proof))
+        connection.send_frame(encode_message("ClientProof", proof | {"program_format_version": PROGRAM_FORMAT_VERSION}))
         code = decode_message("ServerProof", connection.receive_frame()[0]).get("status", {}).get("code", 0)
-        require_promise(code != 0, "a signature without the channel binding is refused", f"error code {code}")
+        require_promise(
+            code == UNAUTHENTICATED_CODE, "a signature without the channel binding is refused", f"error code {code}"
+        )

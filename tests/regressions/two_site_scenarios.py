@@ -52,18 +52,15 @@ def wait_for_role(cluster, site, role):
     cluster.wait_for_status(lambda status: status["role"] == role, f"site {site} has role={role}", site, timeout_s=60)
 
 
-def find_contact_serial(logs):
-    """Return the highest contact_serial in the text of server logs, or 0."""
-    return max(map(int, re.findall(r"contact_serial=(\d+)", logs)), default=0)
+def wait_for_contact(cluster):
+    """Wait until each site has recorded the instance_id of the other."""
 
+    def has_identified_peer(site):
+        return any(
+            re.search(r"has peer_instance_id=0*[1-9a-f]", server.read_log()) for server in cluster.get_servers(site)
+        )
 
-def wait_for_contact(cluster, min_serial=1):
-    """Wait until both sites have recorded a contact with at least `min_serial`."""
-    servers = cluster.get_servers("north")
-    wait_until(
-        lambda: find_contact_serial("".join(server.read_log() for server in servers)) >= min_serial,
-        f"North has contact_serial={min_serial}",
-    )
+    wait_until(lambda: all(map(has_identified_peer, ("primary", "north"))), "both sites have a peer_instance_id")
 
 
 def lose_primary(cluster, old_site="primary", new_site="north"):
@@ -88,20 +85,28 @@ def update_role_settings(cluster, primary_site, replica_site):
 
 
 def snapshot_site(cluster, site, snapshot_directory):
-    """Copy the directories of the stopped `site`, and return a function that puts the copy back."""
+    """Copy the directories of the stopped `site`, and return a function that puts the copy back.
+
+    By default, the operator of a primary that is rolled back during a WAN cut takes the copy for the current state.
+    """
     cluster.stop_cluster()
     copy_sparse(cluster.directory / site, snapshot_directory)
     cluster.start_cluster()
 
-    def roll_back_site():
+    def roll_back_site(confirms_history=True):
         kill_servers(cluster.get_servers(site))
         replaced_directory = cluster.directory / f"replaced-{site}"
         shutil.move(cluster.directory / site, replaced_directory)
         shutil.move(snapshot_directory, cluster.directory / site)
-        cluster.start_cluster()
+        cluster.start_cluster(confirms_history=confirms_history)
         shutil.rmtree(replaced_directory, ignore_errors=True)
 
     return roll_back_site
+
+
+def set_operation_timeout(cluster, site, timeout_s):
+    config_path = cluster.get_client_config(site)
+    config_path.write_text(f'operation_timeout = "{timeout_s}s"\n' + config_path.read_text())
 
 
 def empty_device(device):

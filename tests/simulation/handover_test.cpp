@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "client/remote_safety.h"
 #include "metadata/state/missing_files.h"
 #include "proto/handover.pb.h"
 #include "proto/site_loss.pb.h"
@@ -27,7 +28,7 @@ class HandoverTest : public ReplicationFixture {
                             }}) {}
 
   Task<Status> complete_handover(Client& client, bool is_rejoin) {
-    HandoverClient handover(client, is_rejoin,
+    HandoverClient handover(client, is_rejoin, /*is_not_restored=*/true,
                             [this](std::string, pb::ReconcileDataset::Response outcome) -> Task<void> {
                               for (const pb::ReconciliationNote& note : outcome.notes()) {
                                 notes_.insert(note.path() + " " + note.stored_path() + note.unrepeated_change());
@@ -52,6 +53,7 @@ class HandoverTest : public ReplicationFixture {
   }
 
   void promote_site(Client& client) {
+    wait_for_earlier_lease(client);
     ASSERT_TRUE(is_ok(run_task(client.call_site<pb::DeclarePrimaryLost>({}))));
     world_.run_for(5s);
   }
@@ -429,7 +431,9 @@ TEST_F(HandoverTest, PrimaryWithdrawsTheFilesThatAFencedOlderCopyLacks) {
   roll_back_primary();
   world_.run_for(20s);
   for (const std::string path : {"/b/p/d/first", "/b/p/d/second", "/b/p/new/second"}) {
-    EXPECT_EQ(require_value(run_task(north_->look_up_entry(path))).is_remote_safe(), path.ends_with("first")) << path;
+    const pb::Entry entry = require_value(run_task(north_->look_up_entry(path)));
+    EXPECT_EQ(is_entry_acknowledged(entry), path.ends_with("first")) << path;
+    EXPECT_EQ(entry.is_remote_safe(), path.ends_with("first")) << path;
   }
   rejoin_primary();
   expect_files_at_both_sites({"/b/p/d/first", "/b/p/d/second", "/b/p/new/second"});
@@ -446,8 +450,8 @@ TEST_F(HandoverTest, FencedSiteWithdrawsTheFilesThatARolledBackNorthLacks) {
   promote_site(*north_);
   cluster_.set_wan_cut(false);
   world_.run_for(20s);
-  EXPECT_TRUE(require_value(run_task(primary_->look_up_entry("/b/p/d/first"))).is_remote_safe());
-  EXPECT_FALSE(require_value(run_task(primary_->look_up_entry("/b/p/d/second"))).is_remote_safe());
+  EXPECT_TRUE(require_value(run_task(primary_->look_up_entry("/b/p/d/first"))).is_acknowledged_without_lease());
+  EXPECT_FALSE(is_entry_acknowledged(require_value(run_task(primary_->look_up_entry("/b/p/d/second")))));
   rejoin_primary();
   expect_files_at_both_sites({"/b/p/d/first", "/b/p/d/second"});
 }
@@ -475,7 +479,7 @@ TEST_F(HandoverTest, SwitchIsRefusedWhileDatasetsOfALostPrimaryAreUnfinished) {
   cluster_.set_wan_cut(true);
   promote_site(*north_);
   restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, true);
-  restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
+  attach_replica(*north_);
   cluster_.set_wan_cut(false);
   ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::ResumePurges>({}))));
   const Status refusal = hand_over(*north_);

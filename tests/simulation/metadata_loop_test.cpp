@@ -93,6 +93,7 @@ using MetadataLoopRoleTest = ReplicationFixture;
 TEST_F(MetadataLoopRoleTest, PromotionIsAcknowledgedOnlyOnceMetadataLoopHasMap) {
   SimulatedServer& server = cluster_.get_north().get_server(0);
   ASSERT_TRUE(has_metadata_loop(server));
+  world_.run_for(3s);  // Every server learns that the shards are compared.
   RpcClient& rpc_client = cluster_.get_north().get_server(1).get_node()->get_rpc_client();
   const auto promote_site = [&] {
     return run_task(

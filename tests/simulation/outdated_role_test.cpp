@@ -20,8 +20,7 @@ class OutdatedRoleTest : public ReplicationFixture {
   }
 
   bool try_switch_roles() {
-    HandoverClient handover(*primary_, false,
-                            [](std::string, pb::ReconcileDataset::Response) -> Task<void> { co_return; });
+    HandoverClient handover(*primary_, false);
     for (const Deadline deadline = get_deadline(); world_.get_clock().get_time() < deadline; world_.run_for(100ms)) {
       const Result<std::string> wait_reason = run_task(handover.advance_handover());
       if (wait_reason.is_ok() && wait_reason->empty()) return true;
@@ -33,7 +32,7 @@ class OutdatedRoleTest : public ReplicationFixture {
 TEST_F(OutdatedRoleTest, AbsentNameIsNotFoundIfMapServerHasMissedSwitch) {
   put_file("/b/p/d/first", 1000);
   // Each client refreshes its map from a random server.
-  std::vector<std::unique_ptr<Client>> clients(4 * cluster_.get_primary().get_server_count());
+  std::vector<std::unique_ptr<Client>> clients(12 * cluster_.get_primary().get_server_count());
   for (auto& client : clients) client = cluster_.connect_client(cluster_.get_primary());
   isolate_last_server(cluster_.get_primary());
   ASSERT_TRUE(try_switch_roles());

@@ -22,20 +22,22 @@ class RejoinTest : public ReplicationFixture {
         }}) {}
 
   void promote_north() {
+    wait_for_earlier_lease(*north_);
     ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::DeclarePrimaryLost>({}))));
     world_.run_for(5s);
   }
 
   Status rejoin_primary() { return hand_over(true); }
 
-  Status hand_over(bool is_rejoin) {
+  Status hand_over(bool is_rejoin, bool is_not_restored = true) {
     cluster_.set_wan_cut(false);
     world_.run_for(20s);
-    HandoverClient handover(
-        *primary_, is_rejoin, [this](std::string, pb::ReconcileDataset::Response outcome) -> Task<void> {
-          std::ranges::transform(outcome.notes(), std::back_inserter(notes_), format_reconciliation_note);
-          co_return;
-        });
+    HandoverClient handover(*primary_, is_rejoin, is_not_restored,
+                            [this](std::string, pb::ReconcileDataset::Response outcome) -> Task<void> {
+                              std::ranges::transform(outcome.notes(), std::back_inserter(notes_),
+                                                     format_reconciliation_note);
+                              co_return;
+                            });
     for (const Deadline deadline = get_deadline(); world_.get_clock().get_time() < deadline; world_.run_for(100ms)) {
       ASSIGN_OR_RETURN(const std::string blocker, run_task(handover.advance_handover()));
       if (blocker.empty()) return {};
@@ -105,7 +107,8 @@ class InterruptedRejoinTest : public RejoinTest {
     promote_north();
     cluster_.set_wan_cut(false);
     world_.run_for(20s);
-    ASSERT_NE(require_value(run_task(HandoverClient(*primary_, true).advance_handover())), "");
+    ASSERT_NE(require_value(run_task(HandoverClient(*primary_, true, /*is_not_restored=*/true).advance_handover())),
+              "");
   }
 
   pb::Dataset read_primary_dataset(const std::string& path) {
@@ -138,7 +141,7 @@ TEST_F(InterruptedRejoinTest, AdminReadsDiscardedHistoriesAtTheFencedSite) {
 
 TEST_F(InterruptedRejoinTest, PromotionRestoresTheCommonEvents) {
   ASSERT_NO_FATAL_FAILURE(discard_histories());
-  ASSERT_NO_FATAL_FAILURE(cut_wan_at_commit(HandoverClient(*primary_, true)));
+  ASSERT_NO_FATAL_FAILURE(cut_wan_at_commit(HandoverClient(*primary_, true, /*is_not_restored=*/true)));
   for (const std::string& path : merged_paths_) {
     const pb::Dataset dataset = read_primary_dataset(path);
     ASSERT_LT(dataset.last_sequence(), dataset.reusable_sequence()) << path;
@@ -156,7 +159,7 @@ TEST_F(InterruptedRejoinTest, PromotionRestoresTheCommonEvents) {
 
 TEST_F(InterruptedRejoinTest, NorthRejoinsTheSiteThatHasRestoredTheCommonEvents) {
   ASSERT_NO_FATAL_FAILURE(discard_histories());
-  ASSERT_NO_FATAL_FAILURE(cut_wan_at_commit(HandoverClient(*primary_, true)));
+  ASSERT_NO_FATAL_FAILURE(cut_wan_at_commit(HandoverClient(*primary_, true, /*is_not_restored=*/true)));
   ASSERT_TRUE(is_ok(run_task(primary_->call_site<pb::DeclarePrimaryLost>({}))));
   std::swap(primary_, north_);
   ASSERT_TRUE(is_ok(rejoin_primary()));
@@ -188,8 +191,8 @@ TEST_F(RejoinTest, PromotionDuringRejoinFindsTheMissingTargetsOfOwnDeletions) {
   promote_north();
   cluster_.set_wan_cut(false);
   world_.run_for(20s);
-  ASSERT_NE(require_value(run_task(HandoverClient(*primary_, true).advance_handover())), "");
-  ASSERT_NO_FATAL_FAILURE(cut_wan_at_commit(HandoverClient(*primary_, true)));
+  ASSERT_NE(require_value(run_task(HandoverClient(*primary_, true, /*is_not_restored=*/true).advance_handover())), "");
+  ASSERT_NO_FATAL_FAILURE(cut_wan_at_commit(HandoverClient(*primary_, true, /*is_not_restored=*/true)));
   ASSERT_TRUE(is_ok(run_task(primary_->call_site<pb::DeclarePrimaryLost>({}))));
   std::vector<pb::DeletedFile> files;
   ASSERT_TRUE(is_ok(run_task(visit_deleted_files(*primary_, "/", [&](pb::DeletedFile file) -> Task<Status> {
@@ -254,7 +257,7 @@ TEST_F(InterruptedReconciliationTest, ParentDoesNotWaitForADiscardedEventOfItsDa
   ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/b/p/d"))));
   reconcile_proposal_and_promote_north();
   restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, true);
-  restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
+  attach_replica(*north_);
   cluster_.set_wan_cut(false);
   ASSERT_TRUE(is_ok(run_task(north_->wait_until_remote_safe("/", get_deadline()))));
   EXPECT_TRUE(is_ok(check_file(*primary_, "/b/p/notes")));
@@ -334,14 +337,14 @@ TEST_F(RejoinTest, OlderCopyReturnsItsFilesButRejoinsOnlyAfterTheInterruptedData
   roll_back_primary();
   put_file("/b/p/d/returned", 1000);
 
-  const Status refusal = rejoin_primary();
+  const Status refusal = hand_over(true, /*is_not_restored=*/false);
   ASSERT_TRUE(has_error(refusal, ErrorCode::kConflict));
   EXPECT_THAT(refusal.get_error().message, testing::HasSubstr("older copy"));
   EXPECT_TRUE(is_ok(check_file(*north_, "/b/p/d/returned")));
   EXPECT_TRUE(has_error(check_file(*north_, "/b/p/d/lost"), ErrorCode::kPrimaryUnreachable));
   for (const char* path : {"/", "/b", "/b/p", "/b/p/d"})
     ASSERT_TRUE(is_ok(run_task(north_->finish_dataset(path, false))));
-  EXPECT_TRUE(is_ok(rejoin_primary()));
+  EXPECT_TRUE(is_ok(hand_over(true, /*is_not_restored=*/false)));
 }
 
 TEST_F(RejoinTest, FileThatIsRecordedAsLostIsCopiedAgain) {
@@ -355,7 +358,7 @@ TEST_F(RejoinTest, FileThatIsRecordedAsLostIsCopiedAgain) {
   promote_north();
   cluster_.set_wan_cut(false);
   world_.run_for(20s);
-  ASSERT_NE(require_value(run_task(HandoverClient(*primary_, true).advance_handover())), "");
+  ASSERT_NE(require_value(run_task(HandoverClient(*primary_, true, /*is_not_restored=*/true).advance_handover())), "");
   const auto server_client = connect_as_server(cluster_.get_primary());
   EXPECT_THAT(require_value(run_task(list_reusable_files(*server_client, "/b/p/d", 1, 10))), testing::ElementsAre(1));
   ASSERT_TRUE(is_ok(rejoin_primary()));
@@ -367,7 +370,7 @@ TEST_F(RejoinTest, SiteWithANewReplicaRefusesARejoin) {
   cluster_.set_wan_cut(true);
   promote_north();
   restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, true);
-  restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
+  attach_replica(*north_);
   cluster_.set_wan_cut(false);
   world_.run_for(20s);
   pb::AcceptHandover::Request request;
@@ -399,7 +402,7 @@ TEST_F(RejoinTest, SiteThatIsPromotedDuringItsCatchUpReplicatesAnotherHistoryLat
   cluster_.set_wan_cut(false);
   world_.run_for(20s);
   // The first step merges the dataset, and the second commits the rejoin. The WAN fails at the commit.
-  HandoverClient handover(*primary_, true);
+  HandoverClient handover(*primary_, true, /*is_not_restored=*/true);
   ASSERT_NE(require_value(run_task(handover.advance_handover())), "");
   ASSERT_NO_FATAL_FAILURE(cut_wan_at_commit(handover));
   ASSERT_EQ(require_value(run_task(read_dataset(*connect_as_server(cluster_.get_primary()), "/b/p/d"))).last_sequence(),
@@ -407,8 +410,7 @@ TEST_F(RejoinTest, SiteThatIsPromotedDuringItsCatchUpReplicatesAnotherHistoryLat
   ASSERT_TRUE(is_ok(run_task(primary_->call_site<pb::DeclarePrimaryLost>({}))));
   world_.run_for(5s);
   restart_site(cluster_.get_north(), pb::SITE_ROLE_REPLICA, true);
-  restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, false);
-  restart_site(cluster_.get_primary(), pb::SITE_ROLE_PRIMARY, false);
+  attach_replica(*primary_);
   ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/b/p/d", true))));
   for (int index = 0; index < 20; ++index) {
     ASSERT_TRUE(is_ok(run_task(primary_->delete_file(fmt::format("/b/p/d/common{}", index)))));

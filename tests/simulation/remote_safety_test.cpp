@@ -267,7 +267,7 @@ TEST_F(RemoteSafetyTest, WaitAtRolledBackPrimaryDoesNotCallReplicatedFileAbsent)
   put_file("/b/p/d/first", 1000);
   wait_until_remote_safe("/");
   world_.run_for(10s);
-  const auto roll_back_primary = take_snapshot(cluster_.get_primary());
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary(), /*establishes_history=*/false);
   put_file("/b/p/d/second", 1000);
   wait_until_remote_safe("/b/p/d/second");
   cluster_.set_wan_cut(true);

@@ -25,6 +25,7 @@ TEST_F(ServerRepair, ShortRestartRebuildsNothing) {
   get_server(3).start_process();
   ASSERT_TRUE(wait_until_protected());
   EXPECT_EQ(count_rebuilt_chunks(), 0);
+  EXPECT_EQ(get_status().last_rebuild_end_unix_ns(), 0);
   expect_exact_inventory();
   expect_intact_files();
 }
@@ -41,6 +42,7 @@ TEST_F(ServerRepair, RebuildsAServerAfterItsGraceAndDeletesItsChunksWhenItReturn
 
   get_server(5).start_process();
   get_world().run_for(10s);
+  EXPECT_GT(get_status().last_rebuild_end_unix_ns(), 0);
   EXPECT_TRUE(list_data_chunks(5).empty());
   expect_exact_inventory();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "proto/compared_shards.pb.h"
 #include "proto/replication.pb.h"
 #include "replication/dataset_positions.h"
 #include "simulation/simulated_cluster.h"
@@ -76,18 +77,37 @@ class ReplicationFixture : public testing::Test {
       server.start_process();
     }
     ASSERT_TRUE(cluster_.wait_until_ready(site));
+    cluster_.establish_history(site);
     if (erases_everything || configured_role != site.get_configured_map().role()) {
       (&site == &cluster_.get_primary() ? primary_ : north_) = cluster_.connect_client(site);
     }
   }
 
+  // As the command line does before a promotion.
+  void wait_for_earlier_lease(Client& client) {
+    const auto lease = require_value(run_task(client.call_site<pb::GetEarlierLease>({})));
+    world_.run_for(Duration(lease.remaining_ns()));
+  }
+
+  // Makes the promoted site the primary of the site at its peer's addresses.
+  void attach_replica(Client& promoted_client) {
+    pb::AttachReplica::Request request;
+    request.set_site_name(promoted_client.get_view().get_map().peer().site_name());
+    ASSERT_TRUE(is_ok(run_task(promoted_client.call_site<pb::AttachReplica>(request))));
+    ASSERT_TRUE(
+        world_.run_until([&] { return promoted_client.get_view().get_map().role() == pb::SITE_ROLE_PRIMARY; }, 1min));
+  }
+
   // Returns a function that stops the site, puts its devices, stores and etcd back as they are now, and starts it.
-  std::function<void()> take_snapshot(SimulatedSite& site) {
+  // With `establishes_history`, the operator takes the older copy for the current one.
+  std::function<void()> take_snapshot(SimulatedSite& site, bool establishes_history = true) {
     const std::function<void()> roll_back_site = snapshot_site(world_, site);
     EXPECT_TRUE(cluster_.wait_until_ready(site));
-    return [this, &site, roll_back_site] {
+    cluster_.establish_history(site);
+    return [this, &site, roll_back_site, establishes_history] {
       roll_back_site();
       ASSERT_TRUE(cluster_.wait_until_ready(site));
+      if (establishes_history) cluster_.establish_history(site);
       (&site == &cluster_.get_primary() ? primary_ : north_) = cluster_.connect_client(site);
     };
   }

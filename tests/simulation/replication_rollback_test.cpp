@@ -509,6 +509,26 @@ TEST_F(RollbackTest, RolledBackNorthNeverServesTheOldBytesOfAReusedName) {
   wait_for_diverged_datasets({});
 }
 
+TEST_F(RollbackTest, RunningWaitCoversTheFilesThatNorthLosesMeanwhile) {
+  for (const char* path : {"/b/p/lost/first", "/b/p/awaited/first"}) put_file(path, 10);
+  wait_until_remote_safe("/");
+  const auto roll_back_north = take_snapshot(cluster_.get_north());
+  put_file("/b/p/lost/large", 8'000'000);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  put_file("/b/p/awaited/small", 10);
+  TaskGroup tasks;
+  tasks.spawn_task([this]() -> Task<void> {
+    const Status status = co_await primary_->wait_until_remote_safe("/b/p", get_deadline());
+    EXPECT_TRUE(is_ok(status));
+  });
+  world_.run_for(1s);
+  roll_back_north();
+  cluster_.set_wan_cut(false);
+  ASSERT_TRUE(world_.run_until([&] { return tasks.get_task_count() == 0; }, 3min));
+  EXPECT_TRUE(is_ok(check_file(*north_, "/b/p/lost/large")));
+}
+
 TEST_F(RollbackTest, FileThatWasRecordedAsLostIsNotRemoteSafeOnceNorthHasLostItToo) {
   const auto roll_back_north = take_snapshot(cluster_.get_north());
   pb::Mutation loss;

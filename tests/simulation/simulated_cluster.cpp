@@ -2,8 +2,10 @@
 
 #include "base/log.h"
 #include "base/scope_exit.h"
+#include "proto/compared_shards.pb.h"
 #include "shardlog/shard_record.h"
 #include "support/server_fixture.h"
+#include "topology/map_entries.h"
 
 namespace paldera {
 namespace {
@@ -165,6 +167,7 @@ SimulatedCluster::SimulatedCluster(const SimulatedClusterOptions& options) : wor
   }
   for (pb::ClusterMap& map : maps) sites_.push_back(std::make_unique<SimulatedSite>(world_, options, std::move(map)));
   for (const auto& site : sites_) CHECK(wait_until_ready(*site));
+  for (const auto& site : sites_) establish_history(*site);
 }
 
 pb::PeerSite SimulatedCluster::make_peer_site(const pb::ClusterMap& map, std::array<SimulatedLink, 2>& links_to_site,
@@ -218,6 +221,16 @@ bool SimulatedCluster::wait_until_ready(SimulatedSite& site) {
   return wait_for_status(site, [](const pb::SiteStatus& status) {
     return status.servers_up() == status.servers_total() && status.shards_available() == status.shards_total();
   });
+}
+
+void SimulatedCluster::establish_history(SimulatedSite& site) {
+  if (sites_.size() == 1) return;
+  const bool is_wan_cut = std::ranges::all_of(links_to_north_, &SimulatedLink::is_cut);
+  const auto is_known = [](const pb::SiteStatus& status) { return !status.has_history_wait_seconds(); };
+  if (!is_wan_cut && wait_for_status(site, is_known, 20s)) return;
+  const std::unique_ptr<Client> client = connect_client(site, "operator");
+  if (is_primary_site(client->get_view().get_map().role()))
+    CHECK(world_.run_task(client->call_site<pb::ConfirmHistory>({})).is_ok());
 }
 
 }  // namespace paldera

@@ -125,6 +125,9 @@ class SimulatedCluster {
   bool wait_for_status(SimulatedSite& site, const std::function<bool(const pb::SiteStatus&)>& predicate,
                        Duration timeout = 10min);
   bool wait_until_ready(SimulatedSite& site);
+  // The runbook for a ready site after a restart of all its servers. Waits for the comparison unless the WAN is cut,
+  // and confirms the history of a primary that has none.
+  void establish_history(SimulatedSite& site);
 
  private:
   pb::PeerSite make_peer_site(const pb::ClusterMap& map, std::array<SimulatedLink, 2>& links_to_site,

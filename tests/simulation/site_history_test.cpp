@@ -29,7 +29,7 @@ class SiteHistoryTest : public ReplicationFixture {
   void rejoin_primary() {
     cluster_.set_wan_cut(false);
     world_.run_for(20s);
-    HandoverClient handover(*primary_, true);
+    HandoverClient handover(*primary_, true, /*is_not_restored=*/true);
     for (const Deadline deadline = get_deadline(); !require_value(run_task(handover.advance_handover())).empty();) {
       ASSERT_LT(world_.get_clock().get_time(), deadline);
       world_.run_for(100ms);
@@ -156,44 +156,6 @@ TEST_F(SiteHistoryTest, RolledBackNorthRefusesReadsUntilItReachesThePrimary) {
   cluster_.set_wan_cut(false);
   world_.run_for(40s);
   EXPECT_TRUE(is_ok(check_file(*north_, "/b/p/d/f")));
-}
-
-TEST_F(SiteHistoryTest, RolledBackPrimaryCallsNoNameAbsentUntilNorthHasComparedIt) {
-  put_bytes("/b/p/d/a", "common");
-  world_.run_for(10s);
-  const std::function<void()> roll_back_primary = take_snapshot(cluster_.get_primary());
-  for (const char* path : {"/b/p/d/b", "/b/p/new/b"}) put_bytes(path, "later");
-  wait_until_remote_safe("/");
-  cluster_.set_wan_cut(true);
-  roll_back_primary();
-  for (const char* path : {"/b/p/d/b", "/b/p/new/b", "/b/q"}) {
-    EXPECT_TRUE(has_error(run_task(primary_->look_up_entry(path)), ErrorCode::kPrimaryUnreachable)) << path;
-    EXPECT_TRUE(has_error(check_file(*primary_, path), ErrorCode::kPrimaryUnreachable)) << path;
-  }
-  // Ingest continues, also for a writer that looks the name up first.
-  EXPECT_FALSE(require_value(run_task(primary_->look_up_name("/b/p/other/f"))).entry);
-  put_file("/b/p/other/f", 10);
-  EXPECT_TRUE(is_ok(check_file(*primary_, "/b/p/other/f")));
-  cluster_.set_wan_cut(false);
-  world_.run_for(40s);
-  EXPECT_TRUE(has_error(run_task(primary_->look_up_entry("/b/p/d/b")), ErrorCode::kPrimaryUnreachable));
-  EXPECT_TRUE(has_error(run_task(primary_->look_up_entry("/b/q")), ErrorCode::kNotFound));
-}
-
-TEST_F(SiteHistoryTest, WritersLookupAtARolledBackPrimaryWaitsForAReachableNorth) {
-  put_bytes("/b/p/d/a", "common");
-  world_.run_for(10s);
-  const std::function<void()> roll_back_primary = take_snapshot(cluster_.get_primary());
-  put_bytes("/b/p/d/b", "later");
-  wait_until_remote_safe("/");
-  cluster_.set_wan_cut(true);
-  roll_back_primary();
-  TaskGroup tasks;
-  tasks.spawn_task([this]() -> Task<void> {
-    co_await world_.get_clock().sleep_for(2s);
-    cluster_.set_wan_cut(false);
-  });
-  EXPECT_TRUE(has_error(run_task(primary_->look_up_name("/b/p/d/b")), ErrorCode::kPrimaryUnreachable));
 }
 
 TEST_F(SiteHistoryTest, PrimaryCallsNamesAbsentThroughARollingRestartDuringACut) {

@@ -176,14 +176,14 @@ TEST_F(SiteLossTest, DatasetOfWhichNorthHasOnlyTheEntryIsReportedAndUnknown) {
   cluster_.set_wan_cut(true);
   for (const std::string& path : paths) put_file(path + "/frame", 1000);
   const std::map<std::string, pb::Dataset> datasets = promote_north();
+  // Otherwise the parent would make every name unknown.
+  ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/a/p", false))));
   for (const std::string& path : paths) {
     ASSERT_TRUE(datasets.contains(path)) << path;
     EXPECT_EQ(datasets.at(path).state(), pb::DATASET_STATE_OPEN) << path;
     EXPECT_TRUE(has_error(check_copy_at_north(path), ErrorCode::kPrimaryUnreachable)) << path;
     EXPECT_TRUE(has_error(run_task(north_->look_up_entry(path + "/frame")), ErrorCode::kPrimaryUnreachable)) << path;
-    EXPECT_TRUE(has_error(run_task(north_->look_up_name(path + "/frame", LookupPurpose::kExistenceCheck)),
-                          ErrorCode::kPrimaryUnreachable))
-        << path;
+    EXPECT_TRUE(has_error(run_task(north_->look_up_name(path + "/frame")), ErrorCode::kPrimaryUnreachable)) << path;
   }
 }
 
@@ -228,28 +228,29 @@ TEST_F(SiteLossTest, DatasetThatAWriterCreatesAtAPromotedSiteIsAsCompleteAsItsPa
   expect_completeness("/a/q/nested", true);
 }
 
-TEST_F(SiteLossTest, ExistenceCheckFindsNamesFreeOnlyInDatasetsOfThePromotedSite) {
+TEST_F(SiteLossTest, WriterFindsNamesFreeOnlyBelowAFinishedParent) {
   put_file("/a/p/removed/f", 1000);
   ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/a/p/removed/f"))));
   ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/a/p/removed"))));
   lose_primary();
-  const auto check_existence = [&](const std::string& path) {
-    return run_task(north_->look_up_name(path, LookupPurpose::kExistenceCheck));
-  };
+  const auto look_up_name = [&](const std::string& path) { return run_task(north_->look_up_name(path)); };
   for (const char* path : {"/a/p/made", "/a/p/made/lost", "/a/p/removed/lost", "/a/p/open/unreplicated"}) {
-    EXPECT_TRUE(has_error(check_existence(path), ErrorCode::kPrimaryUnreachable)) << path;
+    EXPECT_TRUE(has_error(look_up_name(path), ErrorCode::kPrimaryUnreachable)) << path;
   }
   put_file("/a/p/retaken/f", 1000, north_.get());
   ASSERT_TRUE(is_ok(run_task(north_->delete_file("/a/p/retaken/f"))));
   ASSERT_TRUE(is_ok(run_task(north_->remove_directory("/a/p/retaken"))));
-  for (const std::string dataset_path : {"/a/p/made", "/a/p/retaken"}) {
-    ASSERT_TRUE(is_ok(run_task(north_->look_up_name(dataset_path, LookupPurpose::kCreation))));
+  const std::array<std::string, 2> dataset_paths{"/a/p/made", "/a/p/retaken"};
+  for (const std::string& dataset_path : dataset_paths) {
     ASSERT_TRUE(is_ok(run_task(north_->make_directory(dataset_path, false))));
-    const std::string path = dataset_path + "/lost";
-    EXPECT_TRUE(is_ok(require_value(check_existence(path)).creation_status)) << path;
-    EXPECT_TRUE(has_error(run_task(north_->look_up_name(path)), ErrorCode::kPrimaryUnreachable)) << path;
-    put_file(path, 1000, north_.get());
+    put_file(dataset_path + "/new", 1000, north_.get());
+    EXPECT_TRUE(has_error(look_up_name(dataset_path + "/lost"), ErrorCode::kPrimaryUnreachable)) << dataset_path;
   }
+  ASSERT_TRUE(is_ok(run_task(north_->finish_dataset("/a/p", false))));
+  for (const std::string& dataset_path : dataset_paths) {
+    EXPECT_TRUE(is_ok(require_value(look_up_name(dataset_path + "/lost")).creation_status)) << dataset_path;
+  }
+  EXPECT_TRUE(has_error(look_up_name("/a/p/open/unreplicated"), ErrorCode::kPrimaryUnreachable));
 }
 
 TEST_F(SiteLossTest, FinishOfAnAdminSealsADatasetAtAPromotedSite) {
@@ -279,6 +280,7 @@ TEST_F(SiteLossTest, PurgesAreSuspendedUntilTheOperatorResumesThem) {
   cluster_.set_wan_cut(true);
   promote_north();
   world_.run_for(2 * kRetention);
+  attach_replica(*north_);
   restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
   world_.run_for(2 * kRetention);
   EXPECT_THAT(list_deleted_paths_at_north(), testing::ElementsAre("/a/p/d/deleted"));
@@ -425,7 +427,7 @@ TEST_F(SiteLossTest, EmptySiteIsFilledFromThePromotedSurvivor) {
   put_file("/a/p/continued/file", 5000, north_.get());
 
   restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, true);
-  restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
+  attach_replica(*north_);
   cluster_.set_wan_cut(false);
   ASSERT_TRUE(is_ok(run_task(north_->wait_until_remote_safe("/", get_deadline()))));
   for (const char* path : {"/a/p/open/safe", "/a/p/finished/safe", "/a/p/new/file"}) {
@@ -447,7 +449,7 @@ TEST_F(SiteLossTest, NewReplicaDoesNotTrustASealThatHasEndedSince) {
   ASSERT_TRUE(is_ok(run_task(north_->rename_entry("/a/p/d/first", "/a/p/d/renamed"))));
   destroy_stored_data(cluster_.get_north());
   restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, true);
-  restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
+  attach_replica(*north_);
   cluster_.set_wan_cut(false);
   world_.run_for(30s);
   Client& replica = *primary_;

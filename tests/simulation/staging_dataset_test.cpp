@@ -211,7 +211,7 @@ TEST_F(StagingDataset, AcknowledgedDraftIsRecoveredAsAStagedFile) {
   ASSERT_TRUE(is_ok(run_task(writer->append_data(Buffer::copy_from("saved")))));
   ASSERT_TRUE(is_ok(run_task(writer->save_draft(pb::DRAFT_KIND_ACKNOWLEDGED))));
   EXPECT_TRUE(has_error(run_task(primary_->finish_dataset("/b/p/d", false)), ErrorCode::kNotEmpty));
-  ASSERT_TRUE(is_ok(run_task(writer->end_draft_lease())));
+  ASSERT_TRUE(is_ok(run_task(writer->end_draft_lease(false))));
   EXPECT_TRUE(look_up_entry("/b/p/d/.recovered/f").has_staged());
   EXPECT_TRUE(has_contents(*other_, "/b/p/d/.recovered/f", "saved"));
 }

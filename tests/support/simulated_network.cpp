@@ -29,7 +29,9 @@ class SimulatedNetwork::Pipe : public std::enable_shared_from_this<Pipe> {
   const std::string& get_source_host() const { return source_host_; }
   std::size_t get_queued_bytes() const { return queued_bytes_; }
   void set_destination_clock(HostClock& clock) { destination_clock_ = &clock; }
+  void mark_as_leading_to_listener() { leads_to_listener_ = true; }
   bool is_passable() const {
+    if (leads_to_listener_ && !network_.can_reach_listener(source_host_, destination_host_)) return false;
     return network_.is_reachable(source_host_, destination_host_) && (link_ == nullptr || !link_->is_cut);
   }
 
@@ -107,6 +109,7 @@ class SimulatedNetwork::Pipe : public std::enable_shared_from_this<Pipe> {
   std::string destination_host_;
   HostClock* destination_clock_;
   SimulatedLink* link_;
+  bool leads_to_listener_ = false;
   std::deque<Item> in_flight_;
   std::size_t queued_bytes_ = 0;
   std::uint64_t sent_count_ = 0;
@@ -211,7 +214,7 @@ class SimulatedNetwork::HostTransport final : public Transport {
     const auto [forward, backward] =
         route == network_.routes_.end() ? std::pair<SimulatedLink*, SimulatedLink*>() : route->second;
     co_await clock_.sleep_until(network_.set_up_path(host_name_, peer_host) + 2 * network_.draw_latency());
-    while (!network_.is_reachable(host_name_, peer_host) || !network_.is_reachable(peer_host, host_name_) ||
+    while (!network_.can_reach_listener(host_name_, peer_host) || !network_.is_reachable(peer_host, host_name_) ||
            (forward != nullptr && (forward->is_cut || backward->is_cut))) {
       co_await clock_.sleep_for(kRetransmissionInterval);
     }
@@ -220,6 +223,7 @@ class SimulatedNetwork::HostTransport final : public Transport {
       co_return make_error(ErrorCode::kUnavailable, "connection to {} refused", address);
     }
     auto outgoing = std::make_shared<Pipe>(network_, host_name_, peer_host, found->second->get_clock(), forward);
+    outgoing->mark_as_leading_to_listener();
     auto incoming = std::make_shared<Pipe>(network_, peer_host, host_name_, clock_, backward);
     found->second->add_connection(incoming, outgoing);
     co_return std::make_unique<PipeConnection>(network_, outgoing, incoming);
@@ -263,7 +267,13 @@ bool SimulatedNetwork::is_reachable(const std::string& source_host, const std::s
           !blocked_directions_.contains({source_host, destination_host}));
 }
 
+bool SimulatedNetwork::can_reach_listener(const std::string& source_host, const std::string& destination_host) const {
+  return is_reachable(source_host, destination_host) &&
+         (source_host == destination_host || !hosts_without_listeners_.contains(destination_host));
+}
+
 void SimulatedNetwork::heal_partitions() {
+  hosts_without_listeners_.clear();
   blocked_directions_.clear();
   isolated_hosts_.clear();
 }

@@ -50,6 +50,8 @@ class SimulatedNetwork {
 
   // Blocks or unblocks one direction.
   void set_blocked(const std::string& source_host, const std::string& destination_host, bool is_blocked);
+  // The host receives no connection or request from others, but its own calls work. heal_partitions() ends that.
+  void block_listeners(const std::string& host_name) { hosts_without_listeners_.insert(host_name); }
   void set_isolated(const std::string& host_name, bool is_isolated);
   bool is_reachable(const std::string& source_host, const std::string& destination_host) const;
   void heal_partitions();
@@ -82,6 +84,7 @@ class SimulatedNetwork {
   class QueueListener;
   class HostTransport;
 
+  bool can_reach_listener(const std::string& source_host, const std::string& destination_host) const;
   Duration draw_latency();
   Duration draw_impairment_delay(const std::string& host_name);
   // These queue work and return when it is complete.
@@ -98,6 +101,7 @@ class SimulatedNetwork {
   std::map<std::pair<std::string, std::string>, Path> paths_;
   std::set<std::pair<std::string, std::string>> blocked_directions_;
   std::set<std::string> isolated_hosts_;
+  std::set<std::string> hosts_without_listeners_;
   std::map<std::string, QueueListener*> listeners_;
   std::map<std::string, HostImpairment> impairments_;
   // By address and source host.

@@ -166,6 +166,7 @@ def record_rejoin(recorder: Recorder, seed: int) -> None:
     """Rejoin the lost primary and give it its role back, under load. It must be running again, and North promoted."""
     history, generator = recorder.history, random.Random(f"{seed} rejoin")
     recorder.cluster.wait_for_status(lambda status: status["role"] == "fenced", "the lost primary is fenced")
+    recorder.cluster.run_command("admin", "resume-ingest", "--yes", site=NORTH)
     # The audit of this load must leave out the interrupted datasets, whose sequence numbers the rejoin changes.
     recorder.history = History(faults=history.faults)
     fault = Fault("rejoin", [ROLE_CHANGE], get_time())
@@ -175,7 +176,7 @@ def record_rejoin(recorder: Recorder, seed: int) -> None:
             recorder.exchange_roles()
             with run_load(recorder, seed, f"rejoin{int(time.time())}-"):
                 time.sleep(generator.uniform(*ROLE_DURATION_RANGE_S))
-                repeat_admin_command(recorder, NORTH, "rejoin")
+                repeat_admin_command(recorder, NORTH, "rejoin", "--not-restored")
                 fault.end_time = get_time()
                 repeat_admin_command(recorder, PRIMARY, "resume-purges")
                 recorder.record_command("audit", PRIMARY, "/", "wait", "/", "--remote-safe")

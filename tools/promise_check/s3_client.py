@@ -162,6 +162,10 @@ def wait_for_object(path: str, timeout_s: int, exchange: Exchange) -> None:
     exchange.reply.exit_status = 0 if ("end", {"state": "remote_safe"}) in messages else EXIT_NOT_REPLICATED
 
 
+def format_event_id(event: dict[str, Any]) -> str:
+    return f"{event['sequence']}-{0 if event['type'] == 'trimmed' else event['time_unix_ns']}"
+
+
 class S3Client:
     def __init__(self, pool: GatewayPool) -> None:
         self._pool = pool
@@ -181,7 +185,7 @@ class S3Client:
         events = exchange.reply.records
         interruption_count = self._pool.interruption_count
         while self._pool.interruption_count == interruption_count:
-            headers = {"Last-Event-ID": str(events[-1]["sequence"])} if events else None
+            headers = {"Last-Event-ID": format_event_id(events[-1])} if events else None
             request = Request("GET", format_url(dataset, {"paldera-feed": ""}), headers=headers)
             with contextlib.suppress(RequestFailed):
                 for name, data in exchange.read_stream(request):

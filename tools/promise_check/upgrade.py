@@ -8,12 +8,11 @@ import subprocess
 from pathlib import Path
 from typing import Sequence
 
-from local_cluster import PALDERA, LocalCluster, is_process_running, make_environment, wait_until
+from local_cluster import PALDERA, LocalCluster, is_process_running, make_environment
 
 from .history import SITES
 from .protection import RECOVERY_TIMEOUT_S
 
-MIGRATION_MESSAGE = "has migrated its metadata store"
 DAMAGE_MESSAGES = ("differs from that of another replica", "discards its replica", "has failed, and is reopened")
 
 
@@ -28,8 +27,6 @@ class Installation:
 
     def __init__(self, cluster: LocalCluster, old_program: Path, directory: Path) -> None:
         self._cluster = cluster
-        # A program that can migrate a store creates none that needs it.
-        self._needs_migration = MIGRATION_MESSAGE.encode() not in old_program.read_bytes()
         self._server_program = directory / "servers/paldera"
         self.client_programs = {site: directory / f"{site}-clients/paldera" for site in SITES}
         for installed_path in (self._server_program, *self.client_programs.values()):
@@ -43,8 +40,7 @@ class Installation:
         """With the site's installed client, because a new one can need methods that an old server lacks."""
         program = self.client_programs[site]
         command: list[str | Path] = [program, "--config", cluster.get_client_config(site), "verify", "/", "--json"]
-        if b"--replicated-prefix" in program.read_bytes():  # Version 0.1.0 always accepts a prefix.
-            command.append("--replicated-prefix")
+        command.append("--replicated-prefix")
         return subprocess.run(command, env=make_environment(None), capture_output=True, timeout=RECOVERY_TIMEOUT_S)
 
     def upgrade_site(self, site: str) -> None:
@@ -62,8 +58,6 @@ class Installation:
                 f"admin restart --if-changed restarted {restart_count} servers of {site}, not {old_count}"
             )
         install_program(PALDERA, self.client_programs[site])
-        for server in self._cluster.get_servers(site) if self._needs_migration else []:
-            wait_until(lambda: MIGRATION_MESSAGE in server.read_log(), f"{server.name} has migrated its store")
         if ended_names := [server.name for server in servers if not is_process_running(server.pid)]:
             raise RuntimeError(f"the servers {ended_names} have ended during the upgrade of {site}")
 

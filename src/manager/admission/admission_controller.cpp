@@ -266,7 +266,10 @@ void AdmissionController::fill_tier_forecast(pb::SiteStatus& status, const TierG
   const auto get_seconds_until = [&](double level) {
     return std::max(0.0, level - tier.level) * tier.size_bytes / fill_bytes_per_second;
   };
-  if (&governor == &flash_) status.set_seconds_until_flash_full(get_seconds_until(1));
+  // While drain runs, throttling holds the flash level at its setpoint.
+  const bool is_held = governor.get_permitted_rate() != kUnlimitedRate && status.drain_bytes_per_second() > 0 &&
+                       status.admission() == pb::ADMISSION_STATE_THROTTLED;
+  if (&governor == &flash_ && !is_held) status.set_seconds_until_flash_full(get_seconds_until(1));
   if (&governor == &capacity_) status.set_seconds_until_capacity_full(get_seconds_until(1));
   if (&governor == &backlog_) status.set_seconds_until_backlog_full(get_seconds_until(1));
   // The permitted rate reaches the offered rate shortly before the setpoint.

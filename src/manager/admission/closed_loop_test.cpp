@@ -357,6 +357,20 @@ TEST_F(AdmissionLoopTest, ForecastsDivideFreeUserBytesByNetRate) {
   writers_.cancel_tasks();
 }
 
+TEST_F(AdmissionLoopTest, ThrottledFlashHasNoForecastOfBecomingFull) {
+  site_.emplace(make_options(16));
+  start_writers("greedy", 16, 0, 16);
+  int throttled_count = 0;
+  for (int second = 0; second < 90; ++second) {
+    site_->world.run_for(1s);
+    const pb::SiteStatus status = site_->get_status();
+    if (status.admission() != pb::ADMISSION_STATE_THROTTLED) continue;
+    ++throttled_count;
+    EXPECT_FALSE(status.has_seconds_until_flash_full()) << "second " << second;
+  }
+  EXPECT_GT(throttled_count, 0);
+}
+
 TEST_F(AdmissionLoopTest, BacklogSettlesAtWanRate) {
   site_.emplace(make_primary_options(1'000'000'000));
   start_writers("greedy", 8, 0, 4);

@@ -234,7 +234,6 @@ void FairAllocator::fill_status(pb::BeamlineStatus& status, TimePoint now) const
   }
   const auto found = beamlines_.find(status.name());
   if (found == beamlines_.end()) return;
-  status.set_admitted_bytes_per_second(found->second.admitted_rate.get_bytes_per_second(now));
   status.set_is_throttled(found->second.last_delayed > now - kRecentDelayWindow);
 }
 

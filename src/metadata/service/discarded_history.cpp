@@ -17,6 +17,14 @@ pb::DatasetRecord make_discarded_record(const pb::DatasetRecord& current) {
   return discarded;
 }
 
+// A fenced site publishes no event, so no file has passed its content on. Servers must not merge the history again.
+bool may_read_discarded_history(const ShardSession& session, const Principal& principal,
+                                const pb::DatasetRecord& record) {
+  return record.reusable_dataset_id() != 0 && record.dataset().last_sequence() == 0 &&
+         session.get_role() == pb::SITE_ROLE_FENCED && !principal.is_server() &&
+         principal.has_permission(pb::PERMISSION_ADMIN, record.dataset().path());
+}
+
 // A file that is purged or lost is published as missing, until the event that says so.
 pb::ApplyEvent make_publication(const DatasetReader& reader, const pb::EventRecord& stored) {
   const pb::Event& event = stored.event();
@@ -46,14 +54,24 @@ std::optional<pb::DatasetRecord> read_visible_history(const ShardSession& sessio
   const auto has_discarded_keys = [&](Table table) {
     return has_key_with_prefix(session.get_state(), make_key(table, record->reusable_dataset_id()));
   };
-  // A fenced site publishes no event, so no file has passed its content on. Servers must not merge the history again.
   const bool reads_discarded_history =
-      record && record->reusable_dataset_id() != 0 && record->dataset().last_sequence() == 0 &&
-      session.get_role() == pb::SITE_ROLE_FENCED && !principal.is_server() &&
-      principal.has_permission(pb::PERMISSION_ADMIN, dataset_path) &&
+      record && may_read_discarded_history(session, principal, *record) &&
       (has_discarded_keys(Table::kEntry) || (includes_deleted_files && has_discarded_keys(Table::kDeletedFile)));
   if (reads_discarded_history) return make_discarded_record(*record);
   return record;
+}
+
+Task<Result<pb::GetDiscardedState::Response>> serve_get_discarded_state(ShardSession& session, const CallContext& call,
+                                                                        pb::GetDiscardedState::Request request) {
+  CO_RETURN_IF_ERROR(session.check_dataset_path(request.dataset_path()));
+  CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
+  const std::optional<pb::DatasetRecord> record = session.read_dataset(request.dataset_path());
+  pb::GetDiscardedState::Response response;
+  if (record && record->has_discarded_state() && record->discarded_state() != pb::DATASET_STATE_REMOVED &&
+      may_read_discarded_history(session, *call.principal, *record)) {
+    response.set_state(record->discarded_state());
+  }
+  co_return response;
 }
 
 Task<Result<pb::ListDiscardedEvents::Response>> serve_list_discarded_events(ShardSession& session,

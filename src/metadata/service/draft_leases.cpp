@@ -2,6 +2,8 @@
 
 #include "base/checksum.h"
 #include "metadata/service/authorization.h"
+#include "metadata/service/close_waits.h"
+#include "metadata/service/draft_scan.h"
 #include "metadata/service/staging_maintenance.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
@@ -59,23 +61,11 @@ void end_open_file_leases(ShardSession& session) {
 
 }  // namespace
 
-// Draft ids are random, so slices by their first byte bound each step, also over the keys of erased drafts.
 Task<void> DraftLeases::start_stored_leases() {
-  constexpr std::uint64_t kSliceCount = 256;
-  const auto get_slice_start = [](std::uint64_t slice) {
-    return slice < kSliceCount ? make_key(Table::kDraft, slice << 56) : get_prefix_end(make_key(Table::kDraft));
-  };
-  for (std::uint64_t slice = 0; slice < kSliceCount; ++slice) {
-    session_.get_state().scan_range(
-        get_slice_start(slice), get_slice_start(slice + 1), [&](std::string_view key, std::string_view) {
-          key.remove_prefix(1);
-          const std::uint64_t draft_id = take_key_integer(key);
-          session_.draft_renewal_times.try_emplace(draft_id, session_.get_clock().get_time());
-          session_.draft_usage.record_draft_change(draft_id);
-          return true;
-        });
-    co_await yield_execution();
-  }
+  co_await scan_drafts(session_.get_state(), [this](std::uint64_t draft_id, std::string_view /*value*/) {
+    session_.draft_renewal_times.try_emplace(draft_id, session_.get_clock().get_time());
+    session_.draft_usage.record_draft_change(draft_id);
+  });
 }
 
 Task<std::optional<pb::Operation>> DraftLeases::prepare_expiry(std::uint64_t draft_id) {
@@ -90,6 +80,7 @@ Task<std::optional<pb::Operation>> DraftLeases::prepare_expiry(std::uint64_t dra
     co_return std::nullopt;
   }
   pb::Operation operation = make_expiry(draft_id, *draft);
+  operation.mutable_expire_draft()->set_keeps_name(keeps_names_ && draft->has_seal());
   if (draft->kind() == pb::DRAFT_KIND_ACKNOWLEDGED)
     operation.mutable_expire_draft()->set_checksum(co_await compute_draft_checksum(session_, *draft));
   co_return operation;
@@ -104,6 +95,7 @@ Task<Status> DraftLeases::expire_drafts(Deadline deadline) {
   }
   if (!previous_time) co_await start_stored_leases();
 
+  if (is_handing_over(session_)) static_cast<void>(co_await wait_for_closes_in_trees(session_, {std::string("/")}));
   if (is_handing_over(session_)) end_open_file_leases(session_);
 
   std::vector<std::uint64_t> due_ids;
@@ -180,8 +172,9 @@ Task<Result<pb::RenewDrafts::Response>> serve_renew_drafts(ShardSession& session
     ended_datasets.insert(draft->dataset_path());
   }
   // Before the response, so that a wait for the replica site that follows a failed close covers the recovered file.
-  CO_RETURN_IF_ERROR(co_await DraftLeases(session).expire_due_drafts({ended_ids.begin(), ended_ids.end()},
-                                                                     CommandPriority::kUserMaintenance, call.deadline));
+  CO_RETURN_IF_ERROR(
+      co_await DraftLeases(session, request.keeps_names())
+          .expire_due_drafts({ended_ids.begin(), ended_ids.end()}, CommandPriority::kUserMaintenance, call.deadline));
   const TimePoint now = session.get_clock().get_time();
   const Deadline recovery_deadline = now + std::min(session.get_failure_timeout(), (call.deadline - now) / 2);
   for (const std::string& path : ended_datasets) {

@@ -8,7 +8,8 @@ namespace paldera::metadata {
 // draft, and again with every change or renewal.
 class DraftLeases {
  public:
-  explicit DraftLeases(ShardSession& session) : session_(session) {}
+  // Without `keeps_names`, a sealed draft is recovered like any other.
+  explicit DraftLeases(ShardSession& session, bool keeps_names = true) : session_(session), keeps_names_(keeps_names) {}
 
   // Call it every few seconds.
   Task<Status> expire_drafts(Deadline deadline);
@@ -20,6 +21,7 @@ class DraftLeases {
   Task<std::optional<pb::Operation>> prepare_expiry(std::uint64_t draft_id);
 
   ShardSession& session_;
+  const bool keeps_names_;
   std::optional<TimePoint> last_check_time_;
 };
 

@@ -20,13 +20,16 @@ class FollowerPacer {
   // The time at which an added follower may be answered.
   TimePoint reserve_response_time(TimePoint now) {
     const TimePoint response_time = std::max(now, next_response_time_);
-    next_response_time_ = response_time + std::min(kResponseInterval, kMaxRoundDuration / follower_count_);
+    next_response_time_ =
+        response_time + std::clamp(kRoundDuration / follower_count_, kMinResponseInterval, kMaxResponseInterval);
     return response_time;
   }
 
  private:
-  static constexpr Duration kResponseInterval = 1ms;
-  static constexpr Duration kMaxRoundDuration = 40ms;  // In which every follower gets a response.
+  static constexpr Duration kRoundDuration = 40ms;  // In which every follower gets a response.
+  // Lengthens the round beyond 500 followers, because each response also costs the main loop a call.
+  static constexpr Duration kMinResponseInterval = 80us;
+  static constexpr Duration kMaxResponseInterval = 1ms;
 
   std::int64_t follower_count_ = 0;
   TimePoint next_response_time_{};

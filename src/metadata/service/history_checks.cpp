@@ -1,8 +1,5 @@
 #include "metadata/service/history_checks.h"
 
-#include <algorithm>
-
-#include "base/path.h"
 #include "metadata/service/entry_audit.h"
 #include "metadata/state/dataset_completeness.h"
 #include "metadata/state/site_role_checks.h"
@@ -22,30 +19,6 @@ std::string_view get_target_dataset(const pb::SiteSettings& settings, const Read
 
 }  // namespace
 
-Status check_client_supports_dataset(const ShardSession& session, const CallContext& call,
-                                     std::string_view dataset_path) {
-  if (call.client_format_version >= 2 || call.principal->is_server() || !session.is_staging_dataset(dataset_path))
-    return {};
-  return make_error(ErrorCode::kUnsupportedVersion,
-                    "'{}' is a staging dataset, which a client of format {} cannot use; upgrade the client",
-                    dataset_path, call.client_format_version);
-}
-
-Status check_client_supports_purge(const ShardSession& session, const CallContext& call) {
-  const bool may_have_moves = has_replica_site(session.get_role()) || session.get_view().get_map().has_lost_primary();
-  if (call.client_format_version >= 2 || session.get_format_version() < 2 || !may_have_moves) return {};
-  return make_error(ErrorCode::kUnsupportedVersion,
-                    "a client of format {} cannot check whether a purge removes the only copy of a moved file; upgrade "
-                    "the client",
-                    call.client_format_version);
-}
-
-Status check_client_supports_target(const ShardSession& session, const CallContext& call, const ReadTarget& target,
-                                    const Status& outcome) {
-  if (!is_answer_about_dataset(outcome)) return {};
-  return check_client_supports_dataset(session, call, get_target_dataset(session.get_settings(), target));
-}
-
 Status check_miss_is_final(const ShardSession& session, const ReadTarget& target, bool expects_primary) {
   const pb::SiteRole role = session.get_role();
   // The promoted site may have any name. A file id or an event is missing for good until a rejoin discards histories.
@@ -55,14 +28,6 @@ Status check_miss_is_final(const ShardSession& session, const ReadTarget& target
   if (!is_superseded && !(expects_primary && (role == pb::SITE_ROLE_REPLICA || role == pb::SITE_ROLE_PROMOTED)))
     return {};
   return make_error(ErrorCode::kNotReplicated, "'{}' is not at this site, which is no longer the primary", target.path);
-}
-
-bool may_write_within(const Principal& principal, std::string_view path) {
-  return principal.has_permission(pb::PERMISSION_WRITE, path) ||
-         std::ranges::any_of(principal.get_key().grants(), [&](const pb::Grant& grant) {
-           return is_path_within(grant.path_prefix(), path) &&
-                  principal.has_permission(pb::PERMISSION_WRITE, grant.path_prefix());
-         });
 }
 
 Status check_fenced_site_read(const ShardSession& session, const Principal& principal, const ReadTarget& target) {

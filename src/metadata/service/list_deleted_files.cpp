@@ -103,6 +103,7 @@ Task<Result<pb::ListDeletedFiles::Response>> serve_list_deleted_files(ShardSessi
     CO_RETURN_IF_ERROR(call.principal->check_permission(pb::PERMISSION_READ, request.path()));
   }
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
+  CO_RETURN_IF_ERROR(co_await session.wait_for_read_turn(call, ReadClass::kScan));
   pb::ListDeletedFiles::Response response = DeletedFileScan(session, *call.principal, request).read_page();
   for (pb::DeletedFile& file : *response.mutable_files()) {
     conceal_digests(session, *call.principal, file.entry().path(), *file.mutable_entry());

@@ -23,6 +23,8 @@ Task<Result<pb::ListDrafts::Response>> serve_list_drafts(ShardSession& session, 
     CO_RETURN_IF_ERROR(call.principal->check_permission(pb::PERMISSION_WRITE, request.path()));
   }
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
+  const ReadClass read_class = request.is_path_prefix() ? ReadClass::kScan : ReadClass::kWriterLookup;
+  CO_RETURN_IF_ERROR(co_await session.wait_for_read_turn(call, read_class));
   pb::ListDrafts::Response response;
   if (request.first_draft_id() > request.last_draft_id()) co_return response;
   const std::uint64_t key_id = get_key_id(*call.principal);

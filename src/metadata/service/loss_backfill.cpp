@@ -12,8 +12,8 @@ constexpr std::size_t kMaxScannedKeyCount = 65536;
 // Format 1 does not mark every dataset that has a lost file, so the events of all datasets are scanned.
 class BackfillStep {
  public:
-  BackfillStep(ShardSession& session, Deadline deadline)
-      : session_(session), deadline_(deadline), scanner_(session, deadline), cursor_(session.loss_backfill_cursor) {}
+  BackfillStep(ShardSession& session, const CallContext& call)
+      : session_(session), deadline_(call.deadline), scanner_(session, call), cursor_(session.loss_backfill_cursor) {}
 
   Task<Status> run_step() {
     while (!is_full()) {
@@ -83,7 +83,7 @@ Task<Result<pb::BackfillLostFiles::Response>> serve_backfill_lost_files(ShardSes
   }
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
   if (needs_loss_backfill(session.read_shard())) {
-    BackfillStep step(session, call.deadline);
+    BackfillStep step(session, call);
     CO_RETURN_IF_ERROR(co_await step.run_step());
     CO_RETURN_IF_ERROR(session.check_active());
   }

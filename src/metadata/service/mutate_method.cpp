@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <set>
 
+#include "base/format_version.h"
+#include "metadata/service/ancestor_access.h"
 #include "metadata/service/authorization.h"
+#include "metadata/service/close_waits.h"
 #include "metadata/service/draft_leases.h"
 #include "metadata/service/entry_audit.h"
 #include "metadata/service/file_writers.h"
-#include "metadata/service/history_checks.h"
 #include "metadata/service/identity_checks.h"
+#include "metadata/service/lease_checks.h"
 #include "metadata/service/mutation_validation.h"
 #include "metadata/service/proposal_checks.h"
 #include "metadata/service/staging_maintenance.h"
@@ -17,6 +20,7 @@
 #include "metadata/state/mutations.h"
 #include "rpc/conversions.h"
 #include "security/audit_log.h"
+#include "topology/datasets.h"
 #include "topology/name_deadline.h"
 
 namespace paldera::metadata {
@@ -107,6 +111,9 @@ class MutateCall {
 
   Task<Result<std::string>> apply_mutations() {
     std::vector<int> pending_indexes = co_await admit_mutations();
+    if (!principal_.is_server()) {
+      pending_indexes = co_await wait_for_earlier_closes(session_, request_, std::move(pending_indexes), response_);
+    }
     while (!pending_indexes.empty()) {
       // Its caller may have repeated it elsewhere and continued. Only a mutation that has begun goes on.
       if (call_.is_caller_disconnected()) {
@@ -162,7 +169,9 @@ class MutateCall {
     if (mutation.has_record_move_target() && session_.get_format_version() < kRecordMoveTargetFormatVersion) {
       return Error{ErrorCode::kUnsupportedVersion, "RecordMoveTarget needs format 6 on every server of the site"};
     }
-    if (mutation.has_purge_files()) RETURN_IF_ERROR(check_client_supports_purge(session_, call_));
+    if (mutation.has_adopt_access() && !has_ancestor_dependencies(session_.get_format_version())) {
+      return Error{ErrorCode::kUnsupportedVersion, "AdoptAccess needs format 7 on every server of the site"};
+    }
     // `admin declare-primary-lost` restores the entries of datasets.
     if (mutation.make_directory().restores_access() && !principal_.is_server() &&
         !(session_.get_role() == pb::SITE_ROLE_PROMOTED && principal_.has_permission(pb::PERMISSION_ADMIN, "/"))) {
@@ -173,7 +182,7 @@ class MutateCall {
     if (mutation.has_write_file()) {
       RETURN_IF_ERROR(authorize_file_write(principal_, session_.get_settings(), mutation.dataset_path()));
     }
-    return check_client_supports_dataset(session_, call_, mutation.dataset_path());
+    return {};
   }
 
   // The modification time of a dataset's root is compared with the times of that dataset's changes.
@@ -293,6 +302,8 @@ class MutateCall {
     if (result.has_entry() && session_.get_format_version() < 2) {
       result.mutable_entry()->clear_is_remote_safe();
     }
+    if (result.entry().is_remote_safe())
+      apply_lease_state(get_lease_state(session_, principal_), *result.mutable_entry());
     conceal_comparison(mutation, result);
     if (const pb::WriteFile& write = mutation.write_file(); write.draft_id() != 0 && !write.publishes()) {
       result.set_draft_change_count(read_draft_change_count(session_, write.draft_id()).value_or(0));
@@ -308,18 +319,12 @@ class MutateCall {
           session_, principal_, dataset_path, creates_dataset_entry(mutation), deadline_,
           !principal_.is_server() || mutation.make_directory().checks_reservation(),
           mutation.has_restore_file() || mutation.make_directory().restores_access());
-      // A staging prefix may apply to the new dataset.
-      if (status.is_ok()) {
-        const Status support = check_client_supports_dataset(session_, call_, dataset_path);
-        if (!support.is_ok()) {
-          *result.mutable_status() = to_proto(support);
-          co_return true;
-        }
-      }
     } else if (outcome.blocker() == pb::BLOCKER_NAME) {
       result.set_is_waiting_for_name(is_polling(mutation));
       if (result.is_waiting_for_name()) co_return true;
       co_await wait_for_acknowledgement(dataset_path, outcome.awaited_sequence());
+    } else if (outcome.blocker() == pb::BLOCKER_ANCESTORS) {
+      CO_RETURN_IF_ERROR(co_await add_outer_ancestors(index, outcome.former_root_id()));
     } else if (outcome.blocker() == pb::BLOCKER_STEP_LIMIT) {
       started_indexes_.insert(index);
       retries_[index].set_prior_affected_count(result.affected_count());
@@ -334,6 +339,19 @@ class MutateCall {
     // The refusal is committed too, so that a duplicate of the request cannot succeed later (I9).
     *retries_[index].mutable_dataset_error() = to_proto(status);
     co_return outcome.blocker() == pb::BLOCKER_NONE;
+  }
+
+  Task<Status> add_outer_ancestors(int index, std::uint64_t former_root_id) {
+    const std::string& dataset_path = request_.mutations(index).dataset_path();
+    const std::pair key(dataset_path, former_root_id);
+    // A mutation that is blocked again had outdated ancestors.
+    if (!outer_ancestors_.contains(key) || retries_[index].has_outer_ancestors()) {
+      CO_ASSIGN_OR_RETURN(
+          outer_ancestors_[key],
+          co_await read_outer_ancestors(session_, lifecycle_.get_router(), dataset_path, former_root_id, deadline_));
+    }
+    *retries_[index].mutable_outer_ancestors() = outer_ancestors_.at(key);
+    co_return Status{};
   }
 
   Task<void> wait_for_acknowledgement(std::string dataset_path, std::uint64_t sequence) {
@@ -363,6 +381,7 @@ class MutateCall {
   std::optional<std::string> checked_dataset_path_;
   std::map<int, pb::Operation::ApplyMutation> retries_;  // What a mutation's next attempt carries, by its index.
   std::set<int> started_indexes_;                        // Of the mutations that have committed one of several steps.
+  std::map<std::pair<std::string, std::uint64_t>, pb::OuterAncestors> outer_ancestors_;  // By dataset and former root.
 };
 
 }  // namespace

@@ -102,6 +102,11 @@ Status normalize_write(const pb::SiteSettings& settings, std::string_view datase
       return make_invalid_error("part_draft_ids must be distinct, and exclude draft_id and extents");
     }
   }
+  const std::size_t ancestor_count = get_path_depth(write.path()) - get_path_depth(dataset_path);
+  if (!write.ancestor_ids().empty() && std::cmp_not_equal(write.ancestor_ids_size(), ancestor_count)) {
+    return make_invalid_error("ancestor_ids has {} ids, but '{}' has {} ancestors in its dataset",
+                              write.ancestor_ids_size(), write.path(), ancestor_count);
+  }
   RETURN_IF_ERROR(normalize_request_attributes(write));
   return normalize_extents(settings, get_dataset_shard(settings, dataset_path), write);
 }
@@ -211,6 +216,7 @@ Status normalize_operation(const pb::SiteSettings& settings, pb::Mutation& mutat
       RETURN_IF_ERROR(validate_path(path));
       if (path != "/" && get_directory_dataset(settings, path) == dataset_path) return {};
       return make_invalid_error("directory '{}' cannot be removed through dataset '{}'", path, dataset_path);
+    case pb::Mutation::kAdoptAccess:
     case pb::Mutation::kDeleteFile:
     case pb::Mutation::kRecordAlias:
     case pb::Mutation::kRestoreFile:

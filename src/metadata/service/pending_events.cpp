@@ -6,7 +6,9 @@
 #include "base/path.h"
 #include "metadata/service/authorization.h"
 #include "metadata/service/awaited_files.h"
+#include "metadata/service/close_waits.h"
 #include "metadata/service/identity_checks.h"
+#include "metadata/service/lease_checks.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/service/sliced_scanner.h"
 #include "metadata/service/unreplicated_copies.h"
@@ -18,6 +20,7 @@ namespace paldera::metadata {
 namespace {
 
 constexpr std::size_t kMaxIndexedDirectoryCount = 65536;
+constexpr std::size_t kPathKeyCount = 8;  // The scanned keys that cost as much as the point reads for one path.
 
 // The directories below the dataset's root that hold the event's paths, or the root for an event of the whole dataset.
 std::vector<std::string_view> list_changed_directories(const pb::Event& event, std::string_view dataset_path) {
@@ -33,17 +36,6 @@ std::vector<std::string_view> list_changed_directories(const pb::Event& event, s
   return directories;
 }
 
-void add_target(const KeyValueReader& state, const pb::DatasetRecord& record, std::uint64_t sequence,
-                pb::PendingEvents& pending) {
-  const std::uint64_t acknowledged_sequence = record.dataset().remote_safe_sequence();
-  if (sequence <= acknowledged_sequence) return;
-  pb::PendingEvents::Target& target = *pending.add_targets();
-  target.set_dataset_path(record.dataset().path());
-  target.set_sequence(sequence);
-  target.set_time_unix_ns(read_event_time(state, record, sequence));
-  target.set_has_rewritten_file(record.last_rewrite_sequence() > acknowledged_sequence);
-}
-
 void report_lost_file(const pb::DatasetRecord& record, const pb::EntryRecord& file, const std::string& path,
                       pb::PendingEvents& pending) {
   pending.set_lost_path(path);
@@ -56,14 +48,16 @@ void report_lost_file(const pb::DatasetRecord& record, const pb::EntryRecord& fi
 // The work of one request.
 class PendingEventFinder::Search {
  public:
-  Search(ShardSession& session, const pb::GetPendingEvents::Request& request, Deadline deadline,
-         std::shared_ptr<DirectoryIndex>& cached_index)
+  Search(ShardSession& session, const pb::GetPendingEvents::Request& request, const CallContext& call,
+         LeaseState lease_state, std::shared_ptr<DirectoryIndex>& cached_index)
       : session_(session),
-        scanner_(session, deadline),
+        lease_state_(lease_state),
+        scanner_(session, call),
         cached_index_(cached_index),
         requested_paths_(request.paths().begin(), request.paths().end()) {}
 
   Task<Status> search_path(std::string path, pb::PendingEvents& pending) {
+    CO_RETURN_IF_ERROR(co_await scanner_.count_keys(kPathKeyCount));
     const pb::SiteSettings& settings = session_.get_settings();
     const bool is_dataset = get_directory_dataset(settings, path) == path;
     const std::string_view entry_dataset = get_entry_dataset(settings, path);
@@ -75,7 +69,7 @@ class PendingEventFinder::Search {
     // Datasets with a lost file have no index, so the records are scanned and not the markers of the backlog.
     std::vector<pb::DatasetRecord> lossy_datasets;
     const auto add_dataset = [&](const pb::DatasetRecord& record) {
-      add_target(session_.get_state(), record, record.dataset().last_sequence(), pending);
+      add_target(record, record.dataset().last_sequence(), pending);
       if (may_have_unreplicated_loss(record.dataset())) lossy_datasets.push_back(record);
       if (record.dataset().has_staging()) pending.set_staging_path(record.dataset().path());
     };
@@ -123,13 +117,29 @@ class PendingEventFinder::Search {
                           co_await find_awaited_file_changes(session_, scanner_, record, path, reached.sequence()));
       if (!changes.lost_path.empty()) report_lost_path(record, changes.lost_path, pending);
       if (changes.required_sequence <= dataset.remote_safe_sequence()) continue;
-      add_target(session_.get_state(), record, changes.required_sequence, pending);
+      add_target(record, changes.required_sequence, pending);
       pending.mutable_targets()->rbegin()->set_has_rewritten_file(true);
     }
     co_return Status{};
   }
 
  private:
+  // Without the lease, any acknowledgement of the dataset may be withdrawn.
+  void add_target(const pb::DatasetRecord& record, std::uint64_t sequence, pb::PendingEvents& pending) const {
+    const std::uint64_t acknowledged_sequence = record.dataset().remote_safe_sequence();
+    const bool is_acknowledged = sequence <= acknowledged_sequence;
+    if (is_acknowledged && (lease_state_ == LeaseState::kHeld || acknowledged_sequence == 0)) return;
+    pb::PendingEvents::Target& target = *pending.add_targets();
+    target.set_dataset_path(record.dataset().path());
+    target.set_sequence(std::max(sequence, acknowledged_sequence));
+    target.set_time_unix_ns(read_event_time(session_.get_state(), record, target.sequence()));
+    // A running wait adds only targets with this flag. It must also await what the replica has lost, or may have.
+    const std::uint64_t required_sequence =
+        std::max(record.last_rewrite_sequence(), record.dataset().withdrawn_sequence());
+    target.set_has_rewritten_file(lease_state_ != LeaseState::kHeld || required_sequence > acknowledged_sequence);
+    target.set_is_acknowledged(is_acknowledged);
+  }
+
   bool has_file(const pb::DatasetRecord& record, std::string_view path) const {
     const Result<PathLocation> location = DatasetReader(session_.get_state(), record).find_entry(path);
     return location.is_ok() && location->record->entry().type() != pb::ENTRY_TYPE_DIRECTORY;
@@ -163,7 +173,7 @@ class PendingEventFinder::Search {
         CO_RETURN_IF_ERROR(co_await search_lost_files(record, path, pending));
       }
     }
-    add_target(session_.get_state(), record, sequence, pending);
+    add_target(record, sequence, pending);
     co_return Status{};
   }
 
@@ -248,6 +258,7 @@ class PendingEventFinder::Search {
   }
 
   ShardSession& session_;
+  LeaseState lease_state_;
   SlicedScanner scanner_;
   std::shared_ptr<DirectoryIndex>& cached_index_;
   pb::DatasetRecord
@@ -293,14 +304,22 @@ Task<Result<pb::GetPendingEvents::Response>> PendingEventFinder::serve_request(S
   if (!has_replica_site(session.get_role()) && !is_search_for_rejoin) {
     co_return Error{ErrorCode::kInvalidArgument, "this site has no replica"};
   }
+  std::vector<std::string> awaited_paths(request.paths().begin(), request.paths().end());
+  if (!request.move_sources().empty()) awaited_paths.emplace_back("/");  // The target of a move can be anywhere.
+  CO_RETURN_IF_ERROR(co_await wait_for_closes_in_trees(session, std::move(awaited_paths)));
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
-  Search search(session, request, call.deadline, index_);
+  CO_RETURN_IF_ERROR(co_await session.wait_for_read_turn(call, ReadClass::kLookup));
+  const LeaseState lease_state = get_lease_state(session, *call.principal);
+  Search search(session, request, call, lease_state, index_);
   pb::GetPendingEvents::Response response;
   for (const std::string& path : request.paths()) {
     pb::PendingEvents& pending = *response.add_results();
     CO_RETURN_IF_ERROR(co_await search.search_path(path, pending));
     if (response.results_size() == 1) {
       CO_RETURN_IF_ERROR(co_await search.search_awaited_files(path, request.reached_targets(), pending));
+    }
+    if (std::ranges::any_of(pending.targets(), &pb::PendingEvents::Target::is_acknowledged)) {
+      CO_RETURN_IF_ERROR(check_lease_not_expected(session, lease_state));
     }
     redact_pending_events(*call.principal, path, pending);
   }

@@ -1,7 +1,11 @@
+#include <algorithm>
+
 #include "base/path.h"
 #include "metadata/service/authorization.h"
+#include "metadata/service/close_waits.h"
 #include "metadata/service/discarded_history.h"
 #include "metadata/service/file_writers.h"
+#include "metadata/service/history_checks.h"
 #include "metadata/service/identity_checks.h"
 #include "metadata/service/layout_builder.h"
 #include "metadata/service/proposal_checks.h"
@@ -20,7 +24,24 @@
 namespace paldera::metadata {
 namespace {
 
-constexpr std::size_t kMaxScanKeyCount = 1024;
+constexpr std::size_t kMinScanKeyCount = 32;
+// Staged entries have no snapshot, so a page of the default size is read without a suspension.
+constexpr std::size_t kMaxStagedScanKeyCount = 1024;
+// A page that has taken this long ends with its current turn, so that a long queue of listings causes no timeout.
+constexpr Duration kMaxPageDuration = 2s;
+
+bool may_write_within(const Principal& principal, std::string_view path) {
+  return principal.has_permission(pb::PERMISSION_WRITE, path) ||
+         std::ranges::any_of(principal.get_key().grants(), [&](const pb::Grant& grant) {
+           return is_path_within(grant.path_prefix(), path) &&
+                  principal.has_permission(pb::PERMISSION_WRITE, grant.path_prefix());
+         });
+}
+
+// The lookups of servers are part of mutations and of replication.
+ReadClass get_lookup_class(const Principal& principal, std::string_view path) {
+  return principal.is_server() || may_write_within(principal, path) ? ReadClass::kWriterLookup : ReadClass::kLookup;
+}
 
 Result<pb::DatasetRecord> read_dataset(const ShardSession& session, const Principal& principal,
                                        std::string_view dataset_path, std::string_view path,
@@ -57,8 +78,10 @@ DirectoryPage read_granted_entries(const Principal& principal, const DatasetRead
 }
 
 // Adds the entries of one bounded scan and advances request.start_after. Returns whether the response is complete.
+// `size_bytes` is the size of the response's entries.
 Result<bool> extend_listing(const ShardSession& session, const Principal& principal, std::string_view dataset_path,
-                            pb::ListDirectory::Request& request, pb::ListDirectory::Response& response) {
+                            pb::ListDirectory::Request& request, pb::ListDirectory::Response& response,
+                            std::size_t& size_bytes) {
   // The snapshots of a dataset outlive its removal.
   ASSIGN_OR_RETURN(pb::DatasetRecord dataset,
                    read_dataset(session, principal, dataset_path, request.path(), request.has_at_sequence()));
@@ -84,13 +107,13 @@ Result<bool> extend_listing(const ShardSession& session, const Principal& princi
   const DatasetReader reader(session.get_state(), dataset);
   ASSIGN_OR_RETURN(const std::uint64_t directory_id, reader.find_directory(request.path(), at_sequence));
   const int limit = get_page_item_count(request.limit());
-  const std::size_t scan_limit = std::clamp<std::size_t>(limit - response.entries_size() + 1, 32, kMaxScanKeyCount);
+  const std::size_t scan_limit = std::clamp<std::size_t>(limit - response.entries_size() + 1, kMinScanKeyCount,
+                                                         is_staged ? kMaxStagedScanKeyCount : kTurnKeyCount);
   DirectoryPage page = principal.has_permission(pb::PERMISSION_READ, request.path())
                            ? reader.read_directory_page(directory_id, request.name_prefix(), request.start_after(),
                                                         at_sequence, scan_limit)
                            : read_granted_entries(principal, reader, directory_id, request, at_sequence);
   const ParentBinding parent_binding = reader.find_parent_binding(request.path(), at_sequence);
-  std::size_t size_bytes = response.ByteSizeLong();
   for (auto& [sort_key, record] : page.records) {
     response.set_has_more(response.entries_size() == limit || size_bytes > kMaxPageBytes);
     if (response.has_more()) return true;
@@ -194,7 +217,9 @@ Task<Result<pb::LookUp::Response>> look_up_entry(ShardSession& session, const Ca
     response.mutable_entry()->set_type(pb::ENTRY_TYPE_DIRECTORY);
     co_return response;
   }
+  CO_RETURN_IF_ERROR(co_await wait_for_closes_of_name(session, path, request.has_expected_directory()));
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
+  CO_RETURN_IF_ERROR(co_await session.wait_for_read_turn(call, get_lookup_class(principal, path)));
   CO_ASSIGN_OR_RETURN(pb::DatasetRecord dataset, read_dataset(session, principal, dataset_path, path));
   CO_RETURN_IF_ERROR(check_expected_directory(session, dataset, request));
   const bool is_staged = serves_staged_entries(dataset, session.get_role());
@@ -267,6 +292,7 @@ Task<Result<pb::GetLayout::Response>> serve_get_layout(ShardSession& session, co
                                          is_for_writer ? pb::PERMISSION_WRITE : pb::PERMISSION_READ));
   session.report_read(principal, dataset_path);
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
+  CO_RETURN_IF_ERROR(co_await session.wait_for_read_turn(call, get_lookup_class(principal, dataset_path)));
   if (is_draft) co_return read_draft_layout(session, principal, request);
   if (request.directory_id() != 0) co_return locate_directory(session, principal, request);
   if (request.has_staged()) co_return read_staged_layout(session, principal, request);
@@ -305,14 +331,27 @@ Task<Result<pb::ListDirectory::Response>> serve_list_directory(ShardSession& ses
   }
   session.report_read(principal, dataset_path);
   request.set_start_after(request.start_after().substr(0, request.start_after().find('\0')));
+  if (!request.has_at_sequence()) {
+    CO_RETURN_IF_ERROR(co_await wait_for_closes_in_dataset(session, dataset_path, !principal.is_server()));
+  }
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
+  const Deadline page_deadline = session.get_clock().get_deadline(kMaxPageDuration);
+  const bool is_lookup = std::cmp_less_equal(get_page_item_count(request.limit()), kMinScanKeyCount);
+  CO_RETURN_IF_ERROR(co_await session.wait_for_read_turn(
+      call, is_lookup ? get_lookup_class(principal, request.path()) : ReadClass::kScan));
   pb::ListDirectory::Response response;
   if (request.path() == "/" && !session.read_dataset("/")) co_return response;
+  std::size_t size_bytes = 0;
   while (true) {
-    CO_ASSIGN_OR_RETURN(const bool is_complete, extend_listing(session, principal, dataset_path, request, response));
+    CO_ASSIGN_OR_RETURN(const bool is_complete,
+                        extend_listing(session, principal, dataset_path, request, response, size_bytes));
     if (is_complete) co_return response;
-    if (session.get_clock().get_time() >= call.deadline) co_return Error{ErrorCode::kTimeout, "deadline exceeded"};
-    co_await yield_execution();
+    if (!response.entries().empty() && session.get_clock().get_time() >= page_deadline) {
+      response.set_has_more(true);
+      co_return response;
+    }
+    // One key builds one page at a time, which bounds the memory of incomplete responses.
+    CO_RETURN_IF_ERROR(co_await session.wait_for_read_turn(call, ReadClass::kScan, ReadScheduler::Position::kFront));
   }
 }
 

@@ -1,7 +1,9 @@
 #include "base/path.h"
 #include "metadata/service/authorization.h"
+#include "metadata/service/close_waits.h"
 #include "metadata/service/identity_checks.h"
 #include "metadata/service/layout_builder.h"
+#include "metadata/service/lease_checks.h"
 #include "metadata/service/read_methods.h"
 #include "metadata/state/dataset_completeness.h"
 #include "metadata/state/file_content.h"
@@ -15,6 +17,22 @@ namespace {
 constexpr int kMaxEventLayoutExtentCount = 64;
 constexpr std::size_t kSegmentLocationBytes = 512;  // An estimate.
 constexpr Duration kMaxWait = 10min;
+constexpr Duration kLeasePollInterval = 100ms;
+
+// Servers take no turns for events: replication is part of ingest, and bounds its own calls.
+Task<Status> wait_for_event_turn(const ShardSession& session, const CallContext& call, ReadClass read_class) {
+  if (call.principal->is_server()) co_return Status{};
+  co_return co_await session.wait_for_read_turn(call, read_class);
+}
+
+// The class of a turn that reads the page from `sequence` on.
+ReadClass get_page_class(const pb::DatasetRecord& record, const pb::ReadEvents::Request& request,
+                         std::uint64_t sequence) {
+  const std::uint64_t last_sequence = record.dataset().last_sequence();
+  const bool is_scan =
+      request.limit() > kTurnKeyCount && last_sequence >= sequence && last_sequence - sequence >= kTurnKeyCount;
+  return is_scan ? ReadClass::kScan : ReadClass::kLookup;
+}
 
 // Leaves time for the read check and the response before the caller's deadline.
 Deadline get_wait_deadline(const ShardSession& session, const CallContext& call, std::uint64_t wait_ns) {
@@ -123,7 +141,7 @@ void add_restored_link_target(const DatasetReader& reader, pb::Event& event) {
   if (creation) event.set_symlink_target(creation->event().symlink_target());
 }
 
-// Adds the visible events of one page from response.next_sequence on.
+// Adds the visible events of one page from response.next_sequence on. A user's page is short while other scans wait.
 void read_event_page(const ShardSession& session, const Principal& principal, const pb::DatasetRecord& dataset,
                      const pb::ReadEvents::Request& request, pb::ReadEvents::Response& response) {
   if (request.limit() == 0 || response.next_sequence() > dataset.dataset().last_sequence()) return;
@@ -131,6 +149,8 @@ void read_event_page(const ShardSession& session, const Principal& principal, co
   const DatasetReader reader(session.get_state(), dataset);
   LayoutBuilder builder(session, principal, request.dataset_path());
   const int limit = get_page_item_count(request.limit());
+  // A count and not a range of sequence numbers, because a trimmed history has a gap.
+  std::size_t remaining_key_count = !principal.is_server() && session.has_waiting_scans() ? kTurnKeyCount : SIZE_MAX;
   std::size_t size_bytes = 0;
   std::set<std::uint64_t> segment_ids;
   const auto add_event = [&](std::string_view, std::string_view value) {
@@ -151,7 +171,8 @@ void read_event_page(const ShardSession& session, const Principal& principal, co
         size_bytes += (*response.add_layouts() = build_event_layout(builder, reader, record)).ByteSizeLong();
       }
     }
-    return response.events_size() < limit && size_bytes + segment_ids.size() * kSegmentLocationBytes < kMaxPageBytes;
+    return --remaining_key_count > 0 && response.events_size() < limit &&
+           size_bytes + segment_ids.size() * kSegmentLocationBytes < kMaxPageBytes;
   };
   // The exact end keeps the scan from passing over erased keys that follow the dataset's events.
   session.get_state().scan_range(make_key(Table::kEvent, dataset.dataset_id(), response.next_sequence()),
@@ -160,19 +181,28 @@ void read_event_page(const ShardSession& session, const Principal& principal, co
 }
 
 // Waits until the request's condition holds. Events that it reads on the way stay in `response`.
-Task<void> wait_for_events(ShardSession& session, const Principal& principal, const pb::ReadEvents::Request& request,
-                           Deadline wait_deadline, pb::ReadEvents::Response& response) {
+Task<Status> wait_for_events(ShardSession& session, const CallContext& call, const pb::ReadEvents::Request& request,
+                             Deadline wait_deadline, pb::ReadEvents::Response& response) {
+  const Principal& principal = *call.principal;
   const auto follower = session.follower_pacer.add_follower();
   bool is_paced = principal.is_server();
+  ReadClass next_class = ReadClass::kLookup;
   while (session.get_clock().get_time() < wait_deadline) {
+    const ReadClass turn_class = std::exchange(next_class, ReadClass::kLookup);
+    CO_RETURN_IF_ERROR(co_await wait_for_event_turn(session, call, turn_class));
     const pb::DatasetRecord record = session.read_dataset(request.dataset_path()).value_or(pb::DatasetRecord{});
-    if (!check_expected_event(session, record, request).is_ok()) co_return;
+    if (!check_expected_event(session, record, request).is_ok()) break;
     if (request.until_remote_safe_sequence() != 0) {
       const pb::Dataset dataset = describe_dataset(session, record);
       // A rejoining site waits for its own acknowledgements, which a promoted site does not call remote-safe.
       const bool is_rejoin = principal.is_server() && session.get_role() == pb::SITE_ROLE_PROMOTED;
       const std::uint64_t sequence = is_rejoin ? dataset.acknowledged_sequence() : dataset.remote_safe_sequence();
-      if (sequence >= request.until_remote_safe_sequence()) co_return;
+      if (sequence >= request.until_remote_safe_sequence()) {
+        if (get_lease_state(session, principal) == LeaseState::kHeld || !session.check_active().is_ok()) break;
+        co_await session.get_clock().sleep_until(
+            std::min(wait_deadline, session.get_clock().get_deadline(kLeasePollInterval)));
+        continue;
+      }
     } else if (record.dataset().last_sequence() >= response.next_sequence()) {
       // A follower that is a whole page behind gains nothing from waiting.
       if (!std::exchange(is_paced, true) &&
@@ -184,13 +214,16 @@ Task<void> wait_for_events(ShardSession& session, const Principal& principal, co
           continue;
         }
       }
+      next_class = get_page_class(record, request, response.next_sequence());
+      if (next_class == ReadClass::kScan && turn_class != ReadClass::kScan) continue;
       read_event_page(session, principal, record, request, response);
-      if (request.limit() == 0 || !response.events().empty() || !session.check_active().is_ok()) co_return;
+      if (request.limit() == 0 || !response.events().empty() || !session.check_active().is_ok()) break;
       co_await yield_execution();  // The whole page was outside the key's grants.
       continue;
     }
-    if (!co_await session.wait_for_dataset_change(request.dataset_path(), wait_deadline)) co_return;
+    if (!co_await session.wait_for_dataset_change(request.dataset_path(), wait_deadline)) break;
   }
+  co_return Status{};
 }
 
 Task<Status> commit_site_role(ShardSession& session, std::uint64_t min_map_version, Deadline deadline) {
@@ -234,7 +267,8 @@ Task<Result<pb::ReadEvents::Response>> read_child_states(ShardSession& session, 
   }
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
   pb::ReadEvents::Response response;
-  for (const std::string& name : request.child_names()) {
+  for (std::size_t index = 0; const std::string& name : request.child_names()) {
+    if (index++ % kTurnKeyCount == 0) CO_RETURN_IF_ERROR(co_await wait_for_event_turn(session, call, ReadClass::kScan));
     const std::string path = join_path(request.dataset_path(), name);
     CO_RETURN_IF_ERROR(session.check_dataset_path(path));
     if (!is_directory_visible(*call.principal, path)) continue;
@@ -262,12 +296,21 @@ Task<Result<pb::ReadEvents::Response>> serve_read_events(ShardSession& session, 
     CO_RETURN_IF_ERROR(check_dataset_grant(principal, session.get_settings(), dataset_path, pb::PERMISSION_READ));
   }
   session.report_read(principal, dataset_path);
+  // The feed may lag behind a mount that does not answer, because each path walk of a mount sends this request.
+  if (!principal.is_server() && request.wait_ns() == 0) {
+    static_cast<void>(co_await wait_for_closes_in_dataset(session, dataset_path));
+  }
   pb::ReadEvents::Response response;
   response.set_next_sequence(std::max<std::uint64_t>(request.from_sequence(), 1));
-  co_await wait_for_events(session, principal, request, get_wait_deadline(session, call, request.wait_ns()), response);
+  CO_RETURN_IF_ERROR(
+      co_await wait_for_events(session, call, request, get_wait_deadline(session, call, request.wait_ns()), response));
   // Events are committed history. Only their absence, and the dataset's state by itself, need the read check.
   const bool has_events = !response.events().empty();
-  if (!has_events) CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
+  if (!has_events) {
+    CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
+    const bool is_scan = request.limit() > kTurnKeyCount;
+    CO_RETURN_IF_ERROR(co_await wait_for_event_turn(session, call, is_scan ? ReadClass::kScan : ReadClass::kLookup));
+  }
   const std::optional<pb::DatasetRecord> record = session.read_dataset(dataset_path);
   CO_RETURN_IF_ERROR(check_expected_event(session, record ? *record : pb::DatasetRecord::default_instance(), request));
   if (!record) co_return make_error(ErrorCode::kNotFound, "dataset '{}' does not exist", dataset_path);

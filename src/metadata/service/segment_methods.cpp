@@ -63,6 +63,9 @@ std::uint64_t add_indexed_segments(const ShardSession& session, const std::strin
 pb::ShardSummary read_shard_summary(ShardSession& session) {
   pb::ShardSummary summary = session.read_shard().summary();
   summary.set_shard_id(to_integer(session.get_shard_id()));
+  if (const std::optional<Duration> wait = session.get_history_gate().get_history_wait(session.get_shard_id())) {
+    summary.set_history_wait_seconds(std::chrono::floor<std::chrono::seconds>(*wait).count());
+  }
   if (session.crowding.domain_digest() != 0) *summary.mutable_crowding() = session.crowding;
   if (!has_replica_site(session.get_role())) {
     summary.clear_backlog_bytes();

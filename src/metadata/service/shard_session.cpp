@@ -22,14 +22,18 @@ static_assert(kMaxMutationBytes < kMaxOperationBytesPerCommand);
 
 ShardSession::ShardSession(Runtime runtime, ServerId server_id, ClusterView& view, KeyRing& key_ring,
                            std::shared_ptr<ShardLeader> leader, const ReadObserver& read_observer,
-                           const ProposalTable& proposal_table)
-    : runtime_(runtime),
+                           const ProposalTable& proposal_table, ReadScheduler& read_scheduler,
+                           HistoryGate& history_gate)
+    : sealed_drafts(runtime.clock),
+      runtime_(runtime),
       server_id_(server_id),
       view_(view),
       key_ring_(key_ring),
       leader_(std::move(leader)),
       read_observer_(read_observer),
       proposal_table_(proposal_table),
+      read_scheduler_(read_scheduler),
+      history_gate_(history_gate),
       initial_shard_(read_shard()),
       start_time_(get_clock().get_time()),
       leadership_id_(runtime.random.generate_uint64() | 1) {
@@ -38,6 +42,11 @@ ShardSession::ShardSession(Runtime runtime, ServerId server_id, ClusterView& vie
     if (const std::optional<pb::SegmentRecord> record = read_segment(segment_id)) {
       open_segments[segment_id] = {record->dataset_path(), start_time_, start_time_, record->writer_client_id() != 0};
     }
+    return true;
+  });
+  scan_prefix(get_state(), make_key(Table::kLockHolder), {}, [&](std::string_view key, std::string_view) {
+    const std::uint64_t holder_id = take_key_integer(key);
+    lock_holders.add_holder({std::string(key), holder_id}, {.is_registered = true, .renewal_time = start_time_});
     return true;
   });
 }
@@ -90,6 +99,14 @@ Status ShardSession::check_dataset_path(std::string_view dataset_path) const {
 
 void ShardSession::report_read(const Principal& principal, std::string_view dataset_path) const {
   if (read_observer_ && !principal.is_server()) read_observer_(dataset_path);
+}
+
+Task<Status> ShardSession::wait_for_read_turn(const CallContext& call, ReadClass read_class,
+                                              ReadScheduler::Position position) const {
+  co_await read_scheduler_.wait_for_turn(read_class, call.principal->get_access_key(), position);
+  CO_RETURN_IF_ERROR(check_active());
+  if (get_clock().get_time() < call.deadline && !call.is_caller_disconnected()) co_return Status{};
+  co_return make_error(ErrorCode::kTimeout, "shard {} did not serve the read before its deadline", get_shard_id());
 }
 
 pb::MetadataCommand ShardSession::make_command(std::uint64_t key_id) const {
@@ -189,6 +206,7 @@ void ShardSession::notify_dataset_waiters(std::string_view dataset_path) {
 }
 
 void ShardSession::record_effects(const CommandEffects& effects) {
+  sealed_drafts.record_effects(effects);
   for (const auto& [draft_id, exists] : effects.changed_drafts) {
     draft_usage.record_draft_change(draft_id);
     if (exists) {
@@ -207,6 +225,7 @@ void ShardSession::record_effects(const CommandEffects& effects) {
 
 void ShardSession::end_session() {
   has_ended_ = true;
+  sealed_drafts.end_leadership();
   for (auto& [path, waiters] : dataset_waiters_) waiters.condition.notify_all();
   backlog_condition_.notify_all();
 }

@@ -11,11 +11,16 @@
 
 #include "io/clock.h"
 #include "io/runtime.h"
+#include "metadata/history_gate.h"
 #include "metadata/service/diverged_backlog.h"
 #include "metadata/service/draft_usage.h"
 #include "metadata/service/follower_pacer.h"
+#include "metadata/service/lock_holders.h"
 #include "metadata/service/proposal_usage.h"
+#include "metadata/service/read_scheduler.h"
+#include "metadata/service/sealed_drafts.h"
 #include "metadata/state/shard_update.h"
+#include "rpc/rpc_server.h"
 #include "security/key_ring.h"
 #include "shardlog/shard_host.h"
 #include "topology/cluster_view.h"
@@ -59,11 +64,12 @@ class ShardSession {
  public:
   ShardSession(Runtime runtime, ServerId server_id, ClusterView& view, KeyRing& key_ring,
                std::shared_ptr<ShardLeader> leader, const ReadObserver& read_observer,
-               const ProposalTable& proposal_table);
+               const ProposalTable& proposal_table, ReadScheduler& read_scheduler, HistoryGate& history_gate);
 
   ClusterView& get_view() const { return view_; }
   const KeyRing& get_key_ring() const { return key_ring_; }
   const ProposalTable& get_proposal_table() const { return proposal_table_; }
+  HistoryGate& get_history_gate() const { return history_gate_; }
   Random& get_random() const { return runtime_.random; }
   Clock& get_clock() const { return runtime_.clock; }
   const pb::SiteSettings& get_settings() const { return view_.get_settings(); }
@@ -92,6 +98,11 @@ class ShardSession {
   Status check_dataset_path(std::string_view dataset_path) const;
 
   void report_read(const Principal& principal, std::string_view dataset_path) const;
+  // Precedes each bounded piece of work of a read that users may call, and follows its read check. Fails if the
+  // leadership has ended or the caller no longer waits.
+  Task<Status> wait_for_read_turn(const CallContext& call, ReadClass read_class,
+                                  ReadScheduler::Position position = ReadScheduler::Position::kBack) const;
+  bool has_waiting_scans() const { return read_scheduler_.has_waiting_reads(ReadClass::kScan); }
 
   // Commits the operations in order, in as few commands as possible, and returns one outcome for each.
   Task<Result<std::vector<pb::OperationOutcome>>> submit_operations(std::vector<pb::Operation> operations,
@@ -122,10 +133,12 @@ class ShardSession {
   std::map<std::uint64_t, EntryAudit> entry_audits;  // By dataset id.
   // Those that have lost dataset records. Unset until audit_dataset_entries() first needs them.
   std::optional<std::set<std::string, std::less<>>> truncated_beamlines;
+  LockHolders lock_holders;
   EventCursor loss_backfill_cursor;
   FollowerPacer follower_pacer;
   ProposalUsageCache proposal_usage;
   DraftUsageCache draft_usage;
+  SealedDrafts sealed_drafts;
   DivergedBacklogCache diverged_backlog;
   pb::CrowdingSummary crowding;
   std::uint64_t crowded_placement_count = 0;  // Of new segments and moved chunks, in this leadership.
@@ -146,6 +159,8 @@ class ShardSession {
   std::shared_ptr<ShardLeader> leader_;
   const ReadObserver& read_observer_;
   const ProposalTable& proposal_table_;
+  ReadScheduler& read_scheduler_;
+  HistoryGate& history_gate_;
   pb::ShardRecord initial_shard_;
   TimePoint start_time_;
   std::uint64_t leadership_id_;

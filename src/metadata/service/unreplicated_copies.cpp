@@ -36,7 +36,7 @@ class CopySearch {
         principal_(*call.principal),
         request_(request),
         response_(response),
-        scanner_(session, call.deadline),
+        scanner_(session, call),
         skips_files_from_peer_(is_promoted_before_rejoin(session.get_view().get_map())) {
     for (int index = 0; const pb::MoveSource& source : request.move_sources()) {
       source_indexes_.emplace(MoveKey(source.size(), source.checksum()), index++);
@@ -271,10 +271,7 @@ Task<Result<std::map<std::size_t, std::string>>> find_unreplicated_copies(const 
                                                                           std::string purged_path, Deadline deadline) {
   std::map<std::size_t, std::string> copy_paths;
   const pb::ClusterMap& map = view.get_map();
-  // A leader may lack the method in format 1, and may refuse it at a promoted site before format 6.
-  const bool is_primary = map.role() == pb::SITE_ROLE_PRIMARY && view.get_format_version() >= 2;
-  const bool is_promoted = map.role() == pb::SITE_ROLE_PROMOTED && view.get_format_version() >= 6;
-  if (!is_primary && !is_promoted) co_return copy_paths;
+  if (map.role() != pb::SITE_ROLE_PRIMARY && map.role() != pb::SITE_ROLE_PROMOTED) co_return copy_paths;
   std::vector<pb::DeletedFile> sources;
   std::vector<std::size_t> file_indexes;
   for (std::size_t index = 0; index < files.size(); ++index) {

@@ -3,11 +3,14 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/format_version.h"
 #include "base/path.h"
 #include "metadata/state/dataset_completeness.h"
 #include "metadata/state/dataset_time.h"
+#include "metadata/state/directory_access.h"
 #include "metadata/state/directory_times.h"
 #include "metadata/state/file_content.h"
+#include "metadata/state/former_ancestors.h"
 #include "metadata/state/limits.h"
 #include "metadata/state/missing_files.h"
 #include "metadata/state/removed_directories.h"
@@ -277,7 +280,7 @@ pb::EntryRecord DatasetWriter::set_attributes(pb::Event event, const PathLocatio
   pb::EntryRecord record = *location.record;
   append_entry_event(event, record.entry());
   unbind_name(location.directory_id, event.path(), record);
-  merge_attributes(*record.mutable_entry()->mutable_attributes(), event.attributes());
+  merge_attributes(*record.mutable_entry()->mutable_attributes(), remove_superseded_access(event, record));
   if (update_.get_format_version() >= 2) record.set_binding_sequence(get_binding_sequence(record));
   record.mutable_entry()->clear_is_implicit();
   record_status_change(record, event.attributes().has_modification_unix_ns());
@@ -295,7 +298,12 @@ void DatasetWriter::remove_directory(pb::Event event, const PathLocation& locati
   unbind_name(location.directory_id, event.path(), *location.record);
   record_vacated_name(event.path(), entry, false);
   record_name_change(location.directory_id);
-  if (std::optional<pb::EventRecord> creation = read_event(entry.sequence())) free_inode(std::move(*creation));
+  std::optional<pb::EventRecord> creation = read_event(entry.sequence());
+  if (!creation) return;
+  if (has_ancestor_ids(update_.get_format_version())) {
+    *creation->mutable_removed_directory() = make_directory_access(*location.record, get_dataset().parent_sequence());
+  }
+  free_inode(std::move(*creation));
 }
 
 void DatasetWriter::update_deletion_indexes(std::uint64_t file_id, const pb::Inode::Deletion& deletion,
@@ -330,6 +338,10 @@ void DatasetWriter::delete_file(pb::Event event, const PathLocation& location, c
   deletion.set_time_unix_ns(time_unix_ns);
   deletion.set_clock_ns(update_.get_clock_ns());
   if (move_target != nullptr && update_.get_format_version() >= 4) *deletion.mutable_move_target() = *move_target;
+  if (has_ancestor_ids(update_.get_format_version())) {
+    const std::vector<std::uint64_t> ancestor_ids = list_ancestor_ids(update_.get_store(), record_, event.path());
+    deletion.mutable_ancestor_ids()->Assign(ancestor_ids.begin(), ancestor_ids.end());
+  }
   store_inode(*creation);
   update_deletion_indexes(entry.sequence(), deletion, true);
   record_deleted_file_ancestors(update_, *this, event.path());
@@ -337,6 +349,9 @@ void DatasetWriter::delete_file(pb::Event event, const PathLocation& location, c
 
 pb::EntryRecord DatasetWriter::restore_file(pb::Event event, LocatedFile file, const PathLocation& location) {
   const std::uint64_t directory_id = create_missing_directories(file.path, location);
+  if (event.has_attributes() && has_ancestor_ids(update_.get_format_version())) {
+    merge_attributes(*file.record.mutable_entry()->mutable_attributes(), event.attributes());
+  }
   append_entry_event(std::move(event), file.record.entry());
   update_deletion_indexes(file.record.entry().sequence(), file.creation.inode().deletion(), false);
   file.creation.mutable_inode()->clear_deletion();

@@ -70,6 +70,43 @@ void recover_staged_draft(ShardUpdate& update, pb::DatasetRecord& dataset, const
   }
 }
 
+// Returns false, and changes nothing, if `path` cannot be bound.
+bool recover_at_path(ShardUpdate& update, pb::DatasetRecord& dataset, const pb::Operation::ExpireDraft& operation,
+                     const pb::DraftRecord& draft, const std::string& path) {
+  if (!validate_path(path).is_ok()) return false;
+  DatasetWriter writer(update, dataset);
+  pb::Entry entry;
+  entry.set_size(draft.size());
+  entry.set_checksum(operation.checksum());
+  const Result<PathLocation> location = writer.resolve_path(path);
+  if (!location.is_ok() || location->record || writer.get_blocking_sequence(path, entry) != 0) return false;
+  pb::Event event = make_event(pb::EVENT_TYPE_RECOVERED, path);
+  event.set_old_path(draft.path());
+  event.set_size(entry.size());
+  event.set_checksum(entry.checksum());
+  if (draft.has_attributes()) *event.mutable_attributes() = draft.attributes();
+  consume_draft(update, operation.draft_id(), draft);
+  if (writer.may_begin_name_seal() && dataset.dataset().state() != pb::DATASET_STATE_OPEN &&
+      dataset.acknowledged_draft_count() == 0) {
+    event.set_name_seal(pb::NAME_SEAL_BEGINS);
+  }
+  writer.create_entry(std::move(event), *location, get_draft_content(draft));
+  return true;
+}
+
+// A close of a sealed draft has succeeded, and may have been the last one. Returns whether the draft has got its name.
+bool recover_at_reserved_path(ShardUpdate& update, const pb::Operation::ExpireDraft& operation, pb::DraftRecord draft) {
+  if (!operation.keeps_name() || !draft.has_seal()) return false;
+  pb::DatasetRecord* dataset = update.find_dataset(draft.dataset_path());
+  if (dataset == nullptr || dataset->dataset().state() != pb::DATASET_STATE_OPEN || dataset->dataset().has_staging()) {
+    return false;
+  }
+  const std::optional<std::string> path = find_reserved_path(DatasetReader(update.get_store(), *dataset), draft);
+  if (!path) return false;
+  draft.set_path(*path);
+  return recover_at_path(update, *dataset, operation, draft, *path);
+}
+
 // If every candidate path is taken, the draft stays, and the next attempt has other candidates.
 void recover_draft(ShardUpdate& update, const pb::Operation::ExpireDraft& operation, const pb::DraftRecord& draft) {
   pb::DatasetRecord* dataset = update.find_dataset(draft.dataset_path());
@@ -77,25 +114,8 @@ void recover_draft(ShardUpdate& update, const pb::Operation::ExpireDraft& operat
   if (dataset->dataset().has_staging()) return recover_staged_draft(update, *dataset, operation, draft);
   DatasetWriter writer(update, *dataset);
   if (is_primary_site(update.get_role()) && defer_recovery(writer, *dataset, operation)) return;
-  pb::Entry entry;
-  entry.set_size(draft.size());
-  entry.set_checksum(operation.checksum());
   for (const std::string& path : list_recovery_paths(update.get_settings(), draft, update.allocate_serial())) {
-    if (!validate_path(path).is_ok()) continue;
-    const Result<PathLocation> location = writer.resolve_path(path);
-    if (!location.is_ok() || location->record || writer.get_blocking_sequence(path, entry) != 0) continue;
-    pb::Event event = make_event(pb::EVENT_TYPE_RECOVERED, path);
-    event.set_old_path(draft.path());
-    event.set_size(entry.size());
-    event.set_checksum(entry.checksum());
-    if (draft.has_attributes()) *event.mutable_attributes() = draft.attributes();
-    consume_draft(update, operation.draft_id(), draft);
-    if (writer.may_begin_name_seal() && dataset->dataset().state() != pb::DATASET_STATE_OPEN &&
-        dataset->acknowledged_draft_count() == 0) {
-      event.set_name_seal(pb::NAME_SEAL_BEGINS);
-    }
-    writer.create_entry(std::move(event), *location, get_draft_content(draft));
-    return;
+    if (recover_at_path(update, *dataset, operation, draft, path)) return;
   }
 }
 
@@ -133,6 +153,11 @@ void expire_draft(ShardUpdate& update, const pb::Operation::ExpireDraft& operati
   if (draft->kind() != pb::DRAFT_KIND_ACKNOWLEDGED) {
     discard_draft(update, operation.draft_id(), *draft);
   } else if (update.get_role() != pb::SITE_ROLE_REPLICA) {
+    if (recover_at_reserved_path(update, operation, *draft)) return;
+    if (draft->has_seal()) {  // No request may wait for a recovery, which can be deferred.
+      draft->clear_seal();
+      update.put_draft(operation.draft_id(), *draft);
+    }
     if (update.get_format_version() >= 3) restrict_to_owner(*draft->mutable_attributes());
     recover_draft(update, operation, *draft);
   }

@@ -32,6 +32,7 @@ enum class Table : char {
   kRetention = 'U',         // shard clock at the deletion, dataset id, file id -> FileReference
   kDraft = 'A',             // draft id -> DraftRecord
   kReservedName = 'n',      // dataset id, directory id, name -> UInt64Value, the id of the reserving draft
+  kClaimedName = 'c',       // The same for a claim
   kExtent = 'X',            // list id, end offset -> Extent
   kListOwner = 'F',         // list id -> FileReference
   kDiscardedList = 'G',     // serial -> DiscardedList
@@ -45,6 +46,7 @@ enum class Table : char {
   kRemovedDataset = 'r',    // dataset path, if it is removed and its last event is not a trimmed one
   kRetiredDataset = 'g',    // dataset id before a trim, or former tree id -> the last of its keys that was erased
   kRemovedSegments = 'k',   // last serial number -> SegmentRange
+  kLockHolder = 'l',        // holder id, dataset path, if the holder may have file locks there
   kReportSerial = 'J',      // server id -> ReportChunks.Response
   kRequest = 'Q',           // client id xor key id, request serial / 16 -> RequestGroup
   kExpiry = 'T',            // shard clock, serial -> ExpiryRecord

@@ -308,7 +308,21 @@ TEST_F(StateMachineTest, RestoreBringsARemovedDatasetBackAsAborted) {
   creation.mutable_create_dataset()->set_parent_sequence(2);
   creation.mutable_create_dataset()->set_is_restored(true);
   ASSERT_TRUE(is_ok(get_operation_status(creation)));
-  ASSERT_TRUE(is_ok(apply_mutation(make_restore(kFilePath))));
+  ASSERT_TRUE(has_error(apply_mutation(make_restore(kFilePath)), ErrorCode::kUnavailable));
+  ASSERT_EQ(outcome_.blocker(), pb::BLOCKER_ANCESTORS);
+
+  // The leader repeats the mutation with the ancestors that other shards hold.
+  pb::Operation restoration;
+  pb::Mutation& mutation = *restoration.mutable_apply_mutation()->mutable_mutation() = make_restore(kFilePath);
+  mutation.set_dataset_path(std::string(kDatasetPath));
+  mutation.set_client_id(1);
+  mutation.set_request_serial(++last_serial_);
+  pb::OuterAncestors& ancestors = *restoration.mutable_apply_mutation()->mutable_outer_ancestors();
+  ancestors.set_former_root_id(outcome_.former_root_id());
+  ancestors.set_current_root_id(2);
+  ancestors.add_former();
+  ancestors.add_current();
+  ASSERT_TRUE(is_ok(get_operation_status(restoration)));
   EXPECT_EQ(read_dataset().dataset().state(), pb::DATASET_STATE_ABORTED);
 }
 

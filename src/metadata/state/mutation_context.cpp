@@ -70,6 +70,12 @@ Error MutationContext::request_next_step(std::string resume_path) const {
   return make_error(ErrorCode::kUnavailable, "the mutation in dataset '{}' needs another step", get_dataset_path());
 }
 
+Error MutationContext::request_outer_ancestors(std::uint64_t former_root_id) const {
+  outcome_.set_former_root_id(former_root_id);
+  outcome_.set_blocker(pb::BLOCKER_ANCESTORS);
+  return make_error(ErrorCode::kUnavailable, "the mutation needs the ancestors of dataset '{}'", get_dataset_path());
+}
+
 void MutationContext::set_entry(const DatasetWriter& writer, pb::EntryRecord record, std::string_view path) const {
   *get_result().mutable_entry() = writer.make_outcome_entry(std::move(record), path);
 }

@@ -31,6 +31,7 @@ class MutationContext {
   // Blocks the mutation until the replica site has acknowledged `sequence`. Returns `error`.
   Error request_acknowledgement(std::uint64_t sequence, Error error) const;
   Error request_next_step(std::string resume_path = {}) const;
+  Error request_outer_ancestors(std::uint64_t former_root_id) const;
   // For a change that a staging dataset would accept.
   Error suggest_staging(Error error) const;
   void set_entry(const DatasetWriter& writer, pb::EntryRecord record, std::string_view path) const;

@@ -10,7 +10,26 @@ class NameReservationTest : public StateMachineTest {
     if (reserves_path) mutation.mutable_write_file()->set_reserves_path(*reserves_path);
     return apply_mutation(mutation);
   }
+  Status claim_path(const std::string& path, std::uint64_t draft_id) {
+    pb::Mutation mutation = make_draft_write(path, draft_id, pb::DRAFT_KIND_UPLOAD, 0, {});
+    mutation.mutable_write_file()->set_claims_path(true);
+    return apply_mutation(mutation);
+  }
 };
+
+TEST_F(NameReservationTest, ClaimExcludesOnlyTheClaimsAndReservationsOfOtherDrafts) {
+  ASSERT_TRUE(is_ok(claim_path(kFilePath, 1)));
+  EXPECT_TRUE(has_error(claim_path(kFilePath, 2), ErrorCode::kConflict));
+  EXPECT_TRUE(has_error(save_draft(kFilePath, true, 2), ErrorCode::kConflict));
+  ASSERT_TRUE(is_ok(claim_path("/b/p/d/renamed", 1)));
+  EXPECT_TRUE(is_ok(claim_path(kFilePath, 2)));
+  ASSERT_TRUE(is_ok(save_draft("/b/p/d/renamed", true, 1)));
+  EXPECT_EQ(list_keys(Table::kClaimedName).size(), 1U);
+  EXPECT_TRUE(has_error(claim_path("/b/p/d/renamed", 3), ErrorCode::kConflict));
+  EXPECT_TRUE(is_ok(apply_mutation(make_close(kFilePath))));
+  EXPECT_TRUE(has_error(claim_path(kFilePath, 3), ErrorCode::kAlreadyExists));
+  EXPECT_TRUE(has_error(claim_path("/b/p/d/missing/f", 3), ErrorCode::kExpired));
+}
 
 TEST_F(NameReservationTest, ExcludesEveryOtherBindingUntilThePublication) {
   ASSERT_TRUE(is_ok(apply_mutation(make_close("/b/p/d/other"))));

@@ -1,6 +1,7 @@
 #include "metadata/state/namespace_mutations.h"
 
 #include "base/path.h"
+#include "metadata/state/former_ancestors.h"
 #include "metadata/state/limits.h"
 #include "metadata/state/missing_files.h"
 #include "metadata/state/name_reservations.h"
@@ -202,6 +203,26 @@ Status finish_dataset(const MutationContext& context, DatasetWriter& writer, pb:
   return {};
 }
 
+Result<pb::EntryRecord> bind_deleted_file(const MutationContext& context, DatasetWriter& writer,
+                                          const pb::DatasetRecord& dataset, LocatedFile file, PathLocation location) {
+  const std::string path = file.path;
+  const auto& ancestor_ids = file.creation.inode().deletion().ancestor_ids();
+  pb::Event event = make_event(pb::EVENT_TYPE_RESTORE, path);
+  if (!ancestor_ids.empty()) {
+    const pb::Entry& entry = file.record.entry();
+    ASSIGN_OR_RETURN(const AncestorPlan plan, plan_ancestors(context, dataset, path, ancestor_ids, entry.attributes()));
+    restore_ancestors(writer, plan, path, location);
+    if (plan.restriction && entry.type() == pb::ENTRY_TYPE_FILE) *event.mutable_attributes() = *plan.restriction;
+  } else if (context.get_update().get_format_version() >= 3) {
+    restore_missing_directories(context.get_update(), writer, path, location);
+  }
+  location.record = writer.restore_file(event, std::move(file), location);
+  if (!event.has_attributes()) return *location.record;
+  // Followers and a replica site of format 6 ignore the attributes of a restore.
+  event.set_type(pb::EVENT_TYPE_SET_ATTRIBUTES);
+  return writer.set_attributes(std::move(event), location);
+}
+
 }  // namespace
 
 Status check_directory_move(const Mutation::Rename& request, std::size_t subtree_path_bytes,
@@ -318,10 +339,8 @@ Status restore_file(const MutationContext& context, const std::string& path) {
   RETURN_IF_ERROR(context.check_binding(writer, path, location, true, &file.record.entry()));
   // This restore brings a removed dataset back. Its files must not appear to be a whole acquisition.
   const bool aborts_dataset = dataset->was_aborted_at_removal() && dataset->has_unpublished_parent_sequence();
-  if (context.get_update().get_format_version() >= 3)
-    restore_missing_directories(context.get_update(), writer, path, location);
-  context.set_entry(writer, writer.restore_file(make_event(pb::EVENT_TYPE_RESTORE, path), std::move(file), location),
-                    path);
+  ASSIGN_OR_RETURN(pb::EntryRecord record, bind_deleted_file(context, writer, *dataset, std::move(file), location));
+  context.set_entry(writer, std::move(record), path);
   if (aborts_dataset) writer.end_dataset(pb::DATASET_STATE_ABORTED);
   return {};
 }

@@ -11,14 +11,6 @@ std::string make_superseded_key(std::uint64_t dataset_id, std::string_view path)
   return make_key(Table::kRemovedDirectory, dataset_id, std::string(path) + "/");
 }
 
-pb::Attributes get_access_attributes(const pb::Entry& entry) {
-  pb::Attributes access = entry.attributes();
-  access.clear_modification_unix_ns();
-  access.clear_access_unix_ns();
-  access.clear_extended();
-  return access;
-}
-
 // An earlier deleted file may still need the protection of `recorded`.
 bool widens_private_access(const pb::Attributes& recorded, const pb::Attributes& access) {
   return recorded.has_mode() && is_private_directory_mode(recorded.mode()) &&
@@ -30,7 +22,7 @@ bool widens_private_access(const pb::Attributes& recorded, const pb::Attributes&
 void record_removed_directory(ShardUpdate& update, std::uint64_t dataset_id, std::string_view path,
                               const pb::Entry& entry) {
   if (entry.type() != pb::ENTRY_TYPE_DIRECTORY || update.get_format_version() < 3) return;
-  const pb::Attributes access = get_access_attributes(entry);
+  const pb::Attributes access = get_access_attributes(entry.attributes());
   const std::string key = make_key(Table::kRemovedDirectory, dataset_id, path);
   if (access.ByteSizeLong() > 0) update.put_record(key, access);
   if (update.get_format_version() < 5) return;
@@ -42,7 +34,7 @@ void record_removed_directory(ShardUpdate& update, std::uint64_t dataset_id, std
 }
 
 void record_deleted_file_ancestors(ShardUpdate& update, const DatasetReader& reader, std::string_view path) {
-  if (update.get_format_version() < 6) return;
+  if (update.get_format_version() != 6) return;
   std::uint64_t parent_id = kRootDirectoryId;
   const std::size_t file_depth = get_path_depth(path);
   for (std::size_t depth = get_path_depth(reader.get_path()) + 1; depth < file_depth; ++depth) {
@@ -51,7 +43,7 @@ void record_deleted_file_ancestors(ShardUpdate& update, const DatasetReader& rea
         parent_id, make_sort_key(get_base_name(directory_path), pb::ENTRY_TYPE_DIRECTORY), kLatestSequence);
     if (!directory) return;
     parent_id = directory->entry().sequence();
-    const pb::Attributes access = get_access_attributes(directory->entry());
+    const pb::Attributes access = get_access_attributes(directory->entry().attributes());
     const std::string key = make_key(Table::kRemovedDirectory, reader.get_id(), directory_path);
     if (access.ByteSizeLong() == 0 || update.get_store().get_value(key) == access.SerializeAsString()) continue;
     const auto recorded = read_record<pb::Attributes>(update.get_store(), key);

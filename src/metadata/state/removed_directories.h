@@ -4,6 +4,8 @@
 
 // A restore makes the missing parents of its file again. In format 3 they get the mode and owner that they had, which
 // may be all that kept other users from the file. In format 5 the close of a mount's file does the same.
+// These records are by path. In format 7 they serve the roots of datasets, earlier deletions, and the commits of
+// earlier mounts; see former_ancestors.h for the rest.
 namespace paldera::metadata {
 
 // Whether to use a record if a directory without attributes was removed at its path later. A deleted file may be from

@@ -1,5 +1,6 @@
 #include "metadata/state/replication_mutations.h"
 
+#include "base/format_version.h"
 #include "metadata/state/dataset_trimming.h"
 #include "metadata/state/drafts.h"
 #include "metadata/state/file_content.h"
@@ -230,6 +231,7 @@ Status discard_history(ShardUpdate& update, pb::DatasetRecord& record, const pb:
   end_staging(update, record);
   pb::DatasetRecord empty = make_next_history(update, record, request.reusable_sequence());
   empty.set_reusable_dataset_id(record.dataset_id());
+  if (has_retained_dataset_state(update.get_format_version())) empty.set_discarded_state(dataset.state());
   // At a fenced site, starts_replacement retains a history without common events until the peer's first event arrives.
   const bool retains_history =
       update.get_format_version() >= 6 && update.get_role() == pb::SITE_ROLE_FENCED && request.starts_replacement();

@@ -41,6 +41,7 @@ void retire_reusable_files(ShardUpdate& update, pb::DatasetRecord& record) {
   if (record.reusable_dataset_id() == 0) return;
   update.put_marker(make_key(Table::kRetiredDataset, record.reusable_dataset_id()));
   record.clear_reusable_dataset_id();
+  record.clear_discarded_state();
   record.mutable_dataset()->clear_reusable_sequence();
 }
 

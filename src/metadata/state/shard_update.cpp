@@ -144,11 +144,14 @@ void ShardUpdate::remove_segment(std::uint64_t segment_id) {
 void ShardUpdate::put_draft(std::uint64_t draft_id, const pb::DraftRecord& draft) {
   put_record(make_key(Table::kDraft, draft_id), draft);
   effects_.changed_drafts[draft_id] = true;
+  effects_.sealed_drafts.erase(draft_id);
+  if (draft.has_seal()) effects_.sealed_drafts.emplace(draft_id, draft);
 }
 
 void ShardUpdate::erase_draft(std::uint64_t draft_id) {
   erase_key(make_key(Table::kDraft, draft_id));
   effects_.changed_drafts[draft_id] = false;
+  effects_.sealed_drafts.erase(draft_id);
 }
 
 std::string ShardUpdate::make_request_key(const pb::Mutation& mutation) const {

@@ -28,7 +28,8 @@ struct CommandEffects {
   std::vector<std::string> changed_datasets;
   bool has_new_backlog = false;  // A dataset got its first unacknowledged event.
   std::vector<OpenSegmentChange> open_segment_changes;
-  std::map<std::uint64_t, bool> changed_drafts;  // Whether each still exists.
+  std::map<std::uint64_t, bool> changed_drafts;            // Whether each still exists.
+  std::map<std::uint64_t, pb::DraftRecord> sealed_drafts;  // Those of changed_drafts that have a seal.
   std::vector<pb::Segment> sealed_segments;
   std::vector<std::pair<ServerId, ChunkId>> unreferenced_chunks;
 };

@@ -45,6 +45,13 @@ bool accepts_acknowledgement(const ShardUpdate& update, const Mutation::Acknowle
          (role == pb::SITE_ROLE_REPLICA || role == pb::SITE_ROLE_PROMOTED);
 }
 
+// Its close has succeeded already, and a handover waits for the draft.
+bool publishes_sealed_draft(const MutationContext& context, const pb::WriteFile& write) {
+  if (!write.publishes() || write.draft_id() == 0) return false;
+  const Result<pb::DraftRecord> draft = context.find_draft(write.draft_id());
+  return draft.is_ok() && draft->has_seal();
+}
+
 }  // namespace
 
 Error make_diverged_dataset_error(ErrorCode code, std::string_view dataset_path) {
@@ -75,6 +82,7 @@ Status check_site_role(const MutationContext& context, const Mutation& mutation)
   switch (mutation.operation_case()) {
     case Mutation::kMarkHistory:
       return check_mark_role(role, mutation.mark_history());
+    case Mutation::kAdoptAccess:
     case Mutation::kApplyEvent:
     case Mutation::kReserveRows:
       if (role == pb::SITE_ROLE_REPLICA) return {};
@@ -93,6 +101,7 @@ Status check_site_role(const MutationContext& context, const Mutation& mutation)
       return check_site_accepts_data(role, dataset, true);
     case Mutation::kWriteFile: {
       const pb::WriteFile& write = mutation.write_file();
+      if (role == pb::SITE_ROLE_SWITCHING && publishes_sealed_draft(context, write)) return {};
       const bool binds_name =
           write.publishes() ? write.relocated_file_id() == 0 : write.draft_kind() == pb::DRAFT_KIND_ACKNOWLEDGED;
       return check_site_accepts_data(role, dataset, context.get_operation().is_server() && !binds_name);

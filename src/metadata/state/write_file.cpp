@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "base/format_version.h"
 #include "base/path.h"
 #include "metadata/state/digest_concealment.h"
 #include "metadata/state/drafts.h"
 #include "metadata/state/file_content.h"
+#include "metadata/state/former_ancestors.h"
 #include "metadata/state/limits.h"
 #include "metadata/state/name_reservations.h"
 #include "metadata/state/removed_directories.h"
@@ -25,8 +27,10 @@ class FileWrite {
 
   Status apply_write() {
     RETURN_IF_ERROR(write_.part_draft_ids().empty() ? load_draft() : load_parts());
+    update_seal();
     if (draft_.kind() == pb::DRAFT_KIND_STAGED || write_.draft_kind() == pb::DRAFT_KIND_STAGED)
       return write_staged_file();
+    if (claims_path()) return save_draft_with_claim();
     if (!write_.publishes()) return changes_reservation() ? save_draft_with_reservation() : save_draft();
     if (write_.relocated_staged_id() != 0) return relocate_staged_file();
     return write_.relocated_file_id() != 0 ? relocate_file() : publish_file();
@@ -60,6 +64,14 @@ class FileWrite {
     if (write_.size() == 0 || write_.size() == size_) return {};
     return make_error(ErrorCode::kInvalidArgument, "the parts of '{}' have {} bytes, but size={}", write_.path(), size_,
                       write_.size());
+  }
+
+  // Of `draft_`, which is stored only if the write succeeds.
+  void update_seal() {
+    draft_.clear_seal();
+    if (write_.sealing_mount_id() == 0 || !has_sealed_drafts(update_.get_format_version())) return;
+    draft_.mutable_seal()->set_mount_id(write_.sealing_mount_id());
+    draft_.mutable_seal()->set_client_id(context_.get_operation().mutation().client_id());
   }
 
   bool has_stored_draft() const { return draft_.list_id() != 0; }
@@ -138,6 +150,50 @@ class FileWrite {
     return {};
   }
 
+  // Restricts the file if the directories in which it was created no longer protect it.
+  Status check_ancestors(const pb::DatasetRecord& dataset) {
+    if (write_.ancestor_ids().empty() || !has_ancestor_ids(update_.get_format_version())) return {};
+    ASSIGN_OR_RETURN(ancestor_plan_,
+                     plan_ancestors(context_, dataset, write_.path(), write_.ancestor_ids(),
+                                    write_.has_attributes() ? write_.attributes() : draft_.attributes()));
+    context_.get_result().set_is_restricted_to_owner(ancestor_plan_->restriction.has_value());
+    return {};
+  }
+
+  template <typename Record>
+  void apply_restriction(Record& record) const {
+    if (ancestor_plan_ && ancestor_plan_->restriction) {
+      record.mutable_attributes()->MergeFrom(*ancestor_plan_->restriction);
+    }
+  }
+
+  void restore_directories(DatasetWriter& writer, PathLocation& location) {
+    if (ancestor_plan_) return restore_ancestors(writer, *ancestor_plan_, write_.path(), location);
+    restore_missing_directories(update_, writer, write_.path(), location, SupersededAccess::kIgnore);
+  }
+
+  bool claims_path() const {
+    return write_.claims_path() && !write_.publishes() && has_sealed_drafts(update_.get_format_version());
+  }
+
+  Status save_draft_with_claim() {
+    ASSIGN_OR_RETURN(pb::DatasetRecord* const dataset, context_.find_live_dataset());
+    RETURN_IF_ERROR(check_dataset_open(*dataset));
+    if (dataset->dataset().has_staging()) return save_draft();
+    const DatasetWriter writer(update_, *dataset);
+    ASSIGN_OR_RETURN(const PathLocation location, writer.resolve_path(write_.path()));
+    if (location.missing_directory_count > 0) {
+      return make_error(ErrorCode::kExpired, "the directory of '{}' was renamed or removed", write_.path());
+    }
+    RETURN_IF_ERROR(context_.check_binding(writer, write_.path(), location, false, nullptr));
+    RETURN_IF_ERROR(check_name_claim(update_, writer, write_.path(), location, write_.draft_id()));
+    RETURN_IF_ERROR(save_draft());
+    release_name(update_, draft_);
+    reserve_name(update_, Table::kClaimedName, writer, write_.path(), location, write_.draft_id(), draft_);
+    update_.put_draft(write_.draft_id(), draft_);
+    return {};
+  }
+
   bool changes_reservation() const { return write_.has_reserves_path() && update_.get_format_version() >= 4; }
 
   Status save_draft_with_reservation() {
@@ -147,7 +203,13 @@ class FileWrite {
     if (write_.reserves_path() && !dataset->dataset().has_staging()) {
       ASSIGN_OR_RETURN(location, writer.resolve_path(write_.path()));
       RETURN_IF_ERROR(check_dataset_open(*dataset));
-      RETURN_IF_ERROR(context_.check_binding(writer, write_.path(), *location, write_.creates_parents(), nullptr));
+      // No call reports a failed publication after a seal, so that also waits for a vacated name (I10).
+      pb::Entry file;
+      file.set_size(size_);
+      RETURN_IF_ERROR(context_.check_binding(writer, write_.path(), *location, write_.creates_parents(),
+                                             draft_.has_seal() ? &file : nullptr));
+      RETURN_IF_ERROR(check_name_claim(update_, writer, write_.path(), *location, write_.draft_id()));
+      RETURN_IF_ERROR(check_ancestors(*dataset));
     }
     const bool creates_directory =
         location && location->missing_directory_count > 0 && update_.get_format_version() >= 5;
@@ -161,10 +223,11 @@ class FileWrite {
     RETURN_IF_ERROR(save_draft());
     release_name(update_, draft_);
     draft_.clear_reserved_name_key();
-    if (creates_directory) {
-      restore_missing_directories(update_, writer, write_.path(), *location, SupersededAccess::kIgnore);
+    apply_restriction(draft_);
+    if (creates_directory) restore_directories(writer, *location);
+    if (location) {
+      reserve_name(update_, Table::kReservedName, writer, write_.path(), *location, write_.draft_id(), draft_);
     }
-    if (location) reserve_name(update_, writer, write_.path(), *location, write_.draft_id(), draft_);
     update_.put_draft(write_.draft_id(), draft_);
     return {};
   }
@@ -211,6 +274,7 @@ class FileWrite {
     if (write_.has_attributes() || draft_.has_attributes()) {
       *event.mutable_attributes() = write_.has_attributes() ? write_.attributes() : draft_.attributes();
     }
+    apply_restriction(event);
     return event;
   }
 
@@ -228,6 +292,7 @@ class FileWrite {
     StagedWriter writer(update_, dataset);
     ASSIGN_OR_RETURN(const PathLocation location, writer.get_names().resolve_path(write_.path()));
     RETURN_IF_ERROR(check_staged_replacement(context_, writer, write_, location));
+    RETURN_IF_ERROR(check_ancestors(dataset));
     RETURN_IF_ERROR(check_extents());
     pb::StagedNode node = writer.make_file(take_content(false), write_.checksum(), make_close_event().attributes());
     if (write_.inode_number() != 0) node.mutable_entry()->set_inode_number(write_.inode_number());
@@ -264,12 +329,16 @@ class FileWrite {
     std::optional<LocatedFile> deleted = find_identical_file(writer);
     if (deleted) entry.set_sequence(write_.identical_file_id());
     RETURN_IF_ERROR(context_.check_binding(writer, write_.path(), location, write_.creates_parents(), &entry));
+    if (write_.sealing_mount_id() != 0) {
+      RETURN_IF_ERROR(check_name_claim(update_, writer, write_.path(), location, write_.draft_id()));
+    }
+    RETURN_IF_ERROR(check_ancestors(*dataset));
     const bool shares_content = deleted && update_.get_format_version() >= 5;
     if (!shares_content) RETURN_IF_ERROR(check_extents());
     pb::FileContent content = shares_content ? share_content(writer, std::move(*deleted)) : take_content();
     // Only a mount's file has an inode number, and its directories existed when it was created.
-    if (write_.inode_number() != 0 && update_.get_format_version() >= 5) {
-      restore_missing_directories(update_, writer, write_.path(), location, SupersededAccess::kIgnore);
+    if (ancestor_plan_ || (write_.inode_number() != 0 && update_.get_format_version() >= 5)) {
+      restore_directories(writer, location);
     }
     context_.set_entry(writer, writer.create_entry(make_close_event(), location, std::move(content)), write_.path());
     return {};
@@ -394,6 +463,7 @@ class FileWrite {
   pb::DraftRecord draft_;
   std::vector<pb::DraftRecord> parts_;
   ExtentRemovals removals_;
+  std::optional<AncestorPlan> ancestor_plan_;
 };
 
 }  // namespace

@@ -62,6 +62,7 @@ class RollbackPhase {
     for (const auto& site : cluster_.get_sites()) {
       model_.check_property(cluster_.wait_until_ready(*site), "{} is not ready", site->get_name());
     }
+    cluster_.establish_history(cluster_.get_primary());
     primary_ = cluster_.connect_client(cluster_.get_primary());
     north_ = cluster_.connect_client(cluster_.get_north());
   }
