@@ -16,9 +16,6 @@ constexpr bool has_ancestor_ids(std::uint32_t format_version) { return format_ve
 // A mount's flush seals a draft, and the release of its last handle publishes it.
 constexpr bool has_sealed_drafts(std::uint32_t format_version) { return format_version >= 7; }
 
-// File locks hold across the site.
-constexpr bool has_site_locks(std::uint32_t format_version) { return format_version >= 7; }
-
 // A replica adopts the mode and owner of a dataset's ancestors before it publishes the dataset's entries.
 constexpr bool has_ancestor_dependencies(std::uint32_t format_version) { return format_version >= 7; }
 

@@ -67,7 +67,7 @@ void add_mount_command(Command parent) {
   auto& options = command.create_options<MountCommandOptions>();
   command.add_argument("MOUNTPOINT", "An existing directory", store_text(options.mount_point));
   command.add_option("-o,--options", "LIST",
-                     "memory_budget=SIZE, threads=N, uid=N, gid=N, umask=OCTAL, private, export, ro, noexec",
+                     "memory_budget=SIZE, threads=N, uid=N, gid=N, umask=OCTAL, private, ro, noexec",
                      [&options](const std::string& list) { return parse_mount_options(list, options.mount); });
   command.add_flag("--background", "Return once it is mounted, and log to syslog", options.runs_in_background);
   command.set_action([&options](const GlobalOptions& global) -> Status {

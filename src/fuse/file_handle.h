@@ -18,8 +18,7 @@ struct DeferredOpen {
 
 // One open() of a file.
 struct FileHandle {
-  LockedFileId get_locked_file_id() const { return {dataset_path, inode_number}; }
-  bool uses_site_locks() const { return has_site_lock_format && staged_worker != nullptr; }
+  LockedFileId get_locked_file_id() const { return {inode_number, dataset_path}; }
   std::shared_ptr<WritableFile> get_file() const;
   // Makes a deferred open a handle of `leased_file`, which must be locked. No effect on any other handle. Returns false
   // if the file no longer accepts writes.
@@ -34,7 +33,6 @@ struct FileHandle {
   ReadStream stream;
   PendingReads pending_reads;
   bool reads_directly = false;
-  bool has_site_lock_format = false;  // Of the site, at the open.
   // For a staged file: the worker that has its StagedReaders, and their key.
   Worker* staged_worker = nullptr;
   std::uint64_t staged_readers_key = 0;

@@ -1,6 +1,5 @@
 #include <fcntl.h>
 
-#include "base/format_version.h"
 #include "fuse/draft_file.h"
 #include "fuse/file_system.h"
 #include "topology/datasets.h"
@@ -47,7 +46,6 @@ FileHandle& FileSystem::create_handle(Worker& worker, fuse_file_info& info, cons
       reinterpret_cast<std::uint64_t>(new FileHandle{.node_id = node.id, .inode_number = node.attributes.inode_number});
   FileHandle& handle = get_file_handle(info);
   handle.dataset_path = worker.get_dataset_path(node.path);
-  handle.has_site_lock_format = has_site_locks(worker.get_client().get_view().get_format_version());
   if (node.attributes.is_staged()) hold_staged_file(worker, handle, node);
   return handle;
 }
@@ -119,12 +117,6 @@ Task<Result<NodeState>> FileSystem::create_draft_file(Worker& worker, NodeId par
 Task<Result<NodeState>> FileSystem::create_new_file(Worker& worker, NodeId parent_id, std::string name,
                                                     NodeAttributes attributes) {
   CO_ASSIGN_OR_RETURN(const bool is_staging, co_await check_creation(worker, parent_id, name));
-  // An NFS or SMB server opens and closes a file independently of its client, so no close says that it is complete.
-  if (is_exportable_ && !is_staging) {
-    co_return make_error(ErrorCode::kPermissionDenied, "a mount with `-o export` creates no ordinary file; {}",
-                         kStagingHint);
-  }
-
   CO_RETURN_IF_ERROR(co_await check_writable_format(worker.get_client()));
   co_return co_await (is_staging ? create_staged_file(worker, parent_id, name, attributes)
                                  : create_draft_file(worker, parent_id, name, attributes));
@@ -279,7 +271,6 @@ Task<void> FileSystem::open_closed_file(Worker& worker, Request request, NodeSta
 void FileSystem::read_data(Request request, NodeId id, const fuse_file_info& info, std::uint64_t offset,
                            std::size_t size) {
   FileHandle& handle = get_file_handle(info);
-  if (locks_.has_lost_lock(info.fh)) return refuse_lost_lock(request, id);
   request = handle.pending_reads.add_read(request, offset, size, bypasses_page_cache(info));
   if (const std::shared_ptr<WritableFile> file = nodes_.find_file(id); file && !bypasses_page_cache(info)) {
     file->get_direct_write_guard().record_cached_read();
@@ -315,8 +306,6 @@ void FileSystem::read_open_file(Request request, NodeId id, FileHandle& handle, 
 
 void FileSystem::write_data(Request request, const fuse_file_info& info, std::uint64_t offset, Buffer data) {
   FileHandle& handle = get_file_handle(info);
-  // The kernel writes a mapping back through any handle.
-  if (!info.writepage && locks_.has_lost_lock(info.fh)) return refuse_lost_lock(request, handle.node_id);
   const pid_t thread_id = info.writepage ? 0 : request.get_caller().pid;
   const std::shared_ptr<WritableFile> file = handle.get_file();
   const auto post_write = [&] { file->write_data(request, handle.write_handle, thread_id, offset, std::move(data)); };
@@ -386,7 +375,6 @@ void FileSystem::flush_file(Request request, const fuse_file_info& info) {
 
 // The file of a handle that writes may have ended with an error, and the node may have another by now.
 void FileSystem::synchronize_file(Request request, NodeId id, const fuse_file_info& info) {
-  if (locks_.has_lost_lock(info.fh)) request.replace_success(EIO);
   if (const std::shared_ptr<WritableFile> file = get_file_handle(info).get_file())
     return file->synchronize_file(request);
   post_node_operation(id, [request](Worker& /*worker*/, NodeState node) -> Task<void> {
@@ -398,7 +386,7 @@ void FileSystem::synchronize_file(Request request, NodeId id, const fuse_file_in
 
 void FileSystem::release_file(Request request, const fuse_file_info& info) {
   unregister_deferred_open(get_file_handle(info));
-  end_locks_at_release(info);
+  locks_.release_handle(get_file_handle(info).get_locked_file_id(), info.fh);
   get_file_handle(info).pending_reads.run_after_reads([=, this] {
     const std::unique_ptr<FileHandle> handle(&get_file_handle(info));
     if (handle->staged_worker != nullptr) release_staged_file(*handle);

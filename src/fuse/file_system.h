@@ -22,13 +22,15 @@ struct FileSystemOptions {
   std::size_t node_limit = 0;
   std::uint64_t max_read_ahead_bytes = 0;
   std::uint64_t min_direct_file_bytes = 0;  // The first pass over a file of this size bypasses the page cache.
+  // Permits the file handles that an NFS server needs. Only for a read-only mount: such a server opens and closes a
+  // file independently of its client, so no close says that the file is complete.
   bool is_exportable = false;
 };
 
 // The FUSE operations. They are called on any thread and never block it: each replies at once or from a worker.
 // The definitions are in name_operations.cpp, file_operations.cpp, staged_operations.cpp, staged_appends.cpp,
-// hard_links.cpp, staged_reopening.cpp, truncation_barrier.cpp, lock_operations.cpp, site_lock_operations.cpp,
-// directory_operations.cpp and attribute_operations.cpp.
+// hard_links.cpp, staged_reopening.cpp, truncation_barrier.cpp, lock_operations.cpp, directory_operations.cpp and
+// attribute_operations.cpp.
 class FileSystem {
  public:
   // `owner` is the loop of the thread that destroys this object.
@@ -66,9 +68,7 @@ class FileSystem {
   void synchronize_file(Request request, NodeId id, const fuse_file_info& info);
   void release_file(Request request, const fuse_file_info& info);
 
-  // For a FLUSH, which `flush` then serves.
-  void announce_close(Request request, const fuse_file_info& info, const std::function<void(Request)>& flush);
-  void test_lock(Request request, const fuse_file_info& info, const struct flock& range);
+  void test_lock(Request request, const fuse_file_info& info, struct flock range);
   void change_lock(Request request, const fuse_file_info& info, const struct flock& range, bool is_flock,
                    bool may_block);
 
@@ -108,17 +108,6 @@ class FileSystem {
     std::string path;
     TimePoint time;
     bool is_staging = false;
-  };
-
-  // A call of fcntl() or flock().
-  struct LockRequest {
-    Request request;
-    NodeId node_id = 0;
-    LockedFileId file;
-    FileLock lock;
-    bool may_block = false;
-    bool is_query = false;
-    TimePoint start_time = get_monotonic_time();
   };
 
   Worker& get_next_worker() { return *workers_[next_worker_index_++ % workers_.size()]; }
@@ -213,25 +202,12 @@ class FileSystem {
 
   // Polls `is_complete` for as long as the RELEASE of a closed handle can take to arrive. Calls `on_timeout` otherwise.
   void start_release_wait(std::function<bool()> is_complete, std::function<void()> on_timeout);
-  void find_lock_conflict(const LockRequest& call);
-  void acquire_lock(const LockRequest& call);
   void interrupt_lock_request(LockTable::WaiterId id);
   // For a blocking request of a record lock that has begun to wait.
   void start_deadlock_detection(LockTable::WaiterId id, pid_t thread_id);
   void end_locks_at_close(pid_t thread_id, const fuse_file_info& info);
-  void end_locks_at_release(const fuse_file_info& info);
   // Cancels the read-ahead that may delay a RELEASE which ends locks of `file`.
   void start_read_ahead_cancellation(const LockedFileId& file, bool requires_waiter = true);
-
-  Worker& get_lock_worker(const LockedFileId& file) const;
-  // For a call that conflicts with no lock of this mount.
-  void post_site_lock_request(const LockRequest& call);
-  Task<void> request_site_lock(Worker& worker, LockRequest call);
-  // Saves the file if the owner has an exclusive lock of it, and calls `proceed`.
-  void save_locked_writes(LockRequest call, const std::function<void(const LockRequest&)>& proceed);
-  void release_site_lock(const LockRequest& call);
-  void schedule_lock_report(const LockedFileId& file);
-  void refuse_lost_lock(const Request& request, NodeId id);
 
   // As post_node_operation(), but first opens a closed staged file for writing, and replies if that fails. The
   // operation must add a handle or call close_unused_file().
@@ -298,7 +274,6 @@ class FileSystem {
 Duration get_attribute_lifetime(const NodeAttributes& attributes);
 fuse_entry_param make_entry_reply(const NodeState& node);
 void reply_entry(const Request& request, const NodeState& node);
-void reply_conflict(const Request& request, const std::optional<FileLock>& conflict);
 NodeAttributes convert_entry(const Worker& worker, const pb::Entry& entry);
 std::shared_ptr<const StoredFile> make_stored_file(const Worker& worker, const NodeState& node);
 std::unique_ptr<LiveFileReader> open_live_reader(Worker& worker, const NodeState& node);

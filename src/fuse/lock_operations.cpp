@@ -21,43 +21,35 @@ FileLock make_file_lock(const fuse_file_info& info, const struct flock& range, b
           .last_offset = range.l_len == 0 ? INT64_MAX : first_offset + range.l_len - 1,
           .owner_id = info.lock_owner,
           .handle_id = info.fh,
-          .process_id = range.l_pid,
-          .is_site_lock = get_file_handle(info).uses_site_locks()};
+          .process_id = range.l_pid};
 }
 
-}  // namespace
-
-void reply_conflict(const Request& request, const std::optional<FileLock>& conflict) {
-  struct flock range{.l_type = F_UNLCK};
+void reply_conflict(const Request& request, struct flock range, const std::optional<FileLock>& conflict) {
+  range.l_type = F_UNLCK;
   if (conflict) {
     range.l_type = conflict->is_exclusive ? F_WRLCK : F_RDLCK;
     range.l_start = static_cast<off_t>(conflict->first_offset);
     range.l_len =
-        conflict->last_offset >= INT64_MAX ? 0 : static_cast<off_t>(conflict->last_offset) - range.l_start + 1;
+        conflict->last_offset == INT64_MAX ? 0 : static_cast<off_t>(conflict->last_offset) - range.l_start + 1;
     range.l_pid = conflict->process_id;
   }
   fuse_reply_lock(request.get_handle(), &range);
 }
 
-void FileSystem::test_lock(Request request, const fuse_file_info& info, const struct flock& range) {
-  const FileHandle& handle = get_file_handle(info);
-  find_lock_conflict({.request = request,
-                      .node_id = handle.node_id,
-                      .file = handle.get_locked_file_id(),
-                      .lock = make_file_lock(info, range, false),
-                      .is_query = true});
-}
+}  // namespace
 
-void FileSystem::find_lock_conflict(const LockRequest& call) {
-  const auto report_conflict = [=, this](bool requires_certainty) {
-    const std::optional<FileLock> conflict = locks_.find_conflict(call.file, call.lock);
-    if (conflict && conflict->is_handle_flushed && requires_certainty) return false;
-    !conflict&& call.lock.is_site_lock ? post_site_lock_request(call) : reply_conflict(call.request, conflict);
+void FileSystem::test_lock(Request request, const fuse_file_info& info, struct flock range) {
+  const LockedFileId file = get_file_handle(info).get_locked_file_id();
+  const FileLock lock = make_file_lock(info, range, false);
+  const auto reply_if_certain = [=, this] {
+    const std::optional<FileLock> conflict = locks_.find_conflict(file, lock);
+    if (conflict && conflict->is_handle_flushed) return false;
+    reply_conflict(request, range, conflict);
     return true;
   };
-  if (report_conflict(true)) return;
-  start_read_ahead_cancellation(call.file, /*requires_waiter=*/false);
-  start_release_wait([=] { return report_conflict(true); }, [=] { report_conflict(false); });
+  if (reply_if_certain()) return;
+  start_read_ahead_cancellation(file, /*requires_waiter=*/false);
+  start_release_wait(reply_if_certain, [=, this] { reply_conflict(request, range, locks_.find_conflict(file, lock)); });
 }
 
 void FileSystem::start_release_wait(std::function<bool()> is_complete, std::function<void()> on_timeout) {
@@ -73,48 +65,28 @@ void FileSystem::start_release_wait(std::function<bool()> is_complete, std::func
 
 void FileSystem::change_lock(Request request, const fuse_file_info& info, const struct flock& range, bool is_flock,
                              bool may_block) {
-  const FileHandle& handle = get_file_handle(info);
-  const LockRequest call{request, handle.node_id, handle.get_locked_file_id(), make_file_lock(info, range, is_flock),
-                         may_block};
-  const bool is_release = range.l_type == F_UNLCK;
-  if (call.lock.is_site_lock && !call.lock.is_exclusive) {
-    return save_locked_writes(
-        call, std::bind_front(is_release ? &FileSystem::release_site_lock : &FileSystem::acquire_lock, this));
-  }
-  if (is_release) {
-    locks_.release_range(call.file, call.lock);
+  const LockedFileId file = get_file_handle(info).get_locked_file_id();
+  const FileLock lock = make_file_lock(info, range, is_flock);
+  if (range.l_type == F_UNLCK) {
+    locks_.release_range(file, lock);
     return request.reply_error_number(0);
   }
-  // Only the writer of an ordinary file can exclude anyone, and no other host sees the file until it is closed. So no
-  // lock of such a file concerns the site.
-  if (call.lock.is_exclusive && handle.has_site_lock_format && !call.lock.is_site_lock && !handle.get_file()) {
-    return request.refuse_operation(
-        ENOLCK, nodes_.get_node(call.node_id).path,
-        fmt::format("a descriptor that cannot write cannot have an exclusive lock; {}", kStagingHint));
-  }
-  acquire_lock(call);
-}
-
-void FileSystem::acquire_lock(const LockRequest& call) {
-  if (locks_.has_lost_lock(call.lock.handle_id)) return refuse_lost_lock(call.request, call.node_id);
   const auto prepare_cancellation = [&](LockTable::WaiterId id) {
-    start_read_ahead_cancellation(call.file);
-    if (!call.may_block) {
+    start_read_ahead_cancellation(file);
+    if (!may_block) {
       return start_release_wait([this, id] { return !locks_.is_waiting(id); },
                                 [this, id] { locks_.cancel_request(id, EAGAIN); });
     }
-    if (!call.lock.is_flock) start_deadlock_detection(id, call.request.get_caller().pid);
+    if (!is_flock) start_deadlock_detection(id, request.get_caller().pid);
     const auto handle_signal = [](fuse_req_t handle, void* waiter_id) {
       static_cast<FileSystem*>(fuse_req_userdata(handle))
           ->interrupt_lock_request(reinterpret_cast<LockTable::WaiterId>(waiter_id));
     };
-    fuse_req_interrupt_func(call.request.get_handle(), handle_signal, reinterpret_cast<void*>(id));
+    fuse_req_interrupt_func(request.get_handle(), handle_signal, reinterpret_cast<void*>(id));
   };
-  const auto complete_request = [=, this](int error_number) {
-    error_number == 0 && call.lock.is_site_lock ? post_site_lock_request(call)
-                                                : call.request.reply_error_number(error_number);
-  };
-  locks_.acquire_lock(call.file, call.lock, call.may_block, complete_request, prepare_cancellation);
+  locks_.acquire_lock(
+      file, lock, may_block, [request](int error_number) { request.reply_error_number(error_number); },
+      prepare_cancellation);
 }
 
 // On a worker, because libfuse can report a signal while the table's mutex is held.
@@ -150,13 +122,6 @@ void FileSystem::end_locks_at_close(pid_t thread_id, const fuse_file_info& info)
   locks_.record_close(file, info.fh, info.lock_owner,
                       read_thread_status(thread_id).value_or(ThreadStatus{}).process_id);
   start_read_ahead_cancellation(file);
-  if (get_file_handle(info).uses_site_locks()) schedule_lock_report(file);
-}
-
-void FileSystem::end_locks_at_release(const fuse_file_info& info) {
-  const FileHandle& handle = get_file_handle(info);
-  const LockedFileId file = handle.get_locked_file_id();
-  if (locks_.release_handle(file, info.fh) && handle.uses_site_locks()) schedule_lock_report(file);
 }
 
 // Repeated, because the kernel sends further reads as earlier ones end.

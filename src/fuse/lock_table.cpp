@@ -2,15 +2,9 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <tuple>
-
-#include "io/monotonic_time.h"
 
 namespace paldera::mount {
 namespace {
-
-// A handle that has had no RELEASE this long after a FLUSH has another descriptor.
-constexpr Duration kClosingDuration = 1s;
 
 LockRange get_range(const FileLock& lock) { return {lock.first_offset, lock.last_offset, lock.is_exclusive}; }
 
@@ -22,16 +16,6 @@ FileLock replace_range(FileLock lock, const LockRange& range) {
 }
 
 }  // namespace
-
-pb::FileLock to_site_lock(const LockedFileId& file, const FileLock& lock) {
-  pb::FileLock site_lock;
-  site_lock.set_inode_number(file.inode_number);
-  site_lock.set_is_flock(lock.is_flock);
-  site_lock.set_is_exclusive(lock.is_exclusive);
-  site_lock.set_first_offset(lock.first_offset);
-  site_lock.set_last_offset(lock.last_offset);
-  return site_lock;
-}
 
 LockTable::~LockTable() {
   for (const Waiter& waiter : waiters_) waiter.completion(ENOTCONN);
@@ -69,18 +53,6 @@ bool LockTable::has_record_lock(const LockedFileId& file, std::uint64_t owner_id
   return find_owner(file, {.owner_id = owner_id}) != nullptr;
 }
 
-bool LockTable::has_exclusive_lock(const LockedFileId& file, const FileLock& lock) {
-  const std::lock_guard guard(mutex_);
-  const Owner* owner = find_owner(file, lock);
-  return owner != nullptr && owner->ranges.find_conflict({.is_exclusive = false}).has_value();
-}
-
-bool LockTable::has_lost_lock(std::uint64_t handle_id) {
-  if (!has_lost_handles_) return false;
-  const std::lock_guard guard(mutex_);
-  return lost_handle_ids_.contains(handle_id);
-}
-
 std::optional<FileLock> LockTable::find_conflict(const LockedFileId& file, const FileLock& lock) {
   const std::lock_guard guard(mutex_);
   const std::vector<FileLock> conflicts = list_conflicts(file, lock);
@@ -110,11 +82,10 @@ bool LockTable::causes_deadlock(const LockedFileId& file, const FileLock& lock) 
   return false;
 }
 
-bool LockTable::erase_range(const LockedFileId& file, const FileLock& range) {
+void LockTable::erase_range(const LockedFileId& file, const FileLock& range) {
   Owner* owner = find_owner(file, range);
-  if (owner == nullptr || !owner->ranges.erase_range(get_range(range))) return false;
+  if (owner == nullptr || !owner->ranges.erase_range(get_range(range))) return;
   owners_.at(file).remove_if([](const Owner& candidate) { return candidate.ranges.get_ranges().empty(); });
-  return true;
 }
 
 void LockTable::insert_lock(const LockedFileId& file, const FileLock& lock) {
@@ -133,7 +104,7 @@ void LockTable::grant_waiters(const LockedFileId& file) {
   };
   for (auto waiter = std::ranges::find_if(waiters_, is_grantable); waiter != waiters_.end();
        waiter = std::ranges::find_if(waiters_, is_grantable)) {
-    if (!waiter->lock.is_site_lock) insert_lock(file, waiter->lock);
+    insert_lock(file, waiter->lock);
     waiter->completion(0);
     waiters_.erase(waiter);
   }
@@ -150,21 +121,13 @@ void LockTable::acquire_lock(const LockedFileId& file, const FileLock& lock, boo
   }
   const std::vector<FileLock> conflicts = list_conflicts(file, lock);
   if (conflicts.empty()) {
-    if (!lock.is_site_lock) insert_lock(file, lock);
+    insert_lock(file, lock);
     completion(0);
     return grant_waiters(file);
   }
   if (!may_block && !std::ranges::all_of(conflicts, &FileLock::is_handle_flushed)) return completion(EAGAIN);
   waiters_.push_back({++last_waiter_id_, file, lock, std::move(completion)});
   on_wait(last_waiter_id_);
-}
-
-bool LockTable::insert_site_lock(const LockedFileId& file, const FileLock& lock) {
-  const std::lock_guard guard(mutex_);
-  if (!list_conflicts(file, lock).empty()) return false;
-  insert_lock(file, lock);
-  grant_waiters(file);
-  return true;
 }
 
 bool LockTable::is_waiting(WaiterId id) {
@@ -205,24 +168,10 @@ void LockTable::cancel_request(WaiterId id, int error_number) {
   waiters_.erase(waiter);
 }
 
-bool LockTable::release_range(const LockedFileId& file, const FileLock& lock) {
+void LockTable::release_range(const LockedFileId& file, const FileLock& lock) {
   const std::lock_guard guard(mutex_);
-  const bool has_changed = erase_range(file, lock);
+  erase_range(file, lock);
   grant_waiters(file);
-  return has_changed;
-}
-
-bool LockTable::begin_close(const LockedFileId& file, std::uint64_t handle_id, std::uint64_t owner_id) {
-  const std::lock_guard guard(mutex_);
-  const auto found = owners_.find(file);
-  if (found == owners_.end()) return false;
-  bool has_closing_lock = false;
-  for (Owner& owner : found->second) {
-    if (owner.last_lock.owner_id != owner_id && !owner.handle_ids.contains(handle_id)) continue;
-    owner.closing_end_time = kNoDeadline;
-    has_closing_lock = true;
-  }
-  return has_closing_lock;
 }
 
 void LockTable::record_close(const LockedFileId& file, std::uint64_t handle_id, std::uint64_t owner_id,
@@ -234,57 +183,17 @@ void LockTable::record_close(const LockedFileId& file, std::uint64_t handle_id, 
     if (!owner.handle_ids.contains(handle_id)) continue;
     FileLock& held = owner.last_lock;
     held.is_handle_flushed |= process_id == 0 || held.process_id == 0 || held.process_id == process_id;
-    owner.closing_end_time = get_monotonic_time() + kClosingDuration;
   }
   erase_range(file, {.owner_id = owner_id});
   grant_waiters(file);
 }
 
-bool LockTable::release_handle(const LockedFileId& file, std::uint64_t handle_id) {
+void LockTable::release_handle(const LockedFileId& file, std::uint64_t handle_id) {
   const std::lock_guard guard(mutex_);
-  if (lost_handle_ids_.erase(handle_id) > 0) has_lost_handles_ = !lost_handle_ids_.empty();
   const auto found = owners_.find(file);
-  if (found == owners_.end()) return false;
-  const std::size_t owner_count =
-      found->second.remove_if([&](const Owner& owner) { return owner.handle_ids.contains(handle_id); });
+  if (found == owners_.end()) return;
+  found->second.remove_if([&](const Owner& owner) { return owner.handle_ids.contains(handle_id); });
   grant_waiters(file);
-  return owner_count > 0;
-}
-
-std::vector<pb::FileLock> LockTable::list_site_locks(const std::string& dataset_path) {
-  const TimePoint time = get_monotonic_time();
-  std::vector<pb::FileLock> locks;
-  const std::lock_guard guard(mutex_);
-  for (auto file = owners_.lower_bound({dataset_path});
-       file != owners_.end() && file->first.dataset_path == dataset_path; ++file) {
-    // Many owners can have equal shared locks.
-    std::set<std::tuple<bool, std::uint64_t, std::uint64_t, bool>> listed_locks;
-    for (const Owner& owner : file->second) {
-      if (!owner.last_lock.is_site_lock) continue;
-      const bool is_closing = time < owner.closing_end_time;
-      for (const auto& [offset, range] : owner.ranges.get_ranges()) {
-        if (!listed_locks.emplace(owner.last_lock.is_flock, offset, range.last_offset, is_closing).second) continue;
-        locks.push_back(to_site_lock(file->first, replace_range(owner.last_lock, range)));
-        locks.back().set_is_closing(is_closing);
-      }
-    }
-  }
-  return locks;
-}
-
-void LockTable::revoke_site_locks(const std::string& dataset_path, std::optional<std::uint64_t> inode_number) {
-  const std::lock_guard guard(mutex_);
-  std::vector<LockedFileId> files;
-  for (auto& [file, owners] : owners_) {
-    if (file.dataset_path != dataset_path || file.inode_number != inode_number.value_or(file.inode_number)) continue;
-    for (const Owner& owner : owners) {
-      if (owner.last_lock.is_site_lock) lost_handle_ids_.insert(owner.handle_ids.begin(), owner.handle_ids.end());
-    }
-    owners.remove_if([](const Owner& owner) { return owner.last_lock.is_site_lock; });
-    files.push_back(file);
-  }
-  has_lost_handles_ = !lost_handle_ids_.empty();
-  for (const LockedFileId& file : files) grant_waiters(file);
 }
 
 }  // namespace paldera::mount

@@ -2,7 +2,6 @@
 
 #include <sys/types.h>
 
-#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <list>
@@ -13,15 +12,14 @@
 #include <string>
 #include <vector>
 
-#include "client/site_locks.h"
 #include "fuse/lock_ranges.h"
 
 namespace paldera::mount {
 
 // The same for every version, node and hard link of a file.
 struct LockedFileId {
-  std::string dataset_path;
   std::uint64_t inode_number = 0;
+  std::string dataset_path;
 
   auto operator<=>(const LockedFileId&) const = default;
 };
@@ -35,36 +33,27 @@ struct FileLock {
   std::uint64_t handle_id = 0;     // Of the open() through which it was taken.
   pid_t process_id = 0;            // 0: unknown.
   bool is_handle_flushed = false;  // That process may have closed its descriptors of the handle since.
-  bool is_site_lock = false;       // It also excludes other hosts.
 };
 
-pb::FileLock to_site_lock(const LockedFileId& file, const FileLock& lock);
 
 // The advisory locks of one mount. The kernel would keep them by inode, and each version of a staged file has its own.
 // Thread-safe. The callbacks run under the table's mutex.
-class LockTable final : public LocalLocks {
+class LockTable {
  public:
   using WaiterId = std::uint64_t;
   // Gets 0 or an errno value, exactly once.
   using Completion = std::function<void(int error_number)>;
 
-  ~LockTable() override;
+  ~LockTable();
 
   bool has_locks(const LockedFileId& file);
   bool has_record_lock(const LockedFileId& file, std::uint64_t owner_id);
-  // Whether the owner of `lock` has any of that kind.
-  bool has_exclusive_lock(const LockedFileId& file, const FileLock& lock);
-  // From a revocation until the handle's release.
-  bool has_lost_lock(std::uint64_t handle_id);
   // As in Linux, the first range of the oldest owner. Prefers a lock whose handle has not been flushed.
   std::optional<FileLock> find_conflict(const LockedFileId& file, const FileLock& lock);
   // Calls `on_wait` if the request waits. One that may not block waits only for locks whose handles have been flushed,
   // because the kernel does not wait for the RELEASE that ends them. The caller must cancel it after a timeout.
-  // A site lock is not inserted: its `completion` gets 0 when it has no conflict here.
   void acquire_lock(const LockedFileId& file, const FileLock& lock, bool may_block, Completion completion,
                     const std::function<void(WaiterId)>& on_wait);
-  // Returns false, and changes nothing, if the lock has a conflict.
-  bool insert_site_lock(const LockedFileId& file, const FileLock& lock);
   bool is_waiting(WaiterId id);
   // For a blocking request whose owner is a process. Ends it with EDEADLK if it closes a cycle of such requests. As in
   // Linux, those of an open file description do not count, because any of its users can release its locks.
@@ -75,18 +64,12 @@ class LockTable final : public LocalLocks {
                              const std::function<void(std::uint64_t handle_id)>& visit);
   // No effect if the request has ended.
   void cancel_request(WaiterId id, int error_number);
-  // Removes the range of `lock` from its owner's locks of that kind. Returns whether they have changed.
-  bool release_range(const LockedFileId& file, const FileLock& lock);
-  // At the arrival of a FLUSH. Marks the locks that it may end as closing, and returns whether there is one.
-  bool begin_close(const LockedFileId& file, std::uint64_t handle_id, std::uint64_t owner_id);
-  // At the end of a FLUSH, which ends the record locks of `owner_id`. `process_id` is its sender, or 0 if that is
-  // unknown.
+  // Removes the range of `lock` from its owner's locks of that kind.
+  void release_range(const LockedFileId& file, const FileLock& lock);
+  // For a FLUSH, which ends the record locks of `owner_id`. `process_id` is its sender, or 0 if that is unknown.
   void record_close(const LockedFileId& file, std::uint64_t handle_id, std::uint64_t owner_id, pid_t process_id = 0);
-  // Returns whether the handle had a lock.
-  bool release_handle(const LockedFileId& file, std::uint64_t handle_id);
+  void release_handle(const LockedFileId& file, std::uint64_t handle_id);
 
-  std::vector<pb::FileLock> list_site_locks(const std::string& dataset_path) override;
-  void revoke_site_locks(const std::string& dataset_path, std::optional<std::uint64_t> inode_number) override;
 
  private:
   // The locks of one kind that one owner has of one file.
@@ -94,7 +77,6 @@ class LockTable final : public LocalLocks {
     FileLock last_lock;  // Its fields other than the range apply to all of them.
     std::set<std::uint64_t> handle_ids;
     LockRanges ranges;
-    TimePoint closing_end_time;  // Until then a close may have ended them.
   };
   struct Waiter {
     WaiterId id = 0;
@@ -108,14 +90,12 @@ class LockTable final : public LocalLocks {
   // At most one for each owner.
   std::vector<FileLock> list_conflicts(const LockedFileId& file, const FileLock& lock) const;
   bool causes_deadlock(const LockedFileId& file, const FileLock& lock) const;
-  bool erase_range(const LockedFileId& file, const FileLock& range);
+  void erase_range(const LockedFileId& file, const FileLock& range);
   void insert_lock(const LockedFileId& file, const FileLock& lock);
   void grant_waiters(const LockedFileId& file);
 
   std::mutex mutex_;
   std::map<LockedFileId, std::list<Owner>> owners_;  // The oldest first.
-  std::set<std::uint64_t> lost_handle_ids_;
-  std::atomic<bool> has_lost_handles_ = false;
   std::list<Waiter> waiters_;  // The oldest first.
   WaiterId last_waiter_id_ = 0;
 };

@@ -6,7 +6,7 @@ namespace paldera::mount {
 namespace {
 
 constexpr int kWaiting = -1;
-const LockedFileId kFile{"/b/p/d", 7};
+const LockedFileId kFile{7, "/b/p/d"};
 
 FileLock make_flock(std::uint64_t owner_id, bool is_exclusive) {
   return {.is_flock = true, .is_exclusive = is_exclusive, .owner_id = owner_id, .handle_id = owner_id};
@@ -40,7 +40,7 @@ TEST_F(LockTableTest, OnlyLocksOfOneFileAndKindConflict) {
   EXPECT_EQ(request_lock(make_flock(1, true)), 0);
   EXPECT_EQ(request_lock(make_flock(2, false)), EAGAIN);
   EXPECT_EQ(request_lock(make_record_lock(2, 0, 9)), 0);
-  EXPECT_EQ(request_lock(make_flock(3, true), false, {"/b/p/other", 7}), 0);
+  EXPECT_EQ(request_lock(make_flock(3, true), false, {7, "/b/p/other"}), 0);
 }
 
 TEST_F(LockTableTest, TwoSharedFlocksCanBothBeConverted) {
@@ -66,17 +66,6 @@ TEST_F(LockTableTest, NonBlockingRequestWaitsForTheReleaseOfAFlushedHandle) {
   EXPECT_EQ(cancelled_result, EAGAIN);
 }
 
-TEST_F(LockTableTest, ReleaseSplitsARecordLockAndAnyCloseOfItsOwnerEndsIt) {
-  EXPECT_EQ(request_lock(make_record_lock(1, 0, 29)), 0);
-  table_.release_range(kFile, make_record_lock(1, 10, 19));
-  EXPECT_EQ(table_.find_conflict(kFile, make_record_lock(2, 9, 19)).value_or(FileLock{}).last_offset, 9U);
-  EXPECT_EQ(request_lock(make_record_lock(2, 10, 19)), 0);
-  const int& result = request_lock(make_record_lock(2, 10, 20), true);
-  EXPECT_EQ(result, kWaiting);
-  table_.record_close(kFile, 100, 1);
-  EXPECT_EQ(result, 0);
-}
-
 TEST_F(LockTableTest, QueryReportsTheFirstMergedRangeOfTheOldestOwner) {
   EXPECT_EQ(request_lock(make_record_lock(1, 30, 39)), 0);
   EXPECT_EQ(request_lock(make_record_lock(2, 0, 9)), 0);
@@ -86,25 +75,15 @@ TEST_F(LockTableTest, QueryReportsTheFirstMergedRangeOfTheOldestOwner) {
   EXPECT_EQ(conflict.last_offset, 39U);
 }
 
-TEST_F(LockTableTest, SiteLockIsListedFromItsInsertionUntilItsRevocation) {
-  FileLock lock = make_flock(1, true);
-  lock.is_site_lock = true;
-  EXPECT_EQ(request_lock(lock), 0);
-  EXPECT_TRUE(table_.list_site_locks(kFile.dataset_path).empty());
-  EXPECT_TRUE(table_.insert_site_lock(kFile, lock));
-  EXPECT_FALSE(table_.insert_site_lock(kFile, make_flock(2, false)));
-  EXPECT_FALSE(table_.list_site_locks(kFile.dataset_path).at(0).is_closing());
-  EXPECT_TRUE(table_.begin_close(kFile, 1, 100));
-  EXPECT_TRUE(table_.list_site_locks(kFile.dataset_path).at(0).is_closing());
-  const int& result = request_lock(make_flock(2, true), true);
-  table_.revoke_site_locks(kFile.dataset_path, kFile.inode_number + 1);
-  EXPECT_FALSE(table_.has_lost_lock(1));
-  table_.revoke_site_locks(kFile.dataset_path, std::nullopt);
+TEST_F(LockTableTest, ReleaseSplitsARecordLockAndAnyCloseOfItsOwnerEndsIt) {
+  EXPECT_EQ(request_lock(make_record_lock(1, 0, 29)), 0);
+  table_.release_range(kFile, make_record_lock(1, 10, 19));
+  EXPECT_EQ(table_.find_conflict(kFile, make_record_lock(2, 9, 19)).value_or(FileLock{}).last_offset, 9U);
+  EXPECT_EQ(request_lock(make_record_lock(2, 10, 19)), 0);
+  const int& result = request_lock(make_record_lock(2, 10, 20), true);
+  EXPECT_EQ(result, kWaiting);
+  table_.record_close(kFile, 100, 1);
   EXPECT_EQ(result, 0);
-  EXPECT_TRUE(table_.has_lost_lock(1));
-  EXPECT_TRUE(table_.list_site_locks(kFile.dataset_path).empty());
-  table_.release_handle(kFile, 1);
-  EXPECT_FALSE(table_.has_lost_lock(1));
 }
 
 TEST_F(LockTableTest, CycleOfRecordLocksIsRefused) {

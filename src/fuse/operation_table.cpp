@@ -87,10 +87,7 @@ void add_file_operations(fuse_lowlevel_ops& table) {
     get_file_system(request).allocate_range({request, "fallocate"}, id, mode, offset + size);
   };
   table.flush = [](fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
-    FileSystem& file_system = get_file_system(request);
-    file_system.announce_close({request, "close"}, *info, [&file_system, owned_info = *info](Request close_request) {
-      file_system.flush_file(close_request, owned_info);
-    });
+    get_file_system(request).flush_file({request, "close"}, *info);
   };
   table.fsync = [](fuse_req_t request, fuse_ino_t id, int /*is_data_only*/, fuse_file_info* info) {
     get_file_system(request).synchronize_file({request, "fsync"}, id, *info);

@@ -56,7 +56,7 @@ void Request::set_pending_read(PendingReads& reads, std::uint64_t read_id) {
 bool Request::claim_reply() const { return pending_reads_ == nullptr || pending_reads_->end_read(read_id_); }
 
 void Request::reply_error_number(int error_number) const {
-  if (claim_reply()) fuse_reply_err(handle_, error_number == 0 ? success_error_number_ : error_number);
+  if (claim_reply()) fuse_reply_err(handle_, error_number);
 }
 
 void Request::reply_data(std::span<const iovec> pieces) const {

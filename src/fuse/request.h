@@ -23,9 +23,6 @@ class Request {
   // The two methods above may not be called afterwards, because `reads` can send the reply at any time.
   void set_pending_read(PendingReads& reads, std::uint64_t read_id);
 
-  // reply_error_number() and reply_status() then send `error_number` instead of success.
-  void replace_success(int error_number) { success_error_number_ = error_number; }
-
   // 0 is success.
   void reply_error_number(int error_number) const;
   void reply_data(std::span<const iovec> pieces) const;
@@ -42,7 +39,6 @@ class Request {
   const char* operation_;
   PendingReads* pending_reads_ = nullptr;
   std::uint64_t read_id_ = 0;
-  int success_error_number_ = 0;
 };
 
 }  // namespace paldera::mount

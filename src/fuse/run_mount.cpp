@@ -58,8 +58,6 @@ Status parse_mount_option(std::string_view option, MountOptions& options) {
     ASSIGN_OR_RETURN(options.umask, parse_umask(value));
   } else if (option == "private") {
     options.is_private = true;
-  } else if (option == "export") {
-    options.is_exportable = true;
   } else if (option == "allow_other" && geteuid() != 0) {
     return Error{ErrorCode::kInvalidArgument, "allow_other needs root: the mount must inspect its writers in /proc"};
   } else if (option == "suid" || option == "dev") {
@@ -105,7 +103,7 @@ Result<std::unique_ptr<mount::FileSystem>> create_file_system(EventLoop& loop, c
           .node_limit = share_bytes * thread_count / mount::NodeTable::kNodeBytes,
           .max_read_ahead_bytes = std::min(kMaxReadAheadBytes, budget.cache_bytes * thread_count / 2),
           .min_direct_file_bytes = options.min_direct_file_bytes,
-          .is_exportable = options.is_exportable});
+          .is_exportable = std::ranges::count(options.kernel_options, "ro") > 0});
 }
 
 std::vector<std::string> list_kernel_options(const MountOptions& options) {

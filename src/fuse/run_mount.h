@@ -19,8 +19,6 @@ struct MountOptions {
   std::optional<std::uint32_t> group_id;
   std::uint32_t umask = 0006;  // Of entries that were stored without owner or mode.
   bool is_private = false;     // Root's mount is otherwise open to every user, within the entries' permissions.
-  // Permits file handles, which NFS servers need, and creates files only in staging datasets.
-  bool is_exportable = false;
   std::vector<std::string> kernel_options;
 };
 

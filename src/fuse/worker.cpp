@@ -8,7 +8,6 @@ namespace {
 
 // What cannot be saved in this time was never acknowledged, and saved drafts are recovered when their leases end.
 constexpr Duration kShutdownTimeout = 20s;
-constexpr Duration kLockReleaseTimeout = 5s;
 constexpr double kSaturatedBusyFraction = 0.9;
 
 }  // namespace
@@ -43,7 +42,6 @@ void Worker::destroy_client() {
   tasks_.cancel_tasks();
   for (const std::shared_ptr<WritableFile>& file : std::exchange(open_files_, {})) file->stop_file();
   staged_readers_.clear();
-  site_locks_.reset();
   if (const std::lock_guard lock(cache_mutex_); cache_) cache_.reset();
   client_.reset();
 }
@@ -54,7 +52,6 @@ Task<Status> Worker::finish_work(bool are_files_released) {
     tasks_.spawn_task([=] { return file->abandon_file("the file system was unmounted", are_files_released); });
   }
   co_await tasks_.join_tasks();
-  if (site_locks_) co_await site_locks_->end_leases(get_clock().get_deadline(kLockReleaseTimeout));
   co_await client_->release_segments();
   co_return Status{};
 }
@@ -74,10 +71,6 @@ bool Worker::reserve_write_queue(std::uint64_t size) {
 std::optional<BufferList> Worker::find_cached_range(const StoredFile& file, std::uint64_t offset, std::uint64_t size) {
   const std::lock_guard lock(cache_mutex_);
   return cache_ ? cache_->find_range(file, offset, size) : std::nullopt;
-}
-
-SiteLocks& Worker::get_site_locks(LocalLocks& local_locks) {
-  return site_locks_ ? *site_locks_ : site_locks_.emplace(*client_, local_locks);
 }
 
 void Worker::offload_saturating_stream() {

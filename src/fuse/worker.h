@@ -4,7 +4,6 @@
 #include <map>
 #include <set>
 
-#include "client/site_locks.h"
 #include "fuse/block_cache.h"
 #include "io/core_count.h"
 #include "io/loop_thread.h"
@@ -58,8 +57,6 @@ class Worker {
   Clock& get_clock() { return get_loop().get_runtime().clock; }
   Client& get_client() { return *client_; }
   BlockCache& get_cache() { return *cache_; }
-  // Every call must pass the same `local_locks`.
-  SiteLocks& get_site_locks(LocalLocks& local_locks);
   // By FileHandle::staged_readers_key.
   std::map<std::uint64_t, StagedReaders>& get_staged_readers() { return staged_readers_; }
   // The dataset that holds the entry of `path`. The view points into the argument.
@@ -73,7 +70,6 @@ class Worker {
   const std::size_t stream_loop_count_ = count_usable_cores() >= 8 ? 3 : 0;
   LoopThread thread_{"mount-worker"};
   std::unique_ptr<Client> client_;
-  std::optional<SiteLocks> site_locks_;
   std::mutex cache_mutex_;  // Held by other threads that use the cache, and for its destruction.
   std::optional<BlockCache> cache_;
   std::set<std::shared_ptr<WritableFile>> open_files_;

@@ -9,7 +9,6 @@
 #include "metadata/service/history_checks.h"
 #include "metadata/service/list_deleted_files.h"
 #include "metadata/service/list_packed_segments.h"
-#include "metadata/service/lock_methods.h"
 #include "metadata/service/loss_backfill.h"
 #include "metadata/service/mutate_method.h"
 #include "metadata/service/pending_events.h"
@@ -76,7 +75,6 @@ class MetadataServiceImpl final : public MetadataService {
                                           std::bind_front(&PendingEventFinder::serve_request, &pending_event_finder_));
     register_method<pb::ListDatasets>(Access::kAdmin,
                                       std::bind_front(&MetadataServiceImpl::serve_dataset_listing, this));
-    register_method<pb::UpdateLocks>(Access::kAnyKey, serve_update_locks);
     register_method<pb::BackfillLostFiles>(Access::kServer, serve_backfill_lost_files);
     register_method<pb::GetDirectoryAccess>(Access::kServer, serve_get_directory_access);
     register_method<pb::ListReusableFiles>(Access::kServer, serve_list_reusable_files);
@@ -116,9 +114,9 @@ class MetadataServiceImpl final : public MetadataService {
       // This request becomes part of a command, which every replica must be able to parse.
       if constexpr (std::is_same_v<Method, pb::ReleaseSegment>) request.DiscardUnknownFields();
       std::optional<RequestKind> kind;
-      // Recovery commands use the admin methods. An open file keeps its draft and its locks.
+      // Recovery commands use the admin methods. An open file keeps its draft.
       if (access == Access::kAnyKey && !std::is_same_v<Method, pb::RenewDrafts> &&
-          !std::is_same_v<Method, pb::ReportOpenDrafts> && !std::is_same_v<Method, pb::UpdateLocks>) {
+          !std::is_same_v<Method, pb::ReportOpenDrafts>) {
         const bool is_write = std::is_same_v<Method, pb::OpenSegment> || std::is_same_v<Method, pb::ExtendSegment> ||
                               std::is_same_v<Method, pb::ReleaseSegment>;
         kind = is_write ? RequestKind::kWrite : RequestKind::kRead;

@@ -1,4 +1,4 @@
-"""Only a mount with `-o export` has the file handles that an NFS server needs."""
+"""Only a read-only mount has the file handles that an NFS server needs."""
 
 import ctypes
 import errno
@@ -36,26 +36,12 @@ def read_by_file_handle(mount, handle):
         os.close(root_descriptor)
 
 
-def test_default_mount_has_no_file_handles(shared_cluster):
+def test_writable_mount_has_no_file_handles(shared_cluster):
     with open_mount(shared_cluster) as mount:
         dataset = mount.create_dataset()
         for path in (mount.root, dataset):
             with expect_error(errno.EOPNOTSUPP):
                 get_file_handle(path)
-
-
-def test_exported_mount_creates_files_only_in_staging_datasets(shared_cluster):
-    with open_mount(shared_cluster, "-o", "export") as mount:
-        dataset = mount.create_dataset()
-        with expect_error(errno.EACCES):
-            (dataset / "frame").write_bytes(b"content")
-        with expect_error(errno.EACCES):
-            os.mknod(dataset / "frame")
-        assert not list(dataset.iterdir())
-        staging_dataset = dataset.with_name("analysis")
-        shared_cluster.run_command("stage", mount.get_store_path(staging_dataset))
-        (staging_dataset / "table").write_bytes(b"content")
-        assert shared_cluster.get_bytes(mount.get_store_path(staging_dataset / "table")) == b"content"
 
 
 def test_file_handle_of_an_earlier_mount_is_stale(shared_cluster):
@@ -64,9 +50,9 @@ def test_file_handle_of_an_earlier_mount_is_stale(shared_cluster):
     for name in ("first", "second"):
         shared_cluster.put_bytes(f"{dataset_path}/{name}", name.encode())
     # Each open file keeps its inode in the kernel's cache, and both get the same node id.
-    with open_mount(shared_cluster, "-o", "export") as mount, open(mount.get_path(f"{dataset_path}/first")) as file:
+    with open_mount(shared_cluster, "-o", "ro") as mount, open(mount.get_path(f"{dataset_path}/first")) as file:
         handle = get_file_handle(os.fsencode(file.name))
         assert read_by_file_handle(mount, handle) == b"first"
-    with open_mount(shared_cluster, "-o", "export") as mount, open(mount.get_path(f"{dataset_path}/second")):
+    with open_mount(shared_cluster, "-o", "ro") as mount, open(mount.get_path(f"{dataset_path}/second")):
         with expect_error(errno.ESTALE):
             read_by_file_handle(mount, handle)

@@ -1,4 +1,4 @@
-"""File locks behave as on a local disk, also between mounts. tests/simulation/site_lock_test.cpp has the faults."""
+"""Record locks of processes and of open file descriptions behave on the mount as on a local disk."""
 
 import errno
 import fcntl
@@ -13,10 +13,9 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from cli_helpers import make_dataset_path
-from local_cluster import make_environment, make_key_variables, pause_servers, wait_until
+from local_cluster import pause_servers
 from local_mount import open_mount
-from mount_helpers import expect_error, requires_fuse
+from mount_helpers import requires_fuse
 
 pytestmark = requires_fuse
 
@@ -39,24 +38,6 @@ except OSError as error:
 def mount(shared_cluster):
     with open_mount(shared_cluster) as opened_mount:
         yield opened_mount
-
-
-@pytest.fixture(scope="module")
-def other_mount(shared_cluster):
-    with open_mount(shared_cluster) as opened_mount:
-        yield opened_mount
-
-
-def create_staging_dataset(cluster):
-    dataset_path = make_dataset_path()
-    cluster.run_command("stage", dataset_path)
-    return dataset_path
-
-
-def create_staged_file(cluster, content=b""):
-    store_path = f"{create_staging_dataset(cluster)}/file"
-    cluster.put_bytes(store_path, content)
-    return store_path
 
 
 def query_lock(file, offset=0):
@@ -122,7 +103,7 @@ def test_query_omits_the_lock_of_a_closed_descriptor(single_site_cluster):
 def test_lock_request_does_not_fail_the_reads_of_the_holder(single_site_cluster, open_flags):
     content, buffer = os.urandom(8 * MIB), mmap.mmap(-1, MIB)
     with open_mount(single_site_cluster) as mount, ThreadPoolExecutor(1) as pool:
-        path = mount.get_path(f"{create_staging_dataset(single_site_cluster)}/file")
+        path = mount.create_dataset() / "file"
         single_site_cluster.put_bytes(mount.get_store_path(path), content)
         with open(os.open(path, os.O_RDONLY | open_flags), "rb") as holder, open(path, "rb") as other:
             fcntl.flock(holder, fcntl.LOCK_SH)
@@ -147,92 +128,3 @@ def test_query_reports_merged_ranges_as_a_local_disk_does(mount, tmp_path):
         return results
 
     assert query_after_each_change(mount.create_dataset() / "file") == query_after_each_change(tmp_path / "file")
-
-
-def test_flock_excludes_another_mount(shared_cluster, mount, other_mount):
-    store_path = create_staged_file(shared_cluster)
-    with open(other_mount.get_path(store_path)) as other, ThreadPoolExecutor(1) as pool:
-        with open(mount.get_path(store_path)) as holder:
-            fcntl.flock(holder, fcntl.LOCK_EX)
-            with expect_error(errno.EAGAIN):
-                fcntl.flock(other, fcntl.LOCK_SH | fcntl.LOCK_NB)
-            fcntl.flock(holder, fcntl.LOCK_SH)
-            fcntl.flock(other, fcntl.LOCK_SH | fcntl.LOCK_NB)
-            with expect_error(errno.EAGAIN):
-                fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            # The command is interrupted by its own timer, and exits with 1.
-            command = ["flock", "--exclusive", "--timeout", "0.2", other.name, "true"]
-            assert subprocess.run(command, timeout=60).returncode == 1
-            request = pool.submit(fcntl.flock, other, fcntl.LOCK_EX)
-        request.result(timeout=60)
-
-
-def test_record_lock_excludes_another_mount_and_its_release_saves_the_writes(shared_cluster, mount, other_mount):
-    store_path = create_staged_file(shared_cluster)
-    with open(mount.get_path(store_path), "r+b", buffering=0) as holder:
-        for offset in (10, 20):
-            fcntl.lockf(holder, fcntl.LOCK_EX, 10, offset)
-        with open(other_mount.get_path(store_path), "rb") as other:
-            assert query_lock(other) == (fcntl.F_WRLCK, 10, 20)
-            fcntl.lockf(other, fcntl.LOCK_SH | fcntl.LOCK_NB, 10, 30)
-            with expect_error(errno.EAGAIN):
-                fcntl.lockf(other, fcntl.LOCK_SH | fcntl.LOCK_NB, 10, 29)
-            holder.write(b"content")
-            fcntl.lockf(holder, fcntl.LOCK_UN)
-            fcntl.lockf(other, fcntl.LOCK_SH | fcntl.LOCK_NB)
-            assert other_mount.get_path(store_path).read_bytes() == b"content"
-
-
-def test_counter_under_flock_loses_no_increment(shared_cluster, mount, other_mount):
-    counter_path = create_staged_file(shared_cluster, b"0")
-    shared_cluster.put_bytes(f"{counter_path}.lock", b"")
-
-    def increment_counter(host_mount):
-        path = host_mount.get_path(counter_path)
-        for _ in range(15):
-            with open(f"{path}.lock") as lock_file:
-                fcntl.flock(lock_file, fcntl.LOCK_EX)
-                path.write_text(str(int(path.read_text()) + 1))
-
-    with ThreadPoolExecutor(4) as pool:
-        list(pool.map(increment_counter, [mount, other_mount] * 2, timeout=120))
-    assert shared_cluster.get_bytes(counter_path) == b"60"
-
-
-def test_lock_of_a_read_key_yields_to_a_writer_and_its_holder_gets_an_error(shared_cluster, mount):
-    def has_lost_lock(descriptor):
-        try:
-            os.fsync(descriptor)
-        except OSError as error:
-            return error.errno == errno.EIO
-        return False
-
-    store_path = create_staged_file(shared_cluster, b"content")
-    key = shared_cluster.run_json_command("key", "create", "--read", os.path.dirname(store_path))
-    with open_mount(shared_cluster, env=make_environment(make_key_variables(key))) as reader_mount:
-        descriptor = os.open(reader_mount.get_path(store_path), os.O_RDONLY)
-        with expect_error(errno.ENOLCK):
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
-        fcntl.flock(descriptor, fcntl.LOCK_SH)
-        with open(mount.get_path(store_path), "r+b") as writer:
-            fcntl.flock(writer, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        wait_until(lambda: has_lost_lock(descriptor), "the reader has lost its lock")
-        with expect_error(errno.EIO):
-            os.read(descriptor, 1)
-        with expect_error(errno.EIO):
-            fcntl.flock(descriptor, fcntl.LOCK_UN)
-        with expect_error(errno.EIO):
-            os.close(descriptor)
-        assert reader_mount.get_path(store_path).read_bytes() == b"content"
-
-
-def test_locks_of_ordinary_files_need_no_server(single_site_cluster):
-    with open_mount(single_site_cluster) as mount:
-        dataset = mount.create_dataset()
-        (dataset / "closed").write_bytes(b"content")
-        with open(dataset / "open", "wb") as writer, open(dataset / "closed", "rb") as reader:
-            with pause_servers(single_site_cluster.get_servers()):
-                fcntl.flock(writer, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                fcntl.flock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
-                with expect_error(errno.ENOLCK):
-                    fcntl.flock(reader, fcntl.LOCK_EX)

@@ -3,7 +3,6 @@
 #include "base/log.h"
 #include "metadata/service/draft_leases.h"
 #include "metadata/service/list_deleted_files.h"
-#include "metadata/service/lock_methods.h"
 #include "metadata/service/move_targets.h"
 #include "metadata/service/open_segment_limits.h"
 #include "metadata/service/open_segment_pressure.h"
@@ -59,7 +58,6 @@ class ShardMaintenance {
     jobs.spawn_task(repeat_job(kCollectionPeriod, &ShardMaintenance::collect_discarded_lists));
     jobs.spawn_task(repeat_job(kCollectionPeriod, &ShardMaintenance::remove_dead_segments));
     jobs.spawn_task(repeat_job(kLeasePeriod, &ShardMaintenance::expire_drafts));
-    jobs.spawn_task(repeat_job(kLeasePeriod, &ShardMaintenance::expire_locks));
     jobs.spawn_task(repeat_job(kLeasePeriod, &ShardMaintenance::complete_removals));
     jobs.spawn_task(repeat_job(kClockPeriod, &ShardMaintenance::record_clock));
     jobs.spawn_task(repeat_job(kTrimPeriod, &ShardMaintenance::trim_removed_datasets));
@@ -322,14 +320,6 @@ class ShardMaintenance {
     return submit_operations(std::move(operations));
   }
 
-  // Holders could not renew while this process was paused, so they then get some time.
-  Task<Status> expire_locks() {
-    const TimePoint now = session_.get_clock().get_time();
-    if (now - std::exchange(lock_check_time_, now) > 3 * kLeasePeriod) lock_grace_end_time_ = now + 4 * kLeasePeriod;
-    if (now < lock_grace_end_time_) co_return Status{};
-    co_return co_await expire_lock_holders(session_, get_deadline());
-  }
-
   Task<Status> resume_finishes() {
     return visit_whole_table(Table::kFinishingDataset, &ShardMaintenance::finish_datasets);
   }
@@ -353,8 +343,6 @@ class ShardMaintenance {
   DatasetLifecycle& lifecycle_;
   DraftLeases leases_{session_};
   const TimePoint start_time_ = session_.get_clock().get_time();
-  TimePoint lock_check_time_ = start_time_;
-  TimePoint lock_grace_end_time_;
   // No key appears before these, so erased keys, which the store skips one by one, are not scanned again.
   std::string expiry_cursor_;
   std::string retention_cursor_;

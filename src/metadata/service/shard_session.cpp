@@ -44,11 +44,6 @@ ShardSession::ShardSession(Runtime runtime, ServerId server_id, ClusterView& vie
     }
     return true;
   });
-  scan_prefix(get_state(), make_key(Table::kLockHolder), {}, [&](std::string_view key, std::string_view) {
-    const std::uint64_t holder_id = take_key_integer(key);
-    lock_holders.add_holder({std::string(key), holder_id}, {.is_registered = true, .renewal_time = start_time_});
-    return true;
-  });
 }
 
 pb::SiteRole ShardSession::get_role() const {

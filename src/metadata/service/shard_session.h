@@ -15,7 +15,6 @@
 #include "metadata/service/diverged_backlog.h"
 #include "metadata/service/draft_usage.h"
 #include "metadata/service/follower_pacer.h"
-#include "metadata/service/lock_holders.h"
 #include "metadata/service/proposal_usage.h"
 #include "metadata/service/read_scheduler.h"
 #include "metadata/service/sealed_drafts.h"
@@ -133,7 +132,6 @@ class ShardSession {
   std::map<std::uint64_t, EntryAudit> entry_audits;  // By dataset id.
   // Those that have lost dataset records. Unset until audit_dataset_entries() first needs them.
   std::optional<std::set<std::string, std::less<>>> truncated_beamlines;
-  LockHolders lock_holders;
   EventCursor loss_backfill_cursor;
   FollowerPacer follower_pacer;
   ProposalUsageCache proposal_usage;

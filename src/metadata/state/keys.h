@@ -46,7 +46,6 @@ enum class Table : char {
   kRemovedDataset = 'r',    // dataset path, if it is removed and its last event is not a trimmed one
   kRetiredDataset = 'g',    // dataset id before a trim, or former tree id -> the last of its keys that was erased
   kRemovedSegments = 'k',   // last serial number -> SegmentRange
-  kLockHolder = 'l',        // holder id, dataset path, if the holder may have file locks there
   kReportSerial = 'J',      // server id -> ReportChunks.Response
   kRequest = 'Q',           // client id xor key id, request serial / 16 -> RequestGroup
   kExpiry = 'T',            // shard clock, serial -> ExpiryRecord

@@ -86,11 +86,6 @@ void end_retention(ShardUpdate& update, std::string_view key) {
   writer.purge_file(std::move(event), std::move(*file));
 }
 
-void set_lock_holder(ShardUpdate& update, const pb::Operation::SetLockHolder& operation) {
-  const std::string key = make_key(Table::kLockHolder, operation.holder_id(), operation.dataset_path());
-  operation.is_registered() ? update.put_marker(key) : update.erase_key(key);
-}
-
 Status store_segment(Result<pb::Segment> segment, pb::OperationOutcome& outcome) {
   ASSIGN_OR_RETURN(*outcome.mutable_segment(), std::move(segment));
   return {};
@@ -162,9 +157,6 @@ Status apply_operation(ShardUpdate& update, const pb::Operation& operation, pb::
       break;
     case pb::Operation::kEndRetirement:
       end_retirement(update, operation.end_retirement());
-      break;
-    case pb::Operation::kSetLockHolder:
-      set_lock_holder(update, operation.set_lock_holder());
       break;
     case pb::Operation::kBackfillLostFile:
       backfill_lost_file(update, operation.backfill_lost_file());
