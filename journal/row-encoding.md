@@ -33,16 +33,6 @@ Small pieces were expected to be the gain. By themselves they gained nothing mea
 came from the order. The likely cause, not confirmed with counters: the checksum loads one stream at a time at 20 GB/s,
 while the encoder stalls on ten at once.
 
-## One kernel with GFNI
-
-ISA-L 2.30 has no GFNI kernel. On a processor with AVX-512, GFNI and VPCLMULQDQ, `erasure/fused_encoder.cpp` loads each data
-byte once: it folds 256 bytes of a cell into that cell's checksum, and multiplies them into parity that stays in registers.
-It takes codes up to 32+4 and cells from 1 KiB. The passes above do everything else, including the last bytes of a cell, and
-a test compares the two.
-
-On one core of a Xeon (model 207), in one run, a 2 MiB row takes 163 µs in cache and 235 µs from DRAM, where one checksum
-pass alone takes 248 µs. Memory therefore bounds it. [In ingest](where-the-time-goes.md#changes) it halves the cost of encoding.
-
 ## Not tried
 
-The same with AVX2, for Zen 3, where encoding takes 8% of ingest's CPU time. Decoding still uses ISA-L.
+ISA-L 2.30 has no GFNI kernel. Encoding is now about 0.13 CPU s/GB, against about 0.5 s/GB for one loopback TCP hop.

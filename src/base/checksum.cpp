@@ -6,8 +6,6 @@
 #include <algorithm>
 #include <array>
 
-#include "base/checksum_folding.h"
-
 #ifdef __x86_64__
 #include <immintrin.h>
 #endif
@@ -15,14 +13,15 @@
 namespace paldera {
 namespace {
 
-using crc64::kOne;
-using crc64::kPolynomial;
+// Polynomials over GF(2) are bit-reflected: bit 63 is the coefficient of x^0.
+constexpr std::uint64_t kPolynomial = 0xc96c5795d7870f42;
+constexpr std::uint64_t kOne = std::uint64_t{1} << 63;
 
 constexpr std::uint64_t multiply_polynomials(std::uint64_t left, std::uint64_t right) {
   std::uint64_t product = 0;
   for (; left != 0; left <<= 1) {
     product ^= right & (0 - (left >> 63));
-    right = crc64::multiply_by_x(right);
+    right = (right >> 1) ^ (kPolynomial & (0 - (right & 1)));
   }
   return product;
 }
@@ -62,11 +61,19 @@ constexpr std::size_t kMinFoldedBytes = 1024;
 constexpr std::size_t kPrefetchDistanceBytes = 1024;
 constexpr std::size_t kCacheLineBytes = 64;
 
+// Returns x^exponent.
+constexpr std::int64_t compute_power(std::size_t exponent) {
+  std::uint64_t power = kOne;
+  for (; exponent > 0; --exponent) power = multiply_polynomials(kOne >> 1, power);
+  return static_cast<std::int64_t>(power);
+}
+
 // Multiplies each 128-bit lane by x^(8 * kFoldBytes) and adds the next block, which keeps the remainder. The library
 // then reduces the last block.
 __attribute__((target("avx2,vpclmulqdq"))) Checksum compute_by_folding(ByteSpan bytes, Checksum prefix_checksum) {
-  constexpr std::int64_t kLowFactor = crc64::kLowFoldFactor<kFoldBytes>;
-  constexpr std::int64_t kHighFactor = crc64::kHighFoldFactor<kFoldBytes>;
+  // The product of two reflected polynomials has an extra factor of x.
+  constexpr std::int64_t kLowFactor = compute_power(8 * kFoldBytes + 63);
+  constexpr std::int64_t kHighFactor = compute_power(8 * kFoldBytes - 1);
   const __m256i factors = _mm256_set_epi64x(kHighFactor, kLowFactor, kHighFactor, kLowFactor);
   const auto* input = reinterpret_cast<const __m256i_u*>(bytes.data());
   __m256i sums[kVectorCount];

@@ -49,9 +49,7 @@ ErasureCode::ErasureCode(std::uint32_t data_count, std::uint32_t parity_count)
   CHECK(data_count > 0 && parity_count > 0 && get_total_count() <= kMaxTotalCount);
   matrix_.resize(std::size_t{get_total_count()} * data_count);
   gf_gen_cauchy1_matrix(matrix_.data(), static_cast<int>(get_total_count()), static_cast<int>(data_count));
-  const std::span parity_rows = std::span(matrix_).subspan(std::size_t{data_count} * data_count);
-  encode_tables_ = expand_coefficients(parity_rows, data_count);
-  fused_encoder_ = FusedEncoder(parity_rows, data_count);
+  encode_tables_ = expand_coefficients(std::span(matrix_).subspan(std::size_t{data_count} * data_count), data_count);
 }
 
 BufferList ErasureCode::encode_parity(const BufferList& data_cells, std::vector<Checksum>* checksums) const {
@@ -59,12 +57,8 @@ BufferList ErasureCode::encode_parity(const BufferList& data_cells, std::vector<
   const std::size_t cell_size = data_cells.front().size();
   for (const Buffer& cell : data_cells) CHECK(cell.size() == cell_size);
   BufferList parity_cells = allocate_cells(parity_count_, cell_size);
-  std::size_t offset = 0;
-  if (checksums != nullptr) {
-    checksums->assign(get_total_count(), 0);
-    offset = fused_encoder_.encode_prefix(data_cells, parity_cells, *checksums);
-  }
-  for (; offset < cell_size; offset += kPieceBytes) {
+  if (checksums != nullptr) checksums->assign(get_total_count(), 0);
+  for (std::size_t offset = 0; offset < cell_size; offset += kPieceBytes) {
     const std::size_t size = std::min(kPieceBytes, cell_size - offset);
     const auto update_checksums = [&](const BufferList& cells, std::size_t first_index) {
       for (std::size_t index = 0; checksums != nullptr && index < cells.size(); ++index) {

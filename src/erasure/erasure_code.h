@@ -6,7 +6,6 @@
 #include "base/buffer.h"
 #include "base/checksum.h"
 #include "base/result.h"
-#include "erasure/fused_encoder.h"
 
 namespace paldera {
 
@@ -32,7 +31,6 @@ class ErasureCode {
   std::uint32_t parity_count_;
   std::vector<std::uint8_t> matrix_;
   std::vector<std::uint8_t> encode_tables_;
-  FusedEncoder fused_encoder_;
 };
 
 }  // namespace paldera

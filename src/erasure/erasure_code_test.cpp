@@ -64,30 +64,6 @@ TEST(RowLayout, AnyKCellsOfAnyRowYieldItsBytesAndChecksums) {
   }));
 }
 
-// Without checksums, ISA-L computes all parity. With them, the fused encoder computes a prefix where it can run.
-TEST(ErasureCode, ParityAndChecksumsMatchSeparatePassesAtEveryLimitOfTheFusedEncoder) {
-  for (const std::uint32_t data_count : {1, 2, 10, 32, 33}) {
-    for (const std::uint32_t parity_count : {1, 2, 3, 4, 5}) {
-      const ErasureCode code(data_count, parity_count);
-      for (const std::size_t cell_size : {1023, 1024, 1025, 1279, 1280, 1311, 20'972}) {
-        SCOPED_TRACE(fmt::format("code={}+{} cell_size={}", data_count, parity_count, cell_size));
-        BufferList cells;
-        for (std::size_t index = 0; index < data_count; ++index) {
-          cells.push_back(generate_buffer(index, index + cell_size).get_slice(index, cell_size));
-        }
-        std::vector<Checksum> checksums;
-        const BufferList parity = code.encode_parity(cells, &checksums);
-        const BufferList expected_parity = code.encode_parity(cells);
-        ASSERT_EQ(concatenate_buffers(parity).as_string_view(), concatenate_buffers(expected_parity).as_string_view());
-        cells.insert(cells.end(), parity.begin(), parity.end());
-        for (std::size_t index = 0; index < cells.size(); ++index) {
-          ASSERT_EQ(checksums.at(index), compute_checksum(cells[index])) << index;
-        }
-      }
-    }
-  }
-}
-
 // Repair decodes ranges of chunks without knowing where the rows are.
 TEST(RowLayout, ConcatenatedRowsFormOneCodeword) {
   const ErasureCode code(3, 3);
