@@ -75,8 +75,7 @@ Task<Status> download_file(EventLoop& loop, TransferPool& pool, FileReader& read
       RETURN_IF_ERROR(complete_file->check_name_collision());
       RETURN_IF_ERROR(directory.set_aside(local_path));
     }
-    RETURN_IF_ERROR(complete_file->publish_file(entry.attributes()));
-    return item.preserves_attributes ? directory.preserve_attributes(local_path, entry.attributes()) : Status{};
+    return complete_file->publish_file(entry.attributes());
   }));
   pool.count_file();
   co_return Status{};
@@ -90,10 +89,8 @@ Task<Status> download_missing_file(Session& session, TransferPool& pool, OutputD
                directory.has_content(item.local_path, item.content);
       })) {
     if (item.attributes.ByteSizeLong() > 0) {
-      CO_RETURN_IF_ERROR(co_await loop.run_blocking([=]() -> Status {
-        RETURN_IF_ERROR(directory.set_attributes(item.local_path, item.attributes));
-        return item.preserves_attributes ? directory.preserve_attributes(item.local_path, item.attributes) : Status{};
-      }));
+      CO_RETURN_IF_ERROR(
+          co_await loop.run_blocking([=] { return directory.set_attributes(item.local_path, item.attributes); }));
     }
     pool.count_skipped_file();
     co_return Status{};

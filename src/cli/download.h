@@ -18,9 +18,8 @@ struct DownloadItem {
   std::string store_path;  // For messages.
   std::string local_path;
   std::int64_t creation_unix_ns = 0;
-  bool keeps_superseded = false;      // Other content at `local_path` is set aside instead of replaced.
-  pb::Attributes attributes = {};     // Applied if the download is skipped.
-  bool preserves_attributes = false;  // See OutputDirectory::preserve_attributes().
+  bool keeps_superseded = false;   // Other content at `local_path` is set aside instead of replaced.
+  pb::Attributes attributes = {};  // Applied if the download is skipped.
 };
 
 // Copies the file of `reader` to item.local_path in `directory`, whole or not at all, and counts it in `pool`.

@@ -21,7 +21,7 @@ class FileAttributesTest : public testing::Test {
   pb::Attributes read_attributes() const {
     struct stat status{};
     EXPECT_EQ(fstat(file_.get(), &status), 0);
-    return require_value(read_source_attributes("file", file_.get(), status, false));
+    return require_value(read_source_attributes("file", file_.get(), status));
   }
 
   TemporaryDirectory temporary_;

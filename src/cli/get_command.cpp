@@ -22,7 +22,6 @@ struct GetOptions {
   bool is_recursive = false;
   bool refuses_redirect = false;
   bool accepts_prefix = false;
-  bool preserves_attributes = false;
 };
 
 Task<Status> stream_to_descriptor(Session& session, TransferPool& pool, FileReader& reader, int descriptor) {
@@ -89,21 +88,19 @@ Task<Status> download_single_file(Session& session, TransferPool& pool, const Ge
       OutputDirectory::open_root(target.has_parent_path() ? target.parent_path() : ".", has_trailing_slash));
   const DownloadItem item{
       .dataset_path = std::string(get_entry_dataset(session.get_reader().get_settings(), options.store_path)),
-      .local_path = target.filename(),
-      .preserves_attributes = options.preserves_attributes};
+      .local_path = target.filename()};
   co_return co_await download_file(loop, pool, *reader, directory, item);
 }
 
 class TreeDownloader {
  public:
   TreeDownloader(Session& session, TransferPool& pool, CompleteWalk& walk, OutputDirectory directory,
-                 std::string store_root, bool preserves_attributes)
+                 std::string store_root)
       : session_(session),
         pool_(pool),
         walk_(walk),
         directory_(std::move(directory)),
-        store_root_(std::move(store_root)),
-        preserves_attributes_(preserves_attributes) {}
+        store_root_(std::move(store_root)) {}
 
   // The mode applies from the start, so that a private tree is never exposed and a repeated command recognizes its
   // root.
@@ -121,10 +118,8 @@ class TreeDownloader {
     // Last and deepest first, because writing into a directory changes its time, and its mode may forbid writing.
     for (; !directory_attributes_.empty(); directory_attributes_.pop_back()) {
       session_.report_status(
-          co_await session_.get_loop().run_blocking([directory = directory_, change = directory_attributes_.back(),
-                                                     preserves = preserves_attributes_]() -> Status {
-            RETURN_IF_ERROR(directory.set_attributes(change.first, change.second));
-            return preserves ? directory.preserve_attributes(change.first, change.second) : Status{};
+          co_await session_.get_loop().run_blocking([directory = directory_, change = directory_attributes_.back()] {
+            return directory.set_attributes(change.first, change.second);
           }));
     }
     co_return status;
@@ -153,18 +148,15 @@ class TreeDownloader {
                         .store_path = entry.path(),
                         .local_path = local_path,
                         .creation_unix_ns = entry.creation_unix_ns(),
-                        .attributes = entry.attributes(),
-                        .preserves_attributes = preserves_attributes_};
+                        .attributes = entry.attributes()};
       co_await pool_.start_transfer(entry.size(), download_listed_file(std::move(item)));
       co_return Status{};
     }
     const bool is_directory = entry.type() == pb::ENTRY_TYPE_DIRECTORY;
-    const Status status = co_await session_.get_loop().run_blocking(
-        [=, directory = directory_, preserves = preserves_attributes_]() -> Status {
-          if (is_directory) return directory.make_directory(local_path, entry.attributes());
-          RETURN_IF_ERROR(directory.make_symlink(local_path, entry.symlink_target(), entry.attributes()));
-          return preserves ? directory.preserve_attributes(local_path, entry.attributes()) : Status{};
-        });
+    const Status status = co_await session_.get_loop().run_blocking([=, directory = directory_] {
+      return is_directory ? directory.make_directory(local_path, entry.attributes())
+                          : directory.make_symlink(local_path, entry.symlink_target(), entry.attributes());
+    });
     session_.report_status(status);
     if (is_directory && !status.is_ok()) failed_directory_ = entry.path();
     if (is_directory && status.is_ok()) directory_attributes_.emplace_back(local_path, entry.attributes());
@@ -176,7 +168,6 @@ class TreeDownloader {
   CompleteWalk& walk_;
   OutputDirectory directory_;
   std::string store_root_;
-  bool preserves_attributes_;
   std::optional<std::string> failed_directory_;
   std::vector<std::pair<std::string, pb::Attributes>> directory_attributes_;
 };
@@ -207,8 +198,7 @@ Task<Status> download_path(Session& session, TransferPool& pool, CompleteWalk& w
     CO_RETURN_IF_ERROR(directory.make_directory(name));
     CO_ASSIGN_OR_RETURN(directory, directory.open_subdirectory(name));
   }
-  TreeDownloader downloader(session, pool, walk, std::move(directory), options.store_path,
-                            options.preserves_attributes);
+  TreeDownloader downloader(session, pool, walk, std::move(directory), options.store_path);
   if (changes_root) CO_RETURN_IF_ERROR(downloader.adopt_root(entry->attributes()));
   co_return co_await downloader.download_tree();
 }
@@ -239,8 +229,6 @@ void add_get_command(Command parent) {
   command.add_argument("PATH", "Store path", store_parsed(options.store_path, normalize_path));
   command.add_argument("LOCAL", "Local path ('-' is standard output)", store_text(options.local_path));
   command.add_flag("-r,--recursive", "Download a directory with everything below it", options.is_recursive);
-  command.add_flag("--preserve", "Also set the stored owners, access times and user.* extended attributes",
-                   options.preserves_attributes);
   command.add_flag("--no-redirect", "At the replica site, exit with 4 instead of reading from the primary",
                    options.refuses_redirect);
   add_prefix_flag(command, options.accepts_prefix);

@@ -18,7 +18,6 @@
 #include "base/path.h"
 #include "base/timespec.h"
 #include "base/units.h"
-#include "cli/file_attributes.h"
 #include "cli/name_collision.h"
 
 namespace paldera {
@@ -431,11 +430,6 @@ Status OutputDirectory::set_attributes(const std::string& path, const pb::Attrib
     return make_system_error(errno, get_display_path(path));
   }
   return {};
-}
-
-Status OutputDirectory::preserve_attributes(const std::string& path, const pb::Attributes& attributes) const {
-  ASSIGN_OR_RETURN(const Location location, resolve_path(path, false));
-  return apply_preserved_attributes(location.directory.get(), location.name, attributes, get_display_path(path));
 }
 
 Status OutputDirectory::rename_entry(const std::string& old_path, const std::string& new_path) const {

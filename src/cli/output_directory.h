@@ -101,8 +101,6 @@ class OutputDirectory {
   Result<std::optional<mode_t>> find_file_type(const std::string& path) const;
   // Applies the permission bits and the modification time, where they are set.
   Status set_attributes(const std::string& path, const pb::Attributes& attributes) const;
-  // Applies the owner, the access time and the extended attributes, where they are set.
-  Status preserve_attributes(const std::string& path, const pb::Attributes& attributes) const;
   Status rename_entry(const std::string& old_path, const std::string& new_path) const;
   // Nothing unless `path` is a symbolic link.
   std::optional<std::string> find_link_target(const std::string& path) const;

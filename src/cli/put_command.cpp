@@ -15,7 +15,6 @@ constexpr std::size_t kMaxOrderedFileCount = 1000;
 struct PutOptions {
   std::vector<std::string> arguments;
   bool is_recursive = false;
-  bool preserves_attributes = false;
 };
 
 // Returns the store path of `local_path` inside `directory`. As for cp, "dir/." names the contents of dir.
@@ -57,7 +56,7 @@ Task<Status> run_put(Session& session, const PutOptions& options) {
   CO_RETURN_IF_ERROR(normalize_path(options.arguments.back()));
   CO_RETURN_IF_ERROR(co_await session.connect_client());
   const std::size_t source_count = options.arguments.size() - 1;
-  Uploader uploader(session, source_count > 1, options.preserves_attributes);
+  Uploader uploader(session, source_count > 1);
   for (const std::string& local_path : std::span(options.arguments).first(source_count)) {
     Result<UploadItem> item = co_await resolve_argument(session.get_client(), options, local_path);
     session.report_status(to_status(item));
@@ -75,8 +74,6 @@ void add_put_command(Command parent) {
   command.add_repeated_argument("LOCAL_AND_PATH", "Local files ('-' is standard input), then the store path", 2,
                                 append_text(options.arguments));
   command.add_flag("-r,--recursive", "Store directories with everything below them", options.is_recursive);
-  command.add_flag("--preserve", "Also store owners, access times and user.* extended attributes",
-                   options.preserves_attributes);
   command.set_footer(
       "A store path that ends in '/' is a directory to store into. Parents are created.\n"
       "Repeating the command skips the files that are already stored; other bytes for a stored file fail.\n\n"

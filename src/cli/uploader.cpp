@@ -20,13 +20,13 @@ constexpr std::size_t kStatusBatchSize = 512;
 constexpr std::size_t kReadAheadBlockCount = 4;
 
 // For a directory or a symbolic link.
-Result<pb::Attributes> read_item_attributes(const UploadItem& item, bool preserves_attributes) {
+Result<pb::Attributes> read_item_attributes(const UploadItem& item) {
   FileDescriptor directory;
   if (S_ISDIR(item.status.st_mode)) {
     directory = FileDescriptor(open(item.local_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (!directory.is_open()) return make_system_error(errno, item.local_path);
   }
-  return read_source_attributes(item.local_path, directory.get(), item.status, preserves_attributes);
+  return read_source_attributes(item.local_path, directory.get(), item.status);
 }
 
 Result<std::vector<std::string>> read_sorted_names(const std::string& directory) {
@@ -95,13 +95,13 @@ Result<bool> have_equal_content(const UploadItem& left, const UploadItem& right)
   return left_file->is_at_end() && right_file->is_at_end();
 }
 
-Result<OpenedSource> open_source(const std::string& path, bool preserves_attributes = false) {
+Result<OpenedSource> open_source(const std::string& path) {
   OpenedSource source;
   ASSIGN_OR_RETURN(source.file, LocalSourceFile::open_path(path));
   source.file->detect_mapped_writes();
   if (S_ISREG(source.file->get_status().st_mode)) {
     ASSIGN_OR_RETURN(source.attributes, read_source_attributes(path, source.file->get_descriptor(),
-                                                               source.file->get_status(), preserves_attributes));
+                                                               source.file->get_status()));
     ASSIGN_OR_RETURN(source.first_block, source.file->read_block());
   }
   return source;
@@ -183,12 +183,6 @@ Task<void> Uploader::start_upload(UploadItem item, bool is_ordered) {
 Task<JsonObject> Uploader::join_uploads() {
   co_await directory_tasks_.join_tasks();
   co_await pool_.join_transfers();
-  // Last, because each new entry changes the time of its directory.
-  for (const auto& [path, time_unix_ns] : directory_times_) {
-    pb::Attributes change;
-    change.set_modification_unix_ns(time_unix_ns);
-    session_.report_status(add_path_context(to_status(co_await client_.set_attributes(path, change)), path));
-  }
   co_return pool_.get_summary();
 }
 
@@ -212,11 +206,8 @@ Task<void> Uploader::upload_directory(UploadItem item, Semaphore::Permit /*permi
 Task<Status> Uploader::make_directory(const UploadItem& item) {
   CO_ASSIGN_OR_RETURN(pb::Attributes attributes,
                       co_await session_.get_loop().run_blocking(
-                          [item, preserves = preserves_attributes_] { return read_item_attributes(item, preserves); }));
+                          [item] { return read_item_attributes(item); }));
   const Status status = to_status(co_await client_.make_directory(item.store_path, true, std::move(attributes)));
-  if (status.is_ok() && preserves_attributes_) {
-    directory_times_.emplace(item.store_path, get_modification_unix_ns(item.status));
-  }
   co_return add_path_context(status, item.store_path);
 }
 
@@ -248,7 +239,7 @@ Task<Status> Uploader::upload_symlink(UploadItem item) {
   if (entry && entry->type() == pb::ENTRY_TYPE_SYMLINK && entry->symlink_target() == target) co_return Status{};
   if (entry && entry->staged().is_open())
     co_return make_error(ErrorCode::kConflict, "{} is open for writing", item.store_path);
-  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes, read_item_attributes(item, preserves_attributes_));
+  CO_ASSIGN_OR_RETURN(const pb::Attributes attributes, read_item_attributes(item));
   if (entry && entry->has_staged() && entry->type() != pb::ENTRY_TYPE_DIRECTORY) {
     co_return add_path_context(co_await replace_with_symlink(client_, item, target, attributes), item.store_path);
   }
@@ -288,8 +279,8 @@ Task<Status> Uploader::compare_with_stored_file(const UploadItem& item) {
 Task<Status> Uploader::write_file(const UploadItem& item, const std::optional<CloseOrder>& order) {
   EventLoop& loop = session_.get_loop();
   CO_ASSIGN_OR_RETURN(OpenedSource source,
-                      co_await loop.run_blocking([path = item.local_path, preserves = preserves_attributes_] {
-                        return open_source(path, preserves);
+                      co_await loop.run_blocking([path = item.local_path] {
+                        return open_source(path);
                       }));
   CreateOptions options{.attributes = source.attributes,
                         .recovers_after_finish = !S_ISREG(source.file->get_status().st_mode)};

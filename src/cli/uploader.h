@@ -22,12 +22,8 @@ struct UploadItem {
 // Copies local files and trees into the store. Errors are reported to the session and do not stop other items.
 class Uploader {
  public:
-  Uploader(Session& session, bool has_several_sources, bool preserves_attributes)
-      : session_(session),
-        client_(session.get_client()),
-        has_several_sources_(has_several_sources),
-        preserves_attributes_(preserves_attributes),
-        pool_(session) {}
+  Uploader(Session& session, bool has_several_sources)
+      : session_(session), client_(session.get_client()), has_several_sources_(has_several_sources), pool_(session) {}
 
   // With `is_ordered`, a file is closed after the ordered files that were started before it.
   Task<void> start_upload(UploadItem item, bool is_ordered);
@@ -54,8 +50,6 @@ class Uploader {
   Session& session_;
   Client& client_;
   const bool has_several_sources_;
-  const bool preserves_attributes_;
-  std::map<std::string, std::int64_t> directory_times_;      // The modification times to preserve, by store path.
   std::map<std::string, UploadItem> sources_by_store_path_;  // Without directories, which are merged.
   std::optional<Promise<bool>> last_ordered_file_done_;
   Semaphore directory_slots_{32};

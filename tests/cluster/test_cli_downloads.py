@@ -121,29 +121,3 @@ def test_put_replaces_a_staged_file_with_a_link_by_a_rename(cluster, dataset, tm
     key = make_key_variables(cluster.run_json_command("key", "create", "--write", dataset))
     cluster.run_command("put", "-r", tmp_path, dataset, environment=key)
     assert [entry.get("target") for entry in cluster.run_json_lines_command("ls", dataset)] == ["target"]
-
-
-@mark_prerequisite(os.geteuid() == 0, "only root changes owners")
-def test_preserve_keeps_owners_times_and_extended_attributes(cluster, dataset, tmp_path):
-    source = write_files(tmp_path / "source", {"raw/frame": b"frame"})
-    (source / "raw/link").symlink_to("frame")
-    for name, mode in {"raw/frame": 0o444, "raw": 0o775, ".": 0o750}.items():
-        (source / name).chmod(mode)
-    names = ("raw/frame", "raw/link", "raw", ".")
-    times_ns = {name: (4 * 10**18 + index, 10**18 + index) for index, name in enumerate(names)}
-    for index, name in enumerate(names):
-        os.chown(source / name, 2000 + index, 3000 + index, follow_symlinks=False)
-        if name != "raw/link":
-            os.setxattr(source / name, "user.sample", name.encode())
-        os.utime(source / name, ns=times_ns[name], follow_symlinks=False)
-    cluster.run_command("put", "-r", "--preserve", source, dataset)
-    cluster.run_command("get", "-r", "--preserve", dataset, tmp_path / "copy")
-    for index, name in enumerate(names):
-        status = (tmp_path / "copy" / name).lstat()
-        assert (status.st_uid, status.st_gid) == (2000 + index, 3000 + index), name
-        assert (status.st_atime_ns, status.st_mtime_ns) == times_ns[name], name
-        assert status.st_mode == (source / name).lstat().st_mode, name
-        assert name == "raw/link" or os.getxattr(tmp_path / "copy" / name, "user.sample") == name.encode()
-    cluster.run_command("get", f"{dataset}/raw/frame", tmp_path / "plain")
-    assert (tmp_path / "plain").stat().st_uid == 0
-    assert "user.sample" not in os.listxattr(tmp_path / "plain")
