@@ -100,8 +100,8 @@ Result<OpenedSource> open_source(const std::string& path) {
   ASSIGN_OR_RETURN(source.file, LocalSourceFile::open_path(path));
   source.file->detect_mapped_writes();
   if (S_ISREG(source.file->get_status().st_mode)) {
-    ASSIGN_OR_RETURN(source.attributes, read_source_attributes(path, source.file->get_descriptor(),
-                                                               source.file->get_status()));
+    ASSIGN_OR_RETURN(source.attributes,
+                     read_source_attributes(path, source.file->get_descriptor(), source.file->get_status()));
     ASSIGN_OR_RETURN(source.first_block, source.file->read_block());
   }
   return source;
@@ -205,8 +205,7 @@ Task<void> Uploader::upload_directory(UploadItem item, Semaphore::Permit /*permi
 
 Task<Status> Uploader::make_directory(const UploadItem& item) {
   CO_ASSIGN_OR_RETURN(pb::Attributes attributes,
-                      co_await session_.get_loop().run_blocking(
-                          [item] { return read_item_attributes(item); }));
+                      co_await session_.get_loop().run_blocking([item] { return read_item_attributes(item); }));
   const Status status = to_status(co_await client_.make_directory(item.store_path, true, std::move(attributes)));
   co_return add_path_context(status, item.store_path);
 }
@@ -279,9 +278,7 @@ Task<Status> Uploader::compare_with_stored_file(const UploadItem& item) {
 Task<Status> Uploader::write_file(const UploadItem& item, const std::optional<CloseOrder>& order) {
   EventLoop& loop = session_.get_loop();
   CO_ASSIGN_OR_RETURN(OpenedSource source,
-                      co_await loop.run_blocking([path = item.local_path] {
-                        return open_source(path);
-                      }));
+                      co_await loop.run_blocking([path = item.local_path] { return open_source(path); }));
   CreateOptions options{.attributes = source.attributes,
                         .recovers_after_finish = !S_ISREG(source.file->get_status().st_mode)};
   BlockReader reader(loop, std::move(source));

@@ -35,7 +35,6 @@ struct FileLock {
   bool is_handle_flushed = false;  // That process may have closed its descriptors of the handle since.
 };
 
-
 // The advisory locks of one mount. The kernel would keep them by inode, and each version of a staged file has its own.
 // Thread-safe. The callbacks run under the table's mutex.
 class LockTable {
@@ -70,7 +69,6 @@ class LockTable {
   void record_close(const LockedFileId& file, std::uint64_t handle_id, std::uint64_t owner_id, pid_t process_id = 0);
   void release_handle(const LockedFileId& file, std::uint64_t handle_id);
 
-
  private:
   // The locks of one kind that one owner has of one file.
   struct Owner {
@@ -96,7 +94,7 @@ class LockTable {
 
   std::mutex mutex_;
   std::map<LockedFileId, std::list<Owner>> owners_;  // The oldest first.
-  std::list<Waiter> waiters_;  // The oldest first.
+  std::list<Waiter> waiters_;                        // The oldest first.
   WaiterId last_waiter_id_ = 0;
 };
 
