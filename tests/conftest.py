@@ -67,8 +67,8 @@ def shared_cluster():
         yield factory()
 
 
-@pytest.fixture(scope="session")
-def create_session_cluster():
-    """As create_cluster, for a cluster that lasts until the end of the session."""
+@pytest.fixture(scope="module")
+def create_module_cluster():
+    """As create_cluster, for a cluster that lasts until the end of the module."""
     with open_cluster_factory() as factory:
         yield factory

@@ -16,8 +16,8 @@ CONNECTION_COUNT = 512
 
 
 @pytest.fixture(scope="module")
-def limited_gateway(create_session_cluster):
-    cluster = create_session_cluster("--sites", 1)
+def limited_gateway(create_module_cluster):
+    cluster = create_module_cluster("--sites", 1)
     cluster.stop_cluster()
     cluster.replace_setting("primary", "s3_memory", f"{MEMORY_BYTES}B")
     path = cluster.directory / "primary/site.toml"

@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from cli_helpers import make_dataset_path, read_files
-from client_installation import install_current_clients
+from client_installation import require_current_clients
 from local_cluster import wait_until
 from local_mount import open_mount
 from mount_helpers import make_python_command, requires_fuse
@@ -121,7 +121,7 @@ def check_files(cluster, mounts, dataset_path, local_directory, volatile_names=(
 @pytest.mark.parametrize("name", WORKFLOWS)
 def test_workflow_gives_the_bytes_of_a_local_disk(shared_cluster, mounts, dataset_path, source, tmp_path, name):
     workflow = WORKFLOWS[name]
-    python = install_current_clients("analysis-clients") / "python" if workflow.needs_conda else None
+    python = require_current_clients("analysis-clients") / "python" if workflow.needs_conda else None
     expected_output = run_workflow(workflow, tmp_path, source, python)
     assert run_workflow(workflow, mounts[0].get_path(dataset_path), source, python) == expected_output
     check_files(shared_cluster, mounts, dataset_path, tmp_path, workflow.volatile_names)

@@ -5,7 +5,7 @@ import tempfile
 
 import pytest
 
-from client_installation import install_current_clients
+from client_installation import require_current_clients
 from prerequisites import report_missing_prerequisite
 
 
@@ -17,7 +17,7 @@ def pytest_pyfunc_call(pyfuncitem):
     if os.geteuid() != 0:
         report_missing_prerequisite("creating namespaces needs root")
     if pyfuncitem.get_closest_marker("needs_current_clients"):
-        install_current_clients("s3-clients")
+        require_current_clients("s3-clients")
     with tempfile.TemporaryDirectory(prefix="paldera-regression-") as directory:
         os.chmod(directory, 0o1777)  # Some tests run programs as other users.
         run_isolated(pyfuncitem.obj, directory)
