@@ -13,6 +13,9 @@ inline constexpr std::uint32_t kProgramFormatVersion = 7;
 // A deletion and a mount's commit name the file's ancestors by id.
 constexpr bool has_ancestor_ids(std::uint32_t format_version) { return format_version >= 7; }
 
+// A deletion can require that a staged file is closed and has a given version.
+constexpr bool has_conditional_deletion(std::uint32_t format_version) { return format_version >= 7; }
+
 // A mount's flush seals a draft, and the release of its last handle publishes it.
 constexpr bool has_sealed_drafts(std::uint32_t format_version) { return format_version >= 7; }
 
