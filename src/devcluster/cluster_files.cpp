@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "http/message.h"
 #include "io/host_and_port.h"
 #include "security/key_ring.h"
 #include "server/host_files.h"
@@ -35,6 +36,18 @@ Result<std::vector<std::string>> list_certified_hosts(const std::vector<SiteConf
     }
   }
   return std::vector<std::string>(hosts.begin(), hosts.end());
+}
+
+Result<std::vector<std::string>> add_endpoint_hosts(std::vector<std::string> hosts,
+                                                    const std::vector<SiteConfig>& sites) {
+  for (const SiteConfig& site : sites) {
+    for (const ServerConfig& server : site.servers) {
+      if (server.s3_endpoint.empty()) continue;
+      ASSIGN_OR_RETURN(const http::Url url, http::parse_url(server.s3_endpoint));
+      if (std::ranges::count(hosts, url.host) == 0) hosts.push_back(url.host);
+    }
+  }
+  return hosts;
 }
 
 std::string format_client_config(const SiteConfig& site, const std::optional<Credentials>& credentials) {
@@ -82,10 +95,12 @@ Status write_certified_key(const path& stem, const CertifiedKey& certified_key) 
 std::string generate_cluster_secret() { return generate_random_hex(kSecretBytes); }
 
 Status write_host_certificates(const path& secrets_directory, const CertifiedKey& authority,
-                               const std::vector<SiteConfig>& sites) {
+                               const std::vector<SiteConfig>& sites, bool includes_gateways) {
   ASSIGN_OR_RETURN(const std::vector<std::string> hosts, list_certified_hosts(sites));
-  if (!sites.front().security.s3_certificate_file.empty()) {
-    ASSIGN_OR_RETURN(const CertifiedKey s3, issue_certificate(authority, "Paldera S3", hosts, CertificateUse::kServer));
+  if (includes_gateways) {
+    ASSIGN_OR_RETURN(const std::vector<std::string> gateway_hosts, add_endpoint_hosts(hosts, sites));
+    ASSIGN_OR_RETURN(const CertifiedKey s3,
+                     issue_certificate(authority, "Paldera S3", gateway_hosts, CertificateUse::kServer));
     RETURN_IF_ERROR(write_certified_key(secrets_directory / "s3", s3));
   }
   ASSIGN_OR_RETURN(const CertifiedKey server,
@@ -133,7 +148,8 @@ Status write_cluster_files(const path& directory, const std::vector<SiteConfig>&
   ASSIGN_OR_RETURN(const CertifiedKey authority,
                    generate_certificate_authority("Paldera CA " + sites.front().settings.cluster_id()));
   RETURN_IF_ERROR(write_certified_key(directory / "secrets/ca", authority));
-  RETURN_IF_ERROR(write_host_certificates(directory / "secrets", authority, sites));
+  RETURN_IF_ERROR(write_host_certificates(directory / "secrets", authority, sites,
+                                          !sites.front().security.s3_certificate_file.empty()));
   for (const SiteConfig& site : sites) {
     const path config_path = get_site_config_path(directory, site.settings.site_name());
     RETURN_IF_ERROR(create_host_directories(config_path.parent_path()));

@@ -21,9 +21,9 @@ std::filesystem::path get_admin_config_path(const std::filesystem::path& directo
 std::string generate_cluster_secret();
 // Writes STEM.crt and STEM.key.
 Status write_certified_key(const std::filesystem::path& stem, const CertifiedKey& certified_key);
-// Issues the servers' certificate, and that of the gateways if they have one, for the hosts of `sites`.
+// Issues the servers' certificate, and with `includes_gateways` also theirs, for the hosts of `sites`.
 Status write_host_certificates(const std::filesystem::path& secrets_directory, const CertifiedKey& authority,
-                               const std::vector<SiteConfig>& sites);
+                               const std::vector<SiteConfig>& sites, bool includes_gateways);
 
 // Gives the sites their names, roles, common cluster id and secret files, and makes each the peer of the other at its
 // own WAN addresses.

@@ -35,22 +35,49 @@ Status replace_admin_secret_key(const Deployment& deployment, const ClusterSecre
   return {};
 }
 
+bool is_generated_path(const Deployment& deployment, const path& configured_path, std::string_view name) {
+  std::error_code error;
+  return std::filesystem::equivalent(configured_path, deployment.directory / "secrets" / name, error);
+}
+
+// A gateway certificate at another path belongs to the operator, and is left alone.
+bool uses_generated_gateway_path(const Deployment& deployment) {
+  return std::ranges::any_of(deployment.sites, [&](const SiteConfig& site) {
+    return is_generated_path(deployment, site.security.s3_certificate_file, "s3.crt");
+  });
+}
+
+Status check_generated_issuer(const Deployment& deployment, std::string_view name, std::string_view advice) {
+  const path certificate_path = deployment.directory / "secrets" / name;
+  ASSIGN_OR_RETURN(const std::string certificate, read_host_file(certificate_path));
+  for (const char* stem : {kAuthorityStem, kNextAuthorityStem}) {
+    const Result<std::string> authority = read_host_file((deployment.directory / stem).string() + ".crt");
+    if (authority.is_ok() && is_certificate_issued_by(certificate, *authority)) return {};
+  }
+  return make_error(ErrorCode::kConflict, "{} is from another authority, so it and its key are not replaced; {}",
+                    certificate_path.string(), advice);
+}
+
 // Certificates of another origin are not this program's to replace.
 Status check_generated_certificates(const Deployment& deployment) {
   for (const SiteConfig& site : deployment.sites) {
-    const SecurityConfig& security = site.security;
-    for (const auto& [configured_path, name] : {std::pair{security.ca_file, "ca.crt"},
-                                                {security.certificate_file, "server.crt"},
-                                                {security.s3_certificate_file, "s3.crt"}}) {
-      std::error_code error;
-      const path expected_path = deployment.directory / "secrets" / name;
-      if (configured_path.empty() || std::filesystem::equivalent(configured_path, expected_path, error)) continue;
-      return make_error(ErrorCode::kConflict,
-                        "site {} uses {} instead of {}, so its certificates must be replaced manually",
-                        site.settings.site_name(), configured_path.string(), expected_path.string());
+    for (const auto& [configured_path, name] :
+         {std::pair{site.security.ca_file, "ca.crt"}, {site.security.certificate_file, "server.crt"}}) {
+      if (configured_path.empty() || is_generated_path(deployment, configured_path, name)) continue;
+      return make_error(
+          ErrorCode::kConflict, "site {} uses {} instead of {}, so its certificates must be replaced manually",
+          site.settings.site_name(), configured_path.string(), (deployment.directory / "secrets" / name).string());
     }
   }
-  return {};
+  RETURN_IF_ERROR(check_generated_issuer(deployment, "server.crt", "replace the certificates manually"));
+  if (!uses_generated_gateway_path(deployment)) return {};
+  return check_generated_issuer(deployment, "s3.crt",
+                                "give both other names, and set s3_certificate_file and s3_private_key_file to those");
+}
+
+Status replace_host_certificates(const Deployment& deployment, const CertifiedKey& authority) {
+  return write_host_certificates(deployment.directory / "secrets", authority, deployment.sites,
+                                 uses_generated_gateway_path(deployment));
 }
 
 // The trusted file changes last, because it marks the step as done.
@@ -113,9 +140,7 @@ Status apply_next_authority_step(const Deployment& deployment) {
   if (step == RotationStep::kPrepare) return prepare_authority(deployment);
   const path next_stem = deployment.directory / kNextAuthorityStem;
   ASSIGN_OR_RETURN(const CertifiedKey authority, read_certified_key(next_stem));
-  if (step == RotationStep::kActivate) {
-    return write_host_certificates(deployment.directory / "secrets", authority, deployment.sites);
-  }
+  if (step == RotationStep::kActivate) return replace_host_certificates(deployment, authority);
   RETURN_IF_ERROR(write_certified_key(deployment.directory / kAuthorityStem, authority));
   RETURN_IF_ERROR(remove_host_tree(next_stem.string() + ".key"));
   return remove_host_tree(next_stem.string() + ".crt");
@@ -126,7 +151,7 @@ Status renew_certificates(const Deployment& deployment) {
   const bool uses_next = get_next_authority_step(deployment) == RotationStep::kFinish;
   ASSIGN_OR_RETURN(const CertifiedKey authority,
                    read_certified_key(deployment.directory / (uses_next ? kNextAuthorityStem : kAuthorityStem)));
-  return write_host_certificates(deployment.directory / "secrets", authority, deployment.sites);
+  return replace_host_certificates(deployment, authority);
 }
 
 }  // namespace paldera
