@@ -107,6 +107,12 @@ groups:
         annotations:
           summary: "{{ $labels.site }} has restarted without its peer site, and serves no users"
           runbook: docs/runbooks.md#restart-without-the-peer
+      - alert: PalderaPeerMismatch
+        expr: max by (site) (paldera_health_condition{condition="peer_mismatch"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The peer site of {{ $labels.site }} answers, but cannot replicate with it"
+          runbook: docs/runbooks.md#mismatched-sites
       - alert: PalderaPeerUnreachable
         expr: max by (site) (paldera_health_condition{condition="peer_unreachable"}) == 1
         for: 1m

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "client/dataset_copy.h"
+#include "metadata/state/limits.h"
 #include "metadata/state/missing_files.h"
 #include "replication/dataset_positions.h"
 #include "replication/reconciliation_client.h"
@@ -212,6 +213,20 @@ Task<Status> check_rejoin_preconditions(Client& peer_client, pb::ClusterMap map)
       fmt::format("the files of site {0} are now at site {1}. If site {0} was not restored from an older copy, repeat "
                   "the rejoin with --not-restored. Otherwise it can end only after a finish at site {1}",
                   map.settings().site_name(), map.peer().site_name()));
+}
+
+Status check_peer_retention(const pb::SiteSettings& settings, const pb::SiteSettings& peer_settings) {
+  const auto check_setting = [&](std::string_view name, Duration retention, Duration peer_retention) -> Status {
+    if (peer_retention >= retention) return {};
+    return make_error(ErrorCode::kConflict,
+                      "site {0} has {1}={2}s, so it would purge what {1}={3}s still keeps here; give both sites one "
+                      "value, and run `paldera admin reload`",
+                      peer_settings.site_name(), name, to_seconds(peer_retention), to_seconds(retention));
+  };
+  RETURN_IF_ERROR(
+      check_setting("retention", Duration(settings.retention_ns()), Duration(peer_settings.retention_ns())));
+  return check_setting("history_retention", metadata::decode_history_retention(settings.history_retention_ns()),
+                       metadata::decode_history_retention(peer_settings.history_retention_ns()));
 }
 
 Task<Status> check_peer_accepts_missing_files(Client& local_client, pb::ClusterMap peer_map) {

@@ -19,6 +19,9 @@ Task<Result<pb::AdvanceHandover::Response>> find_handover_blockers(Client& local
 // Fails if a switch of roles would discard what the primary knows about the loss of an earlier primary, or cannot end.
 Task<Status> check_switch_preconditions(Client& local_client, pb::ClusterMap map);
 
+// kConflict if the replica with `peer_settings`, once it is the primary, would purge what `settings` still retain.
+Status check_peer_retention(const pb::SiteSettings& settings, const pb::SiteSettings& peer_settings);
+
 // kConflict if this site has missing files, and the format of `peer_map` would ignore their list.
 Task<Status> check_peer_accepts_missing_files(Client& local_client, pb::ClusterMap peer_map);
 

@@ -149,6 +149,7 @@ Task<Status> HandoverService::check_readiness(pb::ClusterMap map, bool is_rejoin
       (peer_map->role() != pb::SITE_ROLE_REPLICA || get_site_format_version(*peer_map) < kHandoverFormatVersion)) {
     status = to_status(co_await request_takeover_token(false));
   }
+  if (status.is_ok()) status = check_peer_retention(view_.get_settings(), peer_map->settings());
   if (status.is_ok()) status = co_await check_peer_accepts_missing_files(*client, *peer_map);
   if (status.is_ok()) co_return Status{};
   // The caller doubles the timeout of its next attempt after kTimeout.

@@ -1,5 +1,6 @@
 #include "replication/peer_site_monitor.h"
 
+#include "replication/site_identity.h"
 #include "topology/map_entries.h"
 
 namespace paldera {
@@ -11,16 +12,19 @@ constexpr Duration kProbeTimeout = 8s;
 struct ProbeState {
   TimePoint answer_time;  // Or the start of the term.
   bool has_answer = false;
+  std::string mismatch;  // Set if the last probe was answered by a site that cannot replicate with this one.
 };
 
-Task<Result<pb::PeerContact>> contact_peer(Clock& clock, SiteClients& clients, bool reads_backlog) {
+// Sets `mismatch` and fails if the answering site cannot replicate with this one.
+Task<Result<pb::PeerContact>> contact_peer(Clock& clock, const ClusterView& view, SiteClients& clients,
+                                           std::string& mismatch) {
   CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients.get_peer_client());
-  pb::GetClusterMap::Request request;
-  request.set_known_version(peer_client->get_view().get_map().version());
-  CO_RETURN_IF_ERROR(co_await peer_client->call_site<pb::GetClusterMap>(request));
+  CO_ASSIGN_OR_RETURN(const auto peer, co_await peer_client->call_site<pb::GetClusterMap>({}));
+  mismatch = describe_peer_mismatch(view.get_map(), peer.map());
+  if (!mismatch.empty()) co_return Error{ErrorCode::kConflict, mismatch};
   pb::PeerContact contact;
   contact.set_unix_ns(to_unix_nanoseconds(clock.get_wall_time()));
-  if (!reads_backlog) co_return contact;
+  if (view.get_map().role() != pb::SITE_ROLE_REPLICA) co_return contact;
   // It needs the peer's manager, and the peer is reachable without one.
   const auto backlog =
       co_await run_with_deadline(clock, clock.get_deadline(kProbeInterval), peer_client->call_site<pb::GetBacklog>({}));
@@ -41,8 +45,11 @@ Task<void> monitor_peer_site(Clock& clock, ClusterView& view, SiteClients& clien
     pb::PeerStatus& peer = *status.mutable_peer();
     peer.set_name(view.get_map().peer().site_name());
     const Duration silence = clock.get_time() - probe.answer_time;
-    peer.set_is_unreachable(silence > kProbeInterval + kProbeTimeout || (!probe.has_answer && silence > kProbeTimeout));
-    if (!peer.is_unreachable()) return;
+    // The roles of a handover change at one site after the other, so a mismatch too must last that long.
+    if (silence <= kProbeTimeout + (probe.has_answer ? kProbeInterval : 0s)) return;
+    peer.set_mismatch(probe.mismatch);
+    if (!probe.mismatch.empty()) return;
+    peer.set_is_unreachable(true);
     peer.set_unreachable_seconds(to_seconds(silence));
   });
   for (;; co_await clock.sleep_for(kProbeInterval)) {
@@ -50,9 +57,10 @@ Task<void> monitor_peer_site(Clock& clock, ClusterView& view, SiteClients& clien
       state->answer_time = clock.get_time();
       continue;
     }
-    Result<pb::PeerContact> contact =
-        co_await run_with_deadline(clock, clock.get_deadline(kProbeTimeout),
-                                   contact_peer(clock, clients, view.get_map().role() == pb::SITE_ROLE_REPLICA));
+    std::string mismatch;
+    const Result<pb::PeerContact> contact = co_await run_with_deadline(clock, clock.get_deadline(kProbeTimeout),
+                                                                       contact_peer(clock, view, clients, mismatch));
+    state->mismatch = std::move(mismatch);
     if (!contact.is_ok()) continue;
     *state = {clock.get_time(), true};
     manager.record_peer_contact(*contact);

@@ -1,6 +1,7 @@
 #include "replication/replica_lease.h"
 
 #include "base/log.h"
+#include "replication/site_identity.h"
 #include "topology/map_entries.h"
 
 namespace paldera {
@@ -17,8 +18,7 @@ constexpr Duration kExpectationRetryInterval = 250ms;
 
 bool is_replica_of(const pb::ClusterMap& peer_map, const pb::ClusterMap& map) {
   const std::uint64_t peer_instance_id = map.role_state().peer_instance_id();
-  return peer_map.role() == pb::SITE_ROLE_REPLICA && peer_map.peer().site_name() == map.settings().site_name() &&
-         peer_map.settings().site_name() == map.peer().site_name() &&
+  return is_primary_site(map.role()) && describe_peer_mismatch(map, peer_map).empty() &&
          (peer_instance_id == 0 || peer_instance_id == peer_map.role_state().instance_id());
 }
 

@@ -50,6 +50,25 @@ Task<Status> exchange_identities(Runtime runtime, const ClusterView& view, SiteC
 
 }  // namespace
 
+std::string describe_peer_mismatch(const pb::ClusterMap& map, const pb::ClusterMap& peer_map) {
+  const pb::SiteSettings& settings = map.settings();
+  const pb::SiteSettings& peer_settings = peer_map.settings();
+  if (peer_settings.site_name() != map.peer().site_name()) {
+    return fmt::format("its name is '{}', not '{}'", peer_settings.site_name(), map.peer().site_name());
+  }
+  if (peer_map.peer().site_name() != settings.site_name()) {
+    return fmt::format("its peer is '{}', not '{}'", peer_map.peer().site_name(), settings.site_name());
+  }
+  if (peer_settings.shard_count() != settings.shard_count()) {
+    return fmt::format("it has shard_count={}, not {}", peer_settings.shard_count(), settings.shard_count());
+  }
+  if (is_primary_site(map.role()) ? peer_map.role() != pb::SITE_ROLE_REPLICA : !is_primary_site(peer_map.role())) {
+    return fmt::format("it has the role {}, and this site {}", pb::SiteRole_Name(peer_map.role()),
+                       pb::SiteRole_Name(map.role()));
+  }
+  return {};
+}
+
 Task<void> track_site_identities(Runtime runtime, const ClusterView& view, SiteClients& clients,
                                  ManagerService& manager_service) {
   Clock& clock = runtime.clock;

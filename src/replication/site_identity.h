@@ -16,6 +16,10 @@ void identify_site(const Client& local_client, Message& message) {
   message.set_instance_id(local_client.get_view().get_map().role_state().instance_id());
 }
 
+// Why the site of `peer_map`, which answers at the peer addresses of the primary or replica of `map`, cannot replicate
+// with it. Empty if it can.
+std::string describe_peer_mismatch(const pb::ClusterMap& map, const pb::ClusterMap& peer_map);
+
 // Runs on the manager until it is cancelled.
 Task<void> track_site_identities(Runtime runtime, const ClusterView& view, SiteClients& clients,
                                  ManagerService& manager_service);

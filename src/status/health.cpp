@@ -198,6 +198,12 @@ constexpr HealthCondition kConditions[] = {
        return describe_if(status.history_wait_seconds() >= kHistoryWaitAlertSeconds,
                           "Users wait for a comparison with the peer site; see `paldera admin confirm-history`");
      }},
+    {"peer_mismatch", Severity::kCritical,
+     [](const SiteStatus& status) {
+       return describe_if(
+           !status.peer().mismatch().empty(),
+           "The site at the peer's addresses cannot replicate with this one: " + status.peer().mismatch());
+     }},
     {"peer_unreachable", Severity::kWarning,
      [](const SiteStatus& status) {
        return describe_if(status.peer().is_unreachable(), describe_peer_outage(status));
