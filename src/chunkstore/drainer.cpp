@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/scope_exit.h"
 #include "io/io_loops.h"
 
 namespace paldera {
@@ -129,6 +130,9 @@ Task<Status> Drainer::drain_chunk(ChunkId chunk_id, VolumePointer disk) {
   const std::uint64_t length = chunk->flash_copy->get_metadata().length;
   const auto copy = std::make_shared<DiskCopy>(disk, CopyMetadata{chunk_id, runtime_.random.generate_uint64()});
   CO_RETURN_IF_ERROR(copy->allocate_length(length));
+  const std::uint64_t allocated_bytes = copy->get_allocated_bytes();
+  disk->get_usage().draining_bytes += allocated_bytes;
+  const ScopeExit end_drain([&] { disk->get_usage().draining_bytes -= allocated_bytes; });
   const CopyPointer origin = chunk->flash_copy;
   const bool is_damaged = origin->get_metadata().is_damaged;
   const Status copy_status = co_await copy_data(std::static_pointer_cast<FlashCopy>(origin), *copy, length);

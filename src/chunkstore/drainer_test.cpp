@@ -27,6 +27,30 @@ TEST_F(DrainTest, ReusesFlashAndEvictsOldestFirstUntilCapacityIsFull) {
   EXPECT_TRUE(is_ok(write_sealed_chunk(make_data_chunk_id(1001), bytes)));
 }
 
+TEST_F(DrainTest, DrainingChunkCountsOnceInTheCapacityLevel) {
+  options.wrap_disk = make_disk_emulator({.drain_bytes_per_second = 1'000'000});
+  ASSERT_TRUE(is_ok(start_server()));
+  for (std::uint64_t serial = 0; serial < 4; ++serial) {
+    ASSERT_TRUE(is_ok(write_sealed_chunk(make_data_chunk_id(serial), bytes)));
+  }
+  ASSERT_GT(store->get_load().undrained_bytes(), 0);
+  std::uint64_t previous_bytes = 0;
+  EXPECT_TRUE(world.run_until([&] {
+    const pb::ServerLoad load = store->get_load();
+    const std::uint64_t committed_bytes = load.capacity_used_bytes() + load.undrained_bytes();
+    EXPECT_GE(committed_bytes, std::exchange(previous_bytes, committed_bytes));
+    std::uint64_t disk_bytes = 0;
+    for (const pb::DeviceInfo& device : store->get_devices()) {
+      if (device.tier() != pb::TIER_CAPACITY) continue;
+      const std::vector<DeviceStatistics> statistics = store->get_device_statistics();
+      disk_bytes +=
+          std::ranges::find(statistics, DeviceId{device.device_id()}, &DeviceStatistics::device_id)->used_bytes;
+    }
+    EXPECT_EQ(disk_bytes, load.capacity_used_bytes());
+    return load.undrained_bytes() == 0;
+  }));
+}
+
 TEST_F(DrainTest, CopiesFramesOfAnySizeBetweenFragmentedDevices) {
   set_devices(1, 32 * kMiB, 1, 32 * kMiB);
   ASSERT_TRUE(is_ok(start_server()));

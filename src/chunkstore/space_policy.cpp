@@ -32,7 +32,7 @@ SpacePolicy::CapacityUsage SpacePolicy::get_capacity_usage() const {
   for (const VolumePointer& volume : devices_.get_volumes(pb::TIER_CAPACITY)) {
     if (volume->is_evacuating()) continue;
     usage.total_bytes += volume->get_total_bytes();
-    usage.used_bytes += volume->get_used_bytes();
+    usage.used_bytes += volume->get_used_bytes() - volume->get_draining_bytes();
     unit_size = std::max(unit_size, volume->get_unit_size());
   }
   if (usage.total_bytes == 0) return usage;

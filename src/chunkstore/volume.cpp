@@ -93,7 +93,7 @@ std::uint64_t Volume::get_used_bytes() const {
 DeviceStatistics Volume::get_statistics() const {
   DeviceStatistics statistics = statistics_;
   statistics.device_id = get_device_id();
-  statistics.used_bytes = get_allocated_bytes();
+  statistics.used_bytes = get_allocated_bytes() - usage_.draining_bytes;
   statistics.is_evacuating = is_evacuating_;
   statistics.chunk_count = get_chunk_count();
   statistics.busy_fraction = queue_.get_busy_fraction();

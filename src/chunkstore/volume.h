@@ -30,6 +30,7 @@ class Volume {
     std::map<std::uint64_t, ChunkId> unreplicated_chunks;
     std::map<std::uint64_t, ChunkId> cached_chunks;
     std::uint32_t open_chunk_count = 0;
+    std::uint64_t draining_bytes = 0;  // Maintained by the Drainer.
   };
 
   Volume(Runtime runtime, std::shared_ptr<MonitoredDevice> device, pb::DeviceSuperblock superblock,
@@ -54,6 +55,8 @@ class Volume {
   // Excludes the cache. While the backing file system is full, free space counts as used, except a part of a flash
   // volume that is so small that only shard logs may allocate it.
   std::uint64_t get_used_bytes() const;
+  // The part of get_used_bytes() that running drains have allocated. Their chunks still count as undrained.
+  std::uint64_t get_draining_bytes() const { return is_backing_full() ? 0 : usage_.draining_bytes; }
   bool is_backing_full() const { return device_->is_backing_full(); }
   bool is_backing_reserve_low() const { return backing_reserve_.is_low(); }
   // The journal can hold as many copies as the device has units.
