@@ -241,6 +241,8 @@ Task<void> EtcdClient::run_attempt(ClusterCall& call, std::string address) {
     call.outcome = EtcdReply{.body = *std::move(reply), .address = std::move(address)};
   } else if (is_transient(reply.get_error().code)) {
     last_error_ = reply.get_error().message;
+    // The caller's deadline may have passed before the suspicion delay, which only a reply can lower.
+    if (address == current_address_) start_search();
   } else {
     call.outcome = reply.get_error();
   }

@@ -43,6 +43,7 @@ struct EtcdMemberReply {
 class EtcdClient {
  public:
   static Result<std::unique_ptr<EtcdClient>> create(EventLoop& loop, EtcdClientOptions options);
+  EtcdClient(Runtime runtime, EtcdClientOptions options, std::unique_ptr<EtcdConnectionPool> pool);
 
   // Returns the first successful reply of any member. The request must be safe to send several times.
   Task<Result<EtcdReply>> call_cluster(std::string target, nlohmann::json request, Deadline deadline);
@@ -68,8 +69,6 @@ class EtcdClient {
 
  private:
   struct ClusterCall;
-
-  EtcdClient(Runtime runtime, EtcdClientOptions options, std::unique_ptr<EtcdConnectionPool> pool);
 
   std::vector<std::string> order_addresses();
   Task<void> search_members();
