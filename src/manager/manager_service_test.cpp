@@ -193,6 +193,76 @@ TEST(ManagerService, StatusAsksShardsAndCountsAnswers) {
   EXPECT_FALSE(status.has_seconds_until_backlog_cleared());
 }
 
+// Polls the status at the manager, while one server's messages to it are delayed by half a failure timeout.
+pb::SiteStatus wait_for_status_during_delay(ModelSite& site,
+                                            const std::function<bool(const pb::SiteStatus&)>& predicate) {
+  const std::size_t manager_index = site.get_manager_index();
+  block_traffic(site, get_follower_index(site, 1), manager_index);
+  TaskGroup tasks;
+  tasks.spawn_task([&]() -> Task<void> {
+    co_await site.world.get_clock().sleep_for(site.get_fixture(manager_index).get_view().get_failure_timeout() / 2);
+    site.world.get_network().heal_partitions();
+  });
+  const Deadline deadline = site.world.get_clock().get_deadline(10s);
+  for (;;) {
+    pb::SiteStatus status = site.get_status(manager_index);
+    if (predicate(status)) return status;
+    CHECK(site.world.get_clock().get_time() < deadline);
+  }
+}
+
+ModelOptions make_options_with_long_failure_timeout() {
+  ModelOptions options;
+  options.map.mutable_settings()->set_failure_timeout_ns(Duration(4s).count());
+  return options;
+}
+
+void configure_quota(ModelSite& site) {
+  pb::ClusterMap map = site.options.map;
+  pb::BeamlineSettings& beamline = *map.mutable_settings()->add_beamlines();
+  beamline.set_name("new");
+  beamline.set_quota_bytes(kGiB);
+  for (const ModelSite::Server& server : site.servers) {
+    if (server.service) server.service->update_configured_map(map);
+  }
+}
+
+bool has_beamline(const pb::SiteStatus& status) { return status.beamlines_size() > 0; }
+
+TEST(ManagerService, StatusReportsSettingOnceEveryServerHasIt) {
+  ModelSite site(make_options_with_long_failure_timeout());
+  configure_quota(site);
+  wait_for_status_during_delay(site, has_beamline);
+  for (std::size_t index = 0; index < site.servers.size(); ++index) {
+    EXPECT_EQ(site.get_map(index).settings().beamlines_size(), 1) << index;
+  }
+}
+
+TEST(ManagerService, StatusReportsRefusalOnceEveryGateRefuses) {
+  ModelSite site(make_options_with_long_failure_timeout());
+  for (ModelSite::Server& server : site.servers) server.chunk_store.load.set_is_state_directory_full(true);
+  wait_for_status_during_delay(site, [](const pb::SiteStatus& status) { return status.admission_cause() == "state"; });
+  for (ModelSite::Server& server : site.servers) {
+    const Deadline deadline = site.world.get_clock().get_deadline(10s);
+    EXPECT_TRUE(
+        has_error(site.world.run_task(server.service->get_admission_gate().acquire_bytes({"b", 1, 1, true}, deadline)),
+                  ErrorCode::kFull));
+  }
+}
+
+TEST(ManagerService, StatusWaitsForDeadServerOnlyAfterChangeAndUntilItIsSilent) {
+  ModelSite site(make_options_with_long_failure_timeout());
+  const std::size_t manager_index = site.get_manager_index();
+  site.kill_server(get_follower_index(site, 1));
+  const TimePoint kill_time = site.world.get_clock().get_time();
+  site.get_status(manager_index);
+  EXPECT_LT(site.world.get_clock().get_time() - kill_time, 10ms);
+  configure_quota(site);
+  site.world.run_for(1s);
+  EXPECT_TRUE(has_beamline(site.get_status(manager_index)));
+  EXPECT_LT(site.world.get_clock().get_time() - kill_time, 4200ms);
+}
+
 TEST(ManagerService, FiveHundredServersElectOneManagerAndFitTheMap) {
   ModelSite site({.map = make_test_cluster_map(500, 10, 4), .disk_count = 24});
   EXPECT_EQ(site.get_status().servers_up(), 500);

@@ -25,6 +25,7 @@ constexpr Duration kKeyReloadIntervalPerKey = 5ms;
 // In multiples of the failure timeout.
 constexpr int kCoordinatorLossFactor = 6;
 constexpr int kShardQueryFactor = 4;
+constexpr int kWriteRuleFactor = 4;
 constexpr int kTermCheckFactor = 8;
 constexpr int kMapChangeFactor = 20;
 
@@ -134,7 +135,7 @@ Task<void> SiteManager::run_decision_loop() {
     const pb::ClusterMap& map = view_.get_map();
     const std::uint64_t announced_version = map.servers_size() > kMaxSmallSiteServerCount ? 0 : map.version();
     const std::tuple present_state{announced_version, key_store_.get_revision(),
-                                   state_.get_admission().get_refusal_count(), state_.is_warmed_up()};
+                                   state_.get_admission().get_refusals().size(), state_.is_warmed_up()};
     const bool has_changed = std::exchange(announced_state, present_state) != present_state;
     if (has_changed || now >= next_announcement) {
       request_heartbeats(!has_changed);
@@ -256,8 +257,13 @@ Task<void> SiteManager::run_status_loop() {
     const auto request_count = static_cast<std::ptrdiff_t>(status_requests_.size());
     const pb::SiteRole role = view_.get_map().role();
     const std::uint32_t answer_count = co_await refresh_shard_summaries();
-    if (view_.get_map().role() != role) continue;
     state_.update_admission(clock_.get_time());
+    // A write that follows the status must get the settings and the refusals that the status reports.
+    const Deadline deadline = get_deadline(kWriteRuleFactor);
+    while (!state_.are_write_rules_in_force(clock_.get_time()) && clock_.get_time() < deadline) {
+      co_await map_check_due_.wait();
+    }
+    if (view_.get_map().role() != role) continue;
     for (const StatusRequest& request : std::span(status_requests_).first(request_count)) {
       pb::SiteStatus status;
       status.set_shards_available(answer_count);

@@ -60,6 +60,7 @@ void SiteState::track_map_changes(TimePoint now) {
   // In versions that this manager has not seen, any entry may have changed and changed back.
   if (map.version() != tracked_map_version_ + 1) map_entries_.clear();
   tracked_map_version_ = map.version();
+  write_rules_.record_map(map);
   for (const pb::RemovedServer& server : map.removed_servers()) {
     const ServerId server_id{server.server_id()};
     health_.remove_server(server_id);
@@ -125,6 +126,7 @@ Status SiteState::record_heartbeat(const pb::SendHeartbeat::Request& request, Ti
   record_devices(request, report);
   for (const pb::ShardSummary& summary : request.shard_summaries()) record_shard_summary(summary, now);
   admission_.record_demands(server_id, request.demands(), now);
+  write_rules_.record_heartbeat(request);
 
   HealthReport health_report{request.incarnation(), request.is_reconciled()};
   for (const std::uint32_t id : request.unreachable_server_ids())
@@ -173,6 +175,7 @@ void SiteState::fill_response(const pb::SendHeartbeat::Request& request, pb::Sen
   }
   if (is_warmed_up_) {
     *response.mutable_shares() = admission_.get_shares(ServerId{request.server_id()});
+    write_rules_.record_sent_shares(ServerId{request.server_id()});
   }
 }
 
@@ -253,6 +256,14 @@ void SiteState::update_admission(TimePoint now) {
   if (!is_warmed_up_) return;
   admission_update_time_ = now;
   admission_.update_decisions(compute_usage(), view_.get_map(), now);
+  write_rules_.record_refusals(admission_.get_refusals());
+}
+
+bool SiteState::are_write_rules_in_force(TimePoint now) {
+  track_map_changes(now);
+  return std::ranges::all_of(write_rules_.list_outdated_servers(), [&](ServerId server_id) {
+    return health_.is_silent(server_id, now, view_.get_failure_timeout());
+  });
 }
 
 SiteUsage SiteState::compute_usage() const {

@@ -8,6 +8,7 @@
 #include "manager/admission/admission_controller.h"
 #include "manager/health_tracker.h"
 #include "manager/slow_server_tracker.h"
+#include "manager/write_rule_tracker.h"
 #include "topology/cluster_view.h"
 
 namespace paldera {
@@ -35,6 +36,9 @@ class SiteState {
 
   // False until the live servers have reported. Until then the gates keep the previous manager's shares.
   bool is_warmed_up() const { return is_warmed_up_; }
+
+  // Whether each server that sends heartbeats applies the settings, the role and the refusals that the status reports.
+  bool are_write_rules_in_force(TimePoint now);
 
   // Whether apply_server_changes() would change the view's map.
   bool has_server_changes() const;
@@ -99,6 +103,7 @@ class SiteState {
   HealthTracker health_;
   SlowServerTracker slow_servers_;
   AdmissionController admission_;
+  WriteRuleTracker write_rules_;
   TimePoint update_ready_time_{};  // When the updates sent so far would have left at their permitted rate.
   TimePoint admission_update_time_{};
   std::map<ServerId, ServerReport> reports_;

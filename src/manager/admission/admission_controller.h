@@ -64,7 +64,9 @@ class AdmissionController {
 
   pb::AdmissionShares get_shares(ServerId server_id) const;
   const TransferTotals& get_totals() const { return totals_; }
-  int get_refusal_count() const { return common_shares_.refusals_size(); }
+  const google::protobuf::RepeatedPtrField<pb::AdmissionRefusal>& get_refusals() const {
+    return common_shares_.refusals();
+  }
   // Fills in the admission fields and the rates, also of the beamlines that `status` already lists. Its role and
   // its servers must be set.
   void fill_status(pb::SiteStatus& status, TimePoint now) const;
