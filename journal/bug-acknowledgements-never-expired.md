@@ -4,7 +4,7 @@
 
 **Cause:** a stored acknowledgement counted until the peer withdrew it, which needs a contact.
 
-**Fix:** [a lease](unknown-history.md#the-lease). `admin attach-replica` also withdraws all acknowledgements before it changes the role.
+**Fix:** [a lease](unknown-history.md#the-lease).
 
 **A gap,** found by an independent test by a model: a `wait` for a directory that spanned a rollback of North awaited only the datasets that had a backlog at its start. Its last query now also returns those with a withdrawn acknowledgement, and all without the lease (`RollbackTest.RunningWaitCoversTheFilesThatNorthLosesMeanwhile`).
 

@@ -8,9 +8,10 @@
 |---|---|
 | Whether this site is an older copy, after all its servers have stopped | The comparison, or `admin confirm-history` |
 | Whether North still has what it acknowledged | A lease of 60 s |
-| Whether the lost primary had a name | `finish`, `mkdir` with an admin key, or `admin resume-ingest` for the whole site |
+| Whether the lost primary had a name | `finish`, `mkdir` with an admin key, or `admin declare-primary-lost --finish-directories` for the whole site |
 | Whether a rejoining site is an older copy | Finished datasets, or `rejoin --not-restored` |
-| Whether a promoted site has a new replica | `admin attach-replica` |
+
+A command `admin attach-replica`, which made a promoted site the primary of a new one, was built and removed again: the lease already covers the lost peer's acknowledgements, and the documented procedure would have stopped working.
 
 The confirmation is in memory, because a stored one would be rolled back. It gives no lease, because it says nothing about the other site.
 

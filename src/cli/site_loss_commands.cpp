@@ -23,7 +23,7 @@ constexpr Duration kLeasePollInterval = 1s;
 
 struct SiteLossOptions {
   bool is_confirmed = false;
-  std::string replica_name;
+  bool finishes_directories = false;
 };
 
 Task<void> print_dataset(Session& session, const pb::Dataset& dataset) {
@@ -108,16 +108,8 @@ Task<Result<std::vector<pb::Dataset>>> list_interrupted_directories(Client& clie
   co_return directories;
 }
 
-Task<Status> resume_ingest(Session& session, const SiteLossOptions& options) {
+Task<Status> finish_directories(Session& session) {
   Client& client = session.get_client();
-  if (!client.get_view().get_map().has_lost_primary()) {
-    co_return make_error(ErrorCode::kConflict, "site {} was not promoted, so its names are known",
-                         client.get_settings().site_name());
-  }
-  CO_RETURN_IF_ERROR(co_await session.confirm_action(
-      "Finish / and every beamline and proposal directory? Datasets that only the lost primary had are absent "
-      "afterwards, and their names can be used again.",
-      options.is_confirmed));
   // The children of a directory with outdated names are listed only after its finish.
   std::set<std::string> visited_paths;
   for (bool has_new_path = true; std::exchange(has_new_path, false);) {
@@ -129,22 +121,12 @@ Task<Status> resume_ingest(Session& session, const SiteLossOptions& options) {
           co_await client.finish_dataset(directory.path(), directory.state() == pb::DATASET_STATE_ABORTED);
       session.report_status(status);
       if (status.is_ok()) {
-        co_await session.print_result(JsonObject().add_string("path", directory.path()),
+        co_await session.print_result(JsonObject().add_string("type", "finish").add_string("path", directory.path()),
                                       "finished  " + escape_control_characters(directory.path()));
       }
     }
   }
   co_return Status{};
-}
-
-Task<Status> attach_replica(Session& session, const SiteLossOptions& options) {
-  CO_RETURN_IF_ERROR(co_await session.confirm_action(
-      fmt::format("Become the primary of the new site {}? The lost primary cannot rejoin afterwards.",
-                  options.replica_name),
-      options.is_confirmed));
-  pb::AttachReplica::Request request;
-  request.set_site_name(options.replica_name);
-  co_return to_status(co_await session.get_client().call_site<pb::AttachReplica>(request));
 }
 
 Task<Status> declare_primary_lost(Session& session, const SiteLossOptions& options) {
@@ -156,8 +138,11 @@ Task<Status> declare_primary_lost(Session& session, const SiteLossOptions& optio
   }
   const bool suspends_purges = map.role() == pb::SITE_ROLE_REPLICA || !map.has_resumed_purges();
   CO_RETURN_IF_ERROR(co_await session.confirm_action(
-      fmt::format("Declare site {} lost? It is fenced, and its unreplicated files are missing until it rejoins.",
-                  map.peer().site_name()),
+      fmt::format("Declare site {} lost? It is fenced, and its unreplicated files are missing until it rejoins.{}",
+                  map.peer().site_name(),
+                  options.finishes_directories
+                      ? " Datasets that only it had are absent afterwards, and their names can be used again."
+                      : ""),
       options.is_confirmed));
   co_await wait_for_earlier_lease(session);
   CO_ASSIGN_OR_RETURN(const auto response, co_await client.call_site<pb::DeclarePrimaryLost>({}));
@@ -170,7 +155,9 @@ Task<Status> declare_primary_lost(Session& session, const SiteLossOptions& optio
   const Status entry_status = co_await restore_dataset_entries(session, datasets);
   CO_RETURN_IF_ERROR(co_await print_loss_report(session, datasets));
   CO_RETURN_IF_ERROR(co_await restore_move_sources(session));
-  co_return entry_status;
+  CO_RETURN_IF_ERROR(entry_status);
+  if (!options.finishes_directories) co_return Status{};
+  co_return co_await finish_directories(session);
 }
 
 Task<Status> resume_purges(Session& session, const SiteLossOptions& options) {
@@ -193,14 +180,15 @@ void add_site_loss_commands(Command admin) {
     return command;
   };
   add_command("confirm-history", "After a restart of all servers: serve users without the peer site", confirm_history);
-  add_command("declare-primary-lost", "At the replica: fence the primary and accept writes", declare_primary_lost)
-      .set_footer(
-          "Prints every replicated dataset and every deleted file, and copies the sources of moves whose targets "
-          "were lost to /reconciled. Repeat it to print them again.");
-  add_command("resume-ingest", "At a promoted site: let the mount and S3 clients make new datasets", resume_ingest);
+  Command declare =
+      add_command("declare-primary-lost", "At the replica: fence the primary and accept writes", declare_primary_lost);
+  declare.add_flag("--finish-directories",
+                   "Also finish / and every beamline and proposal, so that the mount and S3 clients can make datasets",
+                   options.finishes_directories);
+  declare.set_footer(
+      "Prints every replicated dataset and every deleted file, and copies the sources of moves whose targets "
+      "were lost to /reconciled. Repeat it to print them again.");
   add_command("resume-purges", "At a promoted site: let deleted files be purged again", resume_purges);
-  add_command("attach-replica", "At a promoted site: become the primary of a new, empty site", attach_replica)
-      .add_argument("SITE", "Name of the new site, as in [peer]", store_text(options.replica_name));
   add_role_commands(admin);
 }
 

@@ -103,9 +103,7 @@ void apply_shared_configuration(pb::ClusterMap& map, const pb::ClusterMap& confi
   const bool is_promoted = map.has_lost_primary() || map.role() == pb::SITE_ROLE_PROMOTED;
   const bool names_lost_peer = map.role() == pb::SITE_ROLE_PROMOTED && configuration.role() == pb::SITE_ROLE_REPLICA &&
                                configuration.peer().site_name() == map.peer().site_name();
-  const bool names_future_replica =
-      map.role() == pb::SITE_ROLE_PROMOTED && configuration.role() == pb::SITE_ROLE_PRIMARY;
-  if (configuration.role() == map.role() || names_lost_peer || names_future_replica ||
+  if (configuration.role() == map.role() || names_lost_peer ||
       (!is_promoted && map.has_peer() && configuration.has_peer() &&
        configuration.role() != pb::SITE_ROLE_STANDALONE)) {
     *map.mutable_peer() = configuration.peer();

@@ -88,7 +88,13 @@ Status check_configured_role(const pb::ClusterMap& map, pb::SiteRole configured_
 }
 
 void apply_configured_role(pb::ClusterMap& map, const pb::ClusterMap& configured_map) {
-  if (configured_map.role() != pb::SITE_ROLE_PRIMARY || map.role() != pb::SITE_ROLE_STANDALONE) return;
+  if (configured_map.role() != pb::SITE_ROLE_PRIMARY) return;
+  if (map.role() != pb::SITE_ROLE_STANDALONE && map.role() != pb::SITE_ROLE_PROMOTED) return;
+  // A configuration from before a handover names the lost primary as the peer.
+  if (map.role_state().outdated_configured_role() == pb::SITE_ROLE_PRIMARY &&
+      map.peer().SerializeAsString() == configured_map.peer().SerializeAsString()) {
+    return;
+  }
   change_role(map, pb::SITE_ROLE_PRIMARY);
   *map.mutable_peer() = configured_map.peer();
 }
@@ -100,19 +106,6 @@ Status promote_site(pb::ClusterMap& map, std::int64_t unix_time_ns) {
   start_epoch(map, unix_time_ns);
   map.set_has_lost_primary(true);
   map.set_has_resumed_purges(false);
-  return {};
-}
-
-Status attach_replica(pb::ClusterMap& map, std::string_view site_name) {
-  if (map.role() != pb::SITE_ROLE_PROMOTED && map.role() != pb::SITE_ROLE_PRIMARY) {
-    return make_role_error(map, "only a promoted site can attach a replica");
-  }
-  if (map.peer().site_name() != site_name) {
-    return make_role_error(map, fmt::format("its peer is '{}', not '{}'; set role=\"primary\" and the new [peer] in "
-                                            "its configuration, and run `paldera admin reload` first",
-                                            map.peer().site_name(), site_name));
-  }
-  if (map.role() == pb::SITE_ROLE_PROMOTED) change_role(map, pb::SITE_ROLE_PRIMARY);
   return {};
 }
 

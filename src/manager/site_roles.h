@@ -12,12 +12,10 @@ namespace paldera {
 pb::SiteRole get_configurable_role(pb::SiteRole role);
 // kInvalidArgument, with the command that changes the role, if the configuration asks for a role that the site lacks.
 Status check_configured_role(const pb::ClusterMap& map, pb::SiteRole configured_role);
-// Makes a standalone site a primary, if its configuration has been changed to say so.
+// Makes a site without a replica a primary, if its configuration has been changed to say so.
 void apply_configured_role(pb::ClusterMap& map, const pb::ClusterMap& configured_map);
 
 Status promote_site(pb::ClusterMap& map, std::int64_t unix_time_ns);
-// Makes a promoted site the primary of its peer, which must have the name `site_name`.
-Status attach_replica(pb::ClusterMap& map, std::string_view site_name);
 // True if apply_peer_epoch() changes the map.
 bool is_superseded_by_peer(const pb::ClusterMap& map, std::uint64_t peer_epoch, bool is_peer_promoted = false);
 // The peer accepts writes in `peer_epoch`. If that is later than this site's epoch, this site must not.

@@ -42,22 +42,22 @@ TEST_F(SiteRolesTest, SwappedRoleInTheConfigurationIsRefusedWithTheCommand) {
   EXPECT_THAT(check_configured_role(campus_, pb::SITE_ROLE_REPLICA).get_error().message, HasSubstr("admin rejoin"));
 }
 
-TEST_F(SiteRolesTest, OnlyTheCommandGivesAPromotedSiteAReplica) {
-  pb::ClusterMap configured_map = campus_;
+TEST_F(SiteRolesTest, ConfigurationFromBeforeASwitchIsAcceptedUntilItIsUpdated) {
   switch_roles(campus_, north_);
-  EXPECT_TRUE(has_error(attach_replica(campus_, campus_.peer().site_name()), ErrorCode::kConflict));
+  EXPECT_TRUE(is_ok(check_configured_role(campus_, pb::SITE_ROLE_PRIMARY)));
+  EXPECT_TRUE(is_ok(check_configured_role(north_, pb::SITE_ROLE_REPLICA)));
+  apply_shared_configuration(campus_, make_map(pb::SITE_ROLE_REPLICA, "campus", "north"));
+  EXPECT_FALSE(check_configured_role(campus_, pb::SITE_ROLE_PRIMARY).is_ok());
+  switch_roles(north_, campus_);
+  EXPECT_FALSE(check_configured_role(north_, pb::SITE_ROLE_PRIMARY).is_ok());
+}
+
+TEST_F(SiteRolesTest, ConfigurationFromBeforeASwitchDoesNotGiveAPromotedSiteItsLostPeer) {
+  const pb::ClusterMap configured_map = campus_;
+  switch_roles(campus_, north_);
   ASSERT_TRUE(is_ok(promote_site(campus_, 0)));
   apply_configured_role(campus_, configured_map);
   EXPECT_EQ(campus_.role(), pb::SITE_ROLE_PROMOTED);
-
-  configured_map.mutable_peer()->set_site_name("third");
-  apply_configured_role(campus_, configured_map);
-  EXPECT_TRUE(has_error(attach_replica(campus_, "third"), ErrorCode::kConflict));
-  apply_shared_configuration(campus_, extract_shared_configuration(configured_map));
-  EXPECT_EQ(campus_.role(), pb::SITE_ROLE_PROMOTED);
-  ASSERT_TRUE(is_ok(attach_replica(campus_, "third")));
-  EXPECT_EQ(campus_.role(), pb::SITE_ROLE_PRIMARY);
-  EXPECT_TRUE(is_ok(attach_replica(campus_, "third")));
 }
 
 TEST_F(SiteRolesTest, PromotedSiteTakesTheChangedCertificateOfItsLostPeerButNoOtherPeer) {

@@ -110,7 +110,7 @@ void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_
     const pb::SiteRole old_role = view.get_map().role();
     if (is_needed) CO_RETURN_IF_ERROR(co_await manager_service.change_map(std::move(change), deadline));
     if (const pb::SiteRole role = view.get_map().role(); role != old_role) {
-      log_warning("this site now has the role {}", pb::SiteRole_Name(role));
+      log_warning("the primary site was replaced; this site now has the role {}", pb::SiteRole_Name(role));
     }
     co_return co_await run_with_deadline(clock, deadline, barrier());
   };
@@ -143,23 +143,6 @@ void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_
         pb::DeclarePrimaryLost::Response response;
         response.set_map_version(view.get_map().version());
         co_return response;
-      });
-  register_audited_method<pb::AttachReplica>(
-      rpc_server,
-      [&clock, &view, &clients, change_role, site_barrier](
-          CallContext& call, pb::AttachReplica::Request request) -> Task<Result<pb::AttachReplica::Response>> {
-        const auto attach = [&](pb::ClusterMap& map) { return attach_replica(map, request.site_name()); };
-        // This server's map may be outdated.
-        CO_RETURN_IF_ERROR(co_await change_role([](pb::ClusterMap&) { return Status{}; }, true, call.deadline));
-        pb::ClusterMap attached_map = view.get_map();
-        CO_RETURN_IF_ERROR(attach(attached_map));
-        if (view.get_map().role() == pb::SITE_ROLE_PROMOTED && view.get_format_version() >= 6) {
-          CO_RETURN_IF_ERROR(co_await run_with_deadline(clock, call.deadline,
-                                                        withdraw_acknowledgements(clients, view.get_map().version())));
-        }
-        CO_RETURN_IF_ERROR(co_await change_role(attach, true, call.deadline));
-        co_await site_barrier();
-        co_return pb::AttachReplica::Response{};
       });
   register_audited_method<pb::ResumePurges>(
       rpc_server,

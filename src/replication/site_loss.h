@@ -17,7 +17,7 @@ using MapBarrier = std::function<Task<Status>()>;
 // Completes once the other servers, from which clients take the map, have this server's.
 using SiteMapBarrier = std::function<Task<void>()>;
 
-// Serves DeclarePrimaryLost, AttachReplica, FencePrimary and ResumePurges.
+// Serves DeclarePrimaryLost, FencePrimary and ResumePurges.
 void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_server, ManagerService& manager_service,
                                 SiteClients& clients, MapBarrier map_barrier, const SiteMapBarrier& site_barrier);
 

@@ -146,9 +146,9 @@ def test_empty_site_is_filled_from_the_promoted_survivor(create_cluster):
     declare_primary_lost(cluster)
     files |= put_files(cluster, ["/mx1/p1/promoted/file"], site="north")
 
-    cluster.attach_replica()
     cluster.stop_cluster()
     cluster.replace_setting("primary", "role", "replica")
+    cluster.replace_setting("north", "role", "primary")
     cluster.start_cluster()
     cluster.wait_for_status(lambda status: status["role"] == "primary", "North is the primary", "north")
     files |= put_files(cluster, ["/mx1/p1/reversed/file"], site="north")

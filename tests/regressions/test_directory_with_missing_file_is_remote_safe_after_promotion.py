@@ -50,7 +50,7 @@ def test_directory_with_missing_file_is_remote_safe_after_promotion():
         lose_primary(cluster)
         erase_site(cluster, "primary")
         cluster.replace_setting("primary", "role", "replica")
-        cluster.attach_replica()
+        cluster.replace_setting("north", "role", "primary")
         cluster.stop_cluster()
         cluster.start_cluster()
         for path in ("/b/p/scan0", "/b/p/scan1"):

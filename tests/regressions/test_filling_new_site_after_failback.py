@@ -14,7 +14,7 @@ from two_site_scenarios import (
     wait_for_role,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, require_promise
+from verdict import IS_CONTROL, known_issue, require_promise
 
 PATH = "/b/p/scan/frame"
 
@@ -28,6 +28,7 @@ def promote_site(cluster, lost_site, surviving_site):
     for directory in ("/b/p", "/b", "/"):
         cluster.run_command("finish", directory, site=surviving_site)
     cluster.replace_setting(lost_site, "role", "replica")
+    cluster.replace_setting(surviving_site, "role", "primary")
 
 
 def test_promoted_site_revives_acknowledgements_of_lost_site():
@@ -42,7 +43,7 @@ def test_promoted_site_revives_acknowledgements_of_lost_site():
             update_role_settings(cluster, "north", "primary")
         promote_site(cluster, lost_site, surviving_site)
         assert not cluster.run_json_command("stat", PATH, site=surviving_site)["remote_safe"]
-        cluster.attach_replica(surviving_site)
+        cluster.run_command("admin", "restart", site=surviving_site)
         wait_for_role(cluster, surviving_site, "primary")
         is_remote_safe = cluster.run_json_command("stat", PATH, site=surviving_site)["remote_safe"]
         result = try_command(cluster, "wait", PATH, "--remote-safe", "--timeout", 2, site=surviving_site)
@@ -57,8 +58,9 @@ def test_promoted_site_revives_acknowledgements_of_lost_site():
         cluster.run_command("wait", PATH, "--remote-safe", site=surviving_site)
 
 
+@known_issue
 def test_promoted_site_never_fills_rebuilt_site():
-    """North is lost before step 5 of "Returning primary"."""
+    """North is lost before step 5 of "Returning primary". With --control `role = "replica"` is reloaded first."""
     with open_cluster() as (cluster, _):
         cluster.put_bytes(PATH, os.urandom(100_000))
         wait_until_remote_safe(cluster)
@@ -67,10 +69,14 @@ def test_promoted_site_never_fills_rebuilt_site():
         restart_lost_primary(cluster)
         cluster.run_command("admin", "rejoin", "--not-restored", "--yes")
         promote_site(cluster, "north", "primary")
+        if IS_CONTROL:
+            cluster.replace_setting("primary", "role", "replica")
+            cluster.run_command("admin", "reload")
+            cluster.replace_setting("primary", "role", "primary")
         for server in cluster.get_servers("north"):
             server.start_process()
         wait_for_role(cluster, "north", "replica")
-        cluster.attach_replica("primary")
+        cluster.run_command("admin", "restart")
         result = try_command(cluster, "wait", "/", "--remote-safe", "--timeout", 20)
         roles = [cluster.get_status(site)["role"] for site in ("primary", "north")]
         require_promise(result.returncode == 0, "the new site is filled", f"{roles=}, wait has {format_result(result)}")

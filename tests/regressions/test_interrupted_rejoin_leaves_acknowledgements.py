@@ -48,7 +48,8 @@ def test_interrupted_rejoin_leaves_acknowledgements():
         for directory in ("/b/p", "/b", "/"):
             cluster.run_command("finish", directory, site="north")
         assert not cluster.run_json_command("stat", PATH, site="north")["remote_safe"]
-        cluster.attach_replica()
+        cluster.replace_setting("north", "role", "primary")
+        cluster.run_command("admin", "restart", site="north")
         wait_for_role(cluster, "north", "primary")
         is_remote_safe = cluster.run_json_command("stat", PATH, site="north")["remote_safe"]
         result = try_command(cluster, "wait", PATH, "--remote-safe", "--timeout", 2, site="north")

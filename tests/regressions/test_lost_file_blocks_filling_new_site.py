@@ -41,7 +41,8 @@ def test_lost_file_blocks_filling_new_site():
         erase_site(cluster, "primary")
         cluster.replace_setting("primary", "role", "replica")
         cluster.start_cluster()
-        cluster.attach_replica()
+        cluster.replace_setting("north", "role", "primary")
+        cluster.run_command("admin", "restart", site="north")
 
         def wait_for_later_file(timeout_s):
             return try_command(cluster, "wait", LATER_PATH, "--remote-safe", "--timeout", timeout_s, site="north")

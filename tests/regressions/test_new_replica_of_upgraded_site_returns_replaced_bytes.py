@@ -44,11 +44,12 @@ def test_new_replica_of_upgraded_site_returns_replaced_bytes():
         for name in list_server_names(cluster):
             start_server(cluster, name)
         wait_until_protected(cluster)
-        attachment = cluster.start_command("admin", "attach-replica", "primary", "--yes", site="north")
+        cluster.replace_setting("north", "role", "primary")
+        restart = cluster.start_command("admin", "restart", site="north")
 
         outcomes = []
         deadline = time.monotonic() + 90
-        while (0, SECOND_TAKE) not in outcomes[-1:] or attachment.poll() is None:
+        while (0, SECOND_TAKE) not in outcomes[-1:] or restart.poll() is None:
             if time.monotonic() > deadline:
                 raise TimeoutError(f"the new site did not return the second take within 90 s: outcomes={outcomes}")
             result = run_client(cluster, "get", "--no-redirect", f"{DATASET}/frame", "-")

@@ -37,7 +37,8 @@ def test_new_replica_trusts_seal_of_continued_dataset():
         cluster.replace_setting("primary", "role", "replica")
         cluster.heal_wan()
         cluster.start_cluster()
-        cluster.attach_replica()
+        cluster.replace_setting("north", "role", "primary")
+        cluster.run_command("admin", "restart", site="north")
         wait_for_role(cluster, "north", "primary")
         wait_until_remote_safe(cluster, "north")
         exit_status = try_command(cluster, "stat", LOST_PATH).returncode

@@ -1,6 +1,6 @@
 """At a promoted site, a name that the lost primary may have had is an error for every key.
 
-Writers on the mount and S3 test a name before they create it, so they continue after `admin resume-ingest`.
+Writers on the mount and S3 test a name before they create it, so they continue after `--finish-directories`.
 """
 
 import contextlib
@@ -94,14 +94,18 @@ def check_key_gets_errors(cluster, key):
         cluster.run_command(*command, site="north", environment=make_key_variables(key), expected_status=4)
 
 
+def finish_directories(cluster):
+    command = ("admin", "declare-primary-lost", "--finish-directories", "--yes")
+    return [line["path"] for line in cluster.run_json_lines_command(*command, site="north") if line["type"] == "finish"]
+
+
 def test_promoted_site_accepts_writers_after_one_command():
     with open_promoted_site() as (cluster, reader_key, writer_key), tempfile.TemporaryDirectory() as source_directory:
         create_s3_client(cluster, "north", key=writer_key).put_object(Bucket="mx1", Key="p/early/frame", Body=b"frame")
         for key in (reader_key, writer_key):
             check_key_gets_errors(cluster, key)
-        finished = cluster.run_json_lines_command("admin", "resume-ingest", "--yes", site="north")
-        assert [line["path"] for line in finished] == ["/", "/mx1", "/mx1/p"]
-        assert cluster.run_json_lines_command("admin", "resume-ingest", "--yes", site="north") == []
+        assert finish_directories(cluster) == ["/", "/mx1", "/mx1/p"]
+        assert finish_directories(cluster) == []
         for is_admin in (False, True):
             check_mount_writes(cluster, writer_key, Path(source_directory), is_admin)
         check_s3_writes(cluster, writer_key)

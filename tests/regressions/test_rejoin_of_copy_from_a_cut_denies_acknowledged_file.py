@@ -33,6 +33,6 @@ def test_rejoin_of_copy_from_a_cut_denies_acknowledged_file():
         require_promise(
             read.stdout == b"second" or read.returncode == 4, "the file, or exit status 4", format_result(read)
         )
-        cluster.run_command("admin", "resume-ingest", "--yes", site="north")
+        cluster.run_command("admin", "declare-primary-lost", "--finish-directories", "--yes", site="north")
         cluster.run_command("finish", "/mx/p1/scan", "--aborted", site="north")
         cluster.run_command("admin", "rejoin", "--yes")

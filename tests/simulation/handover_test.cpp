@@ -479,7 +479,7 @@ TEST_F(HandoverTest, SwitchIsRefusedWhileDatasetsOfALostPrimaryAreUnfinished) {
   cluster_.set_wan_cut(true);
   promote_site(*north_);
   restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, true);
-  attach_replica(*north_);
+  restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
   cluster_.set_wan_cut(false);
   ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::ResumePurges>({}))));
   const Status refusal = hand_over(*north_);

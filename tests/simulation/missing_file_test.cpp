@@ -266,7 +266,7 @@ TEST_F(MissingFileTest, MoveTargetThatThePrimaryNeverGotIsAnUnreplicatedCopy) {
   cluster_.set_wan_cut(true);
   ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::DeclarePrimaryLost>({}))));
   restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, true);
-  attach_replica(*north_);
+  restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
   cluster_.set_wan_cut(false);
   ASSERT_TRUE(is_ok(run_task(north_->wait_until_remote_safe("/b/p/later/f", get_deadline()))));
 

@@ -257,7 +257,7 @@ TEST_F(InterruptedReconciliationTest, ParentDoesNotWaitForADiscardedEventOfItsDa
   ASSERT_TRUE(is_ok(run_task(primary_->remove_directory("/b/p/d"))));
   reconcile_proposal_and_promote_north();
   restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, true);
-  attach_replica(*north_);
+  restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
   cluster_.set_wan_cut(false);
   ASSERT_TRUE(is_ok(run_task(north_->wait_until_remote_safe("/", get_deadline()))));
   EXPECT_TRUE(is_ok(check_file(*primary_, "/b/p/notes")));
@@ -370,7 +370,7 @@ TEST_F(RejoinTest, SiteWithANewReplicaRefusesARejoin) {
   cluster_.set_wan_cut(true);
   promote_north();
   restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, true);
-  attach_replica(*north_);
+  restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
   cluster_.set_wan_cut(false);
   world_.run_for(20s);
   pb::AcceptHandover::Request request;
@@ -410,7 +410,8 @@ TEST_F(RejoinTest, SiteThatIsPromotedDuringItsCatchUpReplicatesAnotherHistoryLat
   ASSERT_TRUE(is_ok(run_task(primary_->call_site<pb::DeclarePrimaryLost>({}))));
   world_.run_for(5s);
   restart_site(cluster_.get_north(), pb::SITE_ROLE_REPLICA, true);
-  attach_replica(*primary_);
+  restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, false);
+  restart_site(cluster_.get_primary(), pb::SITE_ROLE_PRIMARY, false);
   ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/b/p/d", true))));
   for (int index = 0; index < 20; ++index) {
     ASSERT_TRUE(is_ok(run_task(primary_->delete_file(fmt::format("/b/p/d/common{}", index)))));

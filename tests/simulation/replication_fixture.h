@@ -89,15 +89,6 @@ class ReplicationFixture : public testing::Test {
     world_.run_for(Duration(lease.remaining_ns()));
   }
 
-  // Makes the promoted site the primary of the site at its peer's addresses.
-  void attach_replica(Client& promoted_client) {
-    pb::AttachReplica::Request request;
-    request.set_site_name(promoted_client.get_view().get_map().peer().site_name());
-    ASSERT_TRUE(is_ok(run_task(promoted_client.call_site<pb::AttachReplica>(request))));
-    ASSERT_TRUE(
-        world_.run_until([&] { return promoted_client.get_view().get_map().role() == pb::SITE_ROLE_PRIMARY; }, 1min));
-  }
-
   // Returns a function that stops the site, puts its devices, stores and etcd back as they are now, and starts it.
   // With `establishes_history`, the operator takes the older copy for the current one.
   std::function<void()> take_snapshot(SimulatedSite& site, bool establishes_history = true) {

@@ -280,7 +280,6 @@ TEST_F(SiteLossTest, PurgesAreSuspendedUntilTheOperatorResumesThem) {
   cluster_.set_wan_cut(true);
   promote_north();
   world_.run_for(2 * kRetention);
-  attach_replica(*north_);
   restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
   world_.run_for(2 * kRetention);
   EXPECT_THAT(list_deleted_paths_at_north(), testing::ElementsAre("/a/p/d/deleted"));
@@ -427,7 +426,7 @@ TEST_F(SiteLossTest, EmptySiteIsFilledFromThePromotedSurvivor) {
   put_file("/a/p/continued/file", 5000, north_.get());
 
   restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, true);
-  attach_replica(*north_);
+  restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
   cluster_.set_wan_cut(false);
   ASSERT_TRUE(is_ok(run_task(north_->wait_until_remote_safe("/", get_deadline()))));
   for (const char* path : {"/a/p/open/safe", "/a/p/finished/safe", "/a/p/new/file"}) {
@@ -449,7 +448,7 @@ TEST_F(SiteLossTest, NewReplicaDoesNotTrustASealThatHasEndedSince) {
   ASSERT_TRUE(is_ok(run_task(north_->rename_entry("/a/p/d/first", "/a/p/d/renamed"))));
   destroy_stored_data(cluster_.get_north());
   restart_site(cluster_.get_primary(), pb::SITE_ROLE_REPLICA, true);
-  attach_replica(*north_);
+  restart_site(cluster_.get_north(), pb::SITE_ROLE_PRIMARY, false);
   cluster_.set_wan_cut(false);
   world_.run_for(30s);
   Client& replica = *primary_;

@@ -166,7 +166,7 @@ def record_rejoin(recorder: Recorder, seed: int) -> None:
     """Rejoin the lost primary and give it its role back, under load. It must be running again, and North promoted."""
     history, generator = recorder.history, random.Random(f"{seed} rejoin")
     recorder.cluster.wait_for_status(lambda status: status["role"] == "fenced", "the lost primary is fenced")
-    recorder.cluster.run_command("admin", "resume-ingest", "--yes", site=NORTH)
+    recorder.cluster.run_command("admin", "declare-primary-lost", "--finish-directories", "--yes", site=NORTH)
     # The audit of this load must leave out the interrupted datasets, whose sequence numbers the rejoin changes.
     recorder.history = History(faults=history.faults)
     fault = Fault("rejoin", [ROLE_CHANGE], get_time())
