@@ -31,7 +31,7 @@ c-library: dependencies build/release/build.ninja
 
 # In series: a build beside a stage with real processes starves them.
 test: dependencies
-	$(PYTHON) tools/run_stages.py unit-test lint $(if $(SANITIZE),sanitize race-test mutation-test) cluster-test regression-test
+	$(PYTHON) tools/run_stages.py unit-test cluster-test regression-test lint $(if $(SANITIZE),sanitize race-test mutation-test)
 
 demo: build
 	$(PYTHON) tools/demo.py
