@@ -1,7 +1,5 @@
 # A listing through a link made the gateway refuse ordinary updates
 
-This entry describes versions up to 0.6.0. [One rule](bug-links-look-like-copies.md) has replaced its code and its cases in `test_s3_links.py`.
-
 **Found by:** an independent test of recent fixes, by a model that wrote none of them. No release had the bug.
 
 **Symptom:** after a download of a staging dataset with `latest -> run`, `rclone copy` could not update a file in `run`. After `rclone size` of another proposal that linked to a dataset, its owner's `aws s3 sync --delete` failed. Each repetition got 409 `ObjectHasAlias`.

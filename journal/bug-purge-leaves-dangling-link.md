@@ -1,7 +1,5 @@
 # `rclone purge` left a dangling link
 
-This entry describes versions up to 0.6.0. [One rule](bug-links-look-like-copies.md) has replaced its code and its cases in `test_s3_links.py`.
-
 **Found by:** an independent test of the S3 gateway, by a model that wrote none of the code.
 
 **Symptom:** a tree had `raw/frame.h5` and the link `selected` to `raw`. `rclone purge` exited with 0, and `selected` was then listed as an object.

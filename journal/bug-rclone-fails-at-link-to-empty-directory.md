@@ -1,7 +1,5 @@
 # `rclone purge` always failed at a link to an empty directory
 
-This entry describes versions up to 0.6.0. [One rule](bug-links-look-like-copies.md) has replaced its code and its cases in `test_s3_links.py`.
-
 **Found by:** an independent test of the clients, by a model that wrote none of the code.
 
 **Symptom:** a tree had the link `scratch` to an empty directory outside it. Every purge got 409 "scratch lies below the symbolic link scratch".

@@ -1,7 +1,5 @@
 # `rclone move --size-only` onto a link deleted the only copy
 
-This entry describes versions up to 0.6.0. [One rule](bug-links-look-like-copies.md) has replaced its code and its cases in `test_s3_links.py`.
-
 **Found by:** an independent test of the clients, by a model that wrote none of the code.
 
 **Symptom:** the destination is a link to the source. The move exits with 0, and the file is deleted. Outside staging datasets it can be restored.

@@ -1,6 +1,4 @@
-# `rclone move` of a tree with a link to one of its directories does not complete
-
-This entry describes versions up to 0.6.0. [One rule](bug-links-look-like-copies.md) has replaced its code and its cases in `test_s3_links.py`.
+# `rclone move` of a tree with a link to one of its directories does not complete (open)
 
 **Found by:** an independent test of the clients, by a model that wrote none of the code.
 
@@ -12,4 +10,6 @@ This entry describes versions up to 0.6.0. [One rule](bug-links-look-like-copies
 
 **Why both cannot hold:** an attempt of this move lists `run/` and `latest/`, and requests the deletion of both keys. Those are also the requests of `move run latest` beside `delete latest`, where the deletion of `run/frame` must fail. Only the number of processes differs. rclone sends no process identity, two processes can share a key and a host, and a load balancer can share connections between them. The refusal is the lesser harm.
 
-**Test:** `tests/regressions/test_rclone_move_after_copy_never_completes.py`, which failed in 0.6.0.
+**Since links are [opaque](bug-links-look-like-copies.md):** the move cannot copy the keys below the link either. The link is an object, so rclone can delete it first, and the move then completes.
+
+**Test:** `tests/regressions/test_rclone_move_after_copy_never_completes.py`, expected to fail.

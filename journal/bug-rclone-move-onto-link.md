@@ -1,7 +1,5 @@
 # `rclone move` onto a link to its source deleted the only copy
 
-This entry describes versions up to 0.6.0. [One rule](bug-links-look-like-copies.md) has replaced its code and its cases in `test_s3_links.py`.
-
 Found by an independent test of the clients, by a model that wrote none of the code. With `selected/frame.h5` a link to `../raw/frame.h5`, `rclone move raw selected` copied nothing and deleted the file. In a staging dataset it could not be restored.
 
 **Cause.** S3 shows a link as an object with its target's size, time and digest, so rclone finds the destination identical. Its DELETE is an ordinary one.

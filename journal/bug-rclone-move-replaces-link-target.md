@@ -1,7 +1,5 @@
 # `rclone move` replaces the target of a link that it has taken for a copy
 
-This entry describes versions up to 0.6.0. [One rule](bug-links-look-like-copies.md) has replaced its code and its cases in `test_s3_links.py`.
-
 **Found by:** two independent tests of the clients, by models that wrote none of the code.
 
 **Symptom:** the staged link `applied_mask` leads to `mask`. A move of two local files finds `applied_mask` equal, deletes its source, and replaces `mask`. The first bytes are then nowhere.
@@ -12,7 +10,7 @@ This entry describes versions up to 0.6.0. [One rule](bug-links-look-like-copies
 
 **Second attempt:** a recursive listing also recorded each link to a staged file. The move with `--fast-list --size-only` then failed and lost nothing. But `rclone copy` with these options failed too, for a tree that had the link itself and a changed `mask`.
 
-**Why it is open:** `--dump headers` shows the same methods and URLs for that move and that copy: HEAD of the directory, the listing, and PUT of `mask`. No rule by key, client or age can refuse only the move. A plain move adds a HEAD of the link, as does a copy of a downloaded tree. A refusal that expires only delays the loss: the local file is already deleted, and the repeated move replaces the target.
+**Why the guard cannot cover it:** `--dump headers` shows the same methods and URLs for that move and that copy: HEAD of the directory, the listing, and PUT of `mask`. No rule by key, client or age can refuse only the move. A plain move adds a HEAD of the link, as does a copy of a downloaded tree. A refusal that expires only delays the loss: the local file is already deleted, and the repeated move replaces the target.
 
 **Third attempt:** before rclone's PUT replaced a staged file that had an alias, the gateway gave that file the hard link `.replaced.ID.NAME` in its directory. That keeps its owner and mode, and refuses nothing. The prototype ran once for each case, and was dropped:
 
@@ -28,6 +26,8 @@ So it makes ordinary updates publish bytes that their owner has overwritten. One
 **Not built:**
 
 - Keeping the version outside the namespace for the retention period. It avoids those files, but staged files have no retention or restore, and the finish, purges and quotas would all have to cover it. The link would still have the wrong bytes, and nothing would tell the user to restore.
-- Another time, size or digest for a link. A downloaded file has whatever time the gateway reported, `--size-only` ignores it, and a wrong size or digest fails every download.
+- Another time, size or digest for a link. A downloaded file has whatever time the gateway reported, `--size-only` ignores it, and a wrong size or digest fails every download. The fix accepts that for keys that write.
 
-**Tests:** `tests/regressions/test_rclone_move_overwrites_target_of_compared_link.py` and `test_rclone_fast_list_move_replaces_link_target.py`, which failed in 0.6.0. The first passes if the upload ends before the comparison.
+**Fix:** the link is [opaque](bug-links-look-like-copies.md) to a key that may change its target.
+
+**Tests:** `tests/regressions/test_rclone_move_overwrites_target_of_compared_link.py` and `test_rclone_fast_list_move_replaces_link_target.py`.

@@ -1,7 +1,5 @@
 # `rclone move` onto a link deleted a file that had several other links
 
-This entry describes versions up to 0.6.0. [One rule](bug-links-look-like-copies.md) has replaced its code and its cases in `test_s3_links.py`.
-
 **Found by:** an independent test of the clients, by a model that wrote none of the code.
 
 **Symptom:** files of 4 MB had seven links each in the source. A move onto a link to the source deleted up to 10 of 60.

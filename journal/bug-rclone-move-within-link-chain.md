@@ -1,7 +1,5 @@
 # `rclone move` deleted a link that its destination needed
 
-This entry describes versions up to 0.6.0. [One rule](bug-links-look-like-copies.md) has replaced its code and its cases in `test_s3_links.py`.
-
 **Found by:** an independent test of the S3 gateway, by a model that wrote none of the code.
 
 **Symptom:** the destination was a link to the source, which was a link to a file. The move exited with 0 and left both unreadable. The file remained.

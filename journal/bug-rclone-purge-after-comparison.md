@@ -1,7 +1,5 @@
 # `rclone purge` could not delete a tree that it had compared
 
-This entry describes versions up to 0.6.0. [One rule](bug-links-look-like-copies.md) has replaced its code and its cases in `test_s3_links.py`.
-
 **Found by:** an independent test of [the fix for `rclone move`](bug-rclone-move-onto-link.md), which caused it, by a model that wrote none of the code.
 
 **Symptom:** a tree had `raw/frame.h5` and the link `latest` to `raw`. After `rclone check`, every `rclone purge` failed with `ObjectHasAlias`.

@@ -1,7 +1,5 @@
 # A refused deletion let another client's `rclone move` delete the only copy
 
-This entry describes versions up to 0.6.0. [One rule](bug-links-look-like-copies.md) has replaced its code and its cases in `test_s3_links.py`.
-
 **Found by:** a model's review of [the fix for `rclone purge`](bug-rclone-purge-after-comparison.md), which caused it.
 
 **Symptom:** `rclone move raw latest` compared `latest/frame`, where `latest` was a link to `raw`. Another client's DELETE of `latest/frame` was refused, and the move then deleted `raw/frame`.

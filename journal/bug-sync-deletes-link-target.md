@@ -1,7 +1,5 @@
 # `sync --delete` deletes the target of a link that it keeps
 
-This entry describes versions up to 0.6.0. [One rule](bug-links-look-like-copies.md) has replaced its code and its cases in `test_s3_links.py`.
-
 **Found by:** an independent test of the clients, by a model that wrote none of the code.
 
 **Symptom:** the stored link `best` leads to `frame7`, and the source has only `best`. The sync exits with 0, and `best` is 409 `UnresolvedLink`. The source keeps its bytes.
@@ -12,4 +10,6 @@ This entry describes versions up to 0.6.0. [One rule](bug-links-look-like-copies
 
 **Other clients:** that guard does not carry over. s5cmd's `sync --delete` sends the listing and deletion of its `rm` with a pattern, and `rclone sync --fast-list --size-only` those of a purge. Each repetition would record the aliases again, so neither client could delete a tree with a link to one of its directories.
 
-**Tests:** `tests/regressions/test_sync_deletes_target_of_kept_link.py`, whose cases for the aws cli and s5cmd failed in 0.6.0.
+**Fix:** the link is [opaque](bug-links-look-like-copies.md) to a key that may change its target.
+
+**Tests:** `tests/regressions/test_sync_deletes_target_of_kept_link.py`.

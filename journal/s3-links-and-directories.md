@@ -13,7 +13,7 @@ For a link that cannot be followed:
 | Omit it | An absolute link through a mount point looks dangling to the gateway although the key may read its data, and the copy would lack it silently |
 | Fail the listing | One bad link would make the whole dataset unreadable |
 | List an empty object | s3fs reads an object of size 0 without a request |
-| List an object with the size of the target's text, whose GET fails | Chosen. The client copies the rest and exits with an error. It is 409, because Zarr takes 404 for a chunk of fill values |
+| List an object that is not empty, and whose GET fails | Chosen. The client copies the rest and exits with an error. It is 409, because Zarr takes 404 for a chunk of fill values |
 
 A link `l` to a directory sorts before `l.txt` at the shard, and its keys `l/...` after it. The walker holds such links back. A page that resumes at `l.txt` has passed the link, so it asks the shard about each prefix of the name that is followed by a byte below `/`. That keeps the continuation token free of further state.
 
@@ -21,19 +21,45 @@ Deleting `latest/f` could delete the target, the link, or nothing. The first mak
 
 ## Links for keys that write
 
-A resolved link has its target's size, time and digest, so a client takes it for an independent copy. `rclone move` onto it only deletes the source, and a sync keeps the link while it deletes or replaces the target. Three releases recorded each compared link with its target, and refused the target's deletion ([the first entry](bug-rclone-move-onto-link.md)). That depended on the user agent, cost a commit for each listed key, needed ten further fixes, and left [a loss](bug-rclone-move-replaces-link-target.md): the gateway never sees the deletion of a local file.
+A resolved link has its target's size, time and digest, so a client takes it for an independent copy. `rclone move` onto it only deletes the source, and a sync keeps the link while it deletes or replaces the target. Three releases recorded each compared link with its target, and refused the target's deletion ([the alias guard](bug-rclone-move-onto-link.md)). That left [a loss](bug-rclone-move-replaces-link-target.md): the gateway never sees the deletion of a local file.
 
-The rule now needs no state. A link is followed only for a key that can change neither a link of the chain nor anything at or below the target, so no client sees a copy that it can invalidate. The cost is that a writer downloads linked trees with a second key. The shard still applies the old records, for replay and for gateways of 0.6.0. A wait for remote safety follows every link, because waiting for more is safe.
+Prototypes of 0.6.0 ran 50 cases with rclone 1.60 and 1.73, the aws cli, s5cmd and s3fs:
 
-What a link that is not followed looks like decides whether a client skips an upload over it:
+| Links are | Losses | Wrong results | Cost |
+|---|---|---|---|
+| As in 0.6.0 | 12 | 4 | |
+| Unresolvable for writers, without the guard | 9 | 4 | Writers cannot read them |
+| Never listed or followed | 4 | 12 | Every download silently omits them |
+| Objects that hold their text | 3 | 6 | Every download silently has that text |
+| Opaque, with the guard (chosen) | 0 | 0 | Writers cannot read them |
+
+Refusing to change a target needs an index of its links, or [refuses ordinary updates](bug-link-guard-refuses-ordinary-updates.md).
+
+### The rule that failed
+
+The second row was built in full first. The gateway followed a link only for a key that could change neither the link nor anything at or below its target, showed any other link with the size of its text and its own time, and dropped the guard. The guess was that no client could then see a copy that it can invalidate. It added losses:
+
+- rclone can have a key for each side. A move onto links that a read-only key resolves deleted their targets, which the guard had prevented.
+- The files below `work/raw -> ../scan/raw` left the listing, so `sync --delete work scan` deleted them.
+- A link was newer than most sources, so `rclone move --update` deleted those without an upload.
+
+### Opaque objects
+
+So no object leaves a listing, and the guard stays for every key. What the object looks like decides whether a client skips an upload over it:
 
 | Answer | Result |
 |---|---|
-| Listed with time 0, HEAD is 409 | Those two upload. rclone takes the present time after a failed HEAD, so `rclone move --update` deletes every source, however new |
-| Time 0 in the listing and in HEAD, with the MD5 of the link's text | Every upload replaces the link. But an independent test showed that `rclone delete --min-age 30d` then deletes new links, and that `rclone copy --max-age 1d` omits them and exits with 0 |
-| The link's own time in both, with that MD5 | Chosen, because a false time only moves the failure to another option. `aws s3 sync` skips an older file of equal size, and `rclone move --update` deletes an older source, as they do for any object |
+| HEAD fails | rclone takes the present time, so `rclone move --update` deletes every source. 0.6.0 did that at dangling links. So HEAD is 200 for all that is listed, also for a link that leaves the key's grants |
+| The link's own time | `rclone move --update` deletes an older source without an upload |
+| Time 0 (chosen) | Every upload replaces the link. But `rclone copy --max-age 1d` omits a new link and exits with 0, and `rclone delete --min-age 30d` deletes it. rclone reads one time for both purposes, so no answer serves both, and this one loses no file's bytes. `test_rclone_age_filter_omits_opaque_link.py` shows it |
 
-In the other direction, `rclone move --update` deletes a source link whose name the destination has, which loses no file's bytes. Two links of equal length can have equal times, so the nanoseconds of rclone's `x-amz-meta-mtime` come from the text's checksum.
+The size, `ETag` and MD5 derive from the object's path. A file has that size by an accident of 1 in 4,096, which matters only to clients that compare nothing else. Whether an object is opaque is one function of the key, the links and the target (`src/s3/opaque_objects.cpp`), so the listing and HEAD agree. A wait for remote safety follows every link, because waiting for more is safe.
+
+### What the 50 cases missed
+
+A larger matrix combined 20 arrangements of links with these clients, their options, one and two keys, and staging and immutable datasets. It found one more loss. With `selected/best -> ../raw/frame7`, `sync --delete selected raw` of the aws cli and of s5cmd cannot copy the opaque `best`, and deletes `frame7` all the same. With a resolved link, the copy and the deletion race. rclone deletes nothing after an error.
+
+Their recursive listings now record the aliases of opaque objects, and their next deletion of a target is refused. Refusing only that one keeps [other syncs](bug-link-guard-refuses-ordinary-updates.md) possible: they succeed when repeated, while this sync lists the link again. It costs a lookup for each key that these clients delete. The aws cli deletes while it lists, so a link on a later page comes too late (`test_aws_sync_deletes_target_of_link_on_later_page.py`). Only an index from files to their links, across shards, would cover that.
 
 ## Implicit directories
 

@@ -51,6 +51,7 @@ ErrorKind get_error_kind(ErrorCode code) {
                                                      {kNotImplemented, {501, "NotImplemented"}},
                                                      {kUnresolvedLink, {409, "UnresolvedLink"}},
                                                      {kParentIsLink, {409, "ParentIsLink"}},
+                                                     {kObjectHasAlias, {409, "ObjectHasAlias"}},
                                                      {kObjectMovedOntoItself, {409, "ObjectMovedOntoItself"}},
                                                      {kSlowDown, {503, "SlowDown"}}};
   const auto found = kKinds.find(code);

@@ -34,6 +34,7 @@ inline constexpr ErrorCode kNotImplemented{1023};
 inline constexpr ErrorCode kSlowDown{1024};
 inline constexpr ErrorCode kUnresolvedLink{1025};
 inline constexpr ErrorCode kParentIsLink{1026};
+inline constexpr ErrorCode kObjectHasAlias{1027};
 inline constexpr ErrorCode kObjectMovedOntoItself{1028};
 
 // Carry the ErrorCode and the percent-encoded message of an error response, which has no body after HEAD.

@@ -7,6 +7,7 @@
 #include "s3/errors.h"
 #include "s3/link_resolver.h"
 #include "s3/object_metadata.h"
+#include "s3/opaque_objects.h"
 #include "topology/datasets.h"
 
 namespace paldera::s3 {
@@ -30,7 +31,7 @@ class KeyWalker {
   KeyWalker(Client& client, std::shared_ptr<const Principal> principal, ListingQuery query)
       : client_(client),
         principal_(std::move(principal)),
-        resolver_(client, principal_, /*is_for_listing=*/true),
+        resolver_(client, /*is_for_listing=*/true),
         query_(std::move(query)),
         position_(std::move(query_.start)) {}
 
@@ -80,9 +81,10 @@ class KeyWalker {
     return {std::move(key), std::move(path), std::move(trail), dataset_id};
   }
 
-  // Clients move or copy an empty directory only if it has a key.
+  // Clients move or copy an empty directory only if it has a key. Deleting a key below a link would fail.
   Directory add_marker(Directory directory, const pb::Entry& entry) const {
     if (has_directory_marker(client_.get_settings(), directory.path, entry) &&
+        (query_.lists_linked_markers || !directory.trail.has_links()) &&
         principal_->has_permission(pb::PERMISSION_READ, directory.path)) {
       directory.marker = ListedObject{.last_modified = get_last_modified(entry)};
     }
@@ -222,26 +224,29 @@ class KeyWalker {
     co_return Status{};
   }
 
-  // Returns the object for `link`, unless it adds a directory to `pending`.
+  // Returns the object for `link`, if it has one, and adds its directory to `pending`. An opaque link can have both.
   Task<Result<std::optional<ListedObject>>> follow_link(const Directory& parent, const pb::Entry& link,
                                                         PendingDirectories& pending) {
     LinkTrail trail = parent.trail;
     const Result<pb::Entry> target = co_await resolver_.resolve_link(link, trail);
     Status status = to_status(target);
-    const std::string key = fmt::format("{}{}/", parent.key, get_base_name(link.path()));
+    const std::string key = fmt::format("{}{}", parent.key, get_base_name(link.path()));
+    const std::string directory_key = key + "/";
     if (status.is_ok()) status = co_await check_target(*target);
     // A common prefix needs none of the entries that this site lacks.
-    if (target.is_ok() && status.has_error(ErrorCode::kNotReplicated) && query_.find_common_prefix(key)) status = {};
-    if (status.is_ok() && target->type() == pb::ENTRY_TYPE_FILE) co_return describe_file(*target, trail);
-    if (status.is_ok() && !trail.is_cyclic(target->path())) {
-      pending.emplace(key, make_linked_directory(key, *target, std::move(trail), &parent));
-      co_return std::nullopt;
+    if (target.is_ok() && status.has_error(ErrorCode::kNotReplicated) && query_.find_common_prefix(directory_key)) {
+      status = {};
     }
-    if (!is_known_absent(status) && !status.has_error(kUnresolvedLink) &&
-        !status.has_error(ErrorCode::kPermissionDenied)) {
-      CO_RETURN_IF_ERROR(status);
+    if (!status.is_ok()) {
+      if (!is_known_absent(status) && !is_opaque_error(status)) co_return status.get_error();
+      co_return describe_opaque_object(key, target);
     }
-    co_return ListedObject{.tag = get_unresolved_link_tag(link), .last_modified = get_last_modified(link)};
+    if (target->type() == pb::ENTRY_TYPE_FILE) co_return describe_file(key, *target, trail);
+    if (!trail.is_cyclic(target->path())) {
+      pending.emplace(directory_key, make_linked_directory(directory_key, *target, trail, &parent));
+    }
+    if (check_linked_target(*principal_, trail, *target).is_ok()) co_return std::nullopt;
+    co_return describe_opaque_object(key, target);
   }
 
   // Keeps what the page shows. If too much is retained, the entries end with the first one that may be a directory, and
@@ -291,12 +296,20 @@ class KeyWalker {
 
   std::size_t get_item_count() const { return page_.files.size() + page_.common_prefixes.size(); }
 
-  static ListedObject describe_file(const pb::Entry& file, const LinkTrail& trail) {
-    return {.tag = get_entity_tag(file), .last_modified = trail.get_last_modified(file)};
+  ListedObject describe_opaque_object(std::string_view key, const Result<pb::Entry>& target) const {
+    return {.tag = compute_opaque_tag(*principal_, fmt::format("{}/{}", query_.bucket_path, key), target),
+            .last_modified = kOpaqueTime,
+            .is_alias = true,
+            .is_opaque = true};
+  }
+
+  ListedObject describe_file(std::string_view key, const pb::Entry& file, const LinkTrail& trail) const {
+    if (!check_linked_target(*principal_, trail, file).is_ok()) return describe_opaque_object(key, file);
+    return {.tag = get_entity_tag(file), .last_modified = trail.get_last_modified(file), .is_alias = trail.has_links()};
   }
 
   void add_file(std::string key, const pb::Entry& file, const LinkTrail& trail, const Sequences& sequences) {
-    const ListedObject object = describe_file(file, trail);
+    const ListedObject object = describe_file(key, file, trail);
     add_item(std::move(key), &object, sequences);
   }
 

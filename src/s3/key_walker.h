@@ -27,6 +27,7 @@ struct ListingQuery {
   std::string delimiter;
   ListingCursor start;
   std::size_t max_item_count = 0;
+  bool lists_linked_markers = false;  // An empty directory also has a key below each link that leads to it.
 
   // Set if the delimiter groups `key`, which starts with the prefix.
   std::optional<std::string> find_common_prefix(const std::string& key) const;
@@ -36,6 +37,8 @@ struct ListedObject {
   std::string key;
   EntityTag tag;
   UnixSeconds last_modified;
+  bool is_alias = false;  // A symbolic link, or a file below one.
+  bool is_opaque = false;
 };
 
 struct ListingPage {
@@ -46,8 +49,7 @@ struct ListingPage {
 };
 
 // One page of the bucket's keys in bytewise order. It shows only the names that this site has. A symbolic link stands
-// for its target. One that LinkResolver does not follow is listed as an object that cannot be read, so that a copy
-// fails.
+// for its target, unless that is opaque to `principal`: see opaque_objects.h.
 Task<Result<ListingPage>> list_keys(Client& client, std::shared_ptr<const Principal> principal, ListingQuery query);
 
 // True if the directory `entry` at `path` is listed as a key while it is empty.

@@ -28,10 +28,6 @@ Error make_link_error(const pb::Entry& link, std::string_view cause) {
 
 }  // namespace
 
-EntityTag get_unresolved_link_tag(const pb::Entry& link) {
-  return {compute_checksum(as_byte_span(link.symlink_target())), link.symlink_target().size()};
-}
-
 bool LinkTrail::is_cyclic(std::string_view path) const {
   return std::ranges::any_of(
       link_paths, [&](const std::string& link_path) { return is_path_within(get_parent_path(link_path), path); });
@@ -56,30 +52,15 @@ Task<Result<pb::Entry>> LinkResolver::resolve_link(pb::Entry link, LinkTrail& tr
   }
   trail.last_modified = trail.get_last_modified(link);
   trail.is_remote_safe = trail.is_remote_safe && link.is_remote_safe();
-  CO_RETURN_IF_ERROR(check_read_only(link, link.path()));
   const std::string& target = link.symlink_target();
   Result<pb::Entry> entry = co_await resolve_relative_path(target.starts_with('/') ? "/" : parent, target, trail);
+  trail.ends_with_link = true;
+  // The links of a loop are omitted: none of them could be deleted before the others.
+  if (entry.is_ok() ? entry->type() == pb::ENTRY_TYPE_FILE : trail.link_paths.size() < kMaxLinkCount) {
+    trail.file_link_paths.push_back(link.path());
+  }
   if (entry.has_error(ErrorCode::kNotFound)) co_return make_link_error(link, entry.get_error().message);
-  if (entry.is_ok()) CO_RETURN_IF_ERROR(check_read_only(link, entry->path()));
   co_return entry;
-}
-
-Task<Result<pb::Entry>> LinkResolver::resolve_parent_and_look_up(std::string path) {
-  LinkTrail trail;
-  CO_ASSIGN_OR_RETURN(const pb::Entry parent, co_await resolve_path(std::string(get_parent_path(path)), trail));
-  co_return co_await look_up_entry(join_path(parent.path(), get_base_name(path)), trail);
-}
-
-Status LinkResolver::check_read_only(const pb::Entry& link, std::string_view path) const {
-  const auto may_modify_path = [&](const pb::Grant& grant) {
-    return grant.permission() != pb::PERMISSION_READ &&
-           (is_path_within(path, grant.path_prefix()) || is_path_within(grant.path_prefix(), path));
-  };
-  if (reader_ == nullptr || std::ranges::none_of(reader_->get_key().grants(), may_modify_path)) return {};
-  return make_error(kUnresolvedLink,
-                    "the symbolic link {} is not followed for access key {}, which may write or delete the link or its "
-                    "target; use a read-only key or `paldera get -r`",
-                    link.path(), reader_->get_access_key());
 }
 
 Task<Result<pb::Entry>> LinkResolver::resolve_relative_path(std::string directory, std::string relative_path,
@@ -97,7 +78,9 @@ Task<Result<pb::Entry>> LinkResolver::resolve_relative_path(std::string director
     } else if (!name.empty() && name != ".") {
       CO_ASSIGN_OR_RETURN(entry, co_await look_up_entry(join_path(entry.path(), name), trail));
       if (entry.type() != pb::ENTRY_TYPE_SYMLINK) continue;
-      CO_ASSIGN_OR_RETURN(entry, co_await resolve_link(entry, trail));
+      Result<pb::Entry> target = co_await resolve_link(entry, trail);
+      trail.ends_with_link = &name == &names.back();
+      CO_ASSIGN_OR_RETURN(entry, std::move(target));
     }
   }
   co_return entry;

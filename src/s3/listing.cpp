@@ -1,6 +1,8 @@
 #include "base/path.h"
 #include "client/dataset_copy.h"
 #include "s3/key_walker.h"
+#include "s3/md5_cache.h"
+#include "s3/object_aliases.h"
 #include "s3/object_transfer.h"
 #include "s3/operations.h"
 #include "s3/upload_drafts.h"
@@ -95,8 +97,11 @@ Task<Status> list_objects(Call& call) {
   const bool is_version_2 = parameters.get_value("list-type") == "2";
   CO_ASSIGN_OR_RETURN(ListingQuery query, parse_query(call, "max-keys"));
   CO_ASSIGN_OR_RETURN(query.start, parse_start(parameters, is_version_2));
+  // rclone's purge deletes empty directories, and only an error makes it list the links again that then dangle.
+  query.lists_linked_markers = requires_md5(call.get_fields());
   CO_ASSIGN_OR_RETURN(const ListingPage page, co_await list_known_keys(call, query));
   co_await call.session->pace_items(page.files.size() + page.common_prefixes.size());
+  CO_RETURN_IF_ERROR(co_await record_listed_aliases(call, query, page));
 
   XmlWriter document("ListBucketResult");
   const auto add_key = [&](std::string_view name, std::string_view key) {

@@ -59,10 +59,12 @@ std::optional<EntityTag> find_self_copy_tag(const std::vector<Part>& parts) {
   return offset == tag->size ? tag : std::nullopt;
 }
 
-// Whether `entry`, the lookup of the upload's path, differs from the file that the parts were copied from.
-bool is_source_replaced(const Result<pb::Entry>& entry, EntityTag source_tag) {
+// Whether `entry`, the lookup of the upload's path, differs from what `part` was copied from.
+bool is_source_replaced(const Result<pb::Entry>& entry, const Part& part, EntityTag source_tag) {
   if (!entry.is_ok()) return true;
-  return entry->has_staged() && (entry->type() != pb::ENTRY_TYPE_FILE || get_entity_tag(*entry) != source_tag);
+  if (!entry->has_staged()) return false;
+  if (entry->type() != pb::ENTRY_TYPE_FILE) return part.own_file_tag.has_value();
+  return get_entity_tag(*entry) != source_tag;
 }
 
 Error make_changed_source_error(const Call& call) {
@@ -93,8 +95,10 @@ Task<Status> copy_part(Call& call, Part& part, FileWriter& writer) {
                          size);
   }
   part.has_incomplete_source = source->get_entry().is_incomplete();
-  if (source->get_entry().path() == call.get_path()) {
-    part.own_file_tag = get_entity_tag(source->get_entry());
+  if (source->get_entry().path() == call.get_path()) part.own_file_tag = get_entity_tag(source->get_entry());
+  // For a link, the key differs from the path of the source's entry.
+  CO_ASSIGN_OR_RETURN(const Resource source_key, parse_copy_source(call));
+  if (source_key.path == call.get_path() || source->get_entry().path() == call.get_path()) {
     // An append, also one of no bytes, starts with a copy that has no range.
     part.self_copy_source = range ? format_source_range(get_entity_tag(source->get_entry()), range->offset) : "true";
   }
@@ -251,7 +255,7 @@ Task<Result<pb::Entry>> publish_parts(Call& call, const std::vector<Part>& reque
     if (source_tag) CO_RETURN_IF_ERROR(co_await check_self_copy(call, upload));
     entry = co_await call.get_client().look_up_local_entry(call.get_path());
     if (!entry.has_error(ErrorCode::kNotFound)) CO_RETURN_IF_ERROR(entry);
-    is_outdated = is_source_replaced(entry, *copied_tag);
+    is_outdated = is_source_replaced(entry, parts.front(), *copied_tag);
   }
   // A replacement would drop the staged file's attributes, hard links and `incomplete` mark.
   const bool keeps_file = entry.is_ok() && entry->has_staged() && get_entity_tag(*entry) == source_tag;

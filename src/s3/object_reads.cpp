@@ -1,7 +1,9 @@
 #include "io/base64.h"
 #include "s3/md5_cache.h"
+#include "s3/object_aliases.h"
 #include "s3/object_metadata.h"
 #include "s3/object_transfer.h"
+#include "s3/opaque_objects.h"
 #include "s3/operations.h"
 #include "s3/protocol_extensions.h"
 
@@ -90,6 +92,7 @@ Task<Status> add_md5_field(Call& call, const OpenObject& object, http::Fields& f
   const bool is_required = requires_md5(call.get_fields());
   std::optional<std::string> md5;
   if (is_required && call.exchange.get_request().method == "HEAD") {
+    if (object.trail.has_links()) CO_RETURN_IF_ERROR(co_await record_alias(call, object.trail, entry));
     CO_ASSIGN_OR_RETURN(md5, co_await call.gateway.md5_cache.obtain_md5(call, object.reader));
   } else if (is_required || load_fields(entry.attributes()).has_field(kMd5Field)) {
     md5 = call.gateway.md5_cache.find_md5(call, entry);
@@ -138,26 +141,33 @@ Task<Status> send_object(Call& call, OpenObject object) {
   co_return co_await exchange.finish_response();
 }
 
-// Answers HEAD for a link that is not followed as the listing does. After an error, rclone would take the present time
-// for the link's, and `rclone move --update` would delete every source as outdated. Returns `cause` for other paths.
-Task<Status> send_unresolved_link_header(Call& call, Error cause) {
-  LinkResolver resolver(call.get_client(), call.session->principal);
-  CO_ASSIGN_OR_RETURN(const pb::Entry link, co_await resolver.resolve_parent_and_look_up(call.get_path()));
-  if (link.type() != pb::ENTRY_TYPE_SYMLINK) co_return cause;
-  CO_RETURN_IF_ERROR(call.session->principal->check_permission(pb::PERMISSION_READ, link.path()));
-  const EntityTag tag = get_unresolved_link_tag(link);
-  const UnixSeconds time = get_last_modified(link);
-  if (evaluate_preconditions(call.get_fields(), "", tag, time) == Precondition::kFailed) {
+// Answers HEAD for an opaque object as the listing does. After an error, rclone would take the present time for the
+// object's, and `rclone move --update` would delete every source as outdated. Returns `cause` for other paths.
+Task<Status> send_opaque_header(Call& call, Error cause) {
+  const Principal& principal = *call.session->principal;
+  CO_RETURN_IF_ERROR(call.check_permission(pb::PERMISSION_READ));
+  LinkResolver resolver(call.get_client());
+  LinkTrail trail;
+  const Result<pb::Entry> target = co_await resolver.resolve_path(call.get_path(), trail);
+  const Status status = target.is_ok() ? check_linked_target(principal, trail, *target) : to_status(target);
+  // No key is listed below a link that is unresolvable or that leaves the grants.
+  const bool is_listed = trail.ends_with_link || (target.is_ok() && status.has_error(kUnresolvedLink));
+  if (!is_opaque_error(status) || !is_listed) co_return status.is_ok() ? cause : status.get_error();
+  const EntityTag tag = compute_opaque_tag(principal, call.get_path(), target);
+  const Precondition precondition = evaluate_preconditions(call.get_fields(), "", tag, kOpaqueTime);
+  if (precondition == Precondition::kFailed) {
     co_return make_error(kPreconditionFailed, "a condition on {} does not hold", call.get_path());
   }
-  // rclone takes objects of equal size for equal if their times are, or with --checksum if one has no digest. So the
-  // digest and the nanoseconds of rclone's time depend on the link's text.
-  http::Fields fields{
-      {"ETag", format_entity_tag(tag)},
-      {"Last-Modified", format_time(time, kHttpTimeFormat)},
-      {"Content-Type", "application/octet-stream"},
-      {"x-amz-meta-mtime", fmt::format("{}.{:09}", time.time_since_epoch().count(), tag.checksum % std::nano::den)}};
-  fields.add_field(kMd5Field, encode_base64(compute_digest(Algorithm::kMd5, link.symlink_target())));
+  http::Fields fields{{"ETag", format_entity_tag(tag)},
+                      {"Last-Modified", format_time(kOpaqueTime, kHttpTimeFormat)},
+                      {"Content-Type", "application/octet-stream"}};
+  if (precondition == Precondition::kNotModified)
+    co_return co_await call.exchange.send_response({304, std::move(fields)});
+  if (requires_md5(call.get_fields())) {
+    CO_RETURN_IF_ERROR(co_await record_alias(call, trail, target));
+    // With --checksum, rclone takes objects of equal size for equal if one has no digest.
+    fields.add_field(kMd5Field, encode_base64(compute_digest(Algorithm::kMd5, call.get_path())));
+  }
   call.exchange.start_response({200, std::move(fields)}, tag.size);
   co_return co_await call.exchange.finish_response();
 }
@@ -170,7 +180,7 @@ Task<Status> send_directory_marker(Call& call) {
   if (entry.is_ok() ? entry->type() == pb::ENTRY_TYPE_SYMLINK
                     : entry.has_error(ErrorCode::kNotFound) &&
                           co_await may_have_linked_parent(call.get_client(), call.get_path())) {
-    LinkResolver resolver(call.get_client(), call.session->principal);
+    LinkResolver resolver(call.get_client());
     CO_ASSIGN_OR_RETURN(const pb::Entry target, co_await resolver.resolve_path(call.get_path(), trail));
     CO_RETURN_IF_ERROR(call.session->principal->check_permission(pb::PERMISSION_READ, target.path()));
     entry = co_await call.get_client().look_up_entry(target.path());
@@ -189,7 +199,7 @@ Task<Status> check_name_exists(Call& call) {
   CO_RETURN_IF_ERROR(call.check_permission(pb::PERMISSION_READ));
   const Status status = to_status(co_await call.get_client().look_up_entry(call.get_path()));
   if (!status.has_error(ErrorCode::kNotFound)) co_return Status{};
-  LinkResolver resolver(call.get_client(), call.session->principal);
+  LinkResolver resolver(call.get_client());
   LinkTrail trail;
   co_return (co_await resolver.resolve_path(call.get_path(), trail)).has_error(ErrorCode::kNotFound) ? status
                                                                                                      : Status{};
@@ -209,8 +219,9 @@ Task<Status> get_object(Call& call) {
   }
   Result<OpenObject> object = co_await open_object(call, call.get_path());
   if (object.has_error(ErrorCode::kNotReplicated)) co_return co_await redirect_to_primary(call, object.get_error());
-  if (object.has_error(kUnresolvedLink) && call.exchange.get_request().method == "HEAD") {
-    co_return co_await send_unresolved_link_header(call, object.get_error());
+  if (is_opaque_error(to_status(object)) && call.exchange.get_request().method == "HEAD" &&
+      !call.get_fields().has_field(kEntryField)) {
+    co_return co_await send_opaque_header(call, object.get_error());
   }
   CO_RETURN_IF_ERROR(object);
   co_return co_await send_object(call, *std::move(object));

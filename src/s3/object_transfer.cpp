@@ -3,6 +3,7 @@
 #include "base/path.h"
 #include "erasure/row_layout.h"
 #include "s3/object_metadata.h"
+#include "s3/opaque_objects.h"
 #include "s3/protocol_extensions.h"
 #include "topology/entry_identity.h"
 
@@ -46,8 +47,9 @@ Task<Result<OpenObject>> open_object(Call& call, std::string path) {
   const bool is_unproxied =
       reader.has_error(ErrorCode::kNotReplicated) && call.session->principal->get_key().proxies_reads();
   if (!reader.is_ok() && (is_unproxied || co_await needs_resolution(call, path, reader.get_error().code))) {
-    LinkResolver resolver(call.get_client(), call.session->principal);
+    LinkResolver resolver(call.get_client());
     CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await resolver.resolve_path(path, trail));
+    CO_RETURN_IF_ERROR(check_linked_target(*call.session->principal, trail, entry));
     is_directory = entry.type() == pb::ENTRY_TYPE_DIRECTORY;
     if (!is_directory && trail.has_links()) reader = co_await open_file(call, entry.path());
   }

@@ -13,7 +13,7 @@ struct OpenObject {
   UnixSeconds get_last_modified() const { return trail.get_last_modified(reader->get_entry()); }
 };
 
-// Follows symbolic links. A directory is not an object, so it is kNotFound.
+// Follows symbolic links. A directory is not an object, so it is kNotFound. Fails for an opaque object.
 Task<Result<OpenObject>> open_object(Call& call, std::string path);
 // For a `path` that does not name a file or a directory: false if no link can be among its ancestors.
 Task<bool> may_have_linked_parent(Client& client, std::string path);

@@ -4,11 +4,12 @@
 #include "base/path.h"
 #include "io/base64.h"
 #include "s3/implicit_directories.h"
+#include "s3/key_walker.h"
 #include "s3/md5_cache.h"
+#include "s3/object_aliases.h"
 #include "s3/object_metadata.h"
 #include "s3/object_transfer.h"
 #include "s3/operations.h"
-#include "s3/self_copy_guard.h"
 #include "topology/datasets.h"
 
 namespace paldera::s3 {
@@ -176,9 +177,12 @@ Task<Result<pb::Entry>> copy_directory_marker(Call& call, bool replaces_metadata
 Task<Result<pb::Entry>> copy_source_file(Call& call, bool replaces_metadata) {
   CO_RETURN_IF_ERROR(check_object_write(call));
   CO_ASSIGN_OR_RETURN(const auto source, co_await open_copy_source(call));
-  const bool has_same_key = source->get_entry().path() == call.get_path();
+  // For a link, the key differs from the path of the source's entry.
+  CO_ASSIGN_OR_RETURN(const Resource source_key, parse_copy_source(call));
+  const bool has_same_key = source_key.path == call.get_path();
   // After a success, a client that moves the object would delete it.
-  if (has_same_key && !(replaces_metadata && has_own_metadata(call.get_fields()))) {
+  if ((has_same_key || source->get_entry().path() == call.get_path()) &&
+      !(replaces_metadata && has_own_metadata(call.get_fields()))) {
     co_return make_error(kInvalidRequest,
                          "a copy of {} onto itself needs x-amz-metadata-directive: REPLACE and new metadata",
                          call.get_path());
@@ -204,13 +208,39 @@ Task<Status> copy_object(Call& call) {
   co_return co_await call.send_document(document);
 }
 
-// Read-only keys list such a key, so success would be false. Deleting its file would also delete the link's target.
-Task<Status> refuse_linked_object(const Call& call, std::string path) {
-  if (!co_await may_have_linked_parent(call.get_client(), path)) co_return Status{};
-  LinkResolver resolver(call.get_client(), call.session->principal);
+// The key is listed, so success would be false. Deleting its file would also delete another key, the link's target.
+Task<Status> refuse_linked_object(const Call& call, Resource resource) {
+  const std::string& path = resource.path;
+  Client& client = call.get_client();
+  if (!resource.names_directory && !co_await may_have_linked_parent(client, path)) co_return Status{};
+  LinkResolver resolver(client);
   LinkTrail trail;
-  static_cast<void>(co_await resolver.resolve_path(std::string(get_parent_path(path)), trail));
-  if (!trail.has_links()) co_return Status{};
+  const Result<pb::Entry> entry = co_await resolver.resolve_path(path, trail);
+  const bool has_other_type = entry.is_ok() && (entry->type() == pb::ENTRY_TYPE_DIRECTORY) != resource.names_directory;
+  if (!trail.has_links() || has_other_type) co_return Status{};
+  // A recursive deletion must be able to delete the file, although it has listed the alias.
+  if (!resource.names_directory) {
+    const Status removal = co_await remove_alias(call, path, trail, entry);
+    if (!removal.is_ok() && is_transient(removal.get_error().code)) co_return removal;
+  }
+  if (entry.is_ok() && !resource.names_directory) {
+    co_return make_error(kParentIsLink, "{} lies below a symbolic link; delete the link, or the file {}", path,
+                         entry->path());
+  }
+  // rclone's purge may just have deleted the target. After an error it lists again, and finds a link that now dangles.
+  if (!requires_md5(call.get_fields())) co_return Status{};
+  // "name/" is the only key of a link to an empty directory, so its deletion is that of the link.
+  if (entry.is_ok() && trail.link_paths.front() == path &&
+      call.session->principal->has_permission(pb::PERMISSION_READ, entry->path()) &&
+      has_directory_marker(client.get_settings(), entry->path(), *entry)) {
+    const ListRequest request{.path = entry->path(), .limit = 1};
+    const auto page = co_await client.list_directory(request);
+    if (page.is_ok() && page->entries().empty() && !page->has_more()) {
+      CO_RETURN_IF_ERROR(co_await check_deletion(call, path, /*is_single_deletion=*/true));
+      const Status removal = co_await call.remove_entry(path, /*is_directory=*/false);
+      co_return removal.has_error(ErrorCode::kNotFound) ? Status{} : removal;
+    }
+  }
   co_return make_error(kParentIsLink, "{} lies below the symbolic link {}; delete the link", path,
                        trail.link_paths.front());
 }
@@ -218,11 +248,12 @@ Task<Status> refuse_linked_object(const Call& call, std::string path) {
 // As in S3, deleting a key that names no object succeeds.
 Task<Status> delete_resource(const Call& call, Result<Resource> resource, bool is_single_deletion) {
   CO_RETURN_IF_ERROR(resource);
-  if (is_single_deletion && !resource->names_directory) {
-    CO_RETURN_IF_ERROR(co_await check_single_deletion(call, resource->path));
-  }
+  if (!resource->names_directory) CO_RETURN_IF_ERROR(co_await check_deletion(call, resource->path, is_single_deletion));
   const Status status = co_await call.remove_entry(resource->path, resource->names_directory);
-  if (status.has_error(ErrorCode::kNotFound)) co_return co_await refuse_linked_object(call, resource->path);
+  if (status.has_error(ErrorCode::kNotFound) ||
+      (resource->names_directory && status.has_error(ErrorCode::kNotDirectory))) {
+    co_return co_await refuse_linked_object(call, *resource);
+  }
   const bool is_absent = status.has_error(ErrorCode::kIsDirectory) || status.has_error(ErrorCode::kNotDirectory);
   co_return is_absent ? Status{} : status;
 }

@@ -74,7 +74,7 @@ Task<Status> RemoteSafeWait::add_request_path() {
   if (status.is_ok()) status = co_await wait_for_arrival();
   // A path below a link has no entry of its own.
   if (!is_absent(status)) CO_RETURN_IF_ERROR(status);
-  LinkResolver resolver(client_, /*reader=*/nullptr);
+  LinkResolver resolver(client_);
   LinkTrail trail;
   const Result<pb::Entry> target = co_await resolver.resolve_path(path, trail);
   if (trail.has_links() || has_server_error(target)) {
@@ -134,7 +134,7 @@ Task<Status> RemoteSafeWait::add_tree_links(std::string path) {
 }
 
 Task<Status> RemoteSafeWait::add_listed_link(pb::Entry link) {
-  LinkResolver resolver(client_, /*reader=*/nullptr);
+  LinkResolver resolver(client_);
   LinkTrail trail;
   const Result<pb::Entry> target = co_await resolver.resolve_link(std::move(link), trail);
   if (has_server_error(target)) co_return target.get_error();

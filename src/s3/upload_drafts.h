@@ -17,7 +17,7 @@ struct Part {
   std::uint64_t list_id = 0;           // Orders the uploads. 0 from a shard of an older version.
   std::string self_copy_source;        // Empty unless the part was copied from the object that the upload writes.
   bool has_incomplete_source = false;  // The part was copied from a file with the mark `incomplete`.
-  // Of the source, if that was the file at the upload's path.
+  // Of the source, if that was the file at the upload's path and no link.
   std::optional<EntityTag> own_file_tag;
 };
 

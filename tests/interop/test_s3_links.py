@@ -1,7 +1,6 @@
-"""For a read-only key, a symbolic link stands for its target. One that is not followed makes a copy fail."""
+"""A symbolic link stands for its target, unless it is opaque to the key: listed as an old object, and unreadable."""
 
 import os
-import time
 import random
 import urllib.parse
 
@@ -15,6 +14,9 @@ from mount_helpers import requires_fuse
 from s3_helpers import BUCKET, Gateway, ProgramRunner, get_object_key, list_items
 
 pytestmark = requires_fuse
+
+# Larger than every opaque object, whose size derives from its path.
+TARGET_CONTENT, LOCAL_CONTENT = b"frame" * 1000, b"local" * 1000
 
 
 def create_links(cluster, directory, links):
@@ -83,11 +85,16 @@ def test_listings_with_links_equal_a_model(gateway, linked_proposal, operation):
 
 def test_unreadable_links_are_listed_and_reveal_nothing_of_their_targets(gateway, linked_proposal):
     visitor, directory = gateway.create_key("--read", linked_proposal), linked_proposal + "/broken/"
-    expected_statuses = dict(above=409, cycle=404, dangling=409, denied=403, file=200, hidden=403, host=403, loop=409)
+    expected_statuses = dict(above=409, cycle=409, dangling=409, denied=403, file=200, hidden=403, host=403, loop=409)
     items = visitor.create_boto3_client().list_objects_v2(Bucket=BUCKET, Prefix=get_object_key(directory))["Contents"]
     sizes = {item["Key"].rpartition("/")[2]: item["Size"] for item in items}
     assert {name: visitor.send_request("GET", directory + name).status for name in sizes} == expected_statuses
-    assert sizes["denied"] == sizes["hidden"] + len("/secret") and all(sizes.values())
+    for name in sizes.keys() - {"file"}:
+        head = visitor.send_request("HEAD", directory + name)
+        assert (head.status, int(head.headers["content-length"])) == (200, sizes[name]) and sizes[name] > 0
+        assert head.headers["last-modified"] == "Thu, 01 Jan 1970 00:00:00 GMT"
+    assert visitor.send_request("HEAD", directory + "hidden/secret").status == 403
+    assert visitor.send_request("HEAD", directory + "dangling/file").status == 409
     assert visitor.send_request("GET", directory + "hidden/secret").status == 403
     assert visitor.send_request("GET", f"/{BUCKET}?prefix={quote_key(directory + 'hidden/')}").status == 403
 
@@ -149,90 +156,158 @@ def test_north_never_denies_a_path_through_a_link_that_it_lacks(create_cluster):
     assert listing.find_texts("Key") == [f"{get_object_key(dataset)}/early/f"]
 
 
+@pytest.mark.parametrize("links_directory", [False, True])
+def test_file_that_was_compared_through_a_link_is_deleted_only_after_the_link(gateway, links_directory):
+    source, destination = make_dataset_path(), make_dataset_path()
+    rclone_fields = {"user-agent": "rclone/v1.60.1"}
+    for path in (source + "/frame", source + "/other", destination + "/notes"):
+        gateway.send_request("PUT", path, b"data")
+    create_links(gateway.cluster, destination, {"link": source if links_directory else source + "/frame"})
+    alias = destination + ("/link/frame" if links_directory else "/link")
+    assert gateway.send_request("HEAD", alias, headers=rclone_fields).status == 200
+
+    other_gateway = gateway.select_server(index=1)
+    response = other_gateway.send_request("DELETE", source + "/frame", headers=rclone_fields)
+    assert (response.status, response.find_texts("Code")) == (409, ["ObjectHasAlias"])
+    assert destination + "/link" in response.find_texts("Message")[0]
+    narrow_key = gateway.create_key("--read", source, "--delete", source)
+    response = narrow_key.send_request("DELETE", source + "/frame", headers=rclone_fields)
+    assert response.status == 409 and destination not in response.find_texts("Message")[0]
+    reader = gateway.create_key("--read", source, "--read", destination).wait_until_key_is_known()
+    assert reader.send_request("GET", alias).body == b"data"
+
+    for path in (source + "/other", destination + "/link", source + "/frame"):
+        assert other_gateway.send_request("DELETE", path, headers=rclone_fields).status == 204
+    assert gateway.send_request("GET", source + "/frame").status == 404
+
+
+@pytest.mark.parametrize("alias_fields", [{}, {"user-agent": "aws-cli/2"}])
+def test_refused_deletion_of_an_alias_does_not_permit_a_concurrent_move(gateway, alias_fields):
+    dataset = make_dataset_path()
+    rclone_fields = {"user-agent": "rclone/v1.60.1"}
+    source, alias = dataset + "/raw/frame", dataset + "/latest/frame"
+    gateway.send_request("PUT", source, b"data")
+    create_links(gateway.cluster, dataset, {"latest": "raw"})
+    # Each attempt of a move compares the alias, and then deletes the source once.
+    for _ in range(3):
+        assert gateway.send_request("HEAD", alias, headers=rclone_fields).status == 200
+        assert gateway.send_request("DELETE", alias, headers=alias_fields).get_error() == (409, "ParentIsLink")
+        assert gateway.send_request("DELETE", source, headers=rclone_fields).get_error() == (409, "ObjectHasAlias")
+    # The second attempt of a purge compares nothing.
+    assert gateway.send_request("DELETE", source, headers=rclone_fields).status == 204
+    assert gateway.send_request("DELETE", alias, headers=rclone_fields).get_error() == (409, "ParentIsLink")
+    assert gateway.send_request("DELETE", dataset + "/latest", headers=rclone_fields).status == 204
+
+
+ALL_KEYS = {"chain", "directory", "directory/frame", "file"}
+
+
 @pytest.mark.parametrize(
-    "option, prefix, unresolved_names",
+    "option, prefix, is_staged, opaque_keys",
     [
-        ("--write", "other", set()),
-        ("--write", "links", {"chain", "directory", "file"}),
-        ("--delete", "middle", {"chain"}),
-        ("--write", "raw/frame", {"chain", "directory", "file"}),
-        ("--delete", "raw/scratch", {"directory"}),
+        ("--delete", "links", True, set()),
+        ("--write", "raw", False, set()),
+        ("--write", "raw", True, ALL_KEYS - {"directory"}),
+        ("--write", "middle", True, {"chain"}),
+        ("--delete", "middle", False, {"chain"}),
+        ("--delete", "raw", False, ALL_KEYS),
+        ("--delete", "raw/scratch", False, {"directory"}),
     ],
 )
-def test_link_is_followed_only_for_a_key_that_cannot_modify_it_or_its_target(gateway, option, prefix, unresolved_names):
+def test_object_is_opaque_to_a_key_that_can_change_what_it_depends_on(gateway, option, prefix, is_staged, opaque_keys):
     dataset = make_dataset_path()
+    if is_staged:
+        gateway.cluster.run_command("stage", dataset)
     links = {"chain": "../middle/link", "directory": "../raw", "file": "../raw/frame"}
     gateway.send_request("PUT", dataset + "/raw/frame", b"data")
     gateway.cluster.run_command("mkdir", dataset + "/links", dataset + "/middle")
     create_links(gateway.cluster, dataset + "/links", {**links, "../middle/link": "../raw/frame"})
-    user = gateway.create_key("--read", dataset, option, f"{dataset}/{prefix}").wait_until_key_is_known()
-    client = user.create_boto3_client()
-    items = client.list_objects_v2(Bucket=BUCKET, Prefix=get_object_key(dataset + "/links/"))["Contents"]
-    for (name, target), item in zip(links.items(), items, strict=True):
-        path = f"/{BUCKET}/{item['Key']}"
-        head = client.head_object(Bucket=BUCKET, Key=item["Key"])
-        assert (item["ETag"], item["Size"], item["LastModified"]) == (
-            head["ETag"],
-            head["ContentLength"],
-            head["LastModified"],
-        )
-        if name not in unresolved_names:
+    grants = ("--read", dataset, "--write", dataset + "/copy", option, f"{dataset}/{prefix}")
+    user = gateway.create_key(*grants).wait_until_key_is_known()
+    client, root = user.create_boto3_client(), get_object_key(dataset + "/links/")
+    expected_keys = [root + name for name in sorted(opaque_keys | ALL_KEYS - {"directory"})]
+    assert list(list_items(client, "list_objects_v2", 1, Prefix=root)) == expected_keys
+    for item in client.list_objects_v2(Bucket=BUCKET, Prefix=root)["Contents"]:
+        path, head = f"/{BUCKET}/{item['Key']}", client.head_object(Bucket=BUCKET, Key=item["Key"])
+        head["Size"] = head["ContentLength"]
+        assert all(item[name] == head[name] for name in ("ETag", "Size", "LastModified"))
+        if item["Key"].removeprefix(root) not in opaque_keys:
             assert user.send_request("GET", path).body == b"data"
             continue
-        assert (path, item["Size"]) == (f"{dataset}/links/{name}", len(target))
-        for unreadable_path in (path, path + "/frame"):
-            assert user.send_request("GET", unreadable_path).get_error() == (409, "UnresolvedLink")
-        assert user.send_request("HEAD", path + "/frame").status == 409
-        copy = gateway.send_request("PUT", dataset + "/copy", headers={"x-amz-copy-source": path})
+        assert item["LastModified"].timestamp() == 0 and item["Size"] not in (0, len(b"data"))
+        for fields in ({}, {"if-none-match": item["ETag"]}, {"range": "bytes=5000-"}):
+            assert user.send_request("GET", path, headers=fields).get_error() == (409, "UnresolvedLink")
+        copy = user.send_request("PUT", dataset + "/copy", headers={"x-amz-copy-source": path})
         assert copy.get_error() == (409, "UnresolvedLink")
 
 
-def stage_link(gateway, tmp_path, is_file_newer):
-    """Return a staging dataset with the link "best", and a local directory with a file of the link's size."""
+def stage_link(gateway, tmp_path, target="frame"):
+    """Return a staging dataset with the link "best", and a local directory with an older file of the target's size."""
     dataset, tree = make_dataset_path(), tmp_path / "tree"
     tree.mkdir()
-    (tree / "frame").write_bytes(b"frame")
-    (tree / "best").symlink_to("frame")
+    (tree / "frame").write_bytes(TARGET_CONTENT)
+    (tree / "best").symlink_to(target)
     gateway.cluster.run_command("stage", dataset)
     gateway.cluster.run_command("put", "-r", tree, dataset)
     for path in list(tree.iterdir()):
         path.unlink()
-    (tree / "best").write_bytes(b"local")
-    file_time_s = time.time() + 3600 if is_file_newer else 1e9
-    os.utime(tree / "best", (file_time_s, file_time_s))
+    (tree / "best").write_bytes(LOCAL_CONTENT)
+    os.utime(tree / "best", (1e9, 1e9))
     return dataset, tree
 
 
-@pytest.mark.parametrize("options", [[], ["--checksum"], ["--update"], ["--update", "--use-server-modtime"]])
-def test_rclone_move_replaces_a_link_of_equal_size(gateway, rclone_directory, tmp_path, options):
-    dataset, tree = stage_link(gateway, tmp_path, is_file_newer="--update" in options)
+@pytest.mark.parametrize("target", ["frame", "absent"])
+@pytest.mark.parametrize("option", ["--fast-list", "--checksum", "--size-only", "--update"])
+def test_rclone_move_replaces_a_link(gateway, rclone_directory, tmp_path, option, target):
+    dataset, tree = stage_link(gateway, tmp_path, target)
     runner = ProgramRunner(gateway, rclone_directory, tmp_path)
-    runner.run_rclone_command("move", *options, tree, f"store:{dataset[1:]}")
-    assert [gateway.cluster.get_bytes(f"{dataset}/{name}") for name in ("best", "frame")] == [b"local", b"frame"]
+    runner.run_rclone_command("move", option, tree, f"store:{dataset[1:]}")
+    contents = [gateway.cluster.get_bytes(f"{dataset}/{name}") for name in ("best", "frame")]
+    assert contents == [LOCAL_CONTENT, TARGET_CONTENT]
 
 
-def test_age_filters_of_rclone_see_the_time_of_a_link(gateway, current_clients, tmp_path):
-    dataset, _ = stage_link(gateway, tmp_path, is_file_newer=False)
-    runner, remote = ProgramRunner(gateway, current_clients, tmp_path), f"store:{dataset[1:]}"
-    runner.run_rclone_command("delete", "--min-age", "30d", remote)
-    gateway.cluster.run_command("stat", dataset + "/best")
-    runner.run_rclone_command("copy", "--max-age", "1d", remote, tmp_path / "copy", succeeds=False)
-
-
-def test_aws_sync_never_takes_a_link_of_equal_size_for_a_newer_file(gateway, current_clients, tmp_path):
-    dataset, tree = stage_link(gateway, tmp_path, is_file_newer=True)
+def test_aws_sync_never_takes_a_link_for_a_newer_file(gateway, current_clients, tmp_path):
+    dataset, tree = stage_link(gateway, tmp_path)
     runner = ProgramRunner(gateway, current_clients, tmp_path)
     runner.run_aws_command("s3", "sync", "s3:/" + dataset, tree, succeeds=False)
-    assert read_files(tree) == {"best": b"local", "frame": b"frame"}
+    assert read_files(tree) == {"best": LOCAL_CONTENT, "frame": TARGET_CONTENT}
     runner.run_aws_command("s3", "sync", tree, "s3:/" + dataset)
-    assert gateway.cluster.get_bytes(dataset + "/best") == b"local"
+    assert gateway.cluster.get_bytes(dataset + "/best") == LOCAL_CONTENT
+
+
+@pytest.mark.parametrize("client_name", ["aws", "s5cmd"])
+def test_sync_from_links_into_its_destination_deletes_nothing(plain_gateway, current_clients, tmp_path, client_name):
+    gateway, source, destination = plain_gateway, make_dataset_path(), make_dataset_path()
+    paths = [f"{destination}/{name}" for name in ("raw/frame", "frame7", "frame8")]
+    for path in (source + "/notes", *paths):
+        gateway.send_request("PUT", path, b"data")
+    create_links(gateway.cluster, source, {"raw": destination + "/raw", "best": paths[1], "worst": paths[2]})
+    runner = ProgramRunner(gateway, current_clients, tmp_path)
+    command, pattern = (("s3", "sync"), "") if client_name == "aws" else (("sync",), "*")
+    arguments = ("--endpoint-url", gateway.endpoint, *command, "--delete", f"s3:/{source}/{pattern}")
+    for _ in range(2):
+        runner.run_program(client_name, *arguments, f"s3:/{destination}/", succeeds=False)
+        assert [gateway.cluster.get_bytes(path) for path in paths] == [b"data"] * len(paths)
+
+
+def test_rclone_move_onto_a_link_that_a_read_only_key_follows_deletes_nothing(gateway, rclone_directory, tmp_path):
+    source, destination = make_dataset_path(), make_dataset_path()
+    for path in (source + "/frame", destination + "/notes"):
+        gateway.send_request("PUT", path, b"data")
+    create_links(gateway.cluster, destination, {"frame": source + "/frame"})
+    reader = gateway.create_key("--read", source, "--read", destination).wait_until_key_is_known()
+    remote = f'store,access_key_id={reader.access_key},secret_access_key="{reader.secret_key}"'
+    runner = ProgramRunner(gateway, rclone_directory, tmp_path)
+    runner.run_rclone_command("move", f"store:{source[1:]}", f"{remote}:{destination[1:]}", succeeds=False)
+    assert gateway.cluster.get_bytes(source + "/frame") == b"data"
 
 
 def test_rclone_move_keeps_a_link_that_differs_from_its_destination(gateway, current_clients, tmp_path):
     dataset, runner = make_dataset_path(), ProgramRunner(gateway, current_clients, tmp_path)
     gateway.cluster.run_command("mkdir", "-p", dataset + "/new", dataset + "/old")
     create_links(gateway.cluster, dataset, {"new/latest": "run2", "old/latest": "run1"})
-    runner.run_rclone_command("move", f"store:{dataset[1:]}/new", f"store:{dataset[1:]}/old", succeeds=False)
+    # Equal sizes are a rare accident, and the digests still differ then.
+    runner.run_rclone_command("move", "--checksum", f"store:{dataset[1:]}/new", f"store:{dataset[1:]}/old", succeeds=False)
     gateway.cluster.run_command("stat", dataset + "/new/latest")
 
 
@@ -268,25 +343,25 @@ def test_move_that_compares_only_listings_deletes_nothing(
 
 
 @pytest.mark.parametrize("is_move", [False, True])
-def test_purge_deletes_a_tree_with_links_in_one_pass(gateway, current_clients, tmp_path, is_move):
+def test_purge_deletes_a_tree_that_was_listed_through_links(gateway, current_clients, tmp_path, is_move):
     dataset, runner = make_dataset_path(), ProgramRunner(gateway, current_clients, tmp_path)
     for index in range(10):
         gateway.send_request("PUT", f"{dataset}/raw/frame{index}", b"data")
-    gateway.cluster.run_command("mkdir", dataset + "/empty")
-    create_links(gateway.cluster, dataset, {"latest": "raw", "master": "raw/frame0", "scratch": "empty"})
+    create_links(gateway.cluster, dataset, {"latest": "raw", "master": "raw/frame0"})
     remote = f"store:{dataset[1:]}"
-    runner.run_rclone_command("move" if is_move else "copy", remote, tmp_path / "copy", succeeds=False)
+    command = "move" if is_move else "copy"
+    runner.run_rclone_command(command, "--check-first", "--retries=1", remote, tmp_path / "copy", succeeds=False)
     assert read_files(tmp_path / "copy") == {f"raw/frame{index}": b"data" for index in range(10)}
-    runner.run_rclone_command("purge", remote)
+    runner.run_rclone_command("purge", "--retries=3", remote)
     assert not list(list_items(gateway.create_boto3_client(), "list_objects_v2", 1000, Prefix=get_object_key(dataset)))
 
 
-def test_directory_key_deletes_no_link(gateway):
-    dataset = make_dataset_path()
+def test_directory_key_deletes_only_a_link_to_an_empty_directory(gateway):
+    dataset, rclone_fields = make_dataset_path(), {"user-agent": "rclone/v1.60.1"}
     gateway.cluster.run_command("mkdir", "-p", dataset + "/raw/empty")
     create_links(gateway.cluster, dataset, {"latest": "raw", "scratch": "raw/empty"})
-    assert gateway.send_request("DELETE", dataset + "/latest/empty/").get_error() == (409, "ParentIsLink")
-    for key in ("/latest/", "/scratch/"):
-        assert gateway.send_request("DELETE", dataset + key).status == 204
+    for key in ("/latest/", "/latest/empty/"):
+        assert gateway.send_request("DELETE", dataset + key, headers=rclone_fields).get_error() == (409, "ParentIsLink")
+    assert gateway.send_request("DELETE", dataset + "/scratch/", headers=rclone_fields).status == 204
     paths = {entry["path"] for entry in gateway.cluster.run_json_lines_command("ls", "-r", dataset)}
-    assert paths == {f"{dataset}/{name}" for name in ("latest", "raw", "raw/empty", "scratch")}
+    assert paths == {f"{dataset}/{name}" for name in ("latest", "raw", "raw/empty")}

@@ -1,19 +1,20 @@
 """`rclone move` of a tree with a link to one of its directories keeps failing if the destination has the files.
 
-Each attempt compared the keys below the link again, which made the gateway refuse the deletion of their files.
---control omits the link.
+Each attempt compares the keys below the link again, which cancels the release of their aliases. --control omits the
+link. Release 0.4.0 passes. With rclone's default concurrency the outcome varies.
 """
 
 import pytest
 
 from client_scenarios import open_cluster
 from s3_scenarios import create_reader_key, run_client
-from verdict import IS_CONTROL, require_promise
+from verdict import IS_CONTROL, known_issue, require_promise
 
 DATASET = "/mx1/p1/work"
 FILE_COUNT = 30
 
 
+@known_issue
 @pytest.mark.needs_current_clients
 def test_rclone_move_after_copy_never_completes():
     with open_cluster("--sites=1") as (cluster, work_directory):

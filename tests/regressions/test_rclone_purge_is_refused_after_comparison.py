@@ -1,6 +1,6 @@
 """`rclone purge` cannot delete a tree once `rclone check` has compared a file in it through a link to its directory.
 
-The file's deletion was refused, and the link was no object while it resolved. --control omits the comparison.
+The file is refused with ObjectHasAlias, and the link is no object while it resolves. --control omits the comparison.
 """
 
 import pytest

@@ -20,7 +20,7 @@ def test_refused_rclone_deletion_permits_concurrent_move():
             path, headers = f"{DATASET}/{directory}/frame.h5", {"user-agent": user_agent}
             return send_request(get_endpoint(cluster), get_admin_key(cluster), method, path, headers=headers)[0]
 
-        comparison_status = get_status("HEAD", "latest")
+        assert get_status("HEAD", "latest") == 200
         assert get_status("DELETE", "latest", "aws-cli/2" if IS_CONTROL else "rclone/v1.73") == 409
-        statuses = [comparison_status, get_status("HEAD", "latest")]
-        require_promise(statuses == [409, 409], "the move's comparison is refused with 409", f"statuses={statuses}")
+        status = get_status("DELETE", "raw")
+        require_promise(status == 409, "the move's deletion is refused", f"status={status}")
