@@ -75,6 +75,11 @@ class SocketConnection final : public MovableConnection {
     if (is_head_response) {
       chunk_decoder_.reset();
       remaining_body_bytes_ = 0;
+    } else if (parser.need_eof() && parser.get().result_int() < 300) {
+      // Such a body ends with the connection, so a truncated one looks complete. That of an error is not needed.
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "the response from {} has neither Content-Length nor chunked Transfer-Encoding",
+                           peer_address_);
     }
     co_return Response{parser.get().result_int(), std::move(fields)};
   }
