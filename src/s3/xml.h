@@ -30,7 +30,7 @@ class XmlWriter {
 using XmlRecord = std::map<std::string, std::string>;
 
 struct XmlRequest {
-  XmlRecord values;                // Of the root.
+  XmlRecord values;                // Of the root, without the records.
   std::vector<XmlRecord> records;  // Of each child of the root that is named `record_name`.
 };
 
