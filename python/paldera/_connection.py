@@ -16,6 +16,8 @@ import urllib.parse
 from dataclasses import dataclass, field
 from typing import Any, Iterator, Mapping
 
+from ._key_encoding import parse_path
+
 # The gateway sends a heartbeat every 2 s.
 SILENCE_TIMEOUT_S = 20.0
 # How long a silent gateway is awaited at or after a deadline.
@@ -106,7 +108,7 @@ def read_messages(
 
     `deadline`, of time.monotonic(), shortens the wait for a silent gateway.
     """
-    encoded_path = urllib.parse.quote("/" + path.removeprefix("s3://").strip("/"), errors="surrogateescape")
+    encoded_path = urllib.parse.quote(parse_path(path))
     query = urllib.parse.urlencode(sorted(parameters.items()))
     headers = _sign_request(connection, urllib.parse.urlsplit(connection.endpoint).netloc, encoded_path, query)
     with contextlib.closing(_create_http_connection(connection, _get_silence_timeout(deadline))) as http_connection:

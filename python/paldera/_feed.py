@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import Any, Callable, Iterator
 
 from ._connection import Connection, PalderaError, is_transient, read_messages
+from ._key_encoding import format_url
 
 RETRY_DELAY_S = 1.0
 MAX_WAIT_S = 7 * 24 * 3600
@@ -44,7 +45,7 @@ class Event:
     @property
     def url(self) -> str:
         """The name of the file for fsspec and s3fs."""
-        return f"s3:/{self.path}"
+        return format_url(self.path)
 
 
 @dataclass(frozen=True)

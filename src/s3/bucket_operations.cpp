@@ -1,4 +1,5 @@
 #include "base/path.h"
+#include "s3/key_encoding.h"
 #include "s3/operations.h"
 
 namespace paldera::s3 {
@@ -46,8 +47,8 @@ Task<Status> list_buckets(Call& call) {
   if (remaining_count == 0) co_return Error{ErrorCode::kInvalidArgument, "max-buckets must be at least 1"};
   const std::optional<std::string> start_after = decode_hex(call.get_parameters().get_value("continuation-token"));
   if (!start_after) co_return Error{ErrorCode::kInvalidArgument, "invalid continuation-token"};
-  ListRequest request{
-      .path = "/", .start_after = *start_after, .name_prefix = std::string(call.get_parameters().get_value("prefix"))};
+  ListRequest request{.path = "/", .start_after = *start_after};
+  CO_ASSIGN_OR_RETURN(request.name_prefix, decode_key(call.get_parameters().get_value("prefix")));
   bool has_more = true;
   while (has_more && remaining_count > 0) {
     request.limit = static_cast<std::uint32_t>(std::min(remaining_count, kMaxListedBucketCount));
@@ -56,7 +57,7 @@ Task<Status> list_buckets(Call& call) {
     if (page.has_error(ErrorCode::kNotFound)) break;
     CO_RETURN_IF_ERROR(page);
     for (const pb::Entry& entry : page->entries()) {
-      document.open_element("Bucket").add_text("Name", get_base_name(entry.path()));
+      document.open_element("Bucket").add_text("Name", encode_key(get_base_name(entry.path()), KeyFormat::kXml));
       document.add_text("CreationDate", format_time(to_unix_seconds(entry.creation_unix_ns()), kXmlTimeFormat));
       document.close_element();
       request.start_after = get_sort_key(entry);

@@ -36,7 +36,7 @@ Result<Resource> parse_resource(std::string_view decoded_path) {
 
 std::string Call::get_bucket_name() const { return std::string(get_beamline_name(get_path())); }
 
-std::string Call::get_object_key() const { return target.path.substr(get_bucket_name().size() + 2); }
+std::string Call::get_object_key() const { return target.path.substr(target.path.find('/', 1) + 1); }
 
 Status Call::check_permission(pb::Permission permission) const {
   return session->principal->check_permission(permission, get_path());

@@ -69,8 +69,9 @@ constexpr auto kUnsupportedFields = std::to_array<std::string_view>(
      "x-amz-source-expected-bucket-owner", "x-amz-mfa"});
 
 bool is_subresource(const std::string& name) {
-  return !name.empty() && (std::ranges::count(kRoutes, name, &Route::subresource) > 0 || name.starts_with("paldera-") ||
-                           kUnsupportedSubresources.find(" " + name + " ") != std::string_view::npos);
+  return !name.empty() &&
+         (std::ranges::count(kRoutes, name, &Route::subresource) > 0 || name.starts_with(kExtensionPrefix) ||
+          kUnsupportedSubresources.find(" " + name + " ") != std::string_view::npos);
 }
 
 bool is_field_supported(const Call& call, std::string_view name, std::string_view value) {

@@ -317,6 +317,7 @@ class KeyWalker {
     const std::optional<std::string> common_prefix = query_.find_common_prefix(key);
     if (common_prefix.value_or(key) <= position_.key) return;
     if (get_item_count() == query_.max_item_count || page_key_bytes_ >= kMaxPageKeyBytes) {
+      if (!page_.next) page_.next_key = std::move(key);
       page_.next = position_;
       return;
     }

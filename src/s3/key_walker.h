@@ -44,6 +44,7 @@ struct ListedObject {
 struct ListingPage {
   std::vector<ListedObject> files;
   std::vector<std::string> common_prefixes;
+  std::string next_key;               // With `next`: the first key of the next page.
   std::optional<ListingCursor> next;  // Set if there are more items.
   bool has_directory = false;         // The directory of the prefix exists at this site.
 };

@@ -1,5 +1,6 @@
 #include "base/path.h"
 #include "client/dataset_copy.h"
+#include "s3/key_encoding.h"
 #include "s3/key_walker.h"
 #include "s3/md5_cache.h"
 #include "s3/object_aliases.h"
@@ -19,16 +20,19 @@ Result<ListingQuery> parse_query(const Call& call, std::string_view limit_name) 
   if (parameters.find_value("encoding-type").value_or("url") != "url") {
     return Error{ErrorCode::kInvalidArgument, "encoding-type must be url"};
   }
-  return ListingQuery{.bucket_path = call.get_path(),
-                      .prefix = std::string(parameters.get_value("prefix")),
-                      .delimiter = std::string(parameters.get_value("delimiter")),
-                      .max_item_count = std::min(max_key_count, kMaxKeyCount)};
+  ListingQuery query{.bucket_path = call.get_path(), .max_item_count = std::min(max_key_count, kMaxKeyCount)};
+  ASSIGN_OR_RETURN(query.prefix, decode_key(parameters.get_value("prefix")));
+  ASSIGN_OR_RETURN(query.delimiter, decode_key(parameters.get_value("delimiter")));
+  return query;
 }
 
 Result<ListingCursor> parse_start(const http::Fields& parameters, bool is_version_2) {
   const std::string_view token = parameters.get_value("continuation-token");
-  if (!is_version_2 || token.empty())
-    return parse_cursor(parameters.get_value(is_version_2 ? "start-after" : "marker"));
+  if (!is_version_2 || token.empty()) {
+    ASSIGN_OR_RETURN(const std::string marker,
+                     decode_key(parameters.get_value(is_version_2 ? "start-after" : "marker")));
+    return parse_cursor(marker);
+  }
   ListingCursor cursor = parse_cursor(decode_hex(token).value_or(""));
   if (cursor.sequences_by_dataset.empty()) return Error{ErrorCode::kInvalidArgument, "invalid continuation-token"};
   return cursor;
@@ -56,18 +60,51 @@ Task<Result<ListingPage>> list_known_keys(Call& call, const ListingQuery& query)
   co_return page;
 }
 
-std::string encode_key(const Call& call, std::string_view key) {
-  return call.get_parameters().has_field("encoding-type") ? http::encode_percent(key, "/") : std::string(key);
+std::string format_key(const Call& call, std::string_view name) {
+  if (!call.get_parameters().has_field("encoding-type")) return encode_key(name, KeyFormat::kXml);
+  return http::encode_percent(encode_key(name, KeyFormat::kUrl), "/");
+}
+
+// For a key that the request has in a parameter.
+std::string format_requested_key(const Call& call, std::string_view key) {
+  const Result<std::string> name = decode_key(key);
+  return format_key(call, name.is_ok() ? *name : key);
+}
+
+// The last byte of a prefix can be an escape there, and the start of a valid character in a name.
+void drop_keys_without_prefix(const ListingQuery& query, ListingPage& page) {
+  const std::string prefix = encode_key(query.prefix, KeyFormat::kUrl);
+  if (prefix == query.prefix) return;
+  const auto lacks_prefix = [&](std::string_view name) {
+    return !encode_key(name, KeyFormat::kUrl).starts_with(prefix);
+  };
+  std::erase_if(page.files, [&](const ListedObject& file) { return lacks_prefix(file.key); });
+  std::erase_if(page.common_prefixes, lacks_prefix);
+}
+
+// Escapes can sort otherwise than their bytes, and `aws s3 sync --delete` deletes the files that it expects earlier.
+// It lists with encoding-type and without a delimiter. rclone and s5cmd sort the keys themselves.
+Status check_key_order(const Call& call, const ListingQuery& query, const ListingPage& page) {
+  if (!call.get_parameters().has_field("encoding-type") || !query.delimiter.empty()) return {};
+  std::vector<std::string> keys;
+  for (const ListedObject& file : page.files) keys.push_back(encode_key(file.key, KeyFormat::kUrl));
+  if (page.next) keys.push_back(encode_key(page.next_key, KeyFormat::kUrl));
+  const auto unsorted = std::ranges::is_sorted_until(keys);
+  if (unsorted == keys.end()) return {};
+  return make_error(ErrorCode::kConflict,
+                    "the keys {} and {} are out of order, because a name is not UTF-8; list with a delimiter, or use "
+                    "rclone or `paldera get -r`",
+                    *std::prev(unsorted), *unsorted);
 }
 
 void add_query_elements(const Call& call, const ListingQuery& query, bool is_truncated, XmlWriter& document) {
-  document.add_text("IsTruncated", is_truncated ? "true" : "false").add_text("Prefix", encode_key(call, query.prefix));
-  if (!query.delimiter.empty()) document.add_text("Delimiter", encode_key(call, query.delimiter));
+  document.add_text("IsTruncated", is_truncated ? "true" : "false").add_text("Prefix", format_key(call, query.prefix));
+  if (!query.delimiter.empty()) document.add_text("Delimiter", format_key(call, query.delimiter));
   if (call.get_parameters().has_field("encoding-type")) document.add_text("EncodingType", "url");
 }
 
 void add_common_prefix(const Call& call, std::string_view prefix, XmlWriter& document) {
-  document.open_element("CommonPrefixes").add_text("Prefix", encode_key(call, prefix)).close_element();
+  document.open_element("CommonPrefixes").add_text("Prefix", format_key(call, prefix)).close_element();
 }
 
 // Creation times by key and upload id. A common prefix has an empty upload id.
@@ -99,23 +136,27 @@ Task<Status> list_objects(Call& call) {
   CO_ASSIGN_OR_RETURN(query.start, parse_start(parameters, is_version_2));
   // rclone's purge deletes empty directories, and only an error makes it list the links again that then dangle.
   query.lists_linked_markers = requires_md5(call.get_fields());
-  CO_ASSIGN_OR_RETURN(const ListingPage page, co_await list_known_keys(call, query));
+  CO_ASSIGN_OR_RETURN(ListingPage page, co_await list_known_keys(call, query));
+  drop_keys_without_prefix(query, page);
+  CO_RETURN_IF_ERROR(check_key_order(call, query, page));
   co_await call.session->pace_items(page.files.size() + page.common_prefixes.size());
   CO_RETURN_IF_ERROR(co_await record_listed_aliases(call, query, page));
 
   XmlWriter document("ListBucketResult");
   const auto add_key = [&](std::string_view name, std::string_view key) {
-    document.add_text(name, encode_key(call, key));
+    document.add_text(name, format_key(call, key));
   };
-  document.add_text("Name", call.get_bucket_name()).add_number("MaxKeys", query.max_item_count);
+  document.add_text("Name", encode_key(call.get_bucket_name(), KeyFormat::kXml))
+      .add_number("MaxKeys", query.max_item_count);
   add_query_elements(call, query, page.next.has_value(), document);
   if (is_version_2) {
     document.add_number("KeyCount", page.files.size() + page.common_prefixes.size());
-    if (const auto key = parameters.find_value("start-after")) add_key("StartAfter", *key);
+    if (const auto key = parameters.find_value("start-after"))
+      document.add_text("StartAfter", format_requested_key(call, *key));
     if (const auto token = parameters.find_value("continuation-token")) document.add_text("ContinuationToken", *token);
     if (page.next) document.add_text("NextContinuationToken", encode_hex(format_cursor(*page.next)));
   } else {
-    add_key("Marker", parameters.get_value("marker"));
+    document.add_text("Marker", format_requested_key(call, parameters.get_value("marker")));
     if (page.next) add_key("NextMarker", format_cursor(*page.next));
   }
   for (const ListedObject& file : page.files) {
@@ -133,23 +174,24 @@ Task<Status> list_multipart_uploads(Call& call) {
   CO_ASSIGN_OR_RETURN(const ListingQuery query, parse_query(call, "max-uploads"));
   if (query.max_item_count == 0) co_return Error{ErrorCode::kInvalidArgument, "max-uploads must be at least 1"};
   CO_RETURN_IF_ERROR(co_await check_bucket(call));
-  const std::string_view key_marker = call.get_parameters().get_value("key-marker");
+  CO_ASSIGN_OR_RETURN(const std::string key_marker, decode_key(call.get_parameters().get_value("key-marker")));
   const std::string_view id_marker = call.get_parameters().get_value("upload-id-marker");
   CO_ASSIGN_OR_RETURN(UploadItems items, co_await collect_uploads(call, query, key_marker, id_marker));
 
   XmlWriter document("ListMultipartUploadsResult");
-  document.add_text("Bucket", call.get_bucket_name()).add_number("MaxUploads", query.max_item_count);
-  document.add_text("KeyMarker", encode_key(call, key_marker)).add_text("UploadIdMarker", id_marker);
+  document.add_text("Bucket", encode_key(call.get_bucket_name(), KeyFormat::kXml))
+      .add_number("MaxUploads", query.max_item_count);
+  document.add_text("KeyMarker", format_key(call, key_marker)).add_text("UploadIdMarker", id_marker);
   const bool is_truncated = items.size() > query.max_item_count;
   add_query_elements(call, query, is_truncated, document);
   if (is_truncated) {
     items.erase(std::prev(items.end()));
     const auto& [key, upload_id] = items.rbegin()->first;
-    document.add_text("NextKeyMarker", encode_key(call, key)).add_text("NextUploadIdMarker", upload_id);
+    document.add_text("NextKeyMarker", format_key(call, key)).add_text("NextUploadIdMarker", upload_id);
   }
   for (const auto& [item, creation_unix_ns] : items) {
     if (item.second.empty()) continue;
-    document.open_element("Upload").add_text("Key", encode_key(call, item.first)).add_text("UploadId", item.second);
+    document.open_element("Upload").add_text("Key", format_key(call, item.first)).add_text("UploadId", item.second);
     document.add_text("Initiated", format_time(to_unix_seconds(creation_unix_ns), kXmlTimeFormat));
     document.add_text("StorageClass", "STANDARD").close_element();
   }

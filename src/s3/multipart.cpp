@@ -4,6 +4,7 @@
 #include <set>
 
 #include "io/base64.h"
+#include "s3/key_encoding.h"
 #include "s3/object_metadata.h"
 #include "s3/object_transfer.h"
 #include "s3/operations.h"
@@ -19,7 +20,8 @@ constexpr std::string_view kChecksumElementPrefix = "Checksum";
 
 XmlWriter start_document(const Call& call, std::string_view root_name) {
   XmlWriter document(root_name);
-  document.add_text("Bucket", call.get_bucket_name()).add_text("Key", call.get_object_key());
+  document.add_text("Bucket", encode_key(call.get_bucket_name(), KeyFormat::kXml))
+      .add_text("Key", call.get_object_key());
   return document;
 }
 
@@ -363,7 +365,7 @@ Task<Status> complete_multipart_upload(Call& call) {
   }
   CO_RETURN_IF_ERROR(entry);
   XmlWriter document = start_document(call, "CompleteMultipartUploadResult");
-  document.add_text("Location", http::encode_percent(call.get_path(), "/"));
+  document.add_text("Location", http::encode_percent(call.target.path, "/"));
   document.add_text("ETag", format_entity_tag(get_entity_tag(*entry)));
   co_return co_await call.send_document(document, describe_object(*entry, call.get_site_role()));
 }

@@ -2,6 +2,7 @@
 
 #include "base/path.h"
 #include "erasure/row_layout.h"
+#include "s3/key_encoding.h"
 #include "s3/object_metadata.h"
 #include "s3/opaque_objects.h"
 #include "s3/protocol_extensions.h"
@@ -122,7 +123,8 @@ Result<Resource> parse_copy_source(const Call& call) {
     return Error{kNotImplemented, "the parameter versionId is not supported"};
   }
   if (target.path.starts_with("//")) target.path.erase(0, 1);
-  return parse_resource(target.path);
+  ASSIGN_OR_RETURN(const std::string path, decode_key(target.path));
+  return parse_resource(path);
 }
 
 Status check_copy_conditions(const Call& call, const pb::Entry& source, UnixSeconds last_modified) {

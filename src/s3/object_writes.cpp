@@ -4,6 +4,7 @@
 #include "base/path.h"
 #include "io/base64.h"
 #include "s3/implicit_directories.h"
+#include "s3/key_encoding.h"
 #include "s3/key_walker.h"
 #include "s3/md5_cache.h"
 #include "s3/object_aliases.h"
@@ -265,7 +266,8 @@ Result<Resource> parse_deleted_object(const Call& call, XmlRecord& object) {
       return make_error(kNotImplemented, "<{}> is not supported", name);
     }
   }
-  return parse_resource(call.get_path() + "/" + object["Key"]);
+  ASSIGN_OR_RETURN(const std::string name, decode_key(object["Key"]));
+  return parse_resource(call.get_path() + "/" + name);
 }
 
 }  // namespace

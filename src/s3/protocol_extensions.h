@@ -3,6 +3,8 @@
 // The query parameters and header fields that the gateway adds to S3. docs/s3.md describes them.
 namespace paldera::s3 {
 
+// The path of a request with such a parameter, or with kEntryField, is a store path, not an encoded key.
+inline constexpr char kExtensionPrefix[] = "paldera-";
 inline constexpr char kFeedParameter[] = "paldera-feed";
 inline constexpr char kRemoteSafeParameter[] = "paldera-remote-safe";
 inline constexpr char kFileIdParameter[] = "paldera-file-id";

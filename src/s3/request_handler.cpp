@@ -1,11 +1,14 @@
 #include "s3/request_handler.h"
 
+#include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "base/ids.h"
 #include "base/log.h"
 #include "s3/cors.h"
+#include "s3/key_encoding.h"
 #include "s3/operations.h"
+#include "s3/protocol_extensions.h"
 #include "security/key_ring.h"
 
 namespace paldera::s3 {
@@ -20,6 +23,27 @@ Result<http::Target> parse_request_target(std::string_view text) {
   Result<http::Target> target = http::parse_target(text);
   if (!target.is_ok()) return Error{kInvalidUri, target.get_error().message};
   return target;
+}
+
+// botocore, and so the aws cli, always lists with encoding-type=url. rclone and s5cmd do not.
+KeyFormat get_listing_format(const http::Request& request) {
+  const std::string_view user_agent = request.fields.get_value("user-agent");
+  const bool is_botocore = boost::icontains(user_agent, "botocore") || boost::icontains(user_agent, "aws-cli");
+  return is_botocore ? KeyFormat::kUrl : KeyFormat::kXml;
+}
+
+Result<std::string> decode_request_path(const http::Request& request, const http::Target& target) {
+  const auto is_extension = [](const http::Fields::Field& parameter) {
+    return parameter.first.starts_with(kExtensionPrefix);
+  };
+  if (request.fields.has_field(kEntryField) || std::ranges::any_of(target.parameters, is_extension)) return target.path;
+  ASSIGN_OR_RETURN(std::string path, decode_key(target.path));
+  if (request.method != "PUT" && request.method != "POST") return path;
+  // A sync would upload the object under one key, and delete it under the listed one.
+  const std::string listed_path = encode_key(path, get_listing_format(request));
+  if (listed_path == target.path) return path;
+  return make_error(kInvalidUri, "{} would be listed as {}; use that key, or `paldera put`",
+                    http::encode_percent(target.path, "/"), http::encode_percent(listed_path, "/"));
 }
 
 }  // namespace
@@ -74,7 +98,8 @@ Task<Status> RequestHandler::run_request(http::Exchange& exchange) {
                          authorization.access_key);
   }
   CO_ASSIGN_OR_RETURN(auto session, co_await sessions_.open_session(std::move(match->credentials)));
-  CO_ASSIGN_OR_RETURN(Resource resource, parse_resource(target.path));
+  CO_ASSIGN_OR_RETURN(const std::string path, decode_request_path(request, target));
+  CO_ASSIGN_OR_RETURN(Resource resource, parse_resource(path));
   Call call{context_, exchange, target, authorization, *signer, std::move(session), std::move(resource)};
   co_return co_await dispatch_call(call);
 }

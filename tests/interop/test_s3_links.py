@@ -307,7 +307,9 @@ def test_rclone_move_keeps_a_link_that_differs_from_its_destination(gateway, cur
     gateway.cluster.run_command("mkdir", "-p", dataset + "/new", dataset + "/old")
     create_links(gateway.cluster, dataset, {"new/latest": "run2", "old/latest": "run1"})
     # Equal sizes are a rare accident, and the digests still differ then.
-    runner.run_rclone_command("move", "--checksum", f"store:{dataset[1:]}/new", f"store:{dataset[1:]}/old", succeeds=False)
+    runner.run_rclone_command(
+        "move", "--checksum", f"store:{dataset[1:]}/new", f"store:{dataset[1:]}/old", succeeds=False
+    )
     gateway.cluster.run_command("stat", dataset + "/new/latest")
 
 
