@@ -44,8 +44,9 @@ struct Call {
   const Signer& signer;
   std::shared_ptr<KeySession> session;
   Resource resource;
+  bool is_from_command_line = false;
 
-  Client& get_client() const { return *session->client; }
+  Client& get_client() const { return is_from_command_line ? *session->command_line_client : *session->client; }
   const http::Fields& get_fields() const { return exchange.get_request().fields; }
   const http::Fields& get_parameters() const { return target.parameters; }
   const std::string& get_path() const { return resource.path; }

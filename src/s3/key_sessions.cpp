@@ -47,13 +47,22 @@ Task<Result<std::shared_ptr<KeySession>>> KeySessions::open_session(Credentials 
   CO_RETURN_IF_ERROR(co_await validate_session(*session));
   if (session->client) co_return session;
   CO_RETURN_IF_ERROR(admit_session(*session));
-  ClientOptions options{.seed_addresses = seed_addresses_,
-                        .memory_budget_bytes = may_write(*session->principal) ? kWriterMemoryBytes : kReaderMemoryBytes,
-                        .operation_timeout = kOperationTimeout,
-                        .shared_budgets = &budgets_.transfers,
-                        .hides_open_files = true};
+  ClientOptions options = make_key_options(*session);
+  options.hides_open_files = true;
   CO_RETURN_IF_ERROR(co_await connect_client(*session, std::move(options)));
   co_return session;
+}
+
+Task<Status> KeySessions::connect_command_line_client(KeySession& session) {
+  if (session.command_line_client) co_return Status{};
+  co_return co_await connect_client(session, make_key_options(session), &KeySession::command_line_client);
+}
+
+ClientOptions KeySessions::make_key_options(const KeySession& session) const {
+  return {.seed_addresses = seed_addresses_,
+          .memory_budget_bytes = may_write(*session.principal) ? kWriterMemoryBytes : kReaderMemoryBytes,
+          .operation_timeout = kOperationTimeout,
+          .shared_budgets = &budgets_.transfers};
 }
 
 Task<Result<std::shared_ptr<KeySession>>> KeySessions::open_server_session(Credentials credentials) {
@@ -92,11 +101,12 @@ Status KeySessions::admit_session(KeySession& session) {
   return {};
 }
 
-Task<Status> KeySessions::connect_client(KeySession& session, ClientOptions options) {
+Task<Status> KeySessions::connect_client(KeySession& session, ClientOptions options,
+                                         std::unique_ptr<Client> KeySession::* client) {
   const Semaphore::Permit lock = co_await session.setup_mutex.acquire_permit();
-  if (session.client) co_return Status{};
+  if (session.*client) co_return Status{};
   options.credentials = session.credentials;
-  CO_ASSIGN_OR_RETURN(session.client, co_await Client::connect(runtime_, std::move(options)));
+  CO_ASSIGN_OR_RETURN(session.*client, co_await Client::connect(runtime_, std::move(options)));
   co_return Status{};
 }
 

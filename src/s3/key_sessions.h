@@ -36,8 +36,9 @@ struct KeySession {
   BytePacer item_pacer;
   std::shared_ptr<const Principal> principal;
   KeyClassBudgets* budgets = nullptr;
-  Semaphore::Permit session_permit;  // Empty for an admin key.
-  std::unique_ptr<Client> client;
+  Semaphore::Permit session_permit;             // Empty for an admin key.
+  std::unique_ptr<Client> client;               // A staged file appears as it was at its last close, or not at all.
+  std::unique_ptr<Client> command_line_client;  // Also shows the open files. Null until it is needed.
   Semaphore downloads{kMaxDownloadCount};
   Semaphore md5_computations{kMaxMd5ComputationCount};
   Semaphore requests{kMaxRequestCount};
@@ -59,6 +60,8 @@ class KeySessions {
 
   // The caller has proved that it knows the secret key. SlowDown if too many other keys have requests in progress.
   Task<Result<std::shared_ptr<KeySession>>> open_session(Credentials credentials);
+  // For a session of open_session().
+  Task<Status> connect_command_line_client(KeySession& session);
   // kUnauthenticated once the key has expired or was revoked. The answer is at most a second old.
   Task<Status> validate_session(KeySession& session);
   // Whether the key exists, for the choice of an error message.
@@ -76,7 +79,9 @@ class KeySessions {
 
   std::shared_ptr<KeySession> find_session(const std::string& slot_name, const Credentials& credentials);
   Status admit_session(KeySession& session);
-  Task<Status> connect_client(KeySession& session, ClientOptions options);
+  ClientOptions make_key_options(const KeySession& session) const;
+  Task<Status> connect_client(KeySession& session, ClientOptions options,
+                              std::unique_ptr<Client> KeySession::* client = &KeySession::client);
   Task<void> end_idle_sessions();
 
   Runtime runtime_;

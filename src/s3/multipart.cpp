@@ -306,7 +306,8 @@ Task<Status> upload_part(Call& call) {
     CO_ASSIGN_OR_RETURN(part.checksums, co_await call.receive_payload(kMaxFileBytes, append_data));
   }
   writer->set_attributes(make_part_attributes(upload_id, part));
-  CO_RETURN_IF_ERROR(co_await writer->save_draft(pb::DRAFT_KIND_MULTIPART));
+  CO_ASSIGN_OR_RETURN(const SavedDraft draft, co_await writer->save_draft(pb::DRAFT_KIND_MULTIPART));
+  CO_RETURN_IF_ERROR(co_await confirm_saved_part(call, draft.draft_id));
   if (is_copy) {
     XmlWriter document("CopyPartResult");
     co_return co_await call.send_document(document.add_text("ETag", format_entity_tag(part.tag)));

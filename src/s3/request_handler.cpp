@@ -46,6 +46,12 @@ Result<std::string> decode_request_path(const http::Request& request, const http
                     http::encode_percent(target.path, "/"), http::encode_percent(listed_path, "/"));
 }
 
+// A lookup, a listing or a download.
+bool is_command_line_read(const http::Request& request, const http::Fields& parameters) {
+  if (parameters.has_field(kEntryParameter) || parameters.has_field(kDirectoryParameter)) return true;
+  return request.method == "GET" && request.fields.has_field(kEntryField) && parameters.begin() == parameters.end();
+}
+
 }  // namespace
 
 RequestHandler::RequestHandler(EventLoop& loop, HandlerOptions options, KeyLookup look_up_key)
@@ -101,6 +107,8 @@ Task<Status> RequestHandler::run_request(http::Exchange& exchange) {
   CO_ASSIGN_OR_RETURN(const std::string path, decode_request_path(request, target));
   CO_ASSIGN_OR_RETURN(Resource resource, parse_resource(path));
   Call call{context_, exchange, target, authorization, *signer, std::move(session), std::move(resource)};
+  call.is_from_command_line = is_command_line_read(request, target.parameters);
+  if (call.is_from_command_line) CO_RETURN_IF_ERROR(co_await sessions_.connect_command_line_client(*call.session));
   co_return co_await dispatch_call(call);
 }
 

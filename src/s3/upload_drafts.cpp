@@ -92,6 +92,16 @@ Task<Status> discard_draft(Call& call, std::uint64_t draft_id) {
   co_return status.has_error(ErrorCode::kExpired) ? Status{} : status;
 }
 
+Task<Status> load_parts(Call& call, Upload& upload) {
+  const auto add_part = [&](const pb::ListDrafts::Draft& draft) {
+    if (std::optional<Part> part = parse_part(draft, upload.upload_id)) upload.parts.push_back(*std::move(part));
+    if (upload.parts.size() > kMaxLoadedPartCount) drop_superseded_parts(upload.parts);
+  };
+  CO_RETURN_IF_ERROR(co_await visit_drafts(call, make_draft_request(call, 1, kMaxDraftId), add_part));
+  sort_parts(upload.parts);
+  co_return Status{};
+}
+
 }  // namespace
 
 Task<Status> visit_uploads(Call& call, std::string path_prefix, std::function<void(UploadSummary)> visitor) {
@@ -135,14 +145,15 @@ Task<Result<std::uint64_t>> check_upload(Call& call) {
   co_return upload.upload_id;
 }
 
+Task<Status> confirm_saved_part(Call& call, std::uint64_t draft_id) {
+  const Status status = to_status(co_await check_upload(call));
+  if (status.has_error(kNoSuchUpload)) CO_RETURN_IF_ERROR(co_await discard_draft(call, draft_id));
+  co_return status;
+}
+
 Task<Result<Upload>> load_upload(Call& call) {
   CO_ASSIGN_OR_RETURN(Upload upload, co_await load_upload_header(call));
-  const auto add_part = [&](const pb::ListDrafts::Draft& draft) {
-    if (std::optional<Part> part = parse_part(draft, upload.upload_id)) upload.parts.push_back(*std::move(part));
-    if (upload.parts.size() > kMaxLoadedPartCount) drop_superseded_parts(upload.parts);
-  };
-  CO_RETURN_IF_ERROR(co_await visit_drafts(call, make_draft_request(call, 1, kMaxDraftId), add_part));
-  sort_parts(upload.parts);
+  CO_RETURN_IF_ERROR(co_await load_parts(call, upload));
   co_return upload;
 }
 
@@ -189,6 +200,10 @@ Task<Status> discard_upload(Call& call, const Upload& upload) {
 
 Task<Status> abort_upload(Call& call, const Upload& upload) {
   CO_RETURN_IF_ERROR(co_await discard_upload(call, upload));
+  // These were saved during the abort. confirm_saved_part() discards any later one.
+  Upload remainder{.upload_id = upload.upload_id};
+  CO_RETURN_IF_ERROR(co_await load_parts(call, remainder));
+  if (!remainder.parts.empty()) CO_RETURN_IF_ERROR(co_await discard_upload(call, remainder));
   // No completion can publish the discarded parts, so this lookup is final.
   const Result<pb::Entry> file = co_await call.get_client().look_up_local_entry(call.get_path());
   if (!file.is_ok()) co_return get_error_kind(file.get_error().code).status >= 500 ? to_status(file) : Status{};

@@ -44,6 +44,8 @@ pb::Attributes make_part_attributes(std::uint64_t upload_id, const Part& part);
 // These take the upload id from the call's parameter. kNoSuchUpload unless the upload is that of its key and object.
 Task<Result<std::uint64_t>> check_upload(Call& call);
 Task<Result<Upload>> load_upload(Call& call);
+// Discards the part `draft_id` if the upload has ended while the part was being received.
+Task<Status> confirm_saved_part(Call& call, std::uint64_t draft_id);
 Task<Status> discard_upload(Call& call, const Upload& upload);
 // As discard_upload(). kNoSuchUpload if a concurrent completion has published the parts.
 Task<Status> abort_upload(Call& call, const Upload& upload);
