@@ -61,6 +61,8 @@ A larger matrix combined 20 arrangements of links with these clients, their opti
 
 Their recursive listings now record the aliases of opaque objects, and their next deletion of a target is refused. Refusing only that one keeps [other syncs](bug-link-guard-refuses-ordinary-updates.md) possible: they succeed when repeated, while this sync lists the link again. It costs a lookup for each key that these clients delete. The aws cli deletes while it lists, so a link on a later page comes too late (`test_aws_sync_deletes_target_of_link_on_later_page.py`). Only an index from files to their links, across shards, would cover that.
 
+With that change, 3,624 cases of the matrix lost no bytes, and none exited with 0 and a wrong result: 1,580 succeeded, and 2,044 ended with an error.
+
 ## Implicit directories
 
 After s3fs removed a tree, its prefix still existed, so the next `put` went one level deeper.
