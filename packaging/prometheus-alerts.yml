@@ -205,6 +205,13 @@ groups:
         annotations:
           summary: "The clocks of the servers of {{ $labels.site }} differ by 10 minutes or more"
           runbook: docs/monitoring.md#health
+      - alert: PalderaReplicasIncomplete
+        expr: max by (site) (paldera_health_condition{condition="replicas_incomplete"}) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shards of {{ $labels.site }} lack complete replicas"
+          runbook: docs/integrity.md#incomplete-replicas
       - alert: PalderaMetadataStoreDamaged
         expr: max by (site) (paldera_health_condition{condition="metadata_store_damaged"}) == 1
         labels: {severity: warning}

@@ -59,6 +59,21 @@ Task<Status> list_processes(Session& session) {
   co_return Status{};
 }
 
+// `before` and `after` describe one server.
+Status check_devices_returned(const pb::ServerStatus& before, const pb::ServerStatus& after) {
+  for (const pb::DeviceStatus& device : before.devices()) {
+    const auto has_returned = [&](const pb::DeviceStatus& other) {
+      return other.info().device_id() == device.info().device_id() && !other.info().is_failed();
+    };
+    if (device.info().is_failed() || device.is_evacuating() || std::ranges::any_of(after.devices(), has_returned)) {
+      continue;
+    }
+    return make_error(ErrorCode::kConflict, "server {} has restarted without its device {}; see its log", before.name(),
+                      device.info().path());
+  }
+  return {};
+}
+
 class RollingRestart {
  public:
   RollingRestart(SiteOperator& site, const RestartOptions& options)
@@ -118,9 +133,14 @@ class RollingRestart {
     const pb::ServerInfo* info = session_.get_client().get_view().find_server(ServerId{server.server_id()});
     if (info == nullptr || info->incarnation() == old_incarnation) co_return std::string("it has not reported yet");
     if (server.state() != pb::SERVER_STATE_UP) co_return std::string("it is down or reconciling");
-    const auto response = co_await site_.call_for_server<pb::GetServerProcess>(server);
+    pb::GetServerProcess::Request request;
+    request.set_counts_incomplete_replicas(true);
+    const auto response = co_await site_.call_for_server<pb::GetServerProcess>(server, request);
     if (!response.is_ok()) co_return response.get_error().message;
     process = response->process();
+    if (response->incomplete_replica_count() > 0) {
+      co_return fmt::format("{} of its shard replicas are incomplete", response->incomplete_replica_count());
+    }
     CO_ASSIGN_OR_RETURN(const std::size_t healthy_count, co_await count_healthy_voters());
     co_return std::string(healthy_count < voter_count ? "its etcd member is rejoining" : "");
   }
@@ -164,6 +184,8 @@ class RollingRestart {
     }
     CO_RETURN_IF_ERROR(co_await site_.activate_server(server, pb::SERVER_MODE_MAINTENANCE));
     CO_RETURN_IF_ERROR(status);
+    CO_ASSIGN_OR_RETURN(const pb::ServerStatus restarted_server, co_await site_.fetch_server(name));
+    CO_RETURN_IF_ERROR(check_devices_returned(server, restarted_server));
     co_await print_process(session_, name, process, "restarted");
     co_return Status{};
   }

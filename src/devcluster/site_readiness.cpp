@@ -1,5 +1,7 @@
 #include "devcluster/site_readiness.h"
 
+#include <algorithm>
+
 #include "proto/admin.pb.h"
 #include "proto/compared_shards.pb.h"
 #include "security/key_ring.h"
@@ -10,6 +12,20 @@ namespace paldera {
 namespace {
 
 constexpr Duration kFurtherVoterTimeout = 15s;
+
+Status check_complete_replicas(const pb::SiteStatus& status) {
+  // The replicas of such a server stay incomplete until repair_grace has passed.
+  const auto has_unusable_directory = [](const pb::ServerStatus& server) {
+    return server.load().is_state_directory_failed() || server.load().is_state_directory_full();
+  };
+  if (std::ranges::any_of(status.servers(), has_unusable_directory)) return {};
+  for (const pb::CompleteReplicas& replicas : status.complete_replicas()) {
+    if (replicas.missing_count() == 0) continue;
+    return make_error(ErrorCode::kUnavailable, "shard {} has only {} complete replicas", replicas.shard_id(),
+                      replicas.server_ids_size());
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -58,6 +74,7 @@ Task<Status> SiteReadinessProbe::check_readiness() {
                          status.servers_up(), site_.servers.size(), status.shards_available(),
                          site_.settings.shard_count());
   }
+  CO_RETURN_IF_ERROR(check_complete_replicas(status));
   role_ = status.role();
   co_return Status{};
 }

@@ -13,8 +13,8 @@ class SiteReadinessProbe {
   SiteReadinessProbe(Runtime runtime, const SiteConfig& site, const std::string& cluster_secret);
 
   // Succeeds if every server replies, etcd has all of its voters, and the manager reports every server up and every
-  // shard available. Otherwise the error names what is missing. Failed devices do not matter, nor, after a timeout,
-  // the voters beyond 2m-1.
+  // shard available, with m+1 complete replicas. Otherwise the error names what is missing. Failed devices and
+  // state directories do not matter, nor, after a timeout, the voters beyond 2m-1.
   Task<Status> check_readiness();
   // As of the last successful check_readiness().
   pb::SiteRole get_role() const { return role_; }

@@ -108,6 +108,16 @@ Status check_protection(const pb::ClusterMap& map, const pb::SiteStatus& status,
   return {};
 }
 
+// A server whose own replica is incomplete holds no copy of that shard, and may need the maintenance to get one.
+Status check_shard_replicas(const pb::ClusterMap& map, const SiteFacts& facts, const pb::ServerInfo& server) {
+  for (const IncompleteShard& shard : facts.incomplete_shards) {
+    if (std::ranges::count(shard.incomplete_replicas, ServerId{server.server_id()}) > 0) continue;
+    return make_refusal("shard {} has only {} of {} complete replicas", shard.shard_id, shard.complete_replica_count,
+                        map.settings().parity_chunk_count() + 1);
+  }
+  return {};
+}
+
 // The space of a server's usable disks that ingest may use.
 double compute_usable_bytes(const pb::ServerInfo& server, const pb::ServerStatus& status) {
   double reported_bytes = 0;
@@ -180,7 +190,8 @@ Status check_maintenance(const pb::ClusterMap& map, const SiteFacts& facts, cons
   }
   RETURN_IF_ERROR(check_remaining_chunk_slots(map, server));
   RETURN_IF_ERROR(check_protection(map, facts.status, server));
-  return check_etcd_quorum(facts, server);
+  RETURN_IF_ERROR(check_etcd_quorum(facts, server));
+  return check_shard_replicas(map, facts, server);
 }
 
 Status check_server_evacuation(const pb::ClusterMap& map, const SiteFacts& facts, const pb::ServerInfo& server) {

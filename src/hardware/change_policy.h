@@ -11,10 +11,18 @@
 // Whether an operator's change is safe, as pure functions. A refusal is kConflict, and names the cause.
 namespace paldera {
 
+// A shard with fewer than m+1 complete replicas.
+struct IncompleteShard {
+  ShardId shard_id{};
+  std::size_t complete_replica_count = 0;
+  std::vector<ServerId> incomplete_replicas;
+};
+
 // What was observed just before a change.
 struct SiteFacts {
   pb::SiteStatus status;  // With devices.
   std::vector<pb::ListEtcdMembers::Member> etcd_members;
+  std::vector<IncompleteShard> incomplete_shards;  // Collected only for check_maintenance().
 };
 
 // Whether `server`, an entry of `map`, can stop without endangering data, writes or the etcd quorum.

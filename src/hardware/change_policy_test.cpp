@@ -57,6 +57,15 @@ TEST_F(ChangePolicy, MaintenanceWaitsForAnotherServersFailedStateDirectory) {
   EXPECT_TRUE(is_ok(check_maintenance(map_, facts_, map_.servers(5))));
 }
 
+TEST_F(ChangePolicy, OnlyTheServerOfAnIncompleteReplicaEntersMaintenance) {
+  facts_.incomplete_shards.push_back({ShardId{7}, 3, {ServerId{6}}});
+  EXPECT_THAT(describe_outcome(check_maintenance(map_, facts_, map_.servers(0))),
+              HasSubstr("shard 7 has only 3 of 4 complete replicas"));
+  EXPECT_TRUE(is_ok(check_maintenance(map_, facts_, map_.servers(5))));
+  facts_.incomplete_shards.push_back({ShardId{8}, 3, {ServerId{1}}});
+  EXPECT_THAT(describe_outcome(check_maintenance(map_, facts_, map_.servers(5))), HasSubstr("shard 8"));
+}
+
 TEST_F(ChangePolicy, AServerThatIsDownEntersMaintenanceOnlyIfNothingElseIsMissing) {
   map_.mutable_servers(0)->set_state(pb::SERVER_STATE_DOWN);
   facts_.status.set_degraded_segment_count(7);

@@ -52,21 +52,21 @@ DomainMargins compute_quorum_margins(const ClusterView& view, const std::vector<
           margin - count_largest_domain(locations, &DomainLocation::rack_index)};
 }
 
-bool needs_shard_records(const ClusterView& view) {
-  return view.get_domains().has_shared_domains() ||
-         std::ranges::any_of(view.get_map().servers(), [&](const pb::ServerInfo& server) {
-           return has_failed_state_directory(view, ServerId{server.server_id()});
-         });
+bool needs_shard_records(const ClusterView& view) { return view.get_domains().has_shared_domains(); }
+
+void add_replicas(const ClusterView& view, const pb::CompleteReplicas& replicas, DomainMargins& margins) {
+  std::vector<ServerId> server_ids;
+  for (const std::uint32_t server_id : replicas.server_ids()) {
+    if (!has_failed_state_directory(view, ServerId{server_id})) server_ids.push_back(ServerId{server_id});
+  }
+  add_copies(view, server_ids, margins);
 }
 
-// Returns true if the shard is crowded.
+// Adds the log segments. Returns true if the shard is crowded.
 bool add_shard(const ClusterView& view, const pb::ShardLogRecord& record, DomainMargins& margins) {
   const FailureDomains& domains = view.get_domains();
   const std::vector<ServerId> replicas = shardlog::get_replicas(record);
-  std::vector<ServerId> server_ids = replicas;
-  std::erase_if(server_ids, [&](ServerId server_id) { return has_failed_state_directory(view, server_id); });
-  add_copies(view, server_ids, margins);
-  server_ids.clear();
+  std::vector<ServerId> server_ids;
   for (const pb::LogSegment& segment : record.chain()) {
     server_ids.clear();
     for (const pb::LogChunk& chunk : segment.chunks()) server_ids.push_back(ServerId{chunk.server_id()});
@@ -140,6 +140,8 @@ void DomainMonitor::fill_status(pb::SiteStatus& status) const {
     margins.lower_margins(parity_count, static_cast<int>(crowding.max_host_chunk_count()),
                           static_cast<int>(crowding.max_rack_chunk_count()));
   }
+  is_known &= std::cmp_equal(status.complete_replicas_size(), settings.shard_count());
+  for (const pb::CompleteReplicas& replicas : status.complete_replicas()) add_replicas(view_, replicas, margins);
   if (shard_records_) {
     for (const pb::ShardLogRecord& record : *shard_records_) {
       if (add_shard(view_, record, margins)) result.set_crowded_shard_count(result.crowded_shard_count() + 1);

@@ -28,7 +28,7 @@ class DomainMonitor {
   SiteInspector& inspector_;
   ActiveManager& manager_;
   std::vector<pb::ListEtcdMembers::Member> etcd_members_;
-  // Read only at a site with shared domains or a failed state directory.
+  // Read only at a site with shared domains.
   std::optional<std::vector<pb::ShardLogRecord>> shard_records_;
 };
 

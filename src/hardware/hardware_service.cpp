@@ -7,6 +7,7 @@
 #include "hardware/chunk_mover.h"
 #include "hardware/domain_monitor.h"
 #include "hardware/maintenance.h"
+#include "hardware/replica_probe.h"
 #include "manager/map_configuration.h"
 #include "rpc/audited_method.h"
 #include "topology/map_entries.h"
@@ -24,13 +25,15 @@ void set_mode(pb::ServerInfo& server, pb::ServerMode mode, std::int64_t maintena
 
 Status check_mode_change(const pb::ClusterMap& map, const SiteFacts& facts, const pb::ServerInfo& server,
                          const pb::SetServerMode::Request& request) {
-  if (server.mode() == request.mode()) return {};
-  if (request.has_expected_mode() && server.mode() != request.expected_mode()) {
+  const bool is_maintenance = request.mode() == pb::SERVER_MODE_MAINTENANCE;
+  if (server.mode() == request.mode()) {
+    // A repeated request says again that a running server can be stopped.
+    if (!is_maintenance || server.state() == pb::SERVER_STATE_DOWN) return {};
+  } else if (request.has_expected_mode() && server.mode() != request.expected_mode()) {
     return make_error(ErrorCode::kConflict, "server {} has mode {}", server.name(),
                       format_enum_name(pb::ServerMode_Name(server.mode()), "SERVER_MODE_"));
   }
   if (request.mode() == pb::SERVER_MODE_ACTIVE) return check_not_restarting(server);
-  const bool is_maintenance = request.mode() == pb::SERVER_MODE_MAINTENANCE;
   const Status status =
       is_maintenance ? check_maintenance(map, facts, server) : check_server_evacuation(map, facts, server);
   if (status.is_ok()) return status;
@@ -102,6 +105,11 @@ Task<Status> HardwareService::set_server_mode(pb::SetServerMode::Request request
   SiteFacts facts;
   if (request.mode() != pb::SERVER_MODE_ACTIVE) {
     CO_ASSIGN_OR_RETURN(facts, co_await inspector_.collect_facts(deadline));
+  }
+  if (request.mode() == pb::SERVER_MODE_MAINTENANCE) {
+    CO_ASSIGN_OR_RETURN(facts.incomplete_shards,
+                        co_await find_incomplete_shards(dependencies_.runtime.clock, dependencies_.view,
+                                                        dependencies_.rpc_client, dependencies_.coordinator, deadline));
   }
   const std::int64_t end_unix_ns = get_unix_time_ns() + static_cast<std::int64_t>(std::min<std::uint64_t>(
                                                             duration_ns, kMaxMaintenanceDuration.count()));

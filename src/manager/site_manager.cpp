@@ -256,7 +256,7 @@ Task<void> SiteManager::run_status_loop() {
     // Requests that arrive during the queries wait for the next round.
     const auto request_count = static_cast<std::ptrdiff_t>(status_requests_.size());
     const pb::SiteRole role = view_.get_map().role();
-    const std::uint32_t answer_count = co_await refresh_shard_summaries();
+    const pb::SiteStatus shard_status = co_await refresh_shard_summaries();
     state_.update_admission(clock_.get_time());
     // A write that follows the status must get the settings and the refusals that the status reports.
     const Deadline deadline = get_deadline(kWriteRuleFactor);
@@ -265,8 +265,7 @@ Task<void> SiteManager::run_status_loop() {
     }
     if (view_.get_map().role() != role) continue;
     for (const StatusRequest& request : std::span(status_requests_).first(request_count)) {
-      pb::SiteStatus status;
-      status.set_shards_available(answer_count);
+      pb::SiteStatus status = shard_status;
       fill_present_status(status, request.options.includes_devices());
       recorder_.fill_status(status, request.options.includes_history(), clock_.get_time());
       request.promise.set_value(std::move(status));
@@ -310,7 +309,7 @@ Task<void> SiteManager::run_history_loop() {
   }
 }
 
-Task<std::uint32_t> SiteManager::refresh_shard_summaries() {
+Task<pb::SiteStatus> SiteManager::refresh_shard_summaries() {
   std::vector<Task<Result<pb::GetShardSummary::Response>>> queries;
   for (std::uint32_t shard_id = 0; shard_id < view_.get_settings().shard_count(); ++shard_id) {
     pb::GetShardSummary::Request request;
@@ -319,13 +318,19 @@ Task<std::uint32_t> SiteManager::refresh_shard_summaries() {
     if (view_.get_map().role() == pb::SITE_ROLE_FENCED) request.set_min_map_version(view_.get_map().version());
     queries.push_back(router_.call_leader<pb::GetShardSummary>(request, get_deadline(kShardQueryFactor)));
   }
-  std::uint32_t answer_count = 0;
+  pb::SiteStatus status;
+  const auto copy_count = static_cast<int>(view_.get_settings().parity_chunk_count()) + 1;
   for (const auto& response : co_await wait_for_all(std::move(queries))) {
     if (!response.is_ok()) continue;
     state_.record_shard_summary(response->summary(), clock_.get_time());
-    ++answer_count;
+    status.set_shards_available(status.shards_available() + 1);
+    if (!response->reports_replicas()) continue;
+    pb::CompleteReplicas& replicas = *status.add_complete_replicas();
+    replicas.set_shard_id(response->summary().shard_id());
+    *replicas.mutable_server_ids() = response->complete_replica_ids();
+    replicas.set_missing_count(std::max(0, copy_count - replicas.server_ids_size()));
   }
-  co_return answer_count;
+  co_return status;
 }
 
 }  // namespace paldera

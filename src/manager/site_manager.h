@@ -54,7 +54,8 @@ class SiteManager final : public ActiveManager {
 
   Task<Status> store_map_changes();
   Task<Status> adopt_configuration(pb::ClusterMap configuration);
-  Task<std::uint32_t> refresh_shard_summaries();
+  // Returns the fields of a status that come from the leaders' answers alone.
+  Task<pb::SiteStatus> refresh_shard_summaries();
 
   // Without what needs the shards' answers or the history.
   void fill_present_status(pb::SiteStatus& status, bool includes_devices);

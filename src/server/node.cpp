@@ -94,6 +94,7 @@ class NodeImpl final : public Node {
   KeyRing& get_key_ring() override { return key_ring_; }
   RpcServer& get_rpc_server() override { return *rpc_server_; }
   RpcClient& get_rpc_client() override { return *rpc_client_; }
+  Coordinator& get_coordinator() override { return environment_.coordinator; }
   ChunkStore& get_chunk_store() override { return *chunk_store_; }
   ManagerService& get_manager_service() override { return *manager_service_; }
   std::int64_t get_key_revision() const override { return manager_service_->get_key_revision(); }

@@ -74,6 +74,7 @@ class Node {
   virtual KeyRing& get_key_ring() = 0;
   virtual RpcServer& get_rpc_server() = 0;
   virtual RpcClient& get_rpc_client() = 0;
+  virtual Coordinator& get_coordinator() = 0;
   virtual ChunkStore& get_chunk_store() = 0;
   // The servers whose last handshake stated the site id of another installation.
   virtual std::size_t get_foreign_server_count() const = 0;

@@ -1,9 +1,13 @@
 #include "server/process_service.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <system_error>
 
 #include "base/log.h"
 #include "hardware/maintenance.h"
+#include "hardware/replica_probe.h"
 #include "manager/map_configuration.h"
 #include "manager/site_roles.h"
 #include "rpc/audited_method.h"
@@ -15,6 +19,16 @@ namespace {
 constexpr Duration kCheckPollInterval = 10ms;
 // Lets the response to the restart request leave.
 constexpr Duration kRestartDelay = 50ms;
+
+// An open descriptor keeps working after its path has lost its permissions or has been removed.
+Status check_device_access(const std::vector<pb::DeviceInfo>& devices) {
+  for (const pb::DeviceInfo& device : devices) {
+    if (device.is_failed() || ::eaccess(device.path().c_str(), R_OK | W_OK) == 0) continue;
+    const std::string cause = std::generic_category().message(errno);
+    return make_error(ErrorCode::kConflict, "device {} could not be opened after a restart: {}", device.path(), cause);
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -107,10 +121,18 @@ pb::ServerProcess ProcessService::describe_process(const ServerInputs& loaded) c
   return process;
 }
 
-Task<Result<pb::GetServerProcess::Response>> ProcessService::get_process(pb::GetServerProcess::Request, Deadline) {
+Task<Result<pb::GetServerProcess::Response>> ProcessService::get_process(pb::GetServerProcess::Request request,
+                                                                         Deadline deadline) {
   CO_ASSIGN_OR_RETURN(const ServerInputs loaded, co_await load_inputs());
   pb::GetServerProcess::Response response;
   *response.mutable_process() = describe_process(loaded);
+  if (!request.counts_incomplete_replicas()) co_return response;
+  CO_ASSIGN_OR_RETURN(const std::vector<IncompleteShard> shards,
+                      co_await find_incomplete_shards(node_.get_runtime().clock, node_.get_view(),
+                                                      node_.get_rpc_client(), node_.get_coordinator(), deadline));
+  response.set_incomplete_replica_count(std::ranges::count_if(shards, [&](const IncompleteShard& shard) {
+    return std::ranges::count(shard.incomplete_replicas, node_.get_server_id()) > 0;
+  }));
   co_return response;
 }
 
@@ -190,6 +212,8 @@ Task<Result<pb::RestartServer::Response>> ProcessService::check_restart(pb::Rest
     CO_RETURN_IF_ERROR(check_configured_role(node_.get_view().get_map(), loaded->site.role));
     CO_RETURN_IF_ERROR(check_devices_remain(*loaded));
   }
+  CO_RETURN_IF_ERROR(co_await loop_.run_blocking(
+      [devices = node_.get_chunk_store().get_devices()] { return check_device_access(devices); }));
   CO_RETURN_IF_ERROR(check_restart_is_expected(deadline));
   const auto claim = [this](pb::ClusterMap& map) {
     return claim_restart(map, node_.get_server_id(), node_.get_incarnation(),

@@ -89,7 +89,7 @@ void LeaderRole::adopt_record(pb::ShardLogRecord record) {
   if (!dropped_chunks.empty()) tasks_.spawn_task(delete_log_chunks(host_, std::move(dropped_chunks)));
   std::erase_if(damaged_chunks_, [&](ChunkId chunk_id) { return !chunk_ids.contains(chunk_id); });
   update_peers();
-  if (writer_) writer_->set_closed_flash_bytes(get_closed_flash_bytes());
+  update_writer();
   // A takeover that was requested at the previous revision fails with a conflict.
   next_handover_time_ = {};
   state_.observe_record(record_);
@@ -102,6 +102,12 @@ void LeaderRole::update_peers() {
   for (const pb::LogSegment& segment : record_.chain()) {
     for (const pb::LogChunk& chunk : segment.chunks()) peers_.insert(ServerId{chunk.server_id()});
   }
+}
+
+void LeaderRole::update_writer() {
+  if (!writer_) return;
+  writer_->set_complete_replicas(planner_.list_complete_replicas(record_), planner_.awaits_first_report(record_));
+  writer_->set_closed_flash_bytes(get_closed_flash_bytes());
 }
 
 Task<Status> LeaderRole::update_record(pb::ShardLogRecord record) {
@@ -194,7 +200,7 @@ Task<Status> LeaderRole::complete_takeover() {
     CO_RETURN_IF_ERROR(co_await state_.get_store().apply_entries(tail));
 
   writer_ = std::make_shared<LogWriter>(host_, state_.get_store(), maintenance_trigger_);
-  writer_->set_closed_flash_bytes(get_closed_flash_bytes());
+  update_writer();
   writer_->open_segment(*record_.chain().rbegin());
   stall_time_.reset();
   co_return Status{};
@@ -238,7 +244,7 @@ Task<Status> LeaderRole::replace_open_segment() {
   CO_RETURN_IF_ERROR(co_await publish_segment(std::move(chunks), tail, writer_->get_segment_flash_bytes()));
   co_await seal_previous_segment(fence.list_replying_chunks());
   writer_->open_segment(*record_.chain().rbegin());
-  writer_->set_closed_flash_bytes(get_closed_flash_bytes());
+  update_writer();
   next_lag_move_time_ = host_.clock.get_deadline(host_.peers.get_tick_interval() / 2);
   stall_time_.reset();
   co_return Status{};
@@ -352,6 +358,7 @@ void LeaderRole::check_health() {
   if (std::exchange(map_version_, map_version) != map_version) next_log_move_time_ = {};
   if (planner_.update_home_servers()) update_peers();
   planner_.update_health();
+  update_writer();
   // A leader is never removed from the replica set, so it hands the shard over first.
   const auto is_successor = [&](ServerId server_id) {
     return server_id != host_.server_id && planner_.is_ready(server_id, record_);
@@ -393,6 +400,7 @@ void LeaderRole::fill_heartbeat(ServerId server_id, pb::ShardHeartbeat::Shard& h
 void LeaderRole::process_reply(ServerId server_id, const pb::ShardHeartbeat::Shard& heartbeat,
                                const pb::ShardHeartbeat::ShardReply& reply) {
   planner_.record_status(server_id, reply.status());
+  update_writer();
   if (!writer_ || heartbeat.revision() != record_.revision() || reply.chunks_size() != heartbeat.chunk_ids_size()) {
     return;
   }

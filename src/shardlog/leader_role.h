@@ -36,6 +36,8 @@ class LeaderRole {
   void end_role(Error cause);
   void adopt_record(pb::ShardLogRecord record);
   void update_peers();
+  // Passes what follows from the record and the replicas' reports to the writer, if there is one.
+  void update_writer();
   Task<Status> update_record(pb::ShardLogRecord record);
 
   Task<Result<LogChunks>> create_segment_chunks(Deadline deadline);

@@ -54,6 +54,20 @@ Task<Result<std::string>> LogWriter::submit_command(std::string command, Command
                        is_throttled ? ": its log is at its size limit and cannot be trimmed yet" : "");
 }
 
+Task<std::vector<ServerId>> LogWriter::list_complete_replicas() {
+  if (is_active() && awaits_first_report_) {
+    co_await host_.clock.wait_for_notification(replicas_reported_,
+                                               host_.clock.get_deadline(host_.get_failure_timeout()));
+  }
+  co_return complete_replicas_;
+}
+
+void LogWriter::set_complete_replicas(std::vector<ServerId> server_ids, bool awaits_first_report) {
+  complete_replicas_ = std::move(server_ids);
+  awaits_first_report_ = awaits_first_report;
+  if (!awaits_first_report) replicas_reported_.notify_all();
+}
+
 LogPosition LogWriter::get_end_position() const {
   return uncommitted_entries_.empty() ? replica_store_.get_applied_position()
                                       : uncommitted_entries_.back().end_position;
@@ -65,7 +79,7 @@ bool LogWriter::is_under_pressure() const {
 
 void LogWriter::set_closed_flash_bytes(std::uint64_t flash_bytes) {
   closed_flash_bytes_ = flash_bytes;
-  appendable_.notify_all();
+  if (can_append()) appendable_.notify_all();
 }
 
 bool LogWriter::is_held_back(CommandPriority priority) const {
@@ -272,6 +286,7 @@ void LogWriter::end_leadership(const Error& cause) {
     for (const auto& command : queue.commands) command->finished.notify_all();
   }
   check_passed_.notify_all();
+  replicas_reported_.notify_all();
 }
 
 }  // namespace paldera::shardlog

@@ -29,7 +29,9 @@ class LogWriter final : public ShardLeader {
   std::set<ServerId> list_suspected_peers() const override {
     return end_error_ ? std::set<ServerId>{} : host_.peers.get_unresponsive_servers();
   }
+  Task<std::vector<ServerId>> list_complete_replicas() override;
 
+  void set_complete_replicas(std::vector<ServerId> server_ids, bool awaits_first_report);
   // Whether a commit or a read waits for a chunk whose server lags behind the rest of the site.
   bool awaits_lagging_server() const;
   // Stops all I/O on the open log segment, and returns the entries that are not known to be committed.
@@ -99,6 +101,10 @@ class LogWriter final : public ShardLeader {
   std::optional<Error> segment_failure_;
   std::uint64_t segment_flash_bytes_ = 0;
   std::uint64_t closed_flash_bytes_ = 0;
+
+  std::vector<ServerId> complete_replicas_;
+  bool awaits_first_report_ = true;
+  Condition replicas_reported_;
 
   // Read checks are numbered from 1.
   std::uint64_t requested_check_ = 0;

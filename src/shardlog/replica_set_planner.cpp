@@ -64,10 +64,24 @@ bool ReplicaSetPlanner::is_stable(ServerId server_id) const {
          host_.clock.get_time() - report.change_time >= kStablePeriod * host_.get_failure_timeout();
 }
 
+std::vector<ServerId> ReplicaSetPlanner::list_complete_replicas(const pb::ShardLogRecord& record) const {
+  std::vector<ServerId> replicas = get_replicas(record);
+  std::erase_if(replicas, [&](ServerId server_id) {
+    const Report& report = get_report(server_id);
+    return !report.is_healthy || !is_replica_complete(*report.status, record);
+  });
+  return replicas;
+}
+
+bool ReplicaSetPlanner::awaits_first_report(const pb::ShardLogRecord& record) const {
+  return std::ranges::any_of(get_replicas(record), [&](ServerId server_id) {
+    return !get_report(server_id).status && !host_.peers.is_suspected(server_id);
+  });
+}
+
 bool ReplicaSetPlanner::is_ready(ServerId server_id, const pb::ShardLogRecord& record) const {
   const Report& report = get_report(server_id);
-  return report.is_healthy && report.status->flushed_position() >= get_trim_position(record) &&
-         report.status->can_take_over();
+  return report.is_healthy && is_replica_complete(*report.status, record) && report.status->can_take_over();
 }
 
 LogPosition ReplicaSetPlanner::get_trimmable_position(const pb::ShardLogRecord& record, bool is_log_large) const {

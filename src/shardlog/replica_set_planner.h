@@ -24,6 +24,10 @@ class ReplicaSetPlanner {
   void update_health();
   std::int64_t get_reported_revision(ServerId server_id) const;
 
+  // The replicas that have reported a complete state, and have not failed since.
+  std::vector<ServerId> list_complete_replicas(const pb::ShardLogRecord& record) const;
+  // Whether a replica that is not suspected has yet to send its first report.
+  bool awaits_first_report(const pb::ShardLogRecord& record) const;
   // Whether the replica has flushed the state and could take over.
   bool is_ready(ServerId server_id, const pb::ShardLogRecord& record) const;
   // A position that m+1 replicas have flushed.

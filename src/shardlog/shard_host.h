@@ -41,6 +41,8 @@ class ShardLeader {
   virtual const KeyValueReader& get_state() const = 0;
   // The peers of this server that do not answer its heartbeats or stall its logs. Empty once the leadership has ended.
   virtual std::set<ServerId> list_suspected_peers() const = 0;
+  // The replicas that have reported a complete state to this leader. A new leader waits briefly for their reports.
+  virtual Task<std::vector<ServerId>> list_complete_replicas() = 0;
 };
 
 struct StoreHealth {

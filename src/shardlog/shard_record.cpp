@@ -67,6 +67,10 @@ LogPosition get_trim_position(const pb::ShardLogRecord& record) {
   return record.chain().empty() ? 0 : record.chain(0).begin_position();
 }
 
+bool is_replica_complete(const pb::ReplicaStatus& status, const pb::ShardLogRecord& record) {
+  return status.has_working_store() && status.flushed_position() >= get_trim_position(record);
+}
+
 LogPosition get_open_position(const pb::ShardLogRecord& record) {
   return record.chain().empty() ? 0 : record.chain().rbegin()->begin_position();
 }

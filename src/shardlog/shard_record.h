@@ -23,6 +23,8 @@ Result<pb::ShardLogRecord> parse_record(std::string_view bytes);
 std::vector<ServerId> get_replicas(const pb::ShardLogRecord& record);
 bool has_replica(const pb::ShardLogRecord& record, ServerId server_id);
 LogPosition get_trim_position(const pb::ShardLogRecord& record);
+// Whether the replica's flushed state and the log of `record` together hold the shard's whole state.
+bool is_replica_complete(const pb::ReplicaStatus& status, const pb::ShardLogRecord& record);
 // Where the open log segment begins. Everything before it is committed.
 LogPosition get_open_position(const pb::ShardLogRecord& record);
 // The epoch of the takeover that published the open log segment; 0 if there is none.

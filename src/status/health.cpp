@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <utility>
 
 #include "base/text_format.h"
 #include "client/stall_log.h"
@@ -138,6 +140,21 @@ Lines describe_down_servers(const SiteStatus& status) {
   });
 }
 
+Lines describe_incomplete_replicas(const SiteStatus& status) {
+  std::map<int, std::uint64_t> shard_counts;  // By the number of complete replicas.
+  for (const pb::CompleteReplicas& replicas : status.complete_replicas()) {
+    if (replicas.missing_count() > 0) ++shard_counts[replicas.server_ids_size()];
+  }
+  Lines lines = describe_each(shard_counts, [](const auto& entry) {
+    return fmt::format("Shards with only {} of their replicas complete: {}", entry.first, entry.second);
+  });
+  if (std::cmp_less(status.complete_replicas_size(), status.shards_available())) {
+    lines.push_back(fmt::format("Shards whose replicas an earlier version does not report: {}",
+                                status.shards_available() - status.complete_replicas_size()));
+  }
+  return lines;
+}
+
 Lines describe_held_back_datasets(const SiteStatus& status) {
   Lines lines = describe_count("Datasets whose replication is held back", status.held_back_datasets_size());
   for (const pb::HeldBackDataset& dataset : status.held_back_datasets()) {
@@ -251,6 +268,7 @@ constexpr HealthCondition kConditions[] = {
      }},
     {"segments_degraded", Severity::kWarning,
      [](const SiteStatus& status) { return describe_count("Degraded segments", status.degraded_segment_count()); }},
+    {"replicas_incomplete", Severity::kWarning, describe_incomplete_replicas},
     {"not_spread", Severity::kWarning, describe_crowding},
     {"metadata_store_damaged", Severity::kWarning,
      [](const SiteStatus& status) {

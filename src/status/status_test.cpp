@@ -42,6 +42,20 @@ TEST(HealthTest, IsAsSevereAsItsWorstFindingWhichComesFirst) {
   EXPECT_EQ(health.findings[1].condition->name, "quota_exceeded");
 }
 
+TEST(HealthTest, IncompleteAndUnreportedReplicasAreFindings) {
+  pb::SiteStatus status;
+  status.set_shards_total(1);
+  status.set_shards_available(1);
+  EXPECT_EQ(assess_health(status).severity, Severity::kWarning);
+  pb::CompleteReplicas& replicas = *status.add_complete_replicas();
+  replicas.add_server_ids(1);
+  EXPECT_EQ(assess_health(status).severity, Severity::kOk);
+  replicas.set_missing_count(3);
+  const Health health = assess_health(status);
+  ASSERT_EQ(health.findings.size(), 1);
+  EXPECT_EQ(health.findings[0].text, "Shards with only 1 of their replicas complete: 1");
+}
+
 TEST(StatusPageTest, ShowsThrottleCauseForecastAndRebuildProgress) {
   pb::SiteStatus status = make_filling_status();
   status.set_admission(pb::ADMISSION_STATE_THROTTLED);

@@ -13,7 +13,7 @@ import pytest
 
 import local_cluster
 from cli_helpers import parse_json_lines
-from fault_helpers import assert_files_intact, wait_until_protected
+from fault_helpers import assert_files_intact, store_files, wait_until_protected
 from hardware_helpers import assert_refused, get_server_status, list_audit_records
 from ingest_load import run_checked_load
 from local_cluster import kill_servers, make_key_variables, pause_servers, run_paldera, wait_until
@@ -135,6 +135,45 @@ def test_the_end_of_its_maintenance_cancels_a_restart(create_cluster):
     wait_until_protected(cluster)
     assert not any(record["succeeded"] for record in list_audit_records(cluster, "RestartServer"))
     assert " restarts from " not in server.read_log()
+
+
+def prepare_command_during_restart(cluster, server, command, runs_in_check):
+    """Make `server` run the shell command in the check of its next restart, or else when it starts again."""
+    program = start_through_link(cluster, server)[1]
+    program.unlink()
+    branches = f"*--check*) {command};;" if runs_in_check else f"*--check*) ;; *) {command};;"
+    program.write_text(f'#!/bin/sh\ncase "$*" in {branches} esac\nexec "{local_cluster.PALDERA}" "$@"\n')
+    program.chmod(0o755)
+
+
+@pytest.mark.parametrize("runs_in_check", [True, False], ids=["before_restart", "during_restart"])
+def test_a_rolling_restart_stops_at_a_device_that_cannot_be_opened(create_cluster, runs_in_check):
+    cluster = create_cluster("--sites", 1, *SITE)
+    server, next_server = cluster.get_servers()[4:]
+    device = server.capacity_devices[0]
+    prepare_command_during_restart(cluster, server, f'mv "{device}" "{device}.moved"', runs_in_check)
+    assert_refused(cluster, "restart", server.name, next_server.name, cause=str(device))
+    assert " restarts from " not in next_server.read_log()
+    assert {entry["mode"] for entry in cluster.get_status()["servers"]} == {"active"}
+
+
+def test_a_rolling_restart_waits_for_complete_replicas(create_cluster):
+    cluster = create_cluster("--sites", 1, *SITE, "--repair-grace", "1h")
+    server = cluster.get_servers()[5]
+    store = server.state_directory / "metadata"
+    prepare_command_during_restart(cluster, server, f'rm -r "{store}"; touch "{store}"', runs_in_check=False)
+    restart = cluster.start_command("admin", "restart", server.name)
+    cluster.wait_for_status(
+        lambda status: status["servers_up"] == 6 and f"state directory of {server.name}" in str(status["findings"]),
+        "the server is back without a metadata store",
+    )
+    wait_until_protected(cluster)
+    files = store_files(cluster, "during")
+    assert restart.poll() is None
+    store.unlink()
+    restart.communicate(timeout=120)
+    assert restart.returncode == 0
+    assert_files_intact(cluster, files)
 
 
 def test_admin_commands_end_at_their_timeout_and_name_the_wait(create_cluster):

@@ -225,8 +225,11 @@ Task<Result<pb::GetShardSummary::Response>> serve_get_shard_summary(ShardSession
     CO_RETURN_IF_ERROR(
         co_await session.submit_operation(std::move(operation), CommandPriority::kIngest, call.deadline));
   }
+  const std::vector<ServerId> complete_replicas = co_await session.get_leader().list_complete_replicas();
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
   pb::GetShardSummary::Response response;
+  response.set_reports_replicas(true);
+  for (const ServerId server_id : complete_replicas) response.add_complete_replica_ids(to_integer(server_id));
   response.set_has_peer_site(session.get_role() != pb::SITE_ROLE_STANDALONE);
   *response.mutable_summary() = read_shard_summary(session);
   co_return response;
