@@ -1,5 +1,7 @@
 #include "shardlog/heartbeat_exchange.h"
 
+#include <algorithm>
+
 #include "base/scope_exit.h"
 
 namespace paldera::shardlog {
@@ -7,6 +9,7 @@ namespace paldera::shardlog {
 namespace {
 // In failure timeouts.
 constexpr int kWatchDuration = 20;
+constexpr int kLocalLogLifetime = 4;
 }  // namespace
 
 void HeartbeatExchange::send_heartbeats() {
@@ -41,6 +44,11 @@ Task<void> HeartbeatExchange::exchange_heartbeat(ServerId server_id, pb::ShardHe
     co_return;
   }
   host_.peers.record_reply(server_id);
+  if (response->log_budget_bytes() == 0) {
+    host_.has_log_budget.erase(server_id);
+  } else {
+    host_.has_log_budget[server_id] = response->log_bytes() < response->log_budget_bytes();
+  }
   if (request.is_unanswered()) host_.heartbeat_trigger.request_work();
   for (int index = 0; index < std::min(request.shards_size(), response->shards_size()); ++index) {
     Replica& replica = replicas_[request.shards(index).shard_id()];
@@ -60,12 +68,35 @@ pb::ShardHeartbeat::Response HeartbeatExchange::process_heartbeat(const pb::Shar
     Replica& replica = replicas_[heartbeat.shard_id()];
     replica.process_heartbeat(sender_id, proves_contact, heartbeat);
     *response.mutable_shards(index)->mutable_status() = replica.get_status(heartbeat.revision());
+    record_local_log(heartbeat);
   }
+  response.set_log_bytes(sum_local_log_bytes());
+  response.set_log_budget_bytes(host_.log_limits.budget_bytes);
   const bool is_peer = sender_id != host_.server_id && host_.view.find_server(sender_id) != nullptr;
   if (is_peer && !replicas_.empty() && watched_servers_.insert(sender_id).second) {
     tasks_.spawn_task(watch_sender(sender_id));
   }
   return response;
+}
+
+void HeartbeatExchange::record_local_log(const pb::ShardHeartbeat::Shard& heartbeat) {
+  const auto& chain = replicas_[heartbeat.shard_id()].get_state().get_record().chain();
+  LocalLog& log = local_logs_[heartbeat.shard_id()] = {.heartbeat_time = host_.clock.get_time()};
+  for (int index = 0; index < chain.size(); ++index) {
+    if (std::ranges::count(chain[index].chunks(), to_integer(host_.server_id), &pb::LogChunk::server_id) == 0) continue;
+    log.flash_bytes += index + 1 < chain.size() ? chain[index].flash_bytes() : heartbeat.open_flash_bytes();
+  }
+}
+
+// A leader sends no heartbeat to a server that has neither a replica nor a log chunk any more.
+std::uint64_t HeartbeatExchange::sum_local_log_bytes() {
+  const TimePoint expiry_time = host_.clock.get_time() - kLocalLogLifetime * host_.get_failure_timeout();
+  std::erase_if(local_logs_, [&](const auto& entry) {
+    return entry.second.heartbeat_time < expiry_time && !replicas_[entry.first].get_state().is_replica();
+  });
+  std::uint64_t flash_bytes = 0;
+  for (const auto& [shard_index, log] : local_logs_) flash_bytes += log.flash_bytes;
+  return flash_bytes;
 }
 
 // Keeps one call outstanding, whose failure reports a crash of the sender without waiting for a timeout.

@@ -30,6 +30,14 @@ class HeartbeatExchange {
     bool is_unanswered = false;
   };
 
+  // The flash that one shard's log occupies on this server, as of its last heartbeat.
+  struct LocalLog {
+    std::uint64_t flash_bytes = 0;
+    TimePoint heartbeat_time{};
+  };
+
+  void record_local_log(const pb::ShardHeartbeat::Shard& heartbeat);
+  std::uint64_t sum_local_log_bytes();
   Task<void> exchange_heartbeat(ServerId server_id, pb::ShardHeartbeat::Request request);
   Task<void> watch_sender(ServerId server_id);
 
@@ -37,6 +45,7 @@ class HeartbeatExchange {
   std::deque<Replica>& replicas_;
   const ListenerProber& listeners_;
   std::map<ServerId, Link> links_;
+  std::map<std::uint32_t, LocalLog> local_logs_;  // By shard.
   std::set<ServerId> watched_servers_;
   TaskGroup tasks_;
 };

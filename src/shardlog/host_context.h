@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "shardlog/bucket_cache.h"
 #include "shardlog/local_chunks.h"
 #include "shardlog/peer_monitor.h"
+#include "shardlog/seed_queue.h"
 #include "shardlog/shard_host.h"
 #include "shardlog/shard_layout.h"
 #include "topology/coordinator_timeout.h"
@@ -60,10 +62,12 @@ struct HostContext {
   PeerMonitor peers{clock, view};
   BucketCache bucket_cache{store.get_user_cache_bytes()};
   LogLimits log_limits;
+  // Whether all logs on a server are below its budget. No entry if its last heartbeat reply did not say.
+  std::map<ServerId, bool> has_log_budget;
   std::vector<std::function<Task<void>(std::shared_ptr<ShardLeader>)>> leader_functions;
   Trigger heartbeat_trigger;
   Trigger flush_trigger;
-  Semaphore seed_permits{kMaxConcurrentSeedCount};
+  SeedQueue seed_queue{kMaxConcurrentSeedCount};
   Semaphore follower_mutex{1};
   CoordinatorTimeout etcd_timeout{0.25};
   Semaphore optional_read_permits{2};  // For reads of etcd that no takeover depends on.

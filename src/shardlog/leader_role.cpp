@@ -106,8 +106,13 @@ void LeaderRole::update_peers() {
 
 void LeaderRole::update_writer() {
   if (!writer_) return;
-  writer_->set_complete_replicas(planner_.list_complete_replicas(record_), planner_.awaits_first_report(record_));
-  writer_->set_closed_flash_bytes(get_closed_flash_bytes());
+  std::vector<ServerId> complete_replicas = planner_.list_complete_replicas(record_);
+  has_all_replicas_ = complete_replicas.size() >= host_.get_copy_count();
+  needs_extended_log_ = !has_all_replicas_ || (needs_extended_log_ && is_log_large());
+  writer_->set_complete_replicas(std::move(complete_replicas), planner_.awaits_first_report(record_));
+  writer_->set_log_sizes({.closed_flash_bytes = get_closed_flash_bytes(record_),
+                          .full_segment_bytes = host_.log_limits.get_full_segment_bytes(record_.chain_size()),
+                          .ingest_limit_bytes = compute_ingest_limit()});
 }
 
 Task<Status> LeaderRole::update_record(pb::ShardLogRecord record) {
@@ -194,7 +199,10 @@ Task<Status> LeaderRole::complete_takeover() {
                          position + tail.size(), state_.get_commit_position());
   }
   stall_time_.reset();
-  CO_RETURN_IF_ERROR(co_await publish_segment(std::move(chunks), tail, host_.log_limits.segment_bytes));
+  // The space of the previous leader's log segment is unknown, so it counts as full.
+  const std::uint64_t closed_flash_bytes =
+      std::max(host_.log_limits.get_full_segment_bytes(record_.chain_size()), position - get_open_position(record_));
+  CO_RETURN_IF_ERROR(co_await publish_segment(std::move(chunks), tail, closed_flash_bytes));
   if (fence) co_await seal_previous_segment(fence->list_replying_chunks());
   if (state_.get_store().get_applied_position() == position)
     CO_RETURN_IF_ERROR(co_await state_.get_store().apply_entries(tail));
@@ -207,9 +215,7 @@ Task<Status> LeaderRole::complete_takeover() {
 }
 
 bool LeaderRole::needs_new_segment() const {
-  if (writer_->get_segment_failure() || writer_->get_segment_flash_bytes() >= host_.log_limits.segment_bytes) {
-    return true;
-  }
+  if (writer_->get_segment_failure() || writer_->is_segment_full()) return true;
   // This is no failure of the log segment, so commits resume if the server answers while etcd does not.
   if (host_.clock.get_time() >= next_lag_move_time_ && writer_->awaits_lagging_server()) return true;
   // A leader that is not preferred hands the shard over instead, and its successor opens a log segment anyway.
@@ -250,13 +256,19 @@ Task<Status> LeaderRole::replace_open_segment() {
   co_return Status{};
 }
 
-std::uint64_t LeaderRole::get_closed_flash_bytes() const {
-  std::uint64_t flash_bytes = 0;
-  for (const pb::LogSegment& segment : record_.chain()) flash_bytes += segment.flash_bytes();
-  return flash_bytes;
-}
+bool LeaderRole::is_log_large() const { return 3 * get_closed_flash_bytes(record_) >= host_.log_limits.pressure_bytes; }
 
-bool LeaderRole::is_log_large() const { return 3 * get_closed_flash_bytes() >= host_.log_limits.pressure_bytes; }
+// The log grows only on the servers of its open log segment.
+std::uint64_t LeaderRole::compute_ingest_limit() const {
+  bool is_extended = needs_extended_log_;
+  for (const pb::LogChunk& chunk : record_.chain().rbegin()->chunks()) {
+    const auto report = host_.has_log_budget.find(ServerId{chunk.server_id()});
+    if (report != host_.has_log_budget.end() && report->second) continue;
+    if (report != host_.has_log_budget.end() && is_log_large()) return 0;
+    is_extended = false;
+  }
+  return is_extended ? host_.log_limits.get_extended_bytes() : host_.log_limits.pressure_bytes;
+}
 
 bool LeaderRole::is_chunk_lost(const pb::LogChunk& chunk) const {
   return damaged_chunks_.contains(from_proto(chunk.chunk_id())) ||
@@ -385,6 +397,7 @@ void LeaderRole::fill_heartbeat(ServerId server_id, pb::ShardHeartbeat::Shard& h
   heartbeat.set_revision(record_.revision());
   if (planner_.get_reported_revision(server_id) < record_.revision()) *heartbeat.mutable_record() = record_;
   heartbeat.set_commit_position(state_.get_store().get_applied_position());
+  if (writer_) heartbeat.set_open_flash_bytes(writer_->get_segment_flash_bytes());
   for (const pb::LogSegment& segment : record_.chain()) {
     for (const pb::LogChunk& chunk : segment.chunks()) {
       if (ServerId{chunk.server_id()} == server_id) *heartbeat.add_chunk_ids() = chunk.chunk_id();
@@ -421,7 +434,8 @@ void LeaderRole::process_reply(ServerId server_id, const pb::ShardHeartbeat::Sha
     }
   }
   if (record_.chain_size() > 1) maintenance_trigger_.request_work();
-  if (is_log_large()) host_.heartbeat_trigger.request_work();
+  // Frequent reports help only if they can permit a trim.
+  if (is_log_large() && has_all_replicas_) host_.heartbeat_trigger.request_work();
 }
 
 }  // namespace paldera::shardlog

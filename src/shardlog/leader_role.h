@@ -49,8 +49,8 @@ class LeaderRole {
   Task<Status> replace_open_segment();
   bool needs_new_segment() const;
 
-  std::uint64_t get_closed_flash_bytes() const;
   bool is_log_large() const;
+  std::uint64_t compute_ingest_limit() const;
   bool is_chunk_lost(const pb::LogChunk& chunk) const;
   int count_trimmable_segments(bool is_log_large) const;
   Task<Status> trim_log(int segment_count);
@@ -72,6 +72,9 @@ class LeaderRole {
   TimePoint next_repair_time_{};
   TimePoint next_log_move_time_{};
   TimePoint next_lag_move_time_{};
+  bool has_all_replicas_ = false;  // m+1 are complete.
+  // From the time at which a replica is incomplete until the log has been trimmed. A new leader assumes that it is.
+  bool needs_extended_log_ = true;
   bool has_abandoned_copy_ = false;
   std::uint64_t map_version_ = 0;
   std::set<ChunkId> damaged_chunks_;

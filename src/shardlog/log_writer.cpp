@@ -73,19 +73,18 @@ LogPosition LogWriter::get_end_position() const {
                                       : uncommitted_entries_.back().end_position;
 }
 
-bool LogWriter::is_under_pressure() const {
-  return closed_flash_bytes_ + segment_flash_bytes_ >= host_.log_limits.pressure_bytes;
-}
-
-void LogWriter::set_closed_flash_bytes(std::uint64_t flash_bytes) {
-  closed_flash_bytes_ = flash_bytes;
+void LogWriter::set_log_sizes(LogSizes sizes) {
+  if (!is_held_back(CommandPriority::kIngest)) admitted_log_bytes_ = get_log_bytes();
+  sizes_ = sizes;
   if (can_append()) appendable_.notify_all();
 }
 
 bool LogWriter::is_held_back(CommandPriority priority) const {
-  if (priority != CommandPriority::kUserMaintenance) return priority == CommandPriority::kIngest && is_under_pressure();
+  if (priority == CommandPriority::kMaintenance) return false;
+  if (priority == CommandPriority::kIngest) return get_log_bytes() >= sizes_.ingest_limit_bytes;
   const std::uint64_t pressure_bytes = host_.log_limits.pressure_bytes;
-  return closed_flash_bytes_ + segment_flash_bytes_ >= pressure_bytes + pressure_bytes / 4;
+  return get_log_bytes() >=
+         std::max({pressure_bytes, sizes_.ingest_limit_bytes, admitted_log_bytes_}) + pressure_bytes / 4;
 }
 
 LogWriter::CommandQueue* LogWriter::find_next_queue() {
@@ -133,9 +132,9 @@ void LogWriter::append_batch() {
     if (chunks_[index].durable_position == position) chunks_[index].progress_time = host_.clock.get_time();
     segment_tasks_.spawn_task(append_entry(index, position, entry.bytes, checksum));
   }
-  const bool was_full = segment_flash_bytes_ >= host_.log_limits.segment_bytes;
+  const bool was_full = is_segment_full();
   segment_flash_bytes_ += round_up(entry.bytes.size() + kAppendOverheadBytes, kBlockSize);
-  if (!was_full && segment_flash_bytes_ >= host_.log_limits.segment_bytes) maintenance_trigger_.request_work();
+  if (!was_full && is_segment_full()) maintenance_trigger_.request_work();
   uncommitted_entries_.push_back(std::move(entry));
 }
 

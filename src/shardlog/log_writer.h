@@ -14,6 +14,13 @@ namespace paldera::shardlog {
 // committed, and runs read checks. It never changes the chain; it reports that it needs a new log segment.
 class LogWriter final : public ShardLeader {
  public:
+  // In bytes of flash that one copy of the log occupies.
+  struct LogSizes {
+    std::uint64_t closed_flash_bytes = 0;
+    std::uint64_t full_segment_bytes = 0;
+    std::uint64_t ingest_limit_bytes = 0;
+  };
+
   // `maintenance_trigger` is requested when the log segment becomes full or unusable.
   LogWriter(HostContext& host, ReplicaStore& replica_store, Trigger& maintenance_trigger)
       : host_(host),
@@ -47,7 +54,8 @@ class LogWriter final : public ShardLeader {
   void check_progress();
   const std::optional<Error>& get_segment_failure() const { return segment_failure_; }
   std::uint64_t get_segment_flash_bytes() const { return segment_flash_bytes_; }
-  void set_closed_flash_bytes(std::uint64_t flash_bytes);
+  bool is_segment_full() const { return segment_flash_bytes_ >= sizes_.full_segment_bytes; }
+  void set_log_sizes(LogSizes sizes);
 
  private:
   struct Command {
@@ -73,7 +81,7 @@ class LogWriter final : public ShardLeader {
 
   Error make_not_leader_error() const;
   LogPosition get_end_position() const;
-  bool is_under_pressure() const;
+  std::uint64_t get_log_bytes() const { return sizes_.closed_flash_bytes + segment_flash_bytes_; }
   bool is_held_back(CommandPriority priority) const;
   CommandQueue* find_next_queue();
   bool can_append();
@@ -100,7 +108,8 @@ class LogWriter final : public ShardLeader {
   std::vector<ChunkProgress> chunks_;
   std::optional<Error> segment_failure_;
   std::uint64_t segment_flash_bytes_ = 0;
-  std::uint64_t closed_flash_bytes_ = 0;
+  LogSizes sizes_;
+  std::uint64_t admitted_log_bytes_ = 0;  // The size of the log when ingest last did not have to wait.
 
   std::vector<ServerId> complete_replicas_;
   bool awaits_first_report_ = true;

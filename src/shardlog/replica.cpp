@@ -188,7 +188,8 @@ Task<void> Replica::follow_log() {
 }
 
 Task<Status> Replica::reseed_state() {
-  const Semaphore::Permit permit = co_await host_.seed_permits.acquire_permit();
+  const Semaphore::Permit permit =
+      co_await host_.seed_queue.acquire_permit([this] { return get_closed_flash_bytes(state_.get_record()); });
   Statuses statuses = co_await probe_servers(get_replicas(state_.get_record()), host_.peers.get_tick_interval());
   if (!state_.is_replica()) co_return Status{};
   statuses[host_.server_id] = get_probe_status(state_.get_record().revision());

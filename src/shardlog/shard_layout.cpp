@@ -1,6 +1,7 @@
 #include "shardlog/shard_layout.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/units.h"
 
@@ -14,6 +15,8 @@ constexpr std::uint64_t kPreferredMinSegmentBytes = 8 * kMiB;
 constexpr std::uint64_t kMaxSegmentBytes = 32 * kMiB;
 constexpr std::uint64_t kMaxChainLength = 128;
 constexpr std::uint64_t kSegmentsPerPressureLimit = 8;
+// The log segments beyond kMaxChainLength are larger by this factor, because the chain is one value in etcd.
+constexpr std::uint64_t kExtendedSegmentFactor = 8;
 
 }  // namespace
 
@@ -36,15 +39,24 @@ std::vector<ServerId> get_home_servers(const ClusterView& view, ShardId shard_id
   return servers;
 }
 
+std::uint64_t LogLimits::get_full_segment_bytes(int chain_length) const {
+  return std::cmp_greater(chain_length, kMaxChainLength) ? kExtendedSegmentFactor * segment_bytes : segment_bytes;
+}
+
+std::uint64_t LogLimits::get_extended_bytes() const {
+  return kMaxChainLength * (1 + kExtendedSegmentFactor) * segment_bytes;
+}
+
 LogLimits compute_log_limits(const pb::ClusterMap& map, std::uint64_t server_flash_bytes) {
   const pb::SiteSettings& settings = map.settings();
   const std::uint64_t copy_count = std::uint64_t{settings.shard_count()} * (settings.parity_chunk_count() + 1);
   const std::uint64_t copies_per_server = divide_rounding_up(copy_count, map.servers_size());
-  const std::uint64_t pressure_bytes = std::max(server_flash_bytes / 2 / copies_per_server, 4 * kMinSegmentBytes);
+  const std::uint64_t budget_bytes = server_flash_bytes / 2;
+  const std::uint64_t pressure_bytes = std::max(budget_bytes / copies_per_server, 4 * kMinSegmentBytes);
   const std::uint64_t segment_bytes = std::min(std::max(settings.chunk_size_bytes(), kPreferredMinSegmentBytes),
                                                pressure_bytes / kSegmentsPerPressureLimit);
   const std::uint64_t clamped_segment_bytes = std::clamp(segment_bytes, kMinSegmentBytes, kMaxSegmentBytes);
-  return {clamped_segment_bytes, std::min(pressure_bytes, kMaxChainLength * clamped_segment_bytes)};
+  return {clamped_segment_bytes, std::min(pressure_bytes, kMaxChainLength * clamped_segment_bytes), budget_bytes};
 }
 
 }  // namespace paldera::shardlog

@@ -75,6 +75,12 @@ LogPosition get_open_position(const pb::ShardLogRecord& record) {
   return record.chain().empty() ? 0 : record.chain().rbegin()->begin_position();
 }
 
+std::uint64_t get_closed_flash_bytes(const pb::ShardLogRecord& record) {
+  std::uint64_t flash_bytes = 0;
+  for (const pb::LogSegment& segment : record.chain()) flash_bytes += segment.flash_bytes();
+  return flash_bytes;
+}
+
 std::uint64_t get_published_epoch(const pb::ShardLogRecord& record) {
   if (record.chain().empty()) return 0;
   return get_segment_serial(SegmentId{record.chain().rbegin()->chunks(0).chunk_id().segment_id()});

@@ -27,6 +27,8 @@ LogPosition get_trim_position(const pb::ShardLogRecord& record);
 bool is_replica_complete(const pb::ReplicaStatus& status, const pb::ShardLogRecord& record);
 // Where the open log segment begins. Everything before it is committed.
 LogPosition get_open_position(const pb::ShardLogRecord& record);
+// The flash that one copy of the closed log segments occupies.
+std::uint64_t get_closed_flash_bytes(const pb::ShardLogRecord& record);
 // The epoch of the takeover that published the open log segment; 0 if there is none.
 std::uint64_t get_published_epoch(const pb::ShardLogRecord& record);
 // True if neither `record` nor any later record of the shard references the log chunk.
