@@ -1,5 +1,7 @@
 # File locks across the site
 
+**Removed.** A lock service is a feature, so locks are local to a mount again; commit 343db644 removed the design below, except for [Queries](#queries). `tests/regressions/test_flock_is_granted_on_two_hosts.py` shows the open bug.
+
 ## Problem
 
 Each mount kept its own locks. In an independent test two hosts both got an exclusive `flock`, and a locked counter reached 106 of 200. HDF5 takes `flock` on every file that it creates or reads, so the main job must not come to depend on a lock service.

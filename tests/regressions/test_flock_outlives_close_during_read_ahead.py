@@ -7,8 +7,6 @@ only after the pending READ, so the mount keeps the lock, and a non-blocking req
 
 import fcntl
 import os
-import time
-from concurrent.futures import ThreadPoolExecutor
 
 from guard_scenarios import open_cluster
 from local_cluster import pause_servers
@@ -18,21 +16,20 @@ from verdict import IS_CONTROL, require_promise
 
 PATH = "/mx1/p1/scan/frames.h5"
 MIB = 1 << 20
-STALL_DURATION_S = 3
 
 
 def test_flock_outlives_close_during_read_ahead():
     with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
-        cluster.run_command("stage", os.path.dirname(PATH))
         cluster.put_bytes(PATH, os.urandom(24 * MIB))
         with open(mount.get_path(PATH), "rb") as reader, open(mount.get_path(PATH), "rb") as other_reader:
             fcntl.flock(reader, fcntl.LOCK_SH)
-            with ThreadPoolExecutor(1) as pool:
-                with pause_servers(cluster.get_servers()):
-                    if not IS_CONTROL:
-                        os.posix_fadvise(reader.fileno(), 16 * MIB, 4 * MIB, os.POSIX_FADV_WILLNEED)
-                    reader.close()
-                    request = pool.submit(fcntl.flock, other_reader, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                    time.sleep(STALL_DURATION_S)
-                lock_error = request.exception(timeout=60)
+            lock_error = None
+            with pause_servers(cluster.get_servers()):
+                if not IS_CONTROL:
+                    os.posix_fadvise(reader.fileno(), 16 * MIB, 4 * MIB, os.POSIX_FADV_WILLNEED)
+                reader.close()
+                try:
+                    fcntl.flock(other_reader, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                except BlockingIOError as error:
+                    lock_error = error
         require_promise(lock_error is None, "the lock, after its only holder's close", lock_error)

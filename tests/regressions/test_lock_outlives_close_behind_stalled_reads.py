@@ -15,7 +15,7 @@ from mount_scenarios import MOUNT_ARGUMENTS
 from verdict import IS_CONTROL, require_promise
 
 DATA_PATH = "/mx1/p1/scan/frames.h5"
-LOCK_PATH = "/mx1/p1/analysis/lock"
+LOCK_PATH = "/mx1/p1/scan/lock"
 READ_SIZE = 1 << 16
 READ_COUNT = 8 if IS_CONTROL else 64
 STALL_DURATION_S = 3
@@ -24,7 +24,6 @@ STALL_DURATION_S = 3
 def test_lock_outlives_close_behind_stalled_reads():
     with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
         cluster.put_bytes(DATA_PATH, os.urandom(24 << 20))
-        cluster.run_command("stage", os.path.dirname(LOCK_PATH))
         cluster.put_bytes(LOCK_PATH, b"")
         lock_path = mount.get_path(LOCK_PATH)
         with open(lock_path, "rb") as holder, open(lock_path, "rb") as other, ThreadPoolExecutor(1) as pool:
