@@ -13,15 +13,15 @@ class DraftFile final : public WritableFile {
 
   bool change_basic_attributes(const pb::Attributes& change) override { return change_node_attributes(change); }
   bool is_open() const override { return writer_ != nullptr; }
-  Task<Result<Buffer>> read_data(std::uint64_t offset, std::size_t size) override {
-    return writer_->read_data(offset, size);
-  }
   Task<Status> save_changes() override;
   Task<Status> reserve_name() override { return save_for_publication(true); }
   Task<Status> update_name_reservation() override;
 
  private:
   void destroy_writer() override { writer_.reset(); }
+  Task<Result<Buffer>> load_data(std::uint64_t offset, std::size_t size) override {
+    return writer_->read_data(offset, size);
+  }
   Task<Status> store_data(std::uint64_t offset, Buffer data) override;
   Task<Status> store_size(std::uint64_t size) override;
   // Each commit takes all attributes from the node.

@@ -16,9 +16,6 @@ class LeasedFile final : public WritableFile {
   void set_writer(std::unique_ptr<StagedFileWriter> writer);
 
   bool is_open() const override { return writer_ != nullptr; }
-  Task<Result<Buffer>> read_data(std::uint64_t offset, std::size_t size) override {
-    return writer_->read_data(offset, size);
-  }
   Task<Status> save_changes() override;
   Task<void> check_lease(std::uint64_t version) override;
   bool has_expired_attributes() const override { return get_monotonic_time() >= attribute_expiry_time_.load(); }
@@ -26,6 +23,9 @@ class LeasedFile final : public WritableFile {
 
  private:
   void destroy_writer() override { writer_.reset(); }
+  Task<Result<Buffer>> load_data(std::uint64_t offset, std::size_t size) override {
+    return writer_->read_data(offset, size);
+  }
   Task<Status> store_data(std::uint64_t offset, Buffer data) override;
   Task<Status> store_size(std::uint64_t size) override;
   Status store_attributes(const pb::Attributes& change) override;

@@ -273,7 +273,8 @@ void WritableFile::refuse_write(const Request& request, pid_t thread_id, const S
   request.reply_status(status, nodes_.get_node(node_id_).path);
 }
 
-// The writer repeats its first error in every later call, so the failure of a queued write reaches FLUSH.
+// A queued write has been acknowledged, so its failure is that of every later call. Otherwise the file would have a
+// gap.
 Task<Status> WritableFile::apply_write(std::uint64_t offset, Buffer data, TimePoint arrival_time) {
   const Semaphore::Permit operation_lock = co_await lock_file();
   if (offset >= kMinStreamBytes && data.size() >= kMinStreamWriteBytes) worker_.offload_saturating_stream();
@@ -283,7 +284,8 @@ Task<Status> WritableFile::apply_write(std::uint64_t offset, Buffer data, TimePo
       attributes.size = std::max(attributes.size, offset + data.size());
     });
   }
-  Status status = is_open() ? co_await store_data(offset, std::move(data)) : make_closed_error();
+  Status status = is_open() ? final_status_ : make_closed_error();
+  if (status.is_ok()) status = co_await store_data(offset, std::move(data));
   if (status.is_ok()) status = co_await limit_unsaved_time(arrival_time);
   if (!status.is_ok() && final_status_.is_ok()) final_status_ = status;
   const std::lock_guard lock(mutex_);
@@ -548,7 +550,13 @@ void WritableFile::replace_removed_parent(NodeId parent_id, const pb::Entry& dir
                                 make_node_attributes(directory, worker_.get_dataset_path(directory.path())));
 }
 
+Task<Result<Buffer>> WritableFile::read_data(std::uint64_t offset, std::size_t size) {
+  CO_RETURN_IF_ERROR(final_status_);
+  co_return co_await load_data(offset, size);
+}
+
 Task<Status> WritableFile::truncate_file(std::uint64_t size, pid_t thread_id) {
+  CO_RETURN_IF_ERROR(final_status_);
   {
     const std::lock_guard lock(mutex_);
     shared_.history.record_resize(add_writer(thread_id));

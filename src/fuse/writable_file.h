@@ -71,7 +71,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   // The methods below require this lock, and those after is_open() that it is true.
   Task<Semaphore::Permit> lock_file() { return operation_mutex_.acquire_permit(); }
   virtual bool is_open() const = 0;
-  virtual Task<Result<Buffer>> read_data(std::uint64_t offset, std::size_t size) = 0;
+  Task<Result<Buffer>> read_data(std::uint64_t offset, std::size_t size);
   Task<Status> truncate_file(std::uint64_t size, pid_t thread_id);
   // Makes every change durable.
   virtual Task<Status> save_changes() = 0;
@@ -93,6 +93,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
 
  protected:
   virtual void destroy_writer() = 0;
+  virtual Task<Result<Buffer>> load_data(std::uint64_t offset, std::size_t size) = 0;
   virtual Task<Status> store_data(std::uint64_t offset, Buffer data) = 0;
   virtual Task<Status> store_size(std::uint64_t size) = 0;
   virtual Status store_attributes(const pb::Attributes& change) = 0;
@@ -126,7 +127,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   void complete_file(const std::optional<pb::Entry>& published);
 
   pb::Attributes extended_attributes_;
-  Status final_status_;  // What FLUSH returns once the file is no longer open.
+  Status final_status_;  // The first failure of a write or of the close, which every later call returns.
 
  private:
   // A process that can end without another FLUSH, or whose exit code could not be read during its FLUSH.
