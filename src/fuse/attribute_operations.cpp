@@ -71,11 +71,8 @@ std::optional<std::string> find_stored_value(const pb::Attributes& attributes, s
   return found == attributes.extended().end() ? std::nullopt : std::optional(found->value());
 }
 
-Task<Result<std::optional<std::string>>> fetch_dataset_state(Client& client, std::string path) {
-  pb::ReadEvents::Request request;
-  request.set_dataset_path(std::string(get_directory_dataset(client.get_view().get_settings(), path)));
-  CO_ASSIGN_OR_RETURN(const auto response, co_await client.read_events(std::move(request)));
-  const pb::DatasetState state = get_reported_state(response.dataset());
+Task<Result<std::optional<std::string>>> fetch_state_name(Client& client, std::string path) {
+  CO_ASSIGN_OR_RETURN(const pb::DatasetState state, co_await fetch_dataset_state(client, std::move(path)));
   co_return std::string(state == pb::DATASET_STATE_FINISHED  ? "finished"
                         : state == pb::DATASET_STATE_ABORTED ? "aborted"
                         : state == pb::DATASET_STATE_STAGING ? "staging"
@@ -100,10 +97,10 @@ Task<Result<std::optional<std::string>>> compute_value(Worker& worker, const pb:
   if (name == "open" && is_file) co_return fmt::format("{}", is_open);
   if (name == "checksum" && is_file && !is_open) co_return format_checksum(entry.checksum());
   if (name == "incomplete" && is_file) co_return fmt::format("{}", entry.is_incomplete());
-  if (name == "dataset_state" && !is_file) co_return co_await fetch_dataset_state(client, entry.path());
+  if (name == "dataset_state" && !is_file) co_return co_await fetch_state_name(client, entry.path());
   if (name != "staged") co_return std::nullopt;
   if (!is_dataset_root(worker, entry)) co_return fmt::format("{}", entry.has_staged());
-  CO_ASSIGN_OR_RETURN(const std::optional<std::string> state, co_await fetch_dataset_state(client, entry.path()));
+  CO_ASSIGN_OR_RETURN(const std::optional<std::string> state, co_await fetch_state_name(client, entry.path()));
   co_return fmt::format("{}", state == "staging");
 }
 
@@ -139,6 +136,13 @@ struct statvfs apply_quota(struct statvfs usage, const pb::ProposalStatus& propo
 
 }  // namespace
 
+Task<Result<pb::DatasetState>> fetch_dataset_state(Client& client, std::string directory_path) {
+  pb::ReadEvents::Request request;
+  request.set_dataset_path(std::string(get_directory_dataset(client.get_view().get_settings(), directory_path)));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await client.read_events(std::move(request)));
+  co_return get_reported_state(response.dataset());
+}
+
 void FileSystem::get_attributes(Request request, NodeId id) {
   const NodeState cached = nodes_.get_node(id);
   const Duration age = get_monotonic_time() - cached.fetch_time;
@@ -164,6 +168,7 @@ void FileSystem::get_attributes(Request request, NodeId id) {
       if (is_directory && is_stale_path(status)) {
         co_return request.refuse_operation(ESTALE, node.path, "another client has renamed or removed the directory");
       }
+      co_await report_appended_size(worker, node.id);
     }
     reply_attributes(request, nodes_.get_node(node.id));
   });

@@ -18,6 +18,7 @@ struct DirectoryHandle {
   TimePoint begin_time;
   // Sorted by name. They are collected first, so that a file which is published meanwhile cannot be missed.
   std::vector<std::pair<std::string, struct stat>> unpublished_files;
+  std::shared_ptr<MoveSource> move_source;  // Set if the listing precedes a mover's copy.
 
   bool has_unpublished_file(const std::string& name) const {
     return std::ranges::binary_search(unpublished_files, name, {},
@@ -25,9 +26,11 @@ struct DirectoryHandle {
   }
 };
 
-DirectoryHandle begin_listing(const NodeTable& nodes, const NodeState& directory) {
+DirectoryHandle begin_listing(const NodeTable& nodes, const NodeState& directory, std::shared_ptr<MoveSource> source) {
   DirectoryHandle handle{.removal_count = directory.removal_count, .begin_time = get_monotonic_time()};
+  if (source && source->begin_listing(directory.path, directory.attributes)) handle.move_source = std::move(source);
   for (const NodeState& child : nodes.list_unpublished_children(directory.id)) {
+    if (handle.move_source) handle.move_source->record_entry(child.path, child.attributes);
     handle.unpublished_files.emplace_back(get_base_name(child.path), to_file_status(child.attributes));
   }
   std::ranges::sort(handle.unpublished_files, {}, [](const auto& file) -> auto& { return file.first; });
@@ -79,6 +82,8 @@ void FileSystem::open_directory(Request request, NodeId id, fuse_file_info info)
     if (status.has_error(ErrorCode::kExpired) && !node.is_removed_directory()) {
       co_return request.reply_status(status, node.path);
     }
+    const Status move_status = co_await check_mover_open(worker, request.get_caller().pid, node);
+    if (!move_status.is_ok()) co_return request.reply_status(move_status, node.path);
     info.fh = reinterpret_cast<std::uint64_t>(new DirectoryHandle);
     fuse_reply_open(request.get_handle(), &info);
   });
@@ -90,7 +95,11 @@ void FileSystem::read_directory(Request request, NodeId id, const fuse_file_info
   post_node_operation(id, [=, this, &handle = get_handle(info)](Worker& worker, NodeState node) mutable -> Task<void> {
     const PathLocks::Lock lock = co_await lock_path(worker, id);
     node = nodes_.get_node(id);
-    if (offset == 0) handle = begin_listing(nodes_, node);
+    if (offset == 0) {
+      const Result<std::shared_ptr<MoveSource>> source = movers_.find_source(request.get_caller().pid, node.path);
+      if (!source.is_ok()) co_return request.reply_status(source.get_error(), node.path);
+      handle = begin_listing(nodes_, node, *source);
+    }
     const std::uint64_t site_offset = kDotEntryCount + handle.unpublished_files.size();
     const std::uint64_t first_index = std::max(offset, site_offset) - site_offset;
     Status status = co_await handle.stream.seek_entry(worker.get_client(), node, first_index);
@@ -120,6 +129,7 @@ void FileSystem::read_directory(Request request, NodeId id, const fuse_file_info
       }
       if (!reply.has_room(name)) break;
       const NodeAttributes attributes = convert_entry(worker, *entry);
+      if (handle.move_source) handle.move_source->record_entry(join_path(node.path, name), attributes);
       // A listing lacks the times of a dataset's root, so the kernel must look it up, as it does a staged leaf.
       const std::optional<NodeState> child = includes_attributes && lifetime > Duration{} &&
                                                      !attributes.is_staged_leaf() && !is_dataset_root(worker, *entry)

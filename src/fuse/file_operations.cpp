@@ -192,6 +192,8 @@ void FileSystem::open_file(Request request, NodeId id, fuse_file_info info) {
   }
   Worker& worker = read_path_.get_block_worker(node.attributes.entry_key, 0);
   worker.post_task([=, this, &worker]() -> Task<void> {
+    const Status status = co_await check_mover_open(worker, request.get_caller().pid, node);
+    if (!status.is_ok()) co_return request.reply_status(status, node.path);
     if (node.file || node.attributes.is_staged()) co_return open_for_reading(worker, request, node, info);
     co_await open_closed_file(worker, request, node, info);
   });

@@ -32,7 +32,7 @@ std::uint64_t choose_mount_id() {
 }  // namespace
 
 Duration get_attribute_lifetime(const NodeAttributes& attributes) {
-  if (attributes.is_live) return {};
+  if (attributes.is_live || attributes.has_unreported_append()) return {};
   return attributes.is_staged_file() ? kStagedAttributeLifetime : kAttributeLifetime;
 }
 

@@ -7,6 +7,8 @@
 #include "fuse/expected_entries.h"
 #include "fuse/file_handle.h"
 #include "fuse/leaf_lookups.h"
+#include "fuse/mover_table.h"
+#include "fuse/page_invalidator.h"
 #include "fuse/path_locks.h"
 #include "fuse/repeated_opens.h"
 #include "io/monotonic_time.h"
@@ -29,8 +31,8 @@ struct FileSystemOptions {
 
 // The FUSE operations. They are called on any thread and never block it: each replies at once or from a worker.
 // The definitions are in name_operations.cpp, file_operations.cpp, staged_operations.cpp, staged_appends.cpp,
-// hard_links.cpp, staged_reopening.cpp, truncation_barrier.cpp, lock_operations.cpp, directory_operations.cpp and
-// attribute_operations.cpp.
+// hard_links.cpp, move_operations.cpp, staged_reopening.cpp, truncation_barrier.cpp, lock_operations.cpp,
+// directory_operations.cpp and attribute_operations.cpp.
 class FileSystem {
  public:
   // `owner` is the loop of the thread that destroys this object.
@@ -41,6 +43,7 @@ class FileSystem {
   bool is_exportable() const { return is_exportable_; }
   NodeTable& get_nodes() { return nodes_; }
   RequestBarrier& get_barrier() { return barrier_; }
+  PageInvalidator& get_page_invalidator() { return *page_invalidator_; }
   // The st_dev of the mount. It must be set before the first operation.
   void set_device(dev_t device) { device_ = device; }
   // After an unmount has ended every handle. The kernel drops the RELEASE requests that are still queued then.
@@ -165,6 +168,17 @@ class FileSystem {
   Task<Status> rename_stored_entry(Worker& worker, uid_t user_id, const NodeState& node, PathReference source,
                                    PathReference target, bool keeps_target);
   Task<Status> rename_open_file(Worker& worker, const NodeState& node, PathReference source, PathReference target);
+  // For remove_file() and remove_directory(). The path must be locked.
+  Task<Status> remove_entry(Worker& worker, const fuse_ctx& caller, const NodeState& node, PathReference reference,
+                            pb::Mutation mutation);
+
+  // After the rename of `node` at `path` has failed with kCrossDataset. An error replaces that one.
+  Task<Status> begin_move(Worker& worker, pid_t thread_id, const NodeState& node, std::string path);
+  // Fails if the thread's process is moving the file or directory, and its copy would pass for a complete one.
+  Task<Status> check_mover_open(Worker& worker, pid_t thread_id, const NodeState& node);
+  // As remove_entry(), but only a closed version that the mover has copied.
+  Task<Status> remove_moved_entry(Worker& worker, MoveSource& source, const NodeState& node, PathReference reference,
+                                  pb::Mutation mutation);
 
   void record_free_name(FreeName name);
   // Returns whether the name lies in a staging dataset. kAlreadyExists if it is taken. The path must be locked.
@@ -234,6 +248,8 @@ class FileSystem {
   Task<Result<pb::Entry>> fetch_staged_entry(Worker& worker, const NodeState& node);
   // Returns whether the version of `reader` only appends to the node's, which then follows it.
   Task<Result<bool>> follow_append(Worker& worker, const NodeState& node, LiveFileReader& reader, TimePoint time);
+  // Lets the kernel have the size of the appends that the node has followed.
+  Task<void> report_appended_size(Worker& worker, NodeId id);
   // `offset` lies before the end of the node's open append.
   Task<void> read_open_append(Worker& worker, Request request, NodeState node, std::uint64_t offset, std::size_t size);
 
@@ -248,6 +264,7 @@ class FileSystem {
   std::atomic<bool> is_stopping_ = false;
   const std::uint64_t mount_id_;
   RequestBarrier barrier_;
+  const std::shared_ptr<PageInvalidator> page_invalidator_ = std::make_shared<PageInvalidator>();
   OperationTracker publications_;
   NodeTable nodes_;
   PathLocks path_locks_{nodes_};
@@ -262,6 +279,7 @@ class FileSystem {
   ReadPath read_path_;
   RepeatedOpens repeated_opens_;
   LeafLookups leaf_lookups_;
+  MoverTable movers_;
 
   std::mutex mutex_;
   std::array<FreeName, 1024> free_names_;  // By the hash of the path.
@@ -281,6 +299,7 @@ std::unique_ptr<LiveFileReader> open_live_reader(Worker& worker, const NodeState
 Task<Status> check_writable_format(Client& client);
 // Whether the site has refused a lease that it would grant with a truncation.
 bool lacks_read_grant(const Status& status);
+Task<Result<pb::DatasetState>> fetch_dataset_state(Client& client, std::string directory_path);
 bool is_dataset_root(Worker& worker, const pb::Entry& entry);
 // The entry of a dataset's root lies in the parent dataset, which does not know when the root's names have changed.
 Task<Status> fetch_content_change_time(Worker& worker, pb::Entry& entry);

@@ -108,6 +108,7 @@ Result<std::unique_ptr<KernelSession>> KernelSession::start(std::unique_ptr<File
     return make_error(ErrorCode::kIoError, "cannot set O_NONBLOCK on /dev/fuse: {}", std::strerror(errno));
   }
   self->file_system_->get_barrier().set_device_descriptor(descriptor);
+  self->file_system_->get_page_invalidator().set_device_descriptor(descriptor);
   const std::optional<FileIdentity> root = read_file_identity(AT_FDCWD, mount_point.c_str());
   if (!root) return make_error(ErrorCode::kIoError, "cannot stat {}: {}", mount_point.string(), std::strerror(errno));
   self->file_system_->set_device(root->device);
@@ -133,8 +134,9 @@ Result<std::unique_ptr<KernelSession>> KernelSession::start(std::unique_ptr<File
 }
 
 KernelSession::~KernelSession() {
-  // An invalidation can wait for a request, so the evictor stops first.
+  // An invalidation can wait for a request, so these stop first.
   evictor_ = {};
+  file_system_->get_page_invalidator().stop_notifications();
   is_stopping_ = true;
   for (Receiver& receiver : receivers_) {
     while (!receiver.has_stopped) {

@@ -213,26 +213,37 @@ Task<Status> FileSystem::expect_entry_of_owner(Worker& worker, PathReference ref
   co_return Status{};
 }
 
+Task<Status> FileSystem::remove_entry(Worker& worker, const fuse_ctx& caller, const NodeState& node,
+                                      PathReference reference, pb::Mutation mutation) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<MoveSource> source,
+                      movers_.find_source(caller.pid, get_child_path(reference.node_id, reference.name)));
+  if (!source && node.is_unpublished()) {
+    // An unpublished file without a name is discarded at its last close.
+    nodes_.remove_unpublished_file(node.id);
+    // After a failure the name stays reserved until the file's last close.
+    static_cast<void>(co_await node.file->update_name_reservation());
+    co_return Status{};
+  }
+  Status status;
+  if (source) {
+    status = co_await remove_moved_entry(worker, *source, node, reference, std::move(mutation));
+  } else {
+    status = to_status(co_await vacate_name(worker, caller.uid, std::move(mutation), node, reference, std::nullopt));
+  }
+  nodes_.expire_attributes(reference.node_id, get_monotonic_time());
+  if (status.is_ok()) nodes_.remove_child(reference.node_id, reference.name);
+  co_return status;
+}
+
 void FileSystem::remove_file(Request request, NodeId parent_id, std::string name) {
   leaf_lookups_.remove_thread(request.get_caller().pid);
   post_child_operation(request, parent_id, name, [=, this](Worker& worker, NodeState node) -> Task<void> {
     const PathReference source{parent_id, name};
     const PathLocks::Lock lock = co_await lock_path(worker, parent_id, name);
     const std::string path = get_child_path(parent_id, name);
-    Status status;
-    // An unpublished file without a name is discarded at its last close.
-    if (!node.is_unpublished()) {
-      pb::Mutation mutation;
-      mutation.mutable_delete_file()->set_path(path);
-      status = to_status(
-          co_await vacate_name(worker, request.get_caller().uid, std::move(mutation), node, source, std::nullopt));
-      nodes_.expire_attributes(parent_id, get_monotonic_time());
-      if (status.is_ok()) nodes_.remove_child(parent_id, name);
-    } else {
-      nodes_.remove_unpublished_file(node.id);
-      // After a failure the name stays reserved until the file's last close.
-      static_cast<void>(co_await node.file->update_name_reservation());
-    }
+    pb::Mutation mutation;
+    mutation.mutable_delete_file()->set_path(path);
+    const Status status = co_await remove_entry(worker, request.get_caller(), node, source, std::move(mutation));
     // A file of mknod() has no last close.
     if (status.is_ok() && node.file) static_cast<void>(co_await node.file->close_unused_file());
     request.reply_status(status, path);
@@ -247,10 +258,7 @@ void FileSystem::remove_directory(Request request, NodeId parent_id, std::string
     if (node.open_child_count > 0) co_return request.refuse_operation(ENOTEMPTY, path, "it has open files");
     pb::Mutation mutation;
     mutation.mutable_remove_directory()->set_path(path);
-    const Status status = to_status(
-        co_await vacate_name(worker, request.get_caller().uid, std::move(mutation), node, source, std::nullopt));
-    nodes_.expire_attributes(parent_id, get_monotonic_time());
-    if (status.is_ok()) nodes_.remove_child(parent_id, name);
+    const Status status = co_await remove_entry(worker, request.get_caller(), node, source, std::move(mutation));
     request.reply_status(status, path);
   });
 }
@@ -280,6 +288,10 @@ void FileSystem::rename_entry(Request request, NodeId parent_id, std::string nam
       co_return request.refuse_operation(
           EPERM, get_child_path(new_parent_id, new_name),
           fmt::format("renaming {} cannot replace an existing entry; {}", path, kStagingHint));
+    }
+    if (status.has_error(ErrorCode::kCrossDataset)) {
+      const Status move_status = co_await begin_move(worker, request.get_caller().pid, node, path);
+      if (!move_status.is_ok()) co_return request.reply_status(move_status, path);
     }
     if (status.is_ok() && !node.is_unpublished()) nodes_.move_child(parent_id, name, new_parent_id, new_name);
     request.reply_status(status, path);

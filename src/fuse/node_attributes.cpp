@@ -168,9 +168,10 @@ struct stat to_file_status(const NodeAttributes& attributes) {
   status.st_nlink = attributes.link_count;
   status.st_uid = attributes.owner.user_id;
   status.st_gid = attributes.owner.group_id;
-  status.st_size = static_cast<off_t>(attributes.get_visible_size());
+  const std::uint64_t size = std::min(attributes.get_visible_size(), attributes.max_reported_size);
+  status.st_size = static_cast<off_t>(size);
   status.st_blksize = S_ISDIR(attributes.mode) ? kDirectoryIoBytes : kPreferredIoBytes;
-  status.st_blocks = static_cast<blkcnt_t>(divide_rounding_up(attributes.get_visible_size(), S_BLKSIZE));
+  status.st_blocks = static_cast<blkcnt_t>(divide_rounding_up(size, S_BLKSIZE));
   status.st_atim = to_timespec(attributes.access_unix_ns);
   const std::int64_t content_unix_ns = attributes.content_change_unix_ns;
   status.st_mtim = to_timespec(content_unix_ns > attributes.modification_set_unix_ns ? content_unix_ns

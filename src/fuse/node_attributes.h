@@ -44,6 +44,8 @@ struct NodeAttributes {
   // Of an open version of the staged file that only appends to this closed one, or 0.
   std::uint64_t appended_size = 0;
   Checksum appended_checksum = 0;
+  // Set once the node has followed an append. The kernel may have cached the page of this offset with zeros after it.
+  std::uint64_t max_reported_size = UINT64_MAX;
   std::int64_t access_unix_ns = 0;
   std::int64_t modification_unix_ns = 0;
   std::int64_t change_unix_ns = 0;
@@ -60,6 +62,7 @@ struct NodeAttributes {
   bool inherits_any() const { return inherits_user || inherits_group || inherits_mode; }
   bool has_open_append() const { return appended_size > size; }
   std::uint64_t get_visible_size() const { return has_open_append() ? appended_size : size; }
+  bool has_unreported_append() const { return get_visible_size() > max_reported_size; }
   bool is_staged() const { return staged_id != 0; }
   bool is_staged_file() const { return is_staged() && S_ISREG(mode); }
   // A file or symbolic link, which can be replaced at any time and have several names.

@@ -183,8 +183,10 @@ void NodeTable::update_node(Node& node, const NodeAttributes& attributes, TimePo
       std::max(node.attributes.content_change_unix_ns, attributes.content_change_unix_ns);
   // A site of format 1 does not store the number that a file had while it was open.
   const std::uint64_t inode_number = node.attributes.inode_number;
+  const std::uint64_t max_reported_size = node.attributes.max_reported_size;
   node.attributes = attributes;
   node.attributes.inode_number = inode_number;
+  node.attributes.max_reported_size = max_reported_size;
   node.attributes.content_change_unix_ns = content_unix_ns;
   node.fetch_time = time;
   node.is_expired = false;
@@ -193,6 +195,8 @@ void NodeTable::update_node(Node& node, const NodeAttributes& attributes, TimePo
 NodeId NodeTable::bind_staged_leaf(NodeId parent_id, std::string_view name, const NodeAttributes& attributes,
                                    TimePoint time) {
   NodeId id = find_staged_id(attributes.entry_key);
+  // The kernel's size of an advanced node can lag, and an open must see the last close.
+  if (id != 0 && nodes_.at(id).is_advanced && !nodes_.at(id).file) id = 0;
   if (id != 0) {
     Node& node = nodes_.at(id);
     if (time < node.fetch_time && attributes.staged_version <= node.attributes.staged_version) return id;
@@ -359,6 +363,7 @@ void NodeTable::advance_version(NodeId id, const NodeAttributes& previous, const
   NodeAttributes& current = node.attributes;
   if (node.file || !current.is_same_entry(previous) || current.appended_size != previous.appended_size) return;
   node.is_advanced = true;
+  current.max_reported_size = std::min(current.max_reported_size, current.get_visible_size());
   if (!attributes.is_live) return update_node(node, attributes, std::max(time, node.fetch_time));
   current.appended_size = attributes.size;
   current.appended_checksum = attributes.checksum;

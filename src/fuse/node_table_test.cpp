@@ -66,7 +66,22 @@ TEST_F(NodeTableTest, OpenAppendLeavesTheNodeItsClosedVersion) {
   EXPECT_TRUE(node.is_advanced);
   EXPECT_FALSE(node.attributes.is_live);
   EXPECT_EQ(node.attributes.staged_version, 1);
-  EXPECT_EQ(to_file_status(node.attributes).st_size, 15);
+  EXPECT_EQ(node.attributes.get_visible_size(), 15);
+}
+
+TEST_F(NodeTableTest, AppendedSizeIsWithheldUntilTheLastPageIsInvalidated) {
+  NodeAttributes closed = make_staged_attributes(1);
+  closed.size = 10;
+  NodeAttributes appended = make_staged_attributes(2);
+  appended.size = 15;
+  const NodeId id = table_.bind_child(kRootNodeId, "f", closed, kEarlier).id;
+  table_.advance_version(id, closed, appended, kLater);
+  EXPECT_EQ(to_file_status(table_.refresh_node(id, appended, kLater).attributes).st_size, 10);
+  const NodeState found = table_.bind_child(kRootNodeId, "f", appended, kLater);
+  EXPECT_NE(found.id, id);
+  EXPECT_EQ(to_file_status(found.attributes).st_size, 15);
+  const auto record_invalidation = [](NodeAttributes& attributes) { attributes.max_reported_size = 15; };
+  EXPECT_EQ(to_file_status(table_.change_attributes(id, record_invalidation)).st_size, 15);
 }
 
 TEST_F(NodeTableTest, StagedFilesWithOneInodeNumberShareNoNode) {

@@ -21,6 +21,22 @@ Task<Result<bool>> FileSystem::follow_append(Worker& worker, const NodeState& no
   co_return true;
 }
 
+// The kernel takes a new size before it drops its pages, and another reader would meanwhile copy the zeros after the
+// old end. So that page is dropped first, when every READ already gets the appended bytes.
+Task<void> FileSystem::report_appended_size(Worker& worker, NodeId id) {
+  const NodeAttributes attributes = nodes_.get_node(id).attributes;
+  if (!attributes.has_unreported_append()) co_return;
+  const auto invalidate_page = [invalidator = page_invalidator_, id, offset = attributes.max_reported_size] {
+    return invalidator->invalidate_page(id, offset);
+  };
+  if (!co_await worker.get_loop().run_blocking(invalidate_page)) co_return;
+  const std::uint64_t size = attributes.get_visible_size();
+  nodes_.change_attributes(
+      id, [&](NodeAttributes& current) { current.max_reported_size = std::max(current.max_reported_size, size); });
+  // After an invalidation, the kernel does not keep the size from the reply to an earlier request.
+  page_invalidator_->extend_file(id, size);
+}
+
 Task<Result<pb::Entry>> FileSystem::fetch_staged_entry(Worker& worker, const NodeState& node) {
   const TimePoint time = get_monotonic_time();
   const std::unique_ptr<LiveFileReader> reader = open_live_reader(worker, node);

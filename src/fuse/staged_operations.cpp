@@ -161,6 +161,7 @@ Task<void> FileSystem::reopen_staged_file(Worker& worker, NodeState node, ReadGr
     nodes_.change_attributes(node.id, [](NodeAttributes& attributes) {
       attributes.is_live = false;
       attributes.appended_size = 0;
+      attributes.max_reported_size = UINT64_MAX;
     });
     path_lock.reset();
     file->set_writer(*std::move(writer));

@@ -1,6 +1,7 @@
 """Staging datasets through two mounts. test_mount_model.py has the operations of one mount."""
 
 import collections
+import contextlib
 import errno
 import fcntl
 import mmap
@@ -155,6 +156,33 @@ def test_tail_follows_appends_to_a_closed_file(views):
             file.write(b"third\n")
             assert tail.stdout.readline() == b"third\n"
         tail.terminate()
+
+
+FOLLOWER_PROGRAM = """
+import os, sys, time
+descriptor, frame_bytes, offset = os.open(sys.argv[1], os.O_RDONLY), int(sys.argv[2]), 0
+while 0 not in (data := os.read(descriptor, 1 << 20)):
+    offset += len(data)
+    if not data:
+        time.sleep(0.001)
+    elif offset % frame_bytes == 0:
+        print(offset, flush=True)
+print("zeros", flush=True)
+"""
+
+
+def test_concurrent_followers_read_no_zeros(views):
+    frame = b"x" * ((4 << 20) + 100)
+    views.first.write_bytes(frame)
+    command = [*make_python_command(FOLLOWER_PROGRAM), views.second, str(len(frame))]
+    with contextlib.ExitStack() as stack:
+        followers = []
+        for _ in range(4):
+            followers.append(stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True)))
+            stack.callback(followers[-1].kill)
+        for frame_count in range(1, 13):
+            assert {follower.stdout.readline() for follower in followers} == {f"{frame_count * len(frame)}\n"}
+            append_bytes(views.first, frame)
 
 
 def test_reader_that_follows_an_open_append_refuses_bytes_that_were_overwritten(views):

@@ -1,5 +1,6 @@
 #include "metadata/state/staged_mutations.h"
 
+#include "base/format_version.h"
 #include "base/path.h"
 #include "metadata/state/dataset_time.h"
 #include "metadata/state/limits.h"
@@ -42,7 +43,7 @@ class StagedMutation {
       case Mutation::kRemoveDirectory:
         return remove_directory(mutation.remove_directory());
       case Mutation::kDeleteFile:
-        return delete_file(mutation.delete_file().path());
+        return delete_file(mutation.delete_file());
       default:
         return Error{ErrorCode::kInvalidArgument, "the mutation has no known operation"};
     }
@@ -156,10 +157,18 @@ class StagedMutation {
     return {};
   }
 
-  Status delete_file(const std::string& path) {
+  Status delete_file(const Mutation::DeleteFile& request) {
+    const std::string& path = request.path();
     ASSIGN_OR_RETURN(const PathLocation location, names_.find_entry(path));
     RETURN_IF_ERROR(check_not_directory(location, path));
     pb::StagedNode node = writer_.read_node(location);
+    if (request.has_closed_staged_version() && has_conditional_deletion(update_.get_format_version())) {
+      RETURN_IF_ERROR(check_no_writer(node, path));
+      if (get_staged_version(node) != request.closed_staged_version()) {
+        return make_error(ErrorCode::kConflict, "'{}' has version {}, expected {}", path, get_staged_version(node),
+                          request.closed_staged_version());
+      }
+    }
     writer_.unlink_node(node, path, location.directory_id);
     return {};
   }

@@ -96,12 +96,38 @@ TEST_F(StagingTest, TruncationAtAnOpenProceedsInBoundedStepsAndEveryExtentIsFree
   }
 }
 
+pb::Mutation make_conditional_delete(pb::Mutation deletion, std::uint64_t version) {
+  deletion.mutable_delete_file()->set_closed_staged_version(version);
+  return deletion;
+}
+
+TEST_F(StagingTest, ConditionalDeletionRequiresTheClosedVersion) {
+  const auto delete_version = [&](std::uint64_t version) {
+    return apply_mutation(make_conditional_delete(make_delete(kFilePath), version));
+  };
+  ASSERT_TRUE(is_ok(open_file(1)));
+  const std::uint64_t first_version = outcome_.result().entry().staged().version();
+  EXPECT_TRUE(delete_version(first_version).has_error(ErrorCode::kConflict));
+  ASSERT_TRUE(is_ok(write_version(1, 300, {make_row(0, 0)})));
+  const std::uint64_t second_version = outcome_.result().entry().staged().version();
+  ASSERT_TRUE(is_ok(discard_draft(1)));
+  EXPECT_TRUE(delete_version(first_version).has_error(ErrorCode::kConflict));
+  EXPECT_EQ(read_summary().staged_file_count(), 1);
+  EXPECT_TRUE(is_ok(delete_version(second_version)));
+  EXPECT_EQ(read_summary().staged_file_count(), 0);
+}
+
 class StagingUpgradeTest : public StagingTest {
  protected:
   StagingUpgradeTest() : StagingTest(4) {}
 
   bool has_index_key(const MoveKey& key) const { return has_key_with_prefix(store_, make_staged_content_prefix(key)); }
 };
+
+TEST_F(StagingUpgradeTest, DeletionIgnoresItsConditionBeforeFormat7) {
+  ASSERT_TRUE(is_ok(open_file(1)));
+  EXPECT_TRUE(is_ok(apply_mutation(make_conditional_delete(make_delete(kFilePath), 99))));
+}
 
 TEST_F(StagingUpgradeTest, ContentIndexFollowsTheNodesThatAreCreatedInFormat5) {
   ASSERT_TRUE(is_ok(apply_mutation(make_close("/b/p/d/old", 300, 1, {make_row(0, 0)}))));
