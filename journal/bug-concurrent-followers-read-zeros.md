@@ -6,7 +6,7 @@
 
 **Rule:** no reply has a larger size while a page that was filled for the smaller one can be cached. A node that follows an append keeps `max_reported_size`, until a GETATTR has invalidated that page (`report_appended_size`).
 
-An invalidation makes the kernel ignore the size in the reply to that GETATTR, so the read that caused it would return 0 once more. An empty `FUSE_NOTIFY_STORE` at the new end sets the size. A lookup never returns a node that has followed an append, so an open does not depend on these steps.
+An invalidation makes the kernel ignore the size in the reply to that GETATTR, so the read that caused it would return 0. A `FUSE_NOTIFY_STORE` of the last byte sets the size. The first attempt stored no byte, which the kernel ignores: followers that polled every millisecond passed, but one that read once after each append never saw any. A lookup never returns a node that has followed an append, so an open does not depend on these steps.
 
 | Option | Verdict |
 |---|---|
@@ -16,6 +16,6 @@ An invalidation makes the kernel ignore the size in the reply to that GETATTR, s
 
 The first two were not built.
 
-**Cost:** two notifications for each append that a reader follows, and a later open does not share that reader's cached pages. The invalidation waits for a READ of that page, so a mount that is killed at that moment needs `umount -f`. A stop waits for it.
+**Cost:** two notifications and a read of one byte for each append that a reader follows, and a later open does not share that reader's cached pages. The invalidation waits for a READ of that page, so a mount that is killed at that moment needs `umount -f`. A stop waits for it.
 
-**Test:** `test_concurrent_followers_read_no_zeros` in `tests/cluster/test_mount_staging.py`.
+**Tests:** `test_concurrent_followers_read_no_zeros` and `test_first_read_after_the_attribute_lifetime_returns_the_append` in `tests/cluster/test_mount_staging.py`.

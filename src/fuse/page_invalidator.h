@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
-#include <shared_mutex>
+#include <mutex>
+#include <optional>
 
 namespace paldera::mount {
 
@@ -13,17 +15,15 @@ class PageInvalidator {
   // Waits for the calls that are in progress, and makes later ones fail. The mount must still answer READ requests.
   void stop_notifications();
 
-  // Drops the cached page that contains `offset`, and returns whether it has. Blocks while that page is being read.
-  bool invalidate_page(std::uint64_t node_id, std::uint64_t offset);
-  // Raises the kernel's size of the file, and keeps its pages. Does not wait for any request.
-  void extend_file(std::uint64_t node_id, std::uint64_t size);
+  // Drops the cached pages from the one that contains `old_size`, and returns whether it has. With the file's
+  // `last_byte`, it then raises the kernel's size to `new_size`. Blocks while one of these pages is being read.
+  bool extend_file(std::uint64_t node_id, std::uint64_t old_size, std::uint64_t new_size,
+                   std::optional<std::uint8_t> last_byte);
 
  private:
-  template <typename Body>
-  bool send_notification(int code, const Body& body);
-
   std::atomic<int> descriptor_ = -1;
-  std::shared_mutex mutex_;  // Shared during a notification.
+  // By node id. A stored byte can complete a page, which must not overlap the invalidation for a later size.
+  std::array<std::mutex, 64> mutexes_;
 };
 
 }  // namespace paldera::mount

@@ -22,19 +22,25 @@ Task<Result<bool>> FileSystem::follow_append(Worker& worker, const NodeState& no
 }
 
 // The kernel takes a new size before it drops its pages, and another reader would meanwhile copy the zeros after the
-// old end. So that page is dropped first, when every READ already gets the appended bytes.
+// old end. So that page is dropped first, when every READ already gets the appended bytes. The kernel then does not
+// keep the size from the reply to an earlier request, but takes it from a stored byte.
 Task<void> FileSystem::report_appended_size(Worker& worker, NodeId id) {
-  const NodeAttributes attributes = nodes_.get_node(id).attributes;
-  if (!attributes.has_unreported_append()) co_return;
-  const auto invalidate_page = [invalidator = page_invalidator_, id, offset = attributes.max_reported_size] {
-    return invalidator->invalidate_page(id, offset);
+  const NodeState node = nodes_.get_node(id);
+  if (!node.attributes.has_unreported_append()) co_return;
+  const std::uint64_t size = node.attributes.get_visible_size();
+  const TimePoint time = get_monotonic_time();
+  const std::unique_ptr<LiveFileReader> reader = open_live_reader(worker, node);
+  std::optional<std::uint8_t> last_byte;  // Without it, the kernel gets the size from its next request.
+  if (const Result<BufferList> data = co_await reader->read_range(size - 1, 1); data.is_ok() && !data->empty()) {
+    const Result<bool> is_append = co_await follow_append(worker, node, *reader, time);
+    if (is_append.is_ok() && *is_append) last_byte = data->front().data()[0];
+  }
+  const auto extend_file = [=, invalidator = page_invalidator_, old_size = node.attributes.max_reported_size] {
+    return invalidator->extend_file(id, old_size, size, last_byte);
   };
-  if (!co_await worker.get_loop().run_blocking(invalidate_page)) co_return;
-  const std::uint64_t size = attributes.get_visible_size();
+  if (!co_await worker.get_loop().run_blocking(extend_file)) co_return;
   nodes_.change_attributes(
       id, [&](NodeAttributes& current) { current.max_reported_size = std::max(current.max_reported_size, size); });
-  // After an invalidation, the kernel does not keep the size from the reply to an earlier request.
-  page_invalidator_->extend_file(id, size);
 }
 
 Task<Result<pb::Entry>> FileSystem::fetch_staged_entry(Worker& worker, const NodeState& node) {

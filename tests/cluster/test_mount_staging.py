@@ -8,6 +8,7 @@ import mmap
 import os
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -183,6 +184,17 @@ def test_concurrent_followers_read_no_zeros(views):
         for frame_count in range(1, 13):
             assert {follower.stdout.readline() for follower in followers} == {f"{frame_count * len(frame)}\n"}
             append_bytes(views.first, frame)
+
+
+def test_first_read_after_the_attribute_lifetime_returns_the_append(views):
+    views.first.write_bytes(b"first")
+    with open(views.second, "rb", buffering=0) as reader:
+        assert reader.read(8192) == b"first"
+        for size in (50, 4096 - 55, 1, 1, 5000):
+            content = generate_bytes(size, seed=size)
+            append_bytes(views.first, content)
+            time.sleep(0.2)  # The size is cached for 0.1 s, and any request would refresh it.
+            assert reader.read(8192) == content
 
 
 def test_reader_that_follows_an_open_append_refuses_bytes_that_were_overwritten(views):
