@@ -1,4 +1,4 @@
-# The search for moves delays the replication of deletions (open for a backlog)
+# The search for moves delays the replication of deletions
 
 **Found by:** an independent test of the restoration of moved files, by a model that wrote none of it.
 
@@ -10,12 +10,12 @@
 
 **Cost.** One key for each staged file, and two reads and up to two writes for each change of one. This was not measured.
 
-**Not fixed for the backlog.** These were considered, and not built:
+**The backlog** was [fixed later](bug-deletions-scan-the-backlog.md), with an index in memory. These were considered at first, and not built:
 
 | Option | Why not |
 |---|---|
 | The same index for events | Every close would write a key at a random position of the verified store, and every acknowledgement would erase one for each file |
 | A shorter timeout of the search | With a large backlog, which is when moves get lost, no source would be restored, and every deleted file would need `purge --force` after a promotion |
-| Publish the deletion first, and record the search's result later | It needs a new mutation at North, and a promotion in between must treat every such deletion as a move. This is the one to try next |
+| Publish the deletion first, and record the search's result later | It needs a new mutation at North, and a promotion in between must treat every such deletion as a move. |
 
-**Tests:** `StagingUpgradeTest.ContentIndexFollowsTheNodesThatAreCreatedInFormat5` and `MoveSearchTest`, which counts the keys that a search scans among 2,000 files. Its case with a backlog expects the failure. A test of the symptom needs a million files and 3.5 GB, and its set-up failed under load.
+**Tests:** `StagingUpgradeTest.ContentIndexFollowsTheNodesThatAreCreatedInFormat5` and `MoveSearchTest`, which counts the keys that a search scans among 2,000 files. A test of the symptom needs a million files and 3.5 GB, and its set-up failed under load.

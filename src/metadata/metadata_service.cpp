@@ -200,6 +200,8 @@ class MetadataServiceImpl final : public MetadataService {
     });
     TaskGroup tasks;
     tasks.spawn_task(session->sealed_drafts.load_drafts(session->get_state(), session->get_failure_timeout()));
+    tasks.spawn_task(session->move_index.run_indexer(move_item_count_));
+    tasks.spawn_task(session->lost_segments.run_scans(session->get_state()));
     tasks.spawn_task(count_crowded_segments(*session));
     co_await run_shard_maintenance(*session, allocator_, lifecycle_);
   }
@@ -219,6 +221,7 @@ class MetadataServiceImpl final : public MetadataService {
   HistoryGate* history_gate_ = &open_gate_;
   ProposalTable proposal_table_;
   ReadScheduler read_scheduler_;
+  std::size_t move_item_count_ = 0;  // Of the MoveIndex of every session.
   DatasetLifecycle lifecycle_;
   PendingEventFinder pending_event_finder_;
   ChunkServerClient chunk_servers_;

@@ -10,7 +10,7 @@ namespace {
 constexpr std::uint32_t kMoveTargetFormatVersion = 4;
 constexpr Duration kSearchTimeout = 30s;
 constexpr Duration kProbeTimeout = 5s;
-// An unavailable shard or a very large backlog must not stop the replication of deletions.
+// A shard that is unavailable, or is still indexing its backlog, must not stop the replication of deletions.
 constexpr Duration kSuspensionAfterTimeout = 2min;
 
 pb::DeletedFile make_deleted_file(const pb::Event& deletion) {

@@ -12,7 +12,7 @@ namespace paldera {
 
 // A move between datasets is a close and a deletion, which replicate independently. Before a deletion is published,
 // this asks the primary whether the file has a copy that this site lacks, so that a promotion can undo the deletion.
-// A search reads the primary's whole backlog, so the datasets of one shard share one search at a time.
+// A search calls every shard of the primary, so the datasets of one shard share one search at a time.
 class MoveTargetFinder {
  public:
   using MoveTargets = std::map<std::uint64_t, pb::MoveTarget>;  // By the sequence number of the deletion.

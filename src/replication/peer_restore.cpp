@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "client/sparse_copy.h"
+#include "metadata/service/lost_segments.h"
 #include "replication/dataset_positions.h"
 
 namespace paldera {
@@ -37,27 +38,6 @@ Task<Status> restore_segment(Client& local_client, SiteClients& clients, Segment
   co_return first_failure;
 }
 
-// Other servers that are down may return, and a restore could send all their files across the WAN.
-std::set<std::uint32_t> list_dead_servers(const ClusterView& view) {
-  std::set<std::uint32_t> server_ids;
-  for (const pb::ServerInfo& server : view.get_map().servers()) {
-    if (server.state() == pb::SERVER_STATE_DOWN && server.mode() == pb::SERVER_MODE_EVACUATING)
-      server_ids.insert(server.server_id());
-  }
-  return server_ids;
-}
-
-// A server that is down reports no damage. It counts once the segment has other damage, or it is being evacuated.
-bool needs_restore(const pb::Segment& segment, const ClusterView& view) {
-  const bool has_damage = std::ranges::any_of(segment.chunks(), &pb::ChunkLocation::is_damaged);
-  const std::set<std::uint32_t> dead_ids = list_dead_servers(view);
-  const auto missing_count = std::ranges::count_if(segment.chunks(), [&](const pb::ChunkLocation& chunk) {
-    return chunk.is_damaged() || dead_ids.contains(chunk.server_id()) ||
-           (has_damage && view.is_server_down(ServerId{chunk.server_id()}));
-  });
-  return missing_count > view.get_settings().parity_chunk_count();
-}
-
 // Adds the lost segments with a chunk on `server_id`, or, if it is 0, with a damaged chunk.
 Task<Status> add_lost_segments(Client& client, std::uint32_t shard_id, std::uint32_t server_id,
                                std::set<SegmentId>& segment_ids) {
@@ -70,7 +50,7 @@ Task<Status> add_lost_segments(Client& client, std::uint32_t shard_id, std::uint
                                              request, client.get_runtime().clock.get_deadline(kRequestTimeout)));
     for (const pb::Segment& segment : page.segments()) {
       request.set_start_after(segment.segment_id());
-      if (needs_restore(segment, client.get_view())) segment_ids.insert(SegmentId{segment.segment_id()});
+      if (metadata::needs_restore(segment, client.get_view())) segment_ids.insert(SegmentId{segment.segment_id()});
     }
     has_more = page.has_more();
   }
@@ -84,7 +64,7 @@ Task<Result<bool>> is_segment_still_lost(Client& client, SegmentId segment_id) {
   request.add_segment_ids(to_integer(segment_id));
   CO_ASSIGN_OR_RETURN(const auto response, co_await client.get_router().call_leader<pb::GetSegments>(
                                                request, client.get_runtime().clock.get_deadline(kRequestTimeout)));
-  co_return !response.segments().empty() && needs_restore(response.segments(0), client.get_view());
+  co_return !response.segments().empty() && metadata::needs_restore(response.segments(0), client.get_view());
 }
 
 Task<Result<bool>> is_file_purged(Client& client, std::string dataset_path, std::uint64_t file_id) {
@@ -143,7 +123,7 @@ bool is_beyond_repair(const pb::Segment& segment, const pb::SiteSettings& settin
 
 bool may_have_lost_segments(const pb::ShardSummary& summary, const ClusterView& view) {
   return summary.damaged_segment_count() > 0 ||
-         list_dead_servers(view).size() > view.get_settings().parity_chunk_count();
+         metadata::list_dead_servers(view).size() > view.get_settings().parity_chunk_count();
 }
 
 Task<Status> PeerRestorer::restore_shard(pb::ShardSummary summary) {
@@ -153,7 +133,7 @@ Task<Status> PeerRestorer::restore_shard(pb::ShardSummary summary) {
   if (lost.damage_version != summary.damage_version() || lost.map_version != map_version) {
     LostSegments listed{summary.damage_version(), map_version};
     // Without a damaged chunk, more than m of a lost segment's servers are dead.
-    std::set<std::uint32_t> server_ids = list_dead_servers(client->get_view());
+    std::set<std::uint32_t> server_ids = metadata::list_dead_servers(client->get_view());
     if (server_ids.size() <= client->get_settings().parity_chunk_count()) server_ids.clear();
     if (summary.damaged_segment_count() > 0) server_ids.insert(0);
     for (const std::uint32_t server_id : server_ids) {

@@ -220,6 +220,7 @@ Task<Result<pb::Entry>> write_parts(Call& call, Upload& upload, const std::vecto
     write.set_accepts_identical(true);
     result = co_await call.apply_mutation(mutation);
   }
+  if (result.has_error(ErrorCode::kDataLoss)) co_return Error{kInvalidPart, result.get_error().message};
   if (source.has_staged() && result.has_error(ErrorCode::kExpired)) co_return make_changed_source_error(call);
   const std::set<std::uint64_t> consumed_ids(write.part_draft_ids().begin(), write.part_draft_ids().end());
   Result<pb::Entry> entry = result.is_ok() ? Result<pb::Entry>(result->entry()) : result.get_error();

@@ -12,6 +12,7 @@
 #include "metadata/service/file_writers.h"
 #include "metadata/service/identity_checks.h"
 #include "metadata/service/lease_checks.h"
+#include "metadata/service/lost_row_checks.h"
 #include "metadata/service/mutation_validation.h"
 #include "metadata/service/proposal_checks.h"
 #include "metadata/service/staging_maintenance.h"
@@ -209,6 +210,13 @@ class MutateCall {
     co_return Status{};
   }
 
+  // To a replicator, kDataLoss means that the peer cannot read the file. After this error it copies the file again.
+  Task<Status> check_copied_rows(const pb::Mutation& mutation) {
+    const Status status = co_await check_lost_rows(session_, call_, mutation);
+    if (!status.has_error(ErrorCode::kDataLoss)) co_return status;
+    co_return Error{ErrorCode::kUnavailable, status.get_error().message};
+  }
+
   // Returns the indexes of the mutations to submit, and stores the errors of the others.
   Task<std::vector<int>> admit_mutations() {
     std::vector<int> indexes;
@@ -237,6 +245,14 @@ class MutateCall {
                                                                      mutation.apply_event().event(), deadline_);
         }
         status = dataset_status;
+      }
+      if (status.is_ok() && mutation.has_apply_event() && needs_lost_row_check(session_, mutation)) {
+        Status& dataset_status = event_errors[mutation.dataset_path()];
+        if (dataset_status.is_ok()) dataset_status = co_await check_copied_rows(mutation);
+        status = dataset_status;
+      }
+      if (status.is_ok() && mutation.has_relocate_extents() && needs_lost_row_check(session_, mutation)) {
+        status = co_await check_lost_rows(session_, call_, mutation);
       }
       if (status.is_ok()) indexes.push_back(response_.results_size());
       pb::MutationResult& result = *response_.add_results();
@@ -267,6 +283,12 @@ class MutateCall {
       if (!refusals_.empty() && adds_file(mutation)) {
         const bool is_staged = mutation.has_make_hard_link() || is_new_file_staged(session_, mutation.dataset_path());
         *operation.mutable_refusal() = to_proto(check_refusals(refusals_, get_target_path(mutation), is_staged));
+      }
+      // As a refusal, so that the repetition of a committed write still gets its first outcome (I9).
+      if (mutation.has_write_file() && needs_lost_row_check(session_, mutation)) {
+        const Status status = co_await check_lost_rows(session_, call_, mutation);
+        if (!status.has_error(ErrorCode::kDataLoss)) CO_RETURN_IF_ERROR(status);
+        if (!status.is_ok()) *operation.mutable_refusal() = to_proto(status);
       }
       if (const Status status = check_proposal_accepts_mutation(session_, principal_, mutation, adds_file(mutation));
           !status.is_ok()) {

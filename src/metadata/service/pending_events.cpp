@@ -299,9 +299,7 @@ Task<Result<pb::GetPendingEvents::Response>> PendingEventFinder::serve_request(S
                                                                                const CallContext& call,
                                                                                pb::GetPendingEvents::Request request) {
   CO_RETURN_IF_ERROR(check_pending_event_paths(*call.principal, request.paths()));
-  // A rejoining site replicates deletions while this site still has the promoted role.
-  const bool is_search_for_rejoin = session.get_role() == pb::SITE_ROLE_PROMOTED && request.paths().empty();
-  if (!has_replica_site(session.get_role()) && !is_search_for_rejoin) {
+  if (!(request.paths().empty() ? serves_move_searches(session.get_role()) : has_replica_site(session.get_role()))) {
     co_return Error{ErrorCode::kInvalidArgument, "this site has no replica"};
   }
   std::vector<std::string> awaited_paths(request.paths().begin(), request.paths().end());

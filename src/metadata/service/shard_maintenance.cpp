@@ -195,7 +195,7 @@ class ShardMaintenance {
                                                  session_.get_view(), lifecycle_.get_router(), files, get_deadline()));
       copy_paths.merge(target_paths);
     }
-    // The search reads the whole backlog, and gets at most half of the time.
+    // The search calls every shard, and gets at most half of the time.
     co_await clock.sleep_for(clock.get_time() - start_time);
     std::vector<pb::Operation> operations;
     for (std::size_t index = 0; index < keys.size(); ++index) {

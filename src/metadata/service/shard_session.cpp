@@ -25,6 +25,8 @@ ShardSession::ShardSession(Runtime runtime, ServerId server_id, ClusterView& vie
                            const ProposalTable& proposal_table, ReadScheduler& read_scheduler,
                            HistoryGate& history_gate)
     : sealed_drafts(runtime.clock),
+      move_index(*this, read_scheduler),
+      lost_segments(view, read_scheduler),
       runtime_(runtime),
       server_id_(server_id),
       view_(view),
@@ -202,6 +204,8 @@ void ShardSession::notify_dataset_waiters(std::string_view dataset_path) {
 
 void ShardSession::record_effects(const CommandEffects& effects) {
   sealed_drafts.record_effects(effects);
+  move_index.record_effects(effects);
+  lost_segments.record_effects(effects);
   for (const auto& [draft_id, exists] : effects.changed_drafts) {
     draft_usage.record_draft_change(draft_id);
     if (exists) {

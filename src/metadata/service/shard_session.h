@@ -15,6 +15,8 @@
 #include "metadata/service/diverged_backlog.h"
 #include "metadata/service/draft_usage.h"
 #include "metadata/service/follower_pacer.h"
+#include "metadata/service/lost_segments.h"
+#include "metadata/service/move_index.h"
 #include "metadata/service/proposal_usage.h"
 #include "metadata/service/read_scheduler.h"
 #include "metadata/service/sealed_drafts.h"
@@ -137,6 +139,8 @@ class ShardSession {
   ProposalUsageCache proposal_usage;
   DraftUsageCache draft_usage;
   SealedDrafts sealed_drafts;
+  MoveIndex move_index;
+  LostSegments lost_segments;
   DivergedBacklogCache diverged_backlog;
   pb::CrowdingSummary crowding;
   std::uint64_t crowded_placement_count = 0;  // Of new segments and moved chunks, in this leadership.

@@ -22,17 +22,16 @@ namespace {
 using Request = pb::GetPendingEvents::Request;
 using Response = pb::GetPendingEvents::Response;
 
-// The lost peer may return with what it had replicated, and then applies this site's purges.
-bool is_promoted_before_rejoin(const pb::ClusterMap& map) {
-  return map.role() == pb::SITE_ROLE_PROMOTED && map.role_state().takeover_token() == 0;
-}
+constexpr std::size_t kKeysPerLookup = 8;  // The cost of a random read of the store, in keys of a scan.
 
-// A copy passes from a staging dataset to the backlog, and may leave that as a lost file, so the scans have this order.
-// No time releases a replicated source, because a copy and its source get theirs from different leaders.
+// A copy passes from a staging dataset to the backlog, and may leave that as a lost file, so the lookups have this
+// order. No time releases a replicated source, because a copy and its source get theirs from different leaders.
 class CopySearch {
  public:
-  CopySearch(const ShardSession& session, const CallContext& call, const Request& request, Response& response)
+  CopySearch(ShardSession& session, const CallContext& call, const Request& request, Response& response)
       : session_(session),
+        call_(call),
+        index_(session.move_index),
         principal_(*call.principal),
         request_(request),
         response_(response),
@@ -51,8 +50,9 @@ class CopySearch {
     CO_RETURN_IF_ERROR(co_await scanner_.scan_range(
         make_key(Table::kStagedNode), make_key(Table::kStagedNode, read_first_indexed_staged_id(session_.get_state())),
         visit_node));
-    const auto source_keys = source_indexes_ | std::views::keys;
-    for (const MoveKey& move_key : std::set<MoveKey>(source_keys.begin(), source_keys.end())) {
+    if (!has_key_with_prefix(session_.get_state(), make_key(Table::kStagedContent))) co_return Status{};
+    for (const MoveKey& move_key : list_source_keys()) {
+      CO_RETURN_IF_ERROR(co_await scanner_.count_keys(kKeysPerLookup));
       const std::string prefix = make_staged_content_prefix(move_key);
       const auto visit_index_key = [&](std::string_view key, std::string_view) {
         key.remove_prefix(prefix.size());
@@ -64,68 +64,109 @@ class CopySearch {
     co_return Status{};
   }
 
-  Task<Status> search_backlog() {
-    const std::string prefix = make_key(Table::kBacklog);
-    std::vector<std::string> dataset_paths;
-    const auto add_dataset = [&](std::string_view key, std::string_view) {
-      dataset_paths.emplace_back(key.substr(prefix.size()));
-      return true;
-    };
-    CO_RETURN_IF_ERROR(co_await scanner_.scan_range(prefix, get_prefix_end(prefix), add_dataset));
-    for (const std::string& path : dataset_paths) {
-      const pb::DatasetRecord record = session_.read_dataset(path).value_or(pb::DatasetRecord{});
-      if (skips_files_from_peer_ && record.dataset().is_replicated_from_peer() &&
-          !is_shallow_dataset(session_.get_settings(), path)) {
-        continue;
+  // `kind` is kName for the backlog. The replica site acknowledges a kLostFile without having its bytes.
+  Task<Status> search_index(MoveItemKind kind) {
+    CO_RETURN_IF_ERROR(co_await index_.wait_until_current(call_.deadline));
+    CO_RETURN_IF_ERROR(co_await session_.wait_for_read_turn(call_, ReadClass::kScan));
+    for (const MoveKey& key : list_source_keys()) {
+      const std::uint64_t key_hash = compute_move_hash(key, kind);
+      for (auto item = index_.find_item({key_hash}); item && source_indexes_.contains(key);
+           item = index_.find_item({key_hash, item->dataset_id + 1})) {
+        CO_RETURN_IF_ERROR(co_await scanner_.count_keys(kKeysPerLookup));
+        const std::optional<std::string> path = index_.find_dataset_path(item->dataset_id);
+        const std::optional<pb::DatasetRecord> record = path ? session_.read_dataset(*path) : std::nullopt;
+        if (!record || record->dataset_id() != item->dataset_id) continue;
+        CO_RETURN_IF_ERROR(
+            co_await (kind == MoveItemKind::kName ? search_backlog(*record, key) : search_lost_files(*record, key)));
       }
-      std::set<MoveKey> purged_keys;  // Of files that the replica site has, and destroys before the visited event.
-      const auto visit_event = [&](std::string_view, std::string_view value) {
-        const auto creation = parse_record<pb::EventRecord>(value);
-        const pb::Event& event = creation.event();
-        if (event.type() == pb::EVENT_TYPE_PURGE && event.size() != 0 &&
-            event.file_id() <= record.dataset().remote_safe_sequence() &&
-            source_indexes_.contains(make_move_key(event))) {
-          purged_keys.insert(make_move_key(event));
-        }
-        if (event.type() == pb::EVENT_TYPE_RENAME && event.size() == 0) {  // rsync closes a temporary name.
-          match_renamed_file(record, event);
-        } else if (may_be_copy(creation)) {
-          match_sources(record, creation, event, purged_keys);
-        }
-        return !source_indexes_.empty();
-      };
-      CO_RETURN_IF_ERROR(co_await scanner_.scan_range(
-          make_key(Table::kEvent, record.dataset_id(), record.dataset().remote_safe_sequence() + 1),
-          make_key(Table::kEvent, record.dataset_id(), record.dataset().last_sequence() + 1), visit_event));
-    }
-    co_return Status{};
-  }
-
-  // The replica site acknowledges a file that is recorded as lost without having its bytes.
-  Task<Status> search_lost_files() {
-    std::vector<pb::DatasetRecord> records;
-    const std::string prefix = make_key(Table::kDataset);
-    CO_RETURN_IF_ERROR(
-        co_await scanner_.scan_range(prefix, get_prefix_end(prefix), [&](std::string_view, std::string_view value) {
-          auto record = parse_record<pb::DatasetRecord>(value);
-          if (may_have_unreplicated_loss(record.dataset())) records.push_back(std::move(record));
-          return true;
-        }));
-    for (const pb::DatasetRecord& record : records) {
-      const auto visit_entry = [&](std::string_view, std::string_view value) {
-        const auto entry = parse_record<pb::EntryRecord>(value);
-        if (!may_lack_remote_copy(entry)) return true;
-        const auto creation = DatasetReader(session_.get_state(), record).read_event(entry.entry().sequence());
-        if (creation) match_sources(record, *creation, creation->event());
-        return true;
-      };
-      const std::string entry_prefix = make_key(Table::kEntry, record.dataset_id());
-      CO_RETURN_IF_ERROR(co_await scanner_.scan_range(entry_prefix, get_prefix_end(entry_prefix), visit_entry));
     }
     co_return Status{};
   }
 
  private:
+  // Returns false to end the visit.
+  using EventVisitor = std::function<bool(const MoveItem&, const pb::EventRecord&)>;
+
+  // Of the sources that still lack their answer.
+  std::set<MoveKey> list_source_keys() const {
+    const auto keys = source_indexes_ | std::views::keys;
+    return {keys.begin(), keys.end()};
+  }
+
+  bool has_source(const MoveKey& key, const std::function<bool(const pb::MoveSource&)>& predicate) const {
+    const auto [begin, end] = source_indexes_.equal_range(key);
+    return std::any_of(begin, end, [&](const auto& item) { return predicate(request_.move_sources(item.second)); });
+  }
+
+  bool has_source_elsewhere(const pb::DatasetRecord& record, const MoveKey& key) const {
+    return has_source(key,
+                      [&](const pb::MoveSource& source) { return source.dataset_path() != record.dataset().path(); });
+  }
+
+  // Visits, in order, the indexed events of `record` after `start_sequence` that have `key` and `kind`.
+  Task<Status> visit_events(const pb::DatasetRecord& record, MoveKey key, MoveItemKind kind,
+                            std::uint64_t start_sequence, EventVisitor visitor) {
+    const std::uint64_t key_hash = compute_move_hash(key, kind);
+    for (auto item = index_.find_item({key_hash, record.dataset_id(), start_sequence + 1});
+         item && item->dataset_id == record.dataset_id();
+         item = index_.find_item({key_hash, item->dataset_id, item->sequence + 1})) {
+      CO_RETURN_IF_ERROR(co_await scanner_.count_keys(kKeysPerLookup));
+      const auto stored = DatasetReader(session_.get_state(), record).read_event(item->sequence);
+      if (stored && make_move_key(stored->event()) == key && !visitor(*item, *stored)) break;
+    }
+    co_return Status{};
+  }
+
+  Task<Status> search_backlog(const pb::DatasetRecord& record, MoveKey key) {
+    const pb::Dataset& dataset = record.dataset();
+    if (skips_files_from_peer_ && dataset.is_replicated_from_peer() &&
+        !is_shallow_dataset(session_.get_settings(), dataset.path())) {
+      co_return Status{};
+    }
+    const auto is_unreplicated_here = [&](const pb::MoveSource& source) {
+      return source.dataset_path() == dataset.path() && source.is_unreplicated();
+    };
+    std::optional<std::uint64_t>
+        purge_sequence;  // Of the first file with `key` that the replica site has and destroys.
+    const auto visit_purge = [&](const MoveItem& item, const pb::EventRecord& purge) {
+      if (purge.event().file_id() <= dataset.remote_safe_sequence()) purge_sequence = item.sequence;
+      return !purge_sequence;
+    };
+    if (has_source(key, is_unreplicated_here)) {
+      CO_RETURN_IF_ERROR(
+          co_await visit_events(record, key, MoveItemKind::kPurge, dataset.remote_safe_sequence(), visit_purge));
+    }
+    const auto visit_name = [&](const MoveItem& item, const pb::EventRecord& stored) {
+      const pb::Event& event = stored.event();
+      const std::optional<pb::EventRecord> creation =
+          event.type() == pb::EVENT_TYPE_RENAME  // rsync closes a temporary name.
+              ? DatasetReader(session_.get_state(), record).read_event(event.file_id())
+              : stored;
+      if (!creation || !is_unpurged_file(*creation)) {
+        index_.erase_item(item);
+      } else if (!is_deleted_below_purged_path(*creation)) {
+        match_sources(record, *creation, event, purge_sequence && *purge_sequence < item.sequence);
+      }
+      return has_source_elsewhere(record, key) || (purge_sequence && has_source(key, is_unreplicated_here));
+    };
+    const std::optional<std::uint64_t> start_sequence =
+        has_source_elsewhere(record, key) ? dataset.remote_safe_sequence() : purge_sequence;
+    if (!start_sequence) co_return Status{};
+    co_return co_await visit_events(record, key, MoveItemKind::kName, *start_sequence, visit_name);
+  }
+
+  Task<Status> search_lost_files(const pb::DatasetRecord& record, MoveKey key) {
+    if (!may_have_unreplicated_loss(record.dataset()) || !has_source_elsewhere(record, key)) co_return Status{};
+    const auto visit_creation = [&](const MoveItem&, const pb::EventRecord& creation) {
+      const Result<LocatedFile> file = DatasetReader(session_.get_state(), record).locate_file(creation);
+      if (file.is_ok() && !creation.inode().has_deletion() && may_lack_remote_copy(file->record)) {
+        match_sources(record, creation, creation.event());
+      }
+      return has_source_elsewhere(record, key);
+    };
+    co_return co_await visit_events(record, key, MoveItemKind::kLostFile, 0, visit_creation);
+  }
+
   void match_staged_node(const pb::StagedNode& node) {
     for (const MoveKey& key : list_move_keys(node)) {
       if (!source_indexes_.contains(key) || !session_.is_staging_dataset(node.dataset_path())) continue;
@@ -138,34 +179,29 @@ class CopySearch {
   }
 
   // A deleted copy may have been moved on, and holds its source back until it is purged itself.
-  bool may_be_copy(const pb::EventRecord& creation) const {
-    if (creation.event().type() == pb::EVENT_TYPE_MAKE_DIRECTORY) return false;
-    if (!creation.inode().has_deletion()) return creation.has_inode();
-    const pb::Inode::Deletion& deletion = creation.inode().deletion();
-    return !deletion.is_purged() &&
-           (request_.purged_path().empty() || !is_path_within(deletion.path(), request_.purged_path()));
+  static bool is_unpurged_file(const pb::EventRecord& creation) {
+    return creation.event().type() != pb::EVENT_TYPE_MAKE_DIRECTORY && creation.has_inode() &&
+           !creation.inode().deletion().is_purged();
   }
 
-  void match_renamed_file(const pb::DatasetRecord& record, const pb::Event& rename) {
-    if (!source_indexes_.contains(make_move_key(rename))) return;
-    const auto creation = DatasetReader(session_.get_state(), record).read_event(rename.file_id());
-    if (creation && may_be_copy(*creation)) match_sources(record, *creation, rename);
+  bool is_deleted_below_purged_path(const pb::EventRecord& creation) const {
+    return creation.inode().has_deletion() && !request_.purged_path().empty() &&
+           is_path_within(creation.inode().deletion().path(), request_.purged_path());
   }
 
   // `event` is the creation, or a rename of that file.
   // Of two deleted files that are both unreplicated, only the newer holds the other back, so there is no cycle.
   // A copy in the source's dataset replicates before the source's purge. It still holds back an unreplicated source
-  // with one of `purged_keys`, because the replica site may skip a purged file, and then has no such bytes until the
+  // if it `follows_purge`, because the replica site may skip a purged file, and then has no such bytes until the
   // copy.
   void match_sources(const pb::DatasetRecord& record, const pb::EventRecord& creation, const pb::Event& event,
-                     const std::set<MoveKey>& purged_keys = {}) {
+                     bool follows_purge = false) {
     const MoveKey key = make_move_key(event);
     if (!source_indexes_.contains(key)) return;
     const Result<LocatedFile> file = DatasetReader(session_.get_state(), record).locate_file(creation);
     if (skips_files_from_peer_ && file.is_ok() && is_entry_from_peer(record, file->record.entry())) return;
     add_copies(key, file.is_ok() ? file->path : "/", event.sequence(), [&](const pb::MoveSource& source) {
-      return (source.dataset_path() != record.dataset().path() ||
-              (source.is_unreplicated() && purged_keys.contains(key))) &&
+      return (source.dataset_path() != record.dataset().path() || (source.is_unreplicated() && follows_purge)) &&
              !(creation.inode().has_deletion() && source.is_unreplicated() &&
                creation.event().time_unix_ns() <= source.creation_unix_ns());
     });
@@ -189,6 +225,8 @@ class CopySearch {
   }
 
   const ShardSession& session_;
+  const CallContext& call_;
+  MoveIndex& index_;
   const Principal& principal_;
   const Request& request_;
   Response& response_;
@@ -212,7 +250,7 @@ pb::MoveSource make_move_source(const pb::SiteSettings& settings, const pb::Dele
 
 }  // namespace
 
-Task<Status> search_shard_for_copies(const ShardSession& session, const CallContext& call, const Request& request,
+Task<Status> search_shard_for_copies(ShardSession& session, const CallContext& call, const Request& request,
                                      Response& response) {
   if (request.move_sources().empty()) co_return Status{};
   if (std::cmp_greater(request.move_sources_size(), kMaxPageItemCount)) {
@@ -227,8 +265,8 @@ Task<Status> search_shard_for_copies(const ShardSession& session, const CallCont
   }
   CopySearch search(session, call, request, response);
   CO_RETURN_IF_ERROR(co_await search.search_staged_files());
-  CO_RETURN_IF_ERROR(co_await search.search_backlog());
-  co_return co_await search.search_lost_files();
+  CO_RETURN_IF_ERROR(co_await search.search_index(MoveItemKind::kName));
+  co_return co_await search.search_index(MoveItemKind::kLostFile);
 }
 
 Task<Result<std::map<std::size_t, pb::MoveTarget>>> search_site_for_copies(const ClusterView& view, ShardRouter& router,

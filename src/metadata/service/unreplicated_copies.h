@@ -14,7 +14,7 @@
 namespace paldera::metadata {
 
 // Adds the answer for request.move_sources to `response`.
-Task<Status> search_shard_for_copies(const ShardSession& session, const CallContext& call,
+Task<Status> search_shard_for_copies(ShardSession& session, const CallContext& call,
                                      const pb::GetPendingEvents::Request& request,
                                      pb::GetPendingEvents::Response& response);
 

@@ -164,6 +164,7 @@ void DatasetWriter::bind_name(std::uint64_t directory_id, std::string_view path,
     record_.set_parent_directory_mask(record_.parent_directory_mask() | get_directory_bit(directory_id));
   }
   update_.put_record(make_entry_key(directory_id, path, record), record);
+  update_.record_stored_entry(get_path(), record);
 }
 
 void DatasetWriter::unbind_name(std::uint64_t directory_id, std::string_view path, const pb::EntryRecord& record) {
@@ -394,6 +395,7 @@ void DatasetWriter::store_file_entry(LocatedFile& file) {
     *inode.mutable_deletion()->mutable_entry() = file.record;
   } else {
     update_.put_record(make_entry_key(inode.directory_id(), file.path, file.record), file.record);
+    update_.record_stored_entry(get_path(), file.record);
   }
   store_inode(file.creation);
 }

@@ -122,6 +122,11 @@ std::int64_t sum_extent_lengths(const std::map<std::uint64_t, pb::Extent>& exten
   return length;
 }
 
+bool is_sealed_for_extent(const pb::Segment& segment, const pb::Extent& extent, std::uint32_t format_version) {
+  return (segment.is_sealed() && get_chunk_end(extent) > segment.length()) ||
+         (format_version >= 4 && has_begun_repair(segment));
+}
+
 Status check_extent_segments(ShardUpdate& update, std::string_view dataset_path, const ExtentList& extents,
                              pb::MutationResult& result, std::optional<std::uint64_t> client_id) {
   std::set<std::uint64_t> sealed_segment_ids;
@@ -134,9 +139,8 @@ Status check_extent_segments(ShardUpdate& update, std::string_view dataset_path,
       return make_extent_error(extent, "lies in a segment of another dataset or access key");
     } else if (get_chunk_end(extent) > record->chunk_size_bytes()) {
       return make_extent_error(extent, fmt::format("ends past the chunk size {}", record->chunk_size_bytes()));
-    } else if ((record->segment().is_sealed() && get_chunk_end(extent) > record->segment().length()) ||
-               (client_id && !is_assigned_to_client(*record, extent, *client_id)) ||
-               (update.get_format_version() >= 4 && has_begun_repair(record->segment()))) {
+    } else if (is_sealed_for_extent(record->segment(), extent, update.get_format_version()) ||
+               (client_id && !is_assigned_to_client(*record, extent, *client_id))) {
       sealed_segment_ids.insert(extent.segment_id());
     }
   }

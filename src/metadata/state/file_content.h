@@ -27,6 +27,8 @@ std::uint64_t count_stored_bytes(const pb::FileContent& content);
 std::uint64_t update_hole_bytes(std::uint64_t hole_bytes, std::int64_t size_change, std::int64_t extent_change);
 std::int64_t sum_extent_lengths(const std::map<std::uint64_t, pb::Extent>& extents);
 
+// True if no writer can commit `extent` into `segment` any more.
+bool is_sealed_for_extent(const pb::Segment& segment, const pb::Extent& extent, std::uint32_t format_version);
 // Checks that the caller may commit the extents (I2). With kSealed, `result` names the segments concerned.
 // With `client_id`, the extents must lie in what that client was assigned, so that a draft gives access to no other
 // rows.

@@ -141,6 +141,10 @@ void ShardUpdate::remove_segment(std::uint64_t segment_id) {
   segments_.at(make_key(Table::kSegment, segment_id)).record.reset();
 }
 
+void ShardUpdate::record_stored_entry(std::string_view dataset_path, const pb::EntryRecord& record) {
+  if (may_lack_remote_copy(record)) effects_.lost_files.emplace_back(dataset_path, record.entry().sequence());
+}
+
 void ShardUpdate::put_draft(std::uint64_t draft_id, const pb::DraftRecord& draft) {
   put_record(make_key(Table::kDraft, draft_id), draft);
   effects_.changed_drafts[draft_id] = true;
@@ -303,6 +307,10 @@ void ShardUpdate::update_indexes(const pb::SegmentRecord& before, const pb::Segm
   summary.set_damaged_segment_count(
       summary.damaged_segment_count() +
       update_marker(make_key(Table::kDamagedSegment, segment_id), is_damaged(old_segment), is_damaged(segment)));
+  if (is_damaged(old_segment) || is_damaged(segment)) {
+    pb::SegmentRecord& changed = effects_.damaged_segments.emplace_back(after.has_segment() ? after : before);
+    if (!after.has_segment()) changed.mutable_segment()->clear_chunks();
+  }
   update_marker(make_key(Table::kDeadSegment, segment_id), is_dead(before), is_dead(after));
   if (segment.is_sealed() && !old_segment.is_sealed()) effects_.sealed_segments.push_back(segment);
   const bool is_used = after.extent_count() > before.extent_count() || segment.length() > old_segment.length() ||

@@ -31,6 +31,10 @@ struct CommandEffects {
   std::map<std::uint64_t, bool> changed_drafts;            // Whether each still exists.
   std::map<std::uint64_t, pb::DraftRecord> sealed_drafts;  // Those of changed_drafts that have a seal.
   std::vector<pb::Segment> sealed_segments;
+  // The changed segments that have or had a damaged chunk. A removed one has no chunks.
+  std::vector<pb::SegmentRecord> damaged_segments;
+  // The dataset path and file id of each stored entry for which may_lack_remote_copy() holds.
+  std::vector<std::pair<std::string, std::uint64_t>> lost_files;
   std::vector<std::pair<ServerId, ChunkId>> unreferenced_chunks;
 };
 
@@ -84,6 +88,9 @@ class ShardUpdate {
 
   void mark_backfilled_loss() { shard_.set_has_backfilled_loss(true); }
   void mark_loss_backfill_complete() { shard_.clear_needs_loss_backfill(); }
+
+  // Must accompany each stored version of an entry.
+  void record_stored_entry(std::string_view dataset_path, const pb::EntryRecord& record);
 
   void put_draft(std::uint64_t draft_id, const pb::DraftRecord& draft);
   void erase_draft(std::uint64_t draft_id);
