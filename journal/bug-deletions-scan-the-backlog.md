@@ -14,7 +14,15 @@
 
 **Fix:** each leader reads an unacknowledged event once, into [an index in memory](move-index.md). A search reads only the events with a source's size and checksum.
 
-**Result:** with a load average of 170 to 320 on 32 cores, a backlog with deletions grew from 468,000 to 536,000 events in 90 s before the fix. With it, one of 373,000 cleared in 52 s. That load hid any effect on the latency of closes, which remains to be measured on idle cores.
+**Result:** all runs had a load average of 140 to 320 on 32 cores, so they must be repeated on idle cores. A control omits the deletions, and ran beside the second run.
+
+| Load | Before, with `ReadScheduler` | First run with the fix | Second run | Control |
+|---|---|---|---|---|
+| End of the WAN cut: available shards, longest close, catch-up | 123, 5.4 s, over 70 s | 111, 16 s, over 70 s | 128, 2.2 s, 39 s | 128, 0.84 s, 30 s |
+| 40,000 datasets: longest close | 3.0 s | 9.2 s | 0.67 s | 0.54 s |
+| Backlog with deletions | Grew from 468,000 to 536,000 events | 373,000 cleared in 52 s | | |
+
+The first runs fell into the peak of the load, and had no control. `rm -r` was too slow on that machine to leave a backlog, with or without the fix.
 
 **Cost:** about 26 bytes of memory for each unreplicated file, and one read of its event in the background. A new leader reads its dataset records and its backlog once, and searches wait for that. These costs are calculated, not measured.
 
