@@ -336,6 +336,31 @@ class LocalCluster:
         """Return the first status without undrained bytes."""
         return self.wait_for_status(lambda status: status["undrained_bytes"] == 0, "flash has drained", site)
 
+    def wait_until_settled(self, site: str = "primary") -> None:
+        """Wait until every server has reconciled, and each shard's preferred replica leads it."""
+
+        def has_all_servers_and_shards(status: Any) -> bool:
+            counts = (status["servers_up"], status["servers_reconciling"], status["shards_available"])
+            return bool(counts == (status["servers_total"], 0, status["shards_total"]))
+
+        def has_preferred_leaders() -> bool:
+            shards = self.run_json_lines_command("admin", "shards", site=site)
+            return all(shard["leader"] == shard["replicas"][0]["server"] for shard in shards)
+
+        wait_until(has_preferred_leaders, "each shard's first replica leads it")
+        self.wait_for_status(has_all_servers_and_shards, "all servers are reconciled and all shards answer", site)
+
+    def reload_and_wait(self, site: str = "primary") -> None:
+        """Reload a configuration in which a setting of the whole site has changed, and wait until it is in force."""
+
+        def count_adoptions() -> int:
+            return sum(server.read_log().count("adopted the settings in") for server in self.get_servers(site))
+
+        previous_count = count_adoptions()
+        self.run_command("admin", "reload", site=site)
+        wait_until(lambda: count_adoptions() > previous_count, "the manager has adopted the settings")
+        self.get_status(site)  # The manager answers once the servers have its settings.
+
 
 @contextlib.contextmanager
 def open_new_cluster(directory: Path, log_directory: Path | None = None) -> Iterator[LocalCluster]:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import resource
+import select
 import socket
 import time
 import urllib.parse
@@ -66,17 +67,29 @@ class PausedTransfers(contextlib.ExitStack):
         """Request `path` once for each element of `keys`, and read nothing."""
         return [self.send_header(key, "GET", path) for key in keys]
 
-    def start_uploads(self, keys: list[Key], directory: str, duration_s: float) -> list[socket.socket]:
-        """Start an upload for each element of `keys`, and send as much of its first 2 MiB as fits into `duration_s`."""
+    def start_uploads(
+        self, keys: list[Key], directory: str, duration_s: float, awaits_response: bool = False
+    ) -> list[socket.socket]:
+        """Start an upload for each element of `keys`, and send as much of its first 2 MiB as fits into `duration_s`.
+
+        With `awaits_response`, sending continues after `duration_s` until the gateway has answered an upload.
+        """
         connections = [
             self.send_header(key, "PUT", f"{directory}/{index}", 2 * len(UPLOAD_PREFIX))
             for index, key in enumerate(keys)
         ]
         unsent = {connection: memoryview(UPLOAD_PREFIX) for connection in connections}
+        responses = select.poll()
         for connection in connections:
             connection.setblocking(False)
-        deadline = time.monotonic() + duration_s
-        while unsent and time.monotonic() < deadline:
+            responses.register(connection, select.POLLIN)
+        start_time = time.monotonic()
+        while unsent:
+            elapsed_s = time.monotonic() - start_time
+            if elapsed_s >= duration_s and (not awaits_response or responses.poll(0)):
+                break
+            if elapsed_s > TIMEOUT_S:
+                raise TimeoutError(f"the gateway neither read nor answered {len(unsent)} uploads in {TIMEOUT_S} s")
             for connection, data in list(unsent.items()):
                 with contextlib.suppress(BlockingIOError, ConnectionError):
                     unsent[connection] = data[connection.send(data) :]

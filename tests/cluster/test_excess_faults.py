@@ -1,9 +1,10 @@
 """More failures than the site tolerates: errors, never wrong bytes, and full recovery when the hardware returns."""
 
+import base64
 import contextlib
+import json
 import os
 import subprocess
-import time
 
 import pytest
 
@@ -12,6 +13,7 @@ from fault_helpers import (
     assert_files_intact,
     get_only_shard,
     list_chunks,
+    run_etcdctl,
     store_files,
     wait_until_protected,
 )
@@ -118,6 +120,12 @@ def test_cold_start_without_two_log_chunks_waits_for_the_operator(cluster, files
     assert_recovered(cluster, files)
 
 
+def read_stored_map(cluster, servers):
+    """Return the serialized map, which has the paths of failed devices only, or b"" if etcd does not answer."""
+    result = run_etcdctl(cluster, servers, "get", "site/map", check=False)
+    return base64.b64decode(json.loads(result.stdout)["kvs"][0]["value"]) if result.returncode == 0 else b""
+
+
 def test_flash_device_that_was_absent_at_the_last_start_can_be_declared_dead(cluster, files):
     chunks = get_only_shard(cluster)["log_segments"][-1]["chunks"]
     holder_names = [chunk["server"] for chunk in chunks]
@@ -137,7 +145,7 @@ def test_flash_device_that_was_absent_at_the_last_start_can_be_declared_dead(clu
         return servers
 
     running_servers = start_servers_except(holder_names[1:3], 1)
-    time.sleep(2)  # The manager stores the device list.
+    wait_until(lambda: flash_path.encode() in read_stored_map(cluster, running_servers), "the map lists the failure")
     kill_servers(running_servers)
     start_servers_except(holder_names[:2], 1)
     declaration = ("admin", "declare-dead", holder_names[0], "--yes")

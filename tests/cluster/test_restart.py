@@ -72,7 +72,7 @@ def test_cold_start_with_emptied_and_rolled_back_state_directories(single_site_c
     cluster.start_cluster()
     files.update(store_files(cluster, "after"))
 
-    kill_servers(cluster.get_servers())
+    cluster.kill_site("primary")
     for server in servers[:3]:
         shutil.rmtree(server.state_directory)
     for server in servers[:2]:

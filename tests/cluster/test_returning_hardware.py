@@ -123,7 +123,7 @@ def test_state_directories_swapped_between_servers_lose_nothing(create_cluster, 
     files.update(store_files(cluster, "between"))
 
     # The two servers' replicas must be complete enough to replace others.
-    kill_servers(cluster.get_servers())
+    cluster.kill_site("primary")
     for server in servers[2:4]:
         shutil.rmtree(server.state_directory)
     cluster.start_cluster()

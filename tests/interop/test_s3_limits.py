@@ -35,7 +35,7 @@ def test_paused_transfers_of_many_keys_are_bounded_and_starve_no_other_key(limit
         reader, *readers = transfers.create_keys(41, "--read", dataset)
         writer, *writers = transfers.create_keys(21, "--write", dataset)
         transfers.start_downloads(readers * 3, dataset + "/large")
-        uploads = transfers.start_uploads(writers * 3, dataset + "/paused", duration_s=1)
+        uploads = transfers.start_uploads(writers * 3, dataset + "/paused", duration_s=1, awaits_response=True)
         transfers.transfer_object(writer, "PUT", dataset + "/new", content)
         assert transfers.transfer_object(reader, "GET", dataset + "/new") == content
 

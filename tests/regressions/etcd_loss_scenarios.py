@@ -3,7 +3,7 @@
 import shutil
 
 from core_scenarios import list_etcd_servers
-from local_cluster import kill_servers
+from local_cluster import kill_servers_with_etcd_members
 from partition_scenarios import copy_state_directory
 
 
@@ -15,7 +15,7 @@ def snapshot_etcd_member(cluster):
 
     def restart_with_snapshot():
         servers = cluster.get_servers()
-        kill_servers(servers)
+        kill_servers_with_etcd_members(servers)
         for server in servers:
             if (server.state_directory / "etcd").exists():
                 shutil.move(server.state_directory / "etcd", server.state_directory.with_name("lost-etcd"))

@@ -79,12 +79,14 @@ def write_with_sent_descriptor(path, steps):
         receiver.communicate(timeout=60)
 
 
-def replace_repeatedly(path, index, is_done, changes_owner):
+def replace_repeatedly(path, index, is_done, changes_owner, file_mode=None):
     while not is_done.is_set():
         temporary_path = path.with_name(f"temporary{index}")
         temporary_path.write_bytes(b"replacement")
         if changes_owner:
             os.chown(temporary_path, 1001 + index, -1)
+        if file_mode is not None:
+            temporary_path.chmod(file_mode)
         try:
             temporary_path.rename(path)
         except OSError as error:
@@ -100,7 +102,7 @@ def replace_in_sticky_directory(path, directory_owner_id=1000):
     path.with_name("next").rename(path)
 
 
-def find_error_during_replacements(change_file, is_replaced, is_existing=False, changes_owner=False):
+def find_error_during_replacements(change_file, is_replaced, is_existing=False, changes_owner=False, file_mode=None):
     """Call change_file(path) repeatedly while another host replaces that staged name, or else another one.
 
     Return the first error other than EBUSY, or None after REPLACEMENT_DURATION_S.
@@ -111,11 +113,13 @@ def find_error_during_replacements(change_file, is_replaced, is_existing=False, 
         if is_existing:
             cluster.put_bytes(f"{dataset}/state", b"first")
         with open_mount(cluster, *MOUNT_ARGUMENTS) as mount, open_mount(cluster, *MOUNT_ARGUMENTS) as other_mount:
+            if is_existing and file_mode is not None:
+                other_mount.get_path(f"{dataset}/state").chmod(file_mode)
             replaced_path = other_mount.get_path(f"{dataset}/{'state' if is_replaced else 'other'}")
             is_done, first_error = threading.Event(), None
             with concurrent.futures.ThreadPoolExecutor(REPLACER_COUNT) as pool:
                 futures = [
-                    pool.submit(replace_repeatedly, replaced_path, i, is_done, changes_owner)
+                    pool.submit(replace_repeatedly, replaced_path, i, is_done, changes_owner, file_mode)
                     for i in range(REPLACER_COUNT)
                 ]
                 deadline = time.monotonic() + REPLACEMENT_DURATION_S

@@ -12,6 +12,7 @@ import re
 import socket
 import struct
 import time
+from typing import NamedTuple
 
 from local_cluster import REPOSITORY
 
@@ -144,30 +145,31 @@ def multiply_gf256(left, right):
     return product
 
 
-def encode_row(data, data_count, parity_count, cell_size=None):
+@functools.cache
+def make_division_table(divisor):
+    coefficient = next(value for value in range(256) if multiply_gf256(value, divisor) == 1)
+    return bytes(multiply_gf256(coefficient, value) for value in range(256))
+
+
+def encode_row(data, data_count, parity_count):
     """Return the k+m cells of `data` under the Cauchy code of docs/disk-format.md."""
-    cell_size = cell_size or -(-len(data) // data_count)
+    cell_size = -(-len(data) // data_count)
     padded = data.ljust(cell_size * data_count, b"\0")
     cells = [padded[index * cell_size : (index + 1) * cell_size] for index in range(data_count)]
     for row_index in range(data_count, data_count + parity_count):
         parity = 0
         for column_index in range(data_count):
-            coefficient = next(value for value in range(256) if multiply_gf256(value, row_index ^ column_index) == 1)
-            table = bytes(multiply_gf256(coefficient, value) for value in range(256))
+            table = make_division_table(row_index ^ column_index)
             parity ^= int.from_bytes(cells[column_index].translate(table), "little")
         cells.append(parity.to_bytes(cell_size, "little"))
     return cells
 
 
-@functools.lru_cache(maxsize=8)
-def prepare_row(data, data_count, parity_count, cell_size):
-    """Return the cells of `data`, their checksums and the checksum of `data`.
-
-    Encoding in Python is slow, and a segment without mutations is sealed after its idle timeout. Call this for a
-    large row before open_segment, so that append_row finds the result in the cache.
-    """
-    cells = encode_row(data, data_count, parity_count, cell_size)
-    return cells, tuple(map(compute_checksum, cells)), compute_checksum(data)
+class PreparedRow(NamedTuple):
+    length: int
+    data_checksum: int
+    cells: list[bytes]
+    cell_checksums: list[int]
 
 
 class RpcError(Exception):
@@ -298,10 +300,20 @@ class NativeClient:
         }
         self.call_leader(dataset_path, "ReleaseSegment", {**request, "open_request_serial": location["request_serial"]})
 
-    def append_row(self, location, data, file_offset=0, cell_size=None):
-        """Store `data` as one row at the end of the segment, and return its Extent."""
+    def prepare_row(self, data):
+        """Call it before open_segment: encoding is slow, and a segment without mutations is sealed after 5 s."""
+        cells = encode_row(data, self.data_count, self.parity_count)
+        return PreparedRow(len(data), compute_checksum(data), cells, list(map(compute_checksum, cells)))
+
+    def store_row(self, dataset_path, data):
+        """Store `data` as one row in a segment of the dataset, and return its Extent."""
+        row = self.prepare_row(data)
+        return self.append_row(self.open_segment(dataset_path), row)
+
+    def append_row(self, location, row, file_offset=0):
+        """Store a PreparedRow at the end of the segment, and return its Extent."""
         segment = location["segment"]
-        cells, checksums, data_checksum = prepare_row(bytes(data), self.data_count, self.parity_count, cell_size)
+        length, data_checksum, cells, checksums = row
         chunk_offset = segment.get("length", 0)
         for index, chunk in enumerate(segment["chunks"]):
             chunk_id = {"segment_id": segment["segment_id"], "index": index}
@@ -315,7 +327,7 @@ class NativeClient:
         segment["length"] = chunk_offset + len(cells[0])
         return {
             "file_offset": file_offset,
-            "length": len(data),
+            "length": length,
             "segment_id": segment["segment_id"],
             "chunk_offset": chunk_offset,
             "cell_size": len(cells[0]),

@@ -31,6 +31,7 @@ def test_clock_skew_purges_source_of_move():
             cluster, 1, "/tomo/p1/final"
         )
         time.sleep(8)
+        cluster.wait_until_settled()
         leader = get_shard_leader(cluster, 0)
         if leader.name == get_shard_leader(cluster, 1).name:
             raise RuntimeError(f"{leader.name} leads both shards")

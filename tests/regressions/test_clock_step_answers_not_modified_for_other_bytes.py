@@ -22,6 +22,7 @@ def test_clock_step_answers_not_modified_for_other_bytes():
         restart_with_clock_offset_files(cluster)
         cluster.put_bytes("/tomo/p1/scan/other", b"other bytes")
         time.sleep(7)
+        cluster.wait_until_settled()
         cluster.put_bytes("/tomo/p1/scan/result", b"first bytes")
         leader = get_shard_leader(cluster, 0)
         client = make_s3_client(cluster, next(server for server in cluster.get_servers() if server.name != leader.name))

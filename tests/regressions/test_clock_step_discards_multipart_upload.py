@@ -23,6 +23,7 @@ def test_clock_step_discards_multipart_upload():
         cluster.put_bytes("/tomo/p1/scan/deleted", b"deleted")
         cluster.run_command("rm", "/tomo/p1/scan/deleted")
         time.sleep(7)
+        cluster.wait_until_settled()
         leader = get_shard_leader(cluster, 0)
         client = make_s3_client(cluster, next(server for server in cluster.get_servers() if server.name != leader.name))
         upload = {"Bucket": "tomo", "Key": "p1/scan/frame"}

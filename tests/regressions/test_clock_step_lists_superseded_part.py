@@ -22,6 +22,7 @@ def test_clock_step_lists_superseded_part():
         restart_with_clock_offset_files(cluster)
         cluster.put_bytes("/tomo/p1/scan/first", b"first")
         time.sleep(7)
+        cluster.wait_until_settled()
         leader = get_shard_leader(cluster, 0)
         client = make_s3_client(cluster, next(server for server in cluster.get_servers() if server.name != leader.name))
         upload = {"Bucket": "tomo", "Key": "p1/scan/frame"}

@@ -16,7 +16,7 @@ def test_draft_of_one_proposal_stops_replication_of_beamline():
         dataset_path, path = ("/bl/p1", "/bl/p1/file") if IS_CONTROL else ("/bl", "/bl/p1")
         draft_id = random.getrandbits(63) + 1
         try:
-            extent = client.append_row(client.open_segment(dataset_path), os.urandom(1000))
+            extent = client.store_row(dataset_path, os.urandom(1000))
             if not IS_CONTROL:
                 extent["data_checksum"] ^= 1
             write = {"path": path, "draft_id": draft_id, "creates_draft": True, "draft_kind": DRAFT_KIND_ACKNOWLEDGED}

@@ -63,6 +63,7 @@ def run_attempt():
         # etcd serves its latest write from memory, so another key is written last.
         cluster.run_command("key", "create", "--read", "/")
         time.sleep(8)
+        cluster.wait_until_settled()
         shard = cluster.run_json_lines_command("admin", "shards")[0]
         leader = cluster.get_server(shard["leader"])
         successor = cluster.get_server(next(r["server"] for r in shard["replicas"] if r["server"] != leader.name))

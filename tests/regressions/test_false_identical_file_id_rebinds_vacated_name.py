@@ -28,7 +28,7 @@ def test_false_identical_file_id_rebinds_vacated_name():
             "path": PATH,
             "size": entry["size"],
             "checksum": entry["checksum"],
-            "extents": [client.append_row(client.open_segment(DATASET), NEW_CONTENT)],
+            "extents": [client.store_row(DATASET, NEW_CONTENT)],
             "publishes": True,
             "identical_file_id": 0 if IS_CONTROL else entry["sequence"],
         }

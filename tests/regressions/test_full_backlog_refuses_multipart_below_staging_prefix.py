@@ -19,7 +19,7 @@ def test_full_backlog_refuses_multipart_below_staging_prefix():
     with open_cluster("--backlog-limit", "2MB", "--failure-timeout", "500ms") as (cluster, _):
         with cluster.get_site_config().open("a") as config:
             config.write('\n[[beamlines]]\nname = "mx1"\nstaging_prefixes = ["processed"]\n')
-        cluster.run_command("admin", "reload")
+        cluster.reload_and_wait()
         cluster.run_command("mkdir", "-p", "/mx1/processed")
         cluster.run_command("mkdir", "-p", "/mx1/p/scan")
         wait_until_remote_safe(cluster, path="/mx1/p")

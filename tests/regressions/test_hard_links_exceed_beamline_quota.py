@@ -22,7 +22,7 @@ def test_hard_links_exceed_beamline_quota():
         else:
             with cluster.get_site_config().open("a") as config:
                 config.write('\n[[beamlines]]\nname = "b"\nquota = "1MB"\n')
-            cluster.run_command("admin", "reload")
+            cluster.reload_and_wait()
         time.sleep(15)
         assert try_command(cluster, "put", "-", "/b/p/analysis/new", stdin=b"x").returncode == 5
         directory = mount.get_path("/b/p/analysis")

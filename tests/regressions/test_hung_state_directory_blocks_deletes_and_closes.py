@@ -32,6 +32,7 @@ def test_hung_state_directory_blocks_deletes_and_closes():
                 cluster.put_bytes(f"{DATASET}/old{index}", b"old")
             wait_until_protected(cluster)
             time.sleep(10)
+            cluster.wait_until_settled()
             if get_leader_name(cluster) != server.name:
                 raise RuntimeError(f"{server.name} does not lead shard 0")
             with open_mount(cluster) as mount:

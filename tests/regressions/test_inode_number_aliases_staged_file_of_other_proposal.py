@@ -20,7 +20,7 @@ def test_inode_number_aliases_staged_file_of_other_proposal():
             content = b"bytes of p1\n"
             write = {
                 "path": "/bl/p1/work/log",
-                "extents": [client.append_row(client.open_segment("/bl/p1/work"), content)],
+                "extents": [client.store_row("/bl/p1/work", content)],
                 "size": len(content),
                 "checksum": compute_checksum(content),
                 "publishes": True,

@@ -7,7 +7,7 @@ import os
 import time
 
 from guard_scenarios import create_key, open_cluster
-from native_client import NativeClient, prepare_row
+from native_client import NativeClient
 from verdict import IS_CONTROL, require_promise
 
 DATASET = "/bl/p1/scan1"
@@ -41,29 +41,30 @@ def is_drained(undrained_bytes, added_fraction):
     return undrained_bytes == 0 and added_fraction <= MAX_LOG_FRACTION
 
 
+def publish_extent(client, index, extent):
+    write = {"path": f"{DATASET}/frame{index}", "extents": [extent], "size": extent["length"], "publishes": True}
+    client.apply_mutation(DATASET, write_file={**write, "checksum": extent["data_checksum"]})
+
+
 def test_invented_extent_keeps_segment_on_flash():
     with open_cluster("--sites=1", "--flash-size=32MiB") as cluster:
         cluster.run_command("mkdir", "-p", DATASET)
         client = NativeClient(cluster, create_key(cluster, "--write", "/bl/p1"))
         empty_status = fetch_baseline_status(cluster)
         empty_fraction = empty_status["capacity_used_fraction"]
-        padding_row = os.urandom(client.data_count * PADDING_CELL_BYTES)
-        prepare_row(padding_row, client.data_count, client.parity_count, None)
+        padding_row = client.prepare_row(os.urandom(client.data_count * PADDING_CELL_BYTES))
+        first_row, second_row = (client.prepare_row(os.urandom(ROW_BYTES)) for _ in range(2))
         location = client.open_segment(DATASET, minimum_length=(PADDING_ROW_COUNT + 1) * PADDING_CELL_BYTES)
-        padding_extents = [client.append_row(location, padding_row) for _ in range(PADDING_ROW_COUNT)]
-        first_extent = client.append_row(location, os.urandom(ROW_BYTES))
+        # Each publication restarts the segment's idle timeout.
+        for index in range(PADDING_ROW_COUNT):
+            publish_extent(client, index, client.append_row(location, padding_row))
+        first_extent = client.append_row(location, first_row)
+        publish_extent(client, PADDING_ROW_COUNT, first_extent)
         if IS_CONTROL:
-            second_extent = client.append_row(location, os.urandom(ROW_BYTES))
+            second_extent = client.append_row(location, second_row)
         else:
             second_extent = {**first_extent, "chunk_offset": first_extent["chunk_offset"] + first_extent["cell_size"]}
-        for index, extent in enumerate([*padding_extents, first_extent, second_extent]):
-            write = {
-                "path": f"{DATASET}/frame{index}",
-                "extents": [extent],
-                "size": extent["length"],
-                "publishes": True,
-            }
-            client.apply_mutation(DATASET, write_file={**write, "checksum": extent["data_checksum"]})
+        publish_extent(client, PADDING_ROW_COUNT + 1, second_extent)
         # The segment may drain between two samples.
         cluster.wait_for_status(
             lambda status: status["undrained_bytes"] > 0 or status["capacity_used_fraction"] > empty_fraction,

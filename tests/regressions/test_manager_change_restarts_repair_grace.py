@@ -21,6 +21,7 @@ def test_manager_change_restarts_repair_grace():
     with open_cluster(*options, "--repair-grace", f"{REPAIR_GRACE_S}s") as cluster:
         (path,) = store_files(cluster, "frame", 1)
         time.sleep(7)
+        cluster.wait_until_settled()
         manager_name = wait_until_protected(cluster)["manager"]
         chunks = cluster.run_json_lines_command("admin", "locate", path)[0]["chunks"]
         victim = cluster.get_server(max(chunk["server"] for chunk in chunks if chunk["server"] != manager_name))

@@ -28,6 +28,7 @@ def test_partly_cut_off_leader_blocks_writes():
         restart_with_connection_marks(cluster)
         datasets = [find_dataset_of_shard(cluster, shard) for shard in (0, 1)]
         time.sleep(8)
+        cluster.wait_until_settled()
         manager = cluster.get_server(wait_until_protected(cluster)["manager"])
         shard = next(shard for shard in (1, 0) if get_shard_leader(cluster, shard).name != manager.name)
         leader = get_shard_leader(cluster, shard)

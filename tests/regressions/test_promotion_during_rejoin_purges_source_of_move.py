@@ -23,6 +23,7 @@ from verdict import IS_CONTROL, require_promise
 
 SOURCE_PATH = "/b/p/raw/frame"
 TARGET_PATH = "/b/p/archive/frame"
+BACKLOG_PATH = "/b/p/archive/backlog"
 
 
 def fail_wan_at_rejoin_commit(cluster):
@@ -43,10 +44,15 @@ def test_promotion_during_rejoin_purges_source_of_move():
         cluster.put_bytes("/b/p/archive/first", b"first")
         wait_until_remote_safe(cluster)
         wait_for_contact(cluster)
+        # North publishes a dataset's files in order, so this file holds TARGET_PATH back for 30 s.
+        cluster.put_bytes(BACKLOG_PATH, os.urandom(60_000_000))
         cluster.put_bytes(TARGET_PATH, content)
         cluster.run_command("rm", SOURCE_PATH)
         wait_until(lambda: SOURCE_PATH not in list_entries(cluster, "north"), "North has the deletion")
         cluster.cut_wan()
+        assert TARGET_PATH not in list_entries(cluster, "north")
+        cluster.run_command("rm", BACKLOG_PATH)  # The rejoin need not copy it.
+        cluster.run_command("admin", "purge", BACKLOG_PATH, "--force", "--yes")
         assert "Restored" in lose_primary(cluster)
         restart_lost_primary(cluster)
         if IS_CONTROL:

@@ -24,7 +24,7 @@ def test_reconcile_finishes_partial_dataset():
         for site in () if IS_CONTROL else ("primary", "north"):
             with open(cluster.get_site_config(site), "a") as file:
                 file.write('\n[[beamlines]]\nname = "b"\nstaging_prefixes = ["*/processed"]\n')
-            cluster.run_command("admin", "reload", site=site)
+            cluster.reload_and_wait(site)
         cluster.put_bytes("/b/p/raw/frame", b"frame")
         wait_until_remote_safe(cluster)
         wait_for_contact(cluster)

@@ -30,7 +30,6 @@ def test_reconcile_merges_dataset_below_failed_parent():
         wait_until_remote_safe(cluster)
         roll_back_primary()
         cluster.wait_for_status(lambda status: status["diverged_dataset_count"] == 3, "North has diverged", "north")
-        cluster.wait_until_drained("north")  # A drain in progress could copy the undamaged bytes.
         damage_file(cluster, content, "north")
 
         result = try_command(cluster, "admin", "reconcile", "/", "--yes", site="north")

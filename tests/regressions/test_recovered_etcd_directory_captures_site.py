@@ -10,7 +10,7 @@ import shutil
 import subprocess
 import time
 
-from local_cluster import kill_servers, run_paldera, wait_until
+from local_cluster import kill_servers_with_etcd_members, run_paldera, wait_until
 from partition_scenarios import (
     copy_state_directory,
     find_last_log_line,
@@ -54,7 +54,7 @@ def test_recovered_etcd_directory_captures_site():
         files = store_files(cluster, "before", 4)
         members = sorted(list_etcd_servers(cluster), key=lambda server: server.name)
         lost_members = members[len(members) // 2 :]
-        kill_servers(lost_members)
+        kill_servers_with_etcd_members(lost_members)
         time.sleep(0.5)
         for server in lost_members:
             shutil.rmtree(server.state_directory / "etcd")

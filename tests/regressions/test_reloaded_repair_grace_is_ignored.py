@@ -21,7 +21,10 @@ def test_reloaded_repair_grace_is_ignored():
             cluster.put_bytes(f"/mx/p/d{index}/f", os.urandom(100_000))
         cluster.wait_until_drained()
         cluster.replace_setting("primary", "repair_grace", SHORT_GRACE)
-        require_success(run_client(cluster, "admin", "reload"))
+        if IS_CONTROL:
+            require_success(run_client(cluster, "admin", "reload"))
+        else:
+            cluster.reload_and_wait()
         time.sleep(4)
         processes = cluster.run_json_lines_command("admin", "processes")
         print("servers that need a restart:", [entry["server"] for entry in processes if entry["changed_inputs"]])

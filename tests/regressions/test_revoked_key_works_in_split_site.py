@@ -30,6 +30,7 @@ def test_revoked_key_works_in_split_site():
         dataset = find_dataset_of_shard(cluster, SHARD)
         key = cluster.run_json_command("key", "create", "--read", "/tomo", "--write", "/tomo", "--delete", "/tomo")
         time.sleep(8)
+        cluster.wait_until_settled()
         wait_until_protected(cluster)
         shard = cluster.run_json_lines_command("admin", "shards")[SHARD]
         names = {shard["leader"], *(chunk["server"] for chunk in shard["log_segments"][-1]["chunks"])}

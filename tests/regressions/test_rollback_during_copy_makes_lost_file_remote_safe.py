@@ -8,7 +8,7 @@ import random
 import shutil
 import time
 
-from local_cluster import copy_sparse, kill_servers
+from local_cluster import copy_sparse
 from two_site_scenarios import format_result, open_cluster, try_command, wait_until_remote_safe
 from verdict import IS_CONTROL, require_promise
 
@@ -16,7 +16,7 @@ PATH = "/b/p/scan/frame"
 
 
 def exchange_primary(cluster, old_copy, new_copy):
-    kill_servers(cluster.get_servers("primary"))
+    cluster.kill_site("primary")
     if not IS_CONTROL:
         shutil.move(cluster.directory / "primary", old_copy)
         shutil.move(new_copy, cluster.directory / "primary")

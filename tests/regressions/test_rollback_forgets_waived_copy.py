@@ -7,7 +7,7 @@ remote-safe, although North has no bytes of it. With --control the file is not d
 import os
 
 from cell_damage import overwrite_data_cells
-from local_cluster import copy_sparse, kill_servers
+from local_cluster import copy_sparse
 from two_site_scenarios import (
     CODE_4_3_SITES,
     SMALL_DEVICES,
@@ -31,7 +31,7 @@ def test_rollback_forgets_waived_copy():
         content = os.urandom(400_000)
         cluster.put_bytes(PATH, content)
         cluster.run_command("rm", "-r", DATASET)
-        kill_servers(cluster.get_servers())
+        cluster.kill_site("primary")
         copy_sparse(cluster.directory / "primary", scratch_directory / "snapshot")
         cluster.start_cluster()
         if not IS_CONTROL:
@@ -39,7 +39,7 @@ def test_rollback_forgets_waived_copy():
         cluster.heal_wan()
         wait_until_remote_safe(cluster)
 
-        kill_servers(cluster.get_servers())
+        cluster.kill_site("primary")
         (cluster.directory / "primary").rename(scratch_directory / "damaged")
         (scratch_directory / "snapshot").rename(cluster.directory / "primary")
         cluster.start_cluster()

@@ -37,6 +37,7 @@ def check_host_crash_after_directory_failures(wait_before_crash):
             stack.enter_context(open_state_file_system(cluster, server))
         cluster.start_cluster()
         time.sleep(10)
+        cluster.wait_until_settled()
         cluster.put_bytes(FILE_PATH, b"frame")
         wait_until(
             lambda: b"any host and 2 disks" in cluster.run_command("status").stdout,

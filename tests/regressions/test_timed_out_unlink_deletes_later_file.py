@@ -30,6 +30,7 @@ def test_timed_out_unlink_deletes_later_file():
         restart_with_connection_marks(cluster)
         cluster.put_bytes(PATH, b"first version")
         time.sleep(7)
+        cluster.wait_until_settled()
         with open_mount(cluster, group=CLIENT_GROUP_ID) as mount:
             mount.get_path(PATH).stat()  # The kernel caches the name for 1 s, so the deletion is the next request.
             apply_filter_rules(make_drop_rules([CLIENT_GROUP_ID], cluster.get_servers()))

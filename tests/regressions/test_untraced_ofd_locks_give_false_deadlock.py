@@ -9,7 +9,7 @@ import fcntl
 import multiprocessing
 import os
 import struct
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, ProcessPoolExecutor, ThreadPoolExecutor, wait
 
 from guard_scenarios import open_cluster
 from local_mount import open_mount
@@ -30,7 +30,7 @@ def change_lock(descriptor, lock_type, offset):
     fcntl.fcntl(descriptor, fcntl.F_OFD_SETLKW, struct.pack("hhqqi4x", lock_type, os.SEEK_SET, offset, 1, 0))
 
 
-def check_lock_cycle(create_executor):
+def check_lock_cycle(create_executor, cycle_duration_s=CYCLE_DURATION_S):
     with open_cluster("--sites=1") as cluster:
         with open_mount(cluster, *MOUNT_ARGUMENTS, preexec_fn=drop_ptrace_capability) as mount:
             path = mount.create_dataset() / "lock"
@@ -43,7 +43,7 @@ def check_lock_cycle(create_executor):
                         executor.submit(change_lock, descriptor, fcntl.F_WRLCK, 1 - offset)
                         for offset, (executor, descriptor) in lockers
                     ]
-                    wait(requests, timeout=CYCLE_DURATION_S)
+                    wait(requests, timeout=cycle_duration_s, return_when=FIRST_COMPLETED)
                     for offset, (_, descriptor) in lockers:
                         change_lock(descriptor, fcntl.F_UNLCK, offset)
                     errors = [request.exception(timeout=30) for request in requests]
@@ -56,4 +56,6 @@ def test_untraced_ofd_locks_of_threads_give_false_deadlock():
 
 @known_issue
 def test_untraced_ofd_locks_of_processes_give_false_deadlock():
-    check_lock_cycle(lambda: ProcessPoolExecutor(1, multiprocessing.get_context("fork")))
+    # EDEADLK ends the cycle at once. If the locks were released before a slow process has asked, the test would pass.
+    cycle_duration_s = CYCLE_DURATION_S if IS_CONTROL else 60
+    check_lock_cycle(lambda: ProcessPoolExecutor(1, multiprocessing.get_context("fork")), cycle_duration_s)

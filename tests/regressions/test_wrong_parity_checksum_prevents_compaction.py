@@ -20,13 +20,13 @@ COMPACTION_TIMEOUT_S = 25
 def write_segment(client):
     """Store the files 0 to FILE_COUNT - 1 in one segment, and seal it."""
     length = FILE_COUNT * CELL_BYTES
+    row = client.prepare_row(os.urandom(CELL_BYTES * client.data_count))
     location = client.open_segment(DATASET, minimum_length=length, requested_length=length)
-    row = os.urandom(CELL_BYTES * client.data_count)
     for index in range(FILE_COUNT):
         extent = client.append_row(location, row)
         if index == 0 and not IS_CONTROL:
             extent["cell_checksums"][-1] ^= 1
-        write = {"path": f"{DATASET}/{index}", "size": len(row), "checksum": extent["data_checksum"]}
+        write = {"path": f"{DATASET}/{index}", "size": row.length, "checksum": extent["data_checksum"]}
         client.apply_mutation(DATASET, write_file={**write, "extents": [extent], "publishes": True})
     client.release_segment(DATASET, location, length)
 

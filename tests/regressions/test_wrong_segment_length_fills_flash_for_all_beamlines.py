@@ -1,24 +1,20 @@
 """Segments that are released with a length that is 1 too large never drain, until other beamlines cannot write."""
 
-import functools
 import itertools
 import os
 import subprocess
 import time
 
-import native_client
 from guard_scenarios import create_key, open_cluster
 from native_client import NativeClient, RpcError
 from verdict import IS_CONTROL, require_promise
 
 DATASET = "/bl/p1/scan1"
-native_client.compute_checksum = functools.cache(native_client.compute_checksum)
-native_client.encode_row = functools.cache(native_client.encode_row)
 
 
 def write_segment(client, row, name):
     chunk_size = client.settings["chunk_size_bytes"]
-    cell_size = len(row) // client.data_count
+    cell_size = row.length // client.data_count
     location = client.open_segment(DATASET, minimum_length=cell_size, requested_length=chunk_size)
     extents = []
     while (length := location["segment"].get("length", 0)) + cell_size < chunk_size:
@@ -32,20 +28,20 @@ def write_segment(client, row, name):
         write = {
             "path": f"{DATASET}/{name}_{length}",
             "extents": [extent],
-            "size": len(row),
+            "size": row.length,
             "checksum": extent["data_checksum"],
         }
         client.apply_mutation(DATASET, write_file={**write, "publishes": True})
         extents.append(extent)
     client.release_segment(DATASET, location, length + (0 if IS_CONTROL else 1))
-    return len(extents) * len(row)
+    return len(extents) * row.length
 
 
 def test_wrong_segment_length_fills_flash_for_all_beamlines():
     with open_cluster("--sites=1", "--flash-size=32MiB") as cluster:
         cluster.run_command("mkdir", "-p", DATASET, "/other/p2")
         client = NativeClient(cluster, create_key(cluster, "--write", "/bl/p1"))
-        row = os.urandom(client.settings["chunk_size_bytes"] // 4 * client.data_count)
+        row = client.prepare_row(os.urandom(client.settings["chunk_size_bytes"] // 4 * client.data_count))
         written_bytes, deadline = 0, time.monotonic() + 70
         for index in itertools.count():
             if time.monotonic() > deadline or written_bytes > 64 * 2**20 * len(client.addresses):

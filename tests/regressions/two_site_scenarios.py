@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from cell_damage import overwrite_stored_bytes
-from local_cluster import copy_sparse, kill_servers, open_new_cluster, wait_until
+from local_cluster import copy_sparse, is_process_running, kill_servers, open_new_cluster, wait_until
 
 SMALL_SITES = ("--servers", 6, "--code", "2+3", "--disks-per-server", 1, "--shards", 2)
 CODE_4_3_SITES = ("--servers", 8, "--code", "4+3", "--disks-per-server", 1, "--shards", 2)
@@ -94,7 +94,7 @@ def snapshot_site(cluster, site, snapshot_directory):
     cluster.start_cluster()
 
     def roll_back_site(confirms_history=True):
-        kill_servers(cluster.get_servers(site))
+        cluster.kill_site(site)
         replaced_directory = cluster.directory / f"replaced-{site}"
         shutil.move(cluster.directory / site, replaced_directory)
         shutil.move(snapshot_directory, cluster.directory / site)
@@ -150,4 +150,6 @@ def fail_wan_after_handover(cluster):
 
 def damage_file(cluster, content, site="primary"):
     """Make a file of one row unreadable at `site` by overwriting bytes of its four data cells. The code must be 4+3."""
+    if any(is_process_running(server.pid) for server in cluster.get_servers(site)):
+        cluster.wait_until_drained(site)  # Drain could copy the intact bytes between the search and the writes.
     overwrite_stored_bytes(cluster, content, range(1000, len(content), len(content) // 4), site)
