@@ -79,3 +79,32 @@ One run counted 707 errors and no violation, and mutations stall for up to 19 s.
 starved site may set off everywhere, are the first things to rule out. The promise check did not end within four minutes on two cores.
 
 The demo is bound by the processor on two cores. Two simultaneous pairs beside those workers reached 32 and 24 MB/s of the offered 45, against 26 and 22 for version 0.1.0.
+
+## Four refused submissions
+
+CI refused four submissions for one or two failures among 1,300 tests with real processes. Four of the five named failures were product bugs, two of which showed only on a quiet machine: [a draining chunk counted twice](bug-draining-chunk-counted-twice.md), [the status was ahead of the servers](bug-status-ahead-of-servers.md), and [a server never left a hung etcd member](bug-hung-etcd-member-never-left.md). The fifth, in `test_record_lock_ends_before_publication`, did not recur in 424 runs.
+
+Five tests were wrong, and failed at load averages of 220 and more:
+
+| Test | Assumption | Replacement |
+|---|---|---|
+| `test_paused_transfers_of_many_keys…` | One second of sending makes the gateway's memory short | It sends for at least that long, and then until the gateway has answered an upload or read all of them |
+| `test_promotion_during_rejoin_purges_source_of_move` | The WAN is cut within the 1.5 s of the target's copy | An earlier file of 60 MB holds the target back for 30 s, and the test asserts that North lacks it. That file is purged after the cut: the first attempt left it, and the rejoin then missed its 90 s at a load average of 260. Both versions end with the same promotion report |
+| `test_invented_extent_keeps_segment_on_flash` | Nine rows are appended, and two encoded in Python, within a segment's idle timeout of 5 s | All are encoded first, and each publication restarts the timeout. `append_row` now takes only encoded rows |
+| `test_link_of_replaced_staged_name_gives_estale` | `link` never gives `ENOENT` | The files are set-user-ID; see below |
+| `test_reconcile_merges_dataset_below_failed_parent` | No drain runs between the search for a file's bytes and their damage | `damage_file` waits until a running site has drained, for all its callers |
+
+Linux fails `link` with `ENOENT` if the source's link count is 0 after the lookup, on tmpfs too. On a mount, the kernel sees that count when `fs.protected_hardlinks` checks the source's permissions and its attributes have expired, which for a staged file takes 100 ms. Accepting `ENOENT` from a slow call would also accept a wrong answer of the mount. The kernel skips that check for a set-user-ID file, so with such files the test still accepts no error. With the mount paused 47 times for 0.15 or 1.2 s, ordinary files gave `ENOENT` in 9 of 74 calls, and set-user-ID files in 0 of 48.
+
+Other tests were only at risk. Their set-up now waits for the state that they assume:
+
+| Assumption | Wait |
+|---|---|
+| A reloaded setting is in force | `reload_and_wait`: the manager's log reports the adoption, and a status has been answered since |
+| After a sleep, the shards' leaders no longer move | `wait_until_settled` after the sleep |
+| The manager has stored a failed device within 2 s | The map in etcd lists it |
+| A killed server's etcd member has exited | `kill_site` or `kill_servers_with_etcd_members`, before a state directory is copied, moved or deleted |
+
+Of the strict expected failures, a reading found one that a slow machine could make pass: the cycle of two processes' locks was released after 2 s, perhaps before it had formed. It now lasts until `EDEADLK`.
+
+**Still at risk.** `test_replaced_staged_name_gives_estale` fails if its mount stalls for over 1 s, which is the known issue of `test_delayed_open_of_replaced_name_gives_estale`. `test_restored_metadata_truncates_open_segment` must copy its state directories within a segment's idle timeout.
