@@ -9,6 +9,7 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 from dataclasses import dataclass, replace
@@ -17,6 +18,7 @@ from typing import Any, Callable, Iterable, Iterator, Mapping, TypeVar
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 PALDERA = Path(os.environ.get("PALDERA_BINARY", REPOSITORY / "build/release/bin/paldera"))
+LOG_TAIL_LINE_COUNT = 30
 REPAIR_START_PATTERN = re.compile(r"repair start: \S+ margin=(\d+) lowest_waiting_margin=(\d+|none)")
 
 T = TypeVar("T")
@@ -201,13 +203,6 @@ class LocalCluster:
     def confirm_history(self, site: str = "primary") -> None:
         self.run_command("admin", "confirm-history", "--yes", site=site)
 
-    def attach_replica(self, promoted_site: str = "north") -> None:
-        """The promoted site's steps of "Filling a new site", for a new site with the lost one's name and addresses."""
-        (new_site,) = set(self.read_description()["sites"]) - {promoted_site}
-        self.replace_setting(promoted_site, "role", "primary")
-        self.run_command("admin", "reload", site=promoted_site)
-        self.run_command("admin", "attach-replica", new_site, "--yes", site=promoted_site)
-
     def stop_cluster(self) -> None:
         run_paldera("cluster", "down", self.directory)
 
@@ -306,6 +301,12 @@ class LocalCluster:
         for csv_path in self.directory.glob("*.csv"):
             shutil.copy(csv_path, output_directory)
 
+    def print_log_tails(self) -> None:
+        """Print the end of each server's log to standard error, which pytest shows if the test has failed."""
+        for log_path in sorted(self.directory.glob("*/*/server.log")):
+            for line in log_path.read_text(errors="replace").splitlines()[-LOG_TAIL_LINE_COUNT:]:
+                print(f"{log_path.parent.name}: {line[:300]}", file=sys.stderr)
+
     def list_repair_starts(self, site: str = "primary") -> list[RepairStart]:
         """Return the repairs that the managers of `site` have logged."""
         return [
@@ -373,7 +374,11 @@ def open_new_cluster(directory: Path, log_directory: Path | None = None) -> Iter
         cluster = LocalCluster(directory.resolve())
         if log_directory:
             cleanups.callback(cluster.copy_logs, log_directory)
-        yield cleanups.enter_context(cluster)
+        try:
+            yield cleanups.enter_context(cluster)
+        except Exception:
+            cluster.print_log_tails()
+            raise
 
 
 @contextlib.contextmanager

@@ -9,18 +9,9 @@ from pathlib import Path
 
 from local_cluster import LocalCluster
 
-LOG_TAIL_LINE_COUNT = 15
-
 
 def should_keep_directories():
     return bool(os.environ.get("PALDERA_KEEP_CLUSTERS"))
-
-
-def print_log_tails(directory):
-    """Print the end of each server's log, which pytest shows if the test has failed."""
-    for log_path in sorted(directory.glob("*/*/server.log")):
-        for line in log_path.read_text(errors="replace").splitlines()[-LOG_TAIL_LINE_COUNT:]:
-            print(f"{log_path.parent.name}: {line[:300]}")
 
 
 @contextlib.contextmanager
@@ -34,8 +25,9 @@ def open_cluster_factory():
 
         def create_cluster(*options, start=True):
             directory = root / f"cluster-{next(indexes)}"
-            cleanups.callback(print_log_tails, directory)
-            cluster = cleanups.enter_context(LocalCluster(directory))
+            cluster = LocalCluster(directory)
+            cleanups.callback(cluster.print_log_tails)
+            cleanups.enter_context(cluster)
             if start:
                 cluster.start_cluster(*options)
             return cluster
