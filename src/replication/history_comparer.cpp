@@ -78,16 +78,25 @@ Task<Status> HistoryComparer::compare_shard() {
   co_return Status{};
 }
 
-// A restarted primary serves no user before this report. Any other leader ignores it.
-Task<Status> HistoryComparer::report_comparison() {
+Task<Result<pb::ListDatasets::Response>> HistoryComparer::call_primary_leader(std::uint64_t compared_leadership_id) {
   pb::ListDatasets::Request request;
   request.set_shard_id(to_integer(shard_id_));
   request.set_is_backlogged_only(true);
   request.set_limit(1);
   identify_site(local_client_, request);
-  request.set_compared_leadership_id(primary_leadership_id_);
-  co_return to_status(co_await primary_client_.get_router().call_leader<pb::ListDatasets>(
-      request, local_client_.get_runtime().clock.get_deadline(kReportTimeout)));
+  request.set_compared_leadership_id(compared_leadership_id);
+  co_return co_await primary_client_.get_router().call_leader<pb::ListDatasets>(
+      request, local_client_.get_runtime().clock.get_deadline(kReportTimeout));
+}
+
+Task<void> HistoryComparer::poll_primary_leadership() {
+  const Result<pb::ListDatasets::Response> response = co_await call_primary_leader(0);
+  if (response.is_ok()) observe_primary_leadership(response->leadership_id());
+}
+
+// A restarted primary serves no user before this report. Any other leader ignores it.
+Task<Status> HistoryComparer::report_comparison() {
+  co_return to_status(co_await call_primary_leader(primary_leadership_id_));
 }
 
 Task<Result<std::string>> HistoryComparer::compare_page(std::string start_after) {

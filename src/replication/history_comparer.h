@@ -26,6 +26,8 @@ class HistoryComparer {
   Task<Error> run_requested_comparisons();
   void request_comparison();
   void observe_primary_leadership(std::uint64_t leadership_id);
+  // Observes the present one, if the primary answers.
+  Task<void> poll_primary_leadership();
   bool has_reached_primary() const { return has_reached_primary_; }
 
   // Discards the replica's history of the diverged dataset `local`, which then replicates from its first event.
@@ -37,6 +39,8 @@ class HistoryComparer {
  private:
   // Returns the start_after of the next page, which is empty at the end.
   Task<Result<std::string>> compare_page(std::string start_after);
+  // Lists at most one dataset.
+  Task<Result<pb::ListDatasets::Response>> call_primary_leader(std::uint64_t compared_leadership_id);
   Task<Status> report_comparison();
   Task<Status> compare_dataset(std::string dataset_path);
   Task<Status> update_mark(Client& client, std::string dataset_path, pb::Mutation::MarkHistory mark);

@@ -17,6 +17,7 @@ constexpr std::size_t kMaxQueuedDatasets = 1024;
 constexpr std::size_t kMaxConcurrentCopyCount = 16;  // Of one dataset's missing files.
 constexpr std::uint32_t kDatasetsPerPage = 256;
 constexpr Duration kDiscoveryWait = 20s;
+constexpr Duration kLeadershipPollInterval = 2s;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kExpediteTimeout = 1s;
 constexpr Duration kDependencyWait = 5s;
@@ -34,7 +35,7 @@ ShardReplicator::ShardReplicator(ReplicationResources resources, ShardId shard_i
 Task<void> ShardReplicator::replicate_shard() {
   bool may_wait = false;
   while (true) {
-    while (!queued_paths_.empty()) co_await queue_emptied_.wait();
+    co_await wait_for_empty_queue();
     const std::uint64_t ended_count = ended_count_;
     std::optional<Result<pb::ListDatasets::Response>> page;
     {
@@ -66,6 +67,19 @@ Task<void> ShardReplicator::replicate_shard() {
     may_wait = cursor_.empty() && ended_count == ended_count_;
     start_queued_datasets();
   }
+}
+
+// That can take hours, and a restarted primary serves no user until this site has noticed its new leader.
+Task<void> ShardReplicator::wait_for_empty_queue() {
+  if (queued_paths_.empty()) co_return;
+  TaskGroup polls;
+  polls.spawn_task([this]() -> Task<void> {
+    while (true) {
+      co_await clock_.sleep_for(kLeadershipPollInterval);
+      co_await comparer_.poll_primary_leadership();
+    }
+  });
+  while (!queued_paths_.empty()) co_await queue_emptied_.wait();
 }
 
 Task<Result<pb::ListDatasets::Response>> ShardReplicator::list_backlog(bool may_wait) {

@@ -21,6 +21,7 @@ class ShardReplicator {
   void expedite_dataset(const std::string& dataset_path, std::uint64_t sequence);
 
  private:
+  Task<void> wait_for_empty_queue();
   Task<Result<pb::ListDatasets::Response>> list_backlog(bool may_wait);
   void start_queued_datasets();
   Task<void> run_dataset(std::string dataset_path);

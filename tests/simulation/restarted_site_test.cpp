@@ -189,5 +189,32 @@ TEST_F(RestartedSiteTest, ConfirmationOfAPrimaryGivesNoLeaseAndLastsUntilAllServ
   EXPECT_FALSE(put_text("/b/p/e/first", "other").is_ok());
 }
 
+class BackloggedRestartTest : public ReplicationFixture {
+ protected:
+  BackloggedRestartTest()
+      : ReplicationFixture({.wan_bytes_per_second = 200'000,
+                            .adjust_settings = [](pb::SiteSettings& settings) { settings.set_shard_count(1); }}) {}
+};
+
+TEST_F(BackloggedRestartTest, PrimaryIsComparedWhileDatasetsWaitForASlot) {
+  constexpr int kDatasetCount = 250;
+  for (int index = 0; index < kDatasetCount; ++index) put_file(fmt::format("/b/p/d{}/first", index), 0);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  for (int index = 0; index < 30 * kDatasetCount; ++index) {
+    put_file(fmt::format("/b/p/d{}/{}", index % kDatasetCount, index), 10'000);
+  }
+  cluster_.set_wan_cut(false);
+  world_.run_for(20s);
+  SimulatedSite& site = cluster_.get_primary();
+  site.kill_processes();
+  world_.run_for(1s);
+  for (std::size_t index = 0; index < site.get_server_count(); ++index) site.get_server(index).start_process();
+  ASSERT_TRUE(cluster_.wait_until_ready(site));
+  EXPECT_TRUE(
+      cluster_.wait_for_status(site, [](const auto& status) { return !status.has_history_wait_seconds(); }, 1min));
+  EXPECT_GT(require_value(cluster_.get_status(site)).backlog_bytes(), 100U * 300'000);
+}
+
 }  // namespace
 }  // namespace paldera
