@@ -90,7 +90,9 @@ Each file records one design decision: the problem, the options with their numbe
 | [Replication without a WAN limit](replication-throughput.md) | What bounds replication when the links do not |
 | [One dataset at full rate](one-dataset.md) | Replicating a busy dataset on several servers |
 | [Replicating the removal and re-creation of a dataset](dataset-removal.md) | Ordering the events of two shards |
-| [North adopts permissions ahead of their events](permissions-ahead-of-events.md) | Protecting a file whose ancestors' datasets are behind |
+| [A file waits for its ancestors' permissions](permissions-ahead-of-events.md) | Protecting a file whose ancestors' datasets are behind |
+| [An index of the targets of moves](move-index.md) | Making a deletion's cost independent of the backlog |
+| [Log growth with incomplete replicas](log-growth-with-incomplete-replicas.md) | Continuing ingest while a shard's replica is seeded |
 | [Waits that hold what their dependency needs](waits-that-hold-resources.md) | Deadlocks between a dataset and its parent |
 | [Copies that are complete, or say that they are not](complete-copies.md) | `get -r`, `verify` and manifests at a site that is behind |
 
@@ -111,7 +113,7 @@ Each file records one design decision: the problem, the options with their numbe
 | [Detecting the last close](last-close-detection.md) | The former search of `/proc`, and the rules for killed writers |
 | [Keeping the bytes of an open file](saving-open-files.md) | Three ways to lose those bytes, and their fixes |
 | [Open and staged files in the mount](staged-files-in-the-mount.md) | Readers of files that are being written |
-| [File locks across the site](site-locks.md) | `flock` and record locks at the shard's leader |
+| [File locks across the site](site-locks.md) | A lock service that was built and removed |
 | [Inode numbers, times and owners in the mount](mount-attributes.md) | Attributes that stay the same across a close and between mounts |
 | [Random overwrites in a large open file](random-overwrites.md) | The write amplification of small overwrites |
 | [Listing millions of files through the mount](mount-listings.md) | The cost of `ls -l` |

@@ -56,7 +56,7 @@ Three alternating runs each. The last column is the median's gain.
 | `put` from tmpfs, GB/s: 0.6.0, and both changes below | 2.16, 2.80, 2.42 | 5.33, 4.31, 5.66 | 2.2x | |
 | The second read uses four threads, and every read is checksummed in cached pieces | The same runs of 0.6.0 | 3.82, 3.54, 3.96, on another machine of this kind | About 1.5x | Yes: other users' files still need it |
 | [No second read without a writer](bug-put-mixes-mapped-source.md) | 3.82, 3.54, 3.96 | 5.01, 4.68, 5.14 | 1.3x | Yes |
-| A fused GFNI encoder, since removed as a second implementation of ISA-L's work: encoding's share of ingest's CPU time, on 12 cores of a busy Xeon | 9.0%, 9.0%, 8.9% | 4.9%, 4.8%, 4.9% | 4% of the CPU time. Zen 3 lacks GFNI and gains nothing | Yes |
+| A fused GFNI encoder, since removed as a second implementation of ISA-L's work: encoding's share of ingest's CPU time, on 12 cores of a busy Xeon | 9.0%, 9.0%, 8.9% | 4.9%, 4.8%, 4.9% | 4% of the CPU time. Zen 3 lacks GFNI and gains nothing | No |
 | `put` reads eight blocks ahead instead of four, GB/s | 5.01, 4.68, 5.14 | 5.21, 4.77, 5.38 | 4%, for twice the memory | No |
 | With that, appends of up to 1 MiB | 5.21, 4.77, 5.38 | 4.99, 4.81, 5.03 | None | No |
 | With that, drain yields to a loop that is 5% busy | 5.21, 4.77, 5.38 | 5.57, 5.90, 5.46 | 7%, by postponing work | No, [as before](bulk-path-cpu.md#the-two-regressions-were-not-in-the-code) |
