@@ -1,4 +1,4 @@
-# North adopts permissions ahead of their events
+# A file waits for its ancestors' permissions
 
 ## Problem
 
@@ -8,20 +8,24 @@ Datasets replicate independently, and the mode of a proposal is an event of its 
 
 | Option | Verdict |
 |---|---|
-| A file's event waits for the last `chmod` of its ancestors | That event waits for the earlier files of its dataset, so one large file would hold back a whole proposal |
-| Each close records its ancestors' sequence numbers | Also waits, and puts three calls to other shards on every close |
+| Each close records its ancestors' sequence numbers | Puts three calls to other shards on every close |
 | A `chmod` notifies the shards of all datasets below it | A `chmod` of a proposal would need every shard |
 | The primary adds the ancestors to each page of events | No further WAN call, but it finds them by path, which is wrong for a dataset that was removed since |
-| North reads each ancestor's mode and owner by id after it has fetched events, and applies them before it publishes those | Chosen |
+| North reads each ancestor's mode and owner by id, and stores them ahead of their events | Built first, because no file then waits for another dataset's bytes. But that mode was no event. An independent test promoted North and rejoined the primary, which discarded its own `chmod`: the sites disagreed for good, and the new replica exposed the file. It also needed a mutation and two stored fields |
+| Waiting only while North's mode is wider than the primary's | With 0700, 0755 and 0700 in the backlog the modes are equal, and North then shows the new file under 0755. A change of the owner also matters for a public directory, because files inherit it |
+| Waiting for the last event of each ancestor's entry | A program that keeps setting a directory's time could hold back everything below it |
+| Waiting for the event that gave each ancestor its present mode and owner | Chosen. It stores nothing |
 
 ## As built
 
-`adopt_ancestor_access` reads the directory at North, then the same id at the primary, and replaces the first by the second with a compare-and-swap. So concurrent datasets cannot put an older answer over a newer one, whatever the clocks or a rollback do. The entry remembers the sequence number and time of what it adopted, and earlier events no longer change its mode or owner. An equal mode is adopted too if events precede it: with 0700, 0755 and 0700 in the backlog, North would otherwise show 0755 for a while.
+After fetching events, `find_access_dependency` reads each ancestor at North, and the same id at the primary, which walks the entry's versions back to North's. If the mode or owner has changed in them, the attempt publishes none of these events, gives up its slot and expedites the dataset that holds the entry.
 
-After a change the replicator waits 1.5 s, because a mount checks permissions with attributes that it caches for 1 s.
+No cycle of waits exists. The awaited event precedes the removal of its directory, which is the only event of that dataset that waits for anything below the directory, and every other wait of this kind is for a higher directory.
+
+The first version asked each ancestor's leader at the primary directly. Every dataset then needed the WAN port of the one server that leads `/`, and blocking it stopped all replication. The dataset's own leader now forwards the request within its site.
 
 ## Cost
 
-Three small calls at each site for each page of events, at the default depth. They overlap the copies of the page's files, so only a page without bytes takes a round trip longer. Deletions and finishes need none. A dataset now waits for the leaders of its ancestors' shards, but never for their bytes.
+Three small calls at each site for each page of events, at the default depth. They overlap the copies of the page's files, except at the start of an attempt, which takes a round trip longer: without that, the copies of repeated attempts filled a simulated link and starved the awaited event. Deletions and finishes need none. After a `chmod` or `chown`, the datasets below wait for the files that precede it in the parent's dataset.
 
-An adopted mode is no event. After a promotion it stays in force, and a later replica adopts it with the first event below that directory.
+**Tests:** `AccessDependencyTest` in `tests/simulation`, and `test_north_serves_new_file_with_old_permissions`.

@@ -19,7 +19,7 @@ constexpr bool has_conditional_deletion(std::uint32_t format_version) { return f
 // A mount's flush seals a draft, and the release of its last handle publishes it.
 constexpr bool has_sealed_drafts(std::uint32_t format_version) { return format_version >= 7; }
 
-// A replica adopts the mode and owner of a dataset's ancestors before it publishes the dataset's entries.
+// A replica waits for the mode and owner of a dataset's ancestors before it publishes the dataset's entries.
 constexpr bool has_ancestor_dependencies(std::uint32_t format_version) { return format_version >= 7; }
 
 // Discarding a dataset's history keeps the dataset's state.

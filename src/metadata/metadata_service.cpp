@@ -76,7 +76,8 @@ class MetadataServiceImpl final : public MetadataService {
     register_method<pb::ListDatasets>(Access::kAdmin,
                                       std::bind_front(&MetadataServiceImpl::serve_dataset_listing, this));
     register_method<pb::BackfillLostFiles>(Access::kServer, serve_backfill_lost_files);
-    register_method<pb::GetDirectoryAccess>(Access::kServer, serve_get_directory_access);
+    register_method<pb::GetDirectoryAccess>(
+        Access::kServer, std::bind_front(serve_get_directory_access, std::ref(lifecycle_.get_router())));
     register_method<pb::ListReusableFiles>(Access::kServer, serve_list_reusable_files);
     register_method<pb::FindPurgedReusableFiles>(Access::kServer, serve_find_purged_reusable_files);
     register_method<pb::ListDiscardedEvents>(Access::kServer, serve_list_discarded_events);

@@ -8,7 +8,7 @@
 #include "metadata/state/site_role_checks.h"
 #include "proto/monitoring.pb.h"
 #include "proto/purged_files.pb.h"
-#include "replication/ancestor_adoption.h"
+#include "replication/access_dependency.h"
 #include "replication/dataset_positions.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
@@ -106,11 +106,10 @@ Task<Status> DatasetReplicator::replicate_dataset(SlotPolicy policy) {
   CO_RETURN_IF_ERROR(load_status);
   const ScopeExit cancel([this] { stages_.cancel_tasks(); });
   spawn_stage(fetch_events(policy));
-  spawn_stage(adopt_ancestors());
+  spawn_stage(check_ancestors());
   spawn_stage(publish_events());
   spawn_stage(acknowledge_events());
-  while (failure_.is_ok() &&
-         !(has_fetched_all_ && pending_events_.empty() && acknowledged_sequence_ == published_sequence_)) {
+  while (failure_.is_ok() && (has_remaining_events() || acknowledged_sequence_ != published_sequence_)) {
     co_await changed_.wait();
   }
   co_return failure_;
@@ -208,6 +207,8 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
       PendingEvent& pending = pending_events_.emplace_back(PendingEvent{std::move(*response.mutable_events(index))});
       pending.ignores_dependency = ignores_dependency;
       require_ancestors(pending);
+      // Attempts that end at this check must not fill the links with copies, which would delay the awaited event.
+      while (pending.needs_ancestors && protected_sequence_ == 0) co_await changed_.wait();
       if (const auto target = move_targets.find(pending.event.sequence()); target != move_targets.end()) {
         *pending.copy.publication.mutable_move_target() = target->second;
       }
@@ -305,25 +306,43 @@ void DatasetReplicator::add_missing_file(PendingEvent& pending) {
 void DatasetReplicator::require_ancestors(PendingEvent& pending) {
   const std::uint32_t format_version = std::min(resources_.local_client.get_view().get_format_version(),
                                                 resources_.peer_client.get_view().get_format_version());
-  pending.needs_ancestors = has_ancestor_dependencies(format_version) && may_expose_entry(pending.event);
+  pending.needs_ancestors =
+      target_ == Target::kHistory && has_ancestor_dependencies(format_version) && may_expose_entry(pending.event);
   if (!pending.needs_ancestors) return;
   exposing_sequence_ = pending.event.sequence();
   changed_.notify_all();
 }
 
-// One adoption covers all events that were fetched before it, and overlaps the copies of their files.
-Task<Status> DatasetReplicator::adopt_ancestors() {
+// One check covers all events that were fetched before it, and overlaps the copies of their files.
+Task<Status> DatasetReplicator::check_ancestors() {
   while (true) {
     while (protected_sequence_ == exposing_sequence_) co_await changed_.wait();
     const std::uint64_t sequence = exposing_sequence_;
-    CO_RETURN_IF_ERROR(co_await adopt_ancestor_access(resources_.local_client, resources_.peer_client, dataset_path_));
+    CO_ASSIGN_OR_RETURN(
+        std::optional<Dependency> dependency,
+        co_await find_access_dependency(resources_.local_client, resources_.peer_client, dataset_path_));
+    if (dependency) {
+      dependency_ = std::move(dependency);
+      lacks_ancestor_access_ = true;
+      co_return Status{};
+    }
     protected_sequence_ = sequence;
     changed_.notify_all();
   }
 }
 
+bool DatasetReplicator::awaits_ancestors(const PendingEvent& pending) const {
+  return pending.needs_ancestors && pending.event.sequence() > protected_sequence_;
+}
+
 bool DatasetReplicator::is_publishable(const PendingEvent& pending) const {
-  return pending.is_ready && (!pending.needs_ancestors || pending.event.sequence() <= protected_sequence_);
+  return pending.is_ready && !awaits_ancestors(pending);
+}
+
+// Whether this attempt can publish more events.
+bool DatasetReplicator::has_remaining_events() const {
+  if (pending_events_.empty()) return !has_fetched_all_;
+  return !lacks_ancestor_access_ || !awaits_ancestors(pending_events_.front());
 }
 
 // Sends one ordered batch at a time. The shard refuses any event that does not follow its last one.

@@ -48,7 +48,7 @@ class DatasetReplicator {
     pb::Event event;
     bool is_ready = false;
     bool ignores_dependency = false;
-    bool needs_ancestors = false;         // See replication/ancestor_adoption.h.
+    bool needs_ancestors = false;         // See replication/access_dependency.h.
     bool has_peer_content = false;        // False if the peer published the file without its bytes, or freed them.
     bool precedes_loss_or_purge = false;  // A later event is the reason to publish the file without its bytes.
     CopiedFile copy;
@@ -67,7 +67,9 @@ class DatasetReplicator {
   bool has_format_at_both_sites(std::uint32_t format_version) const;
   void add_missing_file(PendingEvent& pending);
   void require_ancestors(PendingEvent& pending);
-  Task<Status> adopt_ancestors();
+  Task<Status> check_ancestors();
+  bool awaits_ancestors(const PendingEvent& pending) const;
+  bool has_remaining_events() const;
   bool is_publishable(const PendingEvent& pending) const;
   Task<Status> publish_events();
   Task<Status> acknowledge_events();
@@ -85,7 +87,8 @@ class DatasetReplicator {
   Checksum published_digest_ = 0;
   std::uint64_t acknowledged_sequence_ = 0;
   std::uint64_t exposing_sequence_ = 0;   // Of the last fetched event that needs the ancestors' access.
-  std::uint64_t protected_sequence_ = 0;  // That access was adopted after this event was fetched.
+  std::uint64_t protected_sequence_ = 0;  // This site had that access after this event was fetched.
+  bool lacks_ancestor_access_ = false;
   // Up to published_sequence_, a superset of the dataset's missing files, unless may_have_unlisted_files_ is set.
   std::vector<std::uint64_t> missing_file_ids_;
   bool may_have_unlisted_files_ = false;

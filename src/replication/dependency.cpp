@@ -32,7 +32,10 @@ Task<Result<bool>> check_dependency(Dependency dependency) {
 
 Task<Result<bool>> may_waive_dependency(Client& local_client, Client& primary_client, std::string dependent_path,
                                         Dependency dependency) {
-  if (local_client.get_view().get_format_version() < kDependencyWaiverFormatVersion) co_return false;
+  if (local_client.get_view().get_format_version() < kDependencyWaiverFormatVersion ||
+      dependency.dependent_event.sequence() == 0) {
+    co_return false;
+  }
   CO_ASSIGN_OR_RETURN(const pb::Dataset local, co_await read_dataset(local_client, dependency.dataset_path));
   pb::ReadEvents::Request request;
   request.set_dataset_path(dependency.dataset_path);

@@ -16,7 +16,7 @@ struct Dependency {
   Client* client = nullptr;  // Of the site whose remote-safe sequence number decides.
   std::string dataset_path;
   std::uint64_t sequence = 0;
-  pb::Event dependent_event;
+  pb::Event dependent_event;  // Empty for a change of access, which is never waived.
 };
 
 std::optional<Dependency> find_dependency(Client& local_client, Client& primary_client, std::string_view dataset_path,

@@ -28,12 +28,6 @@ inline pb::Attributes get_access_attributes(const pb::Attributes& attributes) {
   return access;
 }
 
-inline void clear_access_attributes(pb::Attributes& attributes) {
-  attributes.clear_mode();
-  attributes.clear_user_id();
-  attributes.clear_group_id();
-}
-
 // For results of get_access_attributes().
 inline bool is_same_access(const pb::Attributes& left, const pb::Attributes& right) {
   return left.SerializeAsString() == right.SerializeAsString();

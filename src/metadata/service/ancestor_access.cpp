@@ -23,11 +23,16 @@ Task<Result<std::optional<pb::DirectoryAccess>>> fetch_access(ShardSession& sess
 
 }  // namespace
 
-Task<Result<pb::GetDirectoryAccess::Response>> serve_get_directory_access(ShardSession& session,
+Task<Result<pb::GetDirectoryAccess::Response>> serve_get_directory_access(ShardRouter& router, ShardSession& session,
                                                                           const CallContext& call,
                                                                           pb::GetDirectoryAccess::Request request) {
   CO_RETURN_IF_ERROR(validate_path(request.path()));
   const std::string dataset_path(get_parent_path(request.path()));
+  if (const ShardId shard_id = get_dataset_shard(session.get_settings(), dataset_path);
+      shard_id != session.get_shard_id()) {
+    request.set_shard_id(to_integer(shard_id));
+    co_return co_await router.call_leader<pb::GetDirectoryAccess>(request, call.deadline);
+  }
   CO_RETURN_IF_ERROR(session.check_dataset_path(dataset_path));
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
   const Error unknown = make_error(ErrorCode::kNotFound, "directory '{}' with directory_id={} is unknown",
@@ -46,6 +51,10 @@ Task<Result<pb::GetDirectoryAccess::Response>> serve_get_directory_access(ShardS
     co_return unknown;
   }
   pb::GetDirectoryAccess::Response response;
+  if (request.known_sequence() != 0) {
+    response.set_change_sequence(find_access_change(session.get_state(), *dataset, get_base_name(request.path()),
+                                                    *access, request.known_sequence()));
+  }
   *response.mutable_access() = *std::move(access);
   co_return response;
 }

@@ -7,7 +7,7 @@
 namespace paldera::metadata {
 
 // kNotFound if the site does not know the directory.
-Task<Result<pb::GetDirectoryAccess::Response>> serve_get_directory_access(ShardSession& session,
+Task<Result<pb::GetDirectoryAccess::Response>> serve_get_directory_access(ShardRouter& router, ShardSession& session,
                                                                           const CallContext& call,
                                                                           pb::GetDirectoryAccess::Request request);
 

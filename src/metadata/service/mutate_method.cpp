@@ -170,9 +170,6 @@ class MutateCall {
     if (mutation.has_record_move_target() && session_.get_format_version() < kRecordMoveTargetFormatVersion) {
       return Error{ErrorCode::kUnsupportedVersion, "RecordMoveTarget needs format 6 on every server of the site"};
     }
-    if (mutation.has_adopt_access() && !has_ancestor_dependencies(session_.get_format_version())) {
-      return Error{ErrorCode::kUnsupportedVersion, "AdoptAccess needs format 7 on every server of the site"};
-    }
     // `admin declare-primary-lost` restores the entries of datasets.
     if (mutation.make_directory().restores_access() && !principal_.is_server() &&
         !(session_.get_role() == pb::SITE_ROLE_PROMOTED && principal_.has_permission(pb::PERMISSION_ADMIN, "/"))) {

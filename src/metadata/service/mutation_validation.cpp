@@ -216,7 +216,6 @@ Status normalize_operation(const pb::SiteSettings& settings, pb::Mutation& mutat
       RETURN_IF_ERROR(validate_path(path));
       if (path != "/" && get_directory_dataset(settings, path) == dataset_path) return {};
       return make_invalid_error("directory '{}' cannot be removed through dataset '{}'", path, dataset_path);
-    case pb::Mutation::kAdoptAccess:
     case pb::Mutation::kDeleteFile:
     case pb::Mutation::kRecordAlias:
     case pb::Mutation::kRestoreFile:

@@ -281,7 +281,7 @@ pb::EntryRecord DatasetWriter::set_attributes(pb::Event event, const PathLocatio
   pb::EntryRecord record = *location.record;
   append_entry_event(event, record.entry());
   unbind_name(location.directory_id, event.path(), record);
-  merge_attributes(*record.mutable_entry()->mutable_attributes(), remove_superseded_access(event, record));
+  merge_attributes(*record.mutable_entry()->mutable_attributes(), event.attributes());
   if (update_.get_format_version() >= 2) record.set_binding_sequence(get_binding_sequence(record));
   record.mutable_entry()->clear_is_implicit();
   record_status_change(record, event.attributes().has_modification_unix_ns());

@@ -1,6 +1,5 @@
 #include "metadata/state/directory_access.h"
 
-#include "base/path.h"
 #include "topology/private_mode.h"
 
 namespace paldera::metadata {
@@ -10,8 +9,7 @@ pb::DirectoryAccess make_directory_access(const pb::EntryRecord& record, std::ui
   access.set_directory_id(record.entry().sequence());
   access.set_creation_unix_ns(record.entry().creation_unix_ns());
   *access.mutable_attributes() = get_access_attributes(record.entry().attributes());
-  access.set_version_sequence(std::max(record.version_sequence(), record.adopted_sequence()));
-  access.set_change_unix_ns(std::max(record.entry().change_unix_ns(), record.adopted_unix_ns()));
+  access.set_version_sequence(record.version_sequence());
   access.set_root_id(root_id);
   return access;
 }
@@ -29,39 +27,22 @@ std::optional<pb::DirectoryAccess> find_directory_access(const KeyValueReader& s
   return make_directory_access(*record, dataset.dataset().parent_sequence());
 }
 
-Status adopt_access(const MutationContext& context, const pb::Mutation::AdoptAccess& request) {
-  ShardUpdate& update = context.get_update();
-  ASSIGN_OR_RETURN(const pb::DatasetRecord* const dataset, context.find_dataset());
-  ASSIGN_OR_RETURN(PathLocation location, DatasetReader(update.get_store(), *dataset).find_entry(request.path()));
-  pb::EntryRecord& record = *location.record;
-  const pb::DirectoryAccess local = make_directory_access(record, dataset->dataset().parent_sequence());
-  if (record.entry().type() != pb::ENTRY_TYPE_DIRECTORY ||
-      local.SerializeAsString() != request.local().SerializeAsString()) {
-    return make_error(ErrorCode::kConflict, "the access of '{}' has changed since the caller read it", request.path());
+std::uint64_t find_access_change(const KeyValueReader& store, const pb::DatasetRecord& dataset, std::string_view name,
+                                 const pb::DirectoryAccess& access, std::uint64_t known_sequence) {
+  constexpr int kMaxVersionCount = 64;
+  const DatasetReader reader(store, dataset);
+  const std::string sort_key = make_sort_key(name, pb::ENTRY_TYPE_DIRECTORY);
+  std::uint64_t sequence = access.version_sequence();
+  for (int version_count = 0; sequence > known_sequence; ++version_count) {
+    const std::optional<pb::EntryRecord> previous =
+        reader.find_version(PathLocation{}.directory_id, sort_key, sequence - 1);
+    if (version_count == kMaxVersionCount || !previous ||
+        !is_same_access(get_access_attributes(previous->entry().attributes()), access.attributes())) {
+      return sequence;
+    }
+    sequence = previous->version_sequence();
   }
-  // The primary was rolled back, and a reconciliation compares this site's own mode and owner with the primary's.
-  if (dataset->dataset().is_diverged() || request.peer().version_sequence() < record.version_sequence()) return {};
-  const pb::Attributes access = get_access_attributes(request.peer().attributes());
-  pb::Attributes& attributes = *record.mutable_entry()->mutable_attributes();
-  clear_access_attributes(attributes);
-  attributes.MergeFrom(access);
-  record.set_adopted_sequence(request.peer().version_sequence());
-  record.set_adopted_unix_ns(request.peer().change_unix_ns());
-  const std::string sort_key = make_sort_key(get_base_name(request.path()), pb::ENTRY_TYPE_DIRECTORY);
-  update.put_record(make_key(Table::kEntry, dataset->dataset_id(), location.directory_id, sort_key), record);
-  context.get_result().set_affected_count(is_same_access(local.attributes(), access) ? 0 : 1);
-  return {};
-}
-
-// After a rollback of the primary, other events have those sequence numbers, but later times.
-pb::Attributes remove_superseded_access(const pb::Event& event, const pb::EntryRecord& record) {
-  pb::Attributes change = event.attributes();
-  const bool is_replicated = event.sequence() != 0;
-  if (is_replicated && event.sequence() <= record.adopted_sequence() &&
-      event.time_unix_ns() <= record.adopted_unix_ns()) {
-    clear_access_attributes(change);
-  }
-  return change;
+  return 0;
 }
 
 }  // namespace paldera::metadata

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "metadata/state/mutation_context.h"
+#include "metadata/state/dataset_reader.h"
 
 // In format 7 the mode and owner of a directory can be found by its id, also after its removal.
 namespace paldera::metadata {
@@ -11,9 +11,9 @@ pb::DirectoryAccess make_directory_access(const pb::EntryRecord& record, std::ui
 std::optional<pb::DirectoryAccess> find_directory_access(const KeyValueReader& store, const pb::DatasetRecord& dataset,
                                                          std::uint64_t directory_id);
 
-// affected_count is 1 if the mode or owner has changed.
-Status adopt_access(const MutationContext& context, const pb::Mutation::AdoptAccess& request);
-// The attributes of `event`, without a mode and owner that adopt_access() has already superseded in `record`.
-pb::Attributes remove_superseded_access(const pb::Event& event, const pb::EntryRecord& record);
+// For the directory `name` directly in the dataset's root, which has `access`. 0 if it has had that mode and owner in
+// every version since `known_sequence`. Otherwise an event from which it has had them.
+std::uint64_t find_access_change(const KeyValueReader& store, const pb::DatasetRecord& dataset, std::string_view name,
+                                 const pb::DirectoryAccess& access, std::uint64_t known_sequence);
 
 }  // namespace paldera::metadata

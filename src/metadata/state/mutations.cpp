@@ -2,7 +2,6 @@
 
 #include "metadata/state/dataset_completeness.h"
 #include "metadata/state/digest_concealment.h"
-#include "metadata/state/directory_access.h"
 #include "metadata/state/drafts.h"
 #include "metadata/state/expected_entries.h"
 #include "metadata/state/extent_relocation.h"
@@ -56,8 +55,6 @@ Status dispatch_mutation(const MutationContext& context, const Mutation& mutatio
       return record_lost_file(context, mutation.record_lost_file().file_id());
     case Mutation::kApplyEvent:
       return apply_replicated_event(context, mutation.apply_event());
-    case Mutation::kAdoptAccess:
-      return adopt_access(context, mutation.adopt_access());
     case Mutation::kAcknowledgeEvents:
       return acknowledge_events(context, mutation.acknowledge_events());
     case Mutation::kMarkHistory:
@@ -74,7 +71,7 @@ Status dispatch_mutation(const MutationContext& context, const Mutation& mutatio
 bool has_stored_outcome(const Mutation& mutation) {
   if (mutation.has_acknowledge_events()) return mutation.acknowledge_events().allows_rewind();
   return !mutation.has_apply_event() && !mutation.has_remove_dataset_entry() && !mutation.has_record_md5() &&
-         !mutation.has_record_alias() && !mutation.has_record_move_target() && !mutation.has_adopt_access();
+         !mutation.has_record_alias() && !mutation.has_record_move_target();
 }
 
 const std::string& get_target_path(const Mutation& mutation) {
@@ -105,8 +102,6 @@ const std::string& get_target_path(const Mutation& mutation) {
       return mutation.purge_files().path();
     case Mutation::kRemoveDatasetEntry:
       return mutation.remove_dataset_entry().path();
-    case Mutation::kAdoptAccess:
-      return mutation.adopt_access().path();
     case Mutation::kApplyEvent:
       return mutation.apply_event().event().path();
     default:

@@ -82,7 +82,6 @@ Status check_site_role(const MutationContext& context, const Mutation& mutation)
   switch (mutation.operation_case()) {
     case Mutation::kMarkHistory:
       return check_mark_role(role, mutation.mark_history());
-    case Mutation::kAdoptAccess:
     case Mutation::kApplyEvent:
     case Mutation::kReserveRows:
       if (role == pb::SITE_ROLE_REPLICA) return {};

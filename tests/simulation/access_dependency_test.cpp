@@ -7,9 +7,9 @@ constexpr std::uint64_t kLinkRate = 100'000;
 constexpr const char* kNewFile = "/b/p/d/new";
 
 // The files in /b delay the events of the entry of /b/p by tens of seconds.
-class AncestorAdoptionTest : public ReplicationFixture {
+class AccessDependencyTest : public ReplicationFixture {
  protected:
-  AncestorAdoptionTest() : ReplicationFixture({.wan_bytes_per_second = kLinkRate}) {}
+  AccessDependencyTest() : ReplicationFixture({.wan_bytes_per_second = kLinkRate}) {}
 
   void start_with_mode(std::uint32_t mode) {
     put_file("/b/p/d/first", 1000);
@@ -36,21 +36,28 @@ class AncestorAdoptionTest : public ReplicationFixture {
   }
 };
 
-TEST_F(AncestorAdoptionTest, FileOvertakesTheBytesOfItsBeamlineButNotTheChangeOfMode) {
+TEST_F(AccessDependencyTest, FileDoesNotOvertakeAChangeOfMode) {
   start_with_mode(0755);
   put_file("/b/large", 8'000'000);
   change_mode("/b/p", 0770);
   put_file(kNewFile, 1000);
   wait_for_north(kNewFile);
   EXPECT_EQ(read_north_mode(), 0770U);
-  EXPECT_FALSE(is_at_north("/b/large"));
-  // An event after the adopted one applies.
-  change_mode("/b/p", 0750);
-  wait_until_remote_safe("/");
-  EXPECT_EQ(read_north_mode(), 0750U);
 }
 
-TEST_F(AncestorAdoptionTest, EarlierChangeOfModeDoesNotUndoTheAdoptedOne) {
+TEST_F(AccessDependencyTest, FileOvertakesOtherChangesOfItsAncestors) {
+  start_with_mode(0750);
+  put_file("/b/large", 8'000'000);
+  pb::Attributes change;
+  change.set_modification_unix_ns(1);
+  ASSERT_TRUE(is_ok(run_task(primary_->set_attributes("/b/p", change))));
+  change_mode("/b/p", 0750);
+  put_file(kNewFile, 1000);
+  wait_for_north(kNewFile);
+  EXPECT_FALSE(is_at_north("/b/large"));
+}
+
+TEST_F(AccessDependencyTest, FileWaitsForAnEqualModeThatFollowsAWiderOne) {
   start_with_mode(0700);
   put_file("/b/medium", 4'000'000);
   change_mode("/b/p", 0755);
@@ -59,13 +66,11 @@ TEST_F(AncestorAdoptionTest, EarlierChangeOfModeDoesNotUndoTheAdoptedOne) {
   change_mode("/b/p", 0700);
   put_file(kNewFile, 1000);
   wait_for_north(kNewFile);
-  ASSERT_FALSE(is_at_north("/b/marker"));
-  wait_for_north("/b/marker");
+  EXPECT_TRUE(is_at_north("/b/large"));
   EXPECT_EQ(read_north_mode(), 0700U);
-  ASSERT_FALSE(is_at_north("/b/large"));
 }
 
-TEST_F(AncestorAdoptionTest, FileOfARemovedDatasetGetsTheLastModeOfItsAncestors) {
+TEST_F(AccessDependencyTest, FileOfARemovedDatasetGetsTheLastModeOfItsAncestors) {
   start_with_mode(0755);
   cluster_.set_wan_cut(true);
   put_file("/b/large", 8'000'000);
@@ -79,7 +84,20 @@ TEST_F(AncestorAdoptionTest, FileOfARemovedDatasetGetsTheLastModeOfItsAncestors)
   cluster_.set_wan_cut(false);
   wait_for_north(kNewFile);
   EXPECT_EQ(read_north_mode(), 0700U);
-  EXPECT_FALSE(is_at_north("/b/large"));
+  wait_until_remote_safe("/");
+}
+
+TEST_F(AccessDependencyTest, WaitingDatasetsLeaveASlotForTheirAncestor) {
+  start_with_mode(0755);
+  const std::uint32_t dataset_count = 80 * primary_->get_settings().shard_count();
+  for (std::uint32_t index = 0; index < dataset_count; ++index) put_file(fmt::format("/b/p/d{}/first", index), 0);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  change_mode("/b/p", 0700);
+  for (std::uint32_t index = 0; index < dataset_count; ++index) put_file(fmt::format("/b/p/d{}/new", index), 0);
+  cluster_.set_wan_cut(false);
+  wait_until_remote_safe("/");
+  EXPECT_EQ(read_north_mode(), 0700U);
 }
 
 }  // namespace
