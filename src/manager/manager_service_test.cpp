@@ -347,7 +347,7 @@ TEST(Configuration, AddedServerJoins) {
   EXPECT_EQ(site.get_status().servers_up(), 9);
 }
 
-TEST(Configuration, AnotherRoleIsRefusedAndDoesNotEndAPromotion) {
+TEST(Configuration, AnotherRoleIsRefusedExceptForNewPrimary) {
   ModelOptions options;
   options.map.set_role(pb::SITE_ROLE_REPLICA);
   options.map.mutable_peer()->set_site_name("old");
@@ -370,8 +370,8 @@ TEST(Configuration, AnotherRoleIsRefusedAndDoesNotEndAPromotion) {
 
   ASSERT_TRUE(is_ok(restart_server(site, 1, primary_map)));
   site.world.run_for(3s);
-  EXPECT_EQ(site.get_map(5).role(), pb::SITE_ROLE_PROMOTED);
-  EXPECT_EQ(site.get_map(5).peer().site_name(), "old");
+  EXPECT_EQ(site.get_map(5).role(), pb::SITE_ROLE_PRIMARY);
+  EXPECT_EQ(site.get_map(5).peer().site_name(), "new");
 }
 
 class KeyTest : public testing::Test {
