@@ -17,6 +17,15 @@ groups:
         annotations:
           summary: "No server is scraped"
           runbook: docs/runbooks.md#lost-site
+      - alert: PalderaSiteDown
+        expr: >-
+          max by (site) (max_over_time(paldera_manager_reachable[1d]))
+          unless max by (site) (paldera_manager_reachable)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No server of {{ $labels.site }} is scraped any longer"
+          runbook: docs/runbooks.md#lost-site
       - alert: PalderaSecretRotationUnfinished
         expr: max by (site) (paldera_secret_rotating) == 1
         for: 7d

@@ -174,6 +174,11 @@ Task<Status> export_move_sources(Session& session, TransferPool& pool, ExportTre
 }
 
 Task<Status> export_unreplicated(Session& session, const ReplicationOptions& options) {
+  if (const pb::ClusterMap& map = session.get_client().get_view().get_map(); map.role() == pb::SITE_ROLE_REPLICA) {
+    co_return make_error(ErrorCode::kConflict,
+                         "site {} is the replica, so it lacks those files: run this command at site {}",
+                         map.settings().site_name(), map.peer().site_name());
+  }
   CO_ASSIGN_OR_RETURN(const OutputDirectory directory, OutputDirectory::open_root(options.path, true));
   ExportTree tree{directory, {}};
   TransferPool pool(session);

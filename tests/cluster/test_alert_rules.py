@@ -14,16 +14,22 @@ def run_promtool(*arguments):
     assert result.returncode == 0, result.stdout + result.stderr
 
 
-def make_series(name, values, **labels):
+def make_series(name, values, site="primary", **labels):
     """Two servers report the same value of their site."""
     label_text = "".join(f',{key}="{value}"' for key, value in labels.items())
-    return [{"series": f'{name}{{site="primary",instance="{host}"{label_text}}}', "values": values} for host in "ab"]
+    return [{"series": f'{name}{{site="{site}",instance="{host}"{label_text}}}', "values": values} for host in "ab"]
 
 
 def make_check(time, *alert_names):
     """Exactly these alerts fire, once each."""
     samples = [{"labels": f'{{alertname="{name}"}}', "value": 1} for name in alert_names]
     return {"expr": 'count by (alertname) (ALERTS{alertstate="firing"})', "eval_time": time, "exp_samples": samples}
+
+
+def run_rule_test(directory, series, checks):
+    tests = [{"interval": "1m", "input_series": series, "promql_expr_test": checks}]
+    (directory / "test.yml").write_text(yaml.safe_dump({"rule_files": [str(RULE_FILE)], "tests": tests}))
+    run_promtool("test", "rules", directory / "test.yml")
 
 
 def test_rules_are_valid_and_their_runbooks_exist():
@@ -47,8 +53,14 @@ def test_alerts_fire_once_for_each_site_after_their_delay_and_end(tmp_path):
         make_check("7m", "PalderaPeerUnreachable", "PalderaWritesRefused"),
         make_check("11m", "PalderaPeerUnreachable", "PalderaWritesRefused", "PalderaServerDown"),
         make_check("30m"),
-        make_check("45m", "PalderaNoMetrics"),
+        make_check("45m", "PalderaNoMetrics", "PalderaSiteDown"),
     ]
-    tests = [{"interval": "1m", "input_series": series, "promql_expr_test": checks}]
-    (tmp_path / "test.yml").write_text(yaml.safe_dump({"rule_files": [str(RULE_FILE)], "tests": tests}))
-    run_promtool("test", "rules", tmp_path / "test.yml")
+    run_rule_test(tmp_path, series, checks)
+
+
+def test_dead_site_is_critical_while_its_peer_is_scraped(tmp_path):
+    series = make_series("paldera_manager_reachable", "1x5 stale")
+    series += make_series("paldera_manager_reachable", "1x60", site="north")
+    run_rule_test(
+        tmp_path, series, [make_check("5m"), *(make_check(time, "PalderaSiteDown") for time in ("8m", "55m"))]
+    )
