@@ -24,7 +24,7 @@ Task<Status> remove_implicit_directory(Client& client, std::string directory, st
     co_return Error{ErrorCode::kNotEmpty, directory};
   }
   CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await client.look_up_local_entry(directory));
-  if (!entry.is_implicit()) co_return Error{ErrorCode::kConflict, directory};
+  if (!is_implicit_directory(entry)) co_return Error{ErrorCode::kConflict, directory};
   pb::Mutation mutation;
   mutation.mutable_remove_directory()->set_path(std::move(directory));
   mutation.mutable_remove_directory()->set_requires_implicit(true);
@@ -32,6 +32,10 @@ Task<Status> remove_implicit_directory(Client& client, std::string directory, st
 }
 
 }  // namespace
+
+bool is_implicit_directory(const pb::Entry& directory) {
+  return directory.is_implicit() && directory.attributes().ByteSizeLong() == 0;
+}
 
 Task<Status> remove_implicit_directories(Client& client, std::vector<std::string> deleted_paths) {
   // The last deleted name of each directory. Beamlines stay.

@@ -5,6 +5,7 @@
 #include "client/dataset_copy.h"
 #include "http/message.h"
 #include "s3/errors.h"
+#include "s3/implicit_directories.h"
 #include "s3/link_resolver.h"
 #include "s3/object_metadata.h"
 #include "s3/opaque_objects.h"
@@ -377,7 +378,7 @@ Task<Result<ListingPage>> list_keys(Client& client, std::shared_ptr<const Princi
 }
 
 bool has_directory_marker(const pb::SiteSettings& settings, std::string_view path, const pb::Entry& entry) {
-  return get_directory_dataset(settings, path) != path && !entry.is_implicit();
+  return get_directory_dataset(settings, path) != path && !is_implicit_directory(entry);
 }
 
 }  // namespace paldera::s3
