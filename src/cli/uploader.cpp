@@ -42,7 +42,9 @@ Result<std::vector<std::string>> read_sorted_names(const std::string& directory)
 }
 
 Result<UploadItem> examine_child(const UploadItem& parent, const std::string& name) {
-  UploadItem child{.local_path = std::filesystem::path(parent.local_path) / name, .may_exist = parent.may_exist};
+  UploadItem child{.local_path = std::filesystem::path(parent.local_path) / name,
+                   .may_exist = parent.may_exist,
+                   .creates_parents = parent.creates_parents};
   ASSIGN_OR_RETURN(child.store_path, normalize_path(join_path(parent.store_path, name)));
   if (lstat(child.local_path.c_str(), &child.status) != 0) return make_system_error(errno, child.local_path);
   const mode_t mode = child.status.st_mode;
@@ -200,13 +202,17 @@ Task<void> Uploader::upload_directory(UploadItem item, Semaphore::Permit /*permi
   item.may_exist = entry && entry->type() == pb::ENTRY_TYPE_DIRECTORY;
   Status status;
   if (!item.may_exist) status = co_await make_directory(item);
+  item.creates_parents &= item.may_exist && entry->is_implicit() && !entry->has_attributes();
   session_.report_status(status.is_ok() ? co_await upload_children(item) : status);
 }
 
 Task<Status> Uploader::make_directory(const UploadItem& item) {
   CO_ASSIGN_OR_RETURN(pb::Attributes attributes,
                       co_await session_.get_loop().run_blocking([item] { return read_item_attributes(item); }));
-  const Status status = to_status(co_await client_.make_directory(item.store_path, true, std::move(attributes)));
+  Status status = to_status(co_await client_.make_directory(item.store_path, item.creates_parents, attributes));
+  if (!item.creates_parents && status.has_error(ErrorCode::kAlreadyExists)) {  // This call accepts a directory.
+    status = to_status(co_await client_.make_directory(item.store_path, true, std::move(attributes)));
+  }
   co_return add_path_context(status, item.store_path);
 }
 
@@ -280,6 +286,7 @@ Task<Status> Uploader::write_file(const UploadItem& item, const std::optional<Cl
   CO_ASSIGN_OR_RETURN(OpenedSource source,
                       co_await loop.run_blocking([path = item.local_path] { return open_source(path); }));
   CreateOptions options{.attributes = source.attributes,
+                        .creates_parents = item.creates_parents,
                         .recovers_after_finish = !S_ISREG(source.file->get_status().st_mode)};
   BlockReader reader(loop, std::move(source));
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<FileWriter> writer,

@@ -17,6 +17,8 @@ struct UploadItem {
   struct stat status{};
   // Look the store path up first, so that an item that is already stored is not sent again.
   bool may_exist = false;
+  // False below an explicit directory of the upload, which would return without its mode and owner.
+  bool creates_parents = true;
 };
 
 // Copies local files and trees into the store. Errors are reported to the session and do not stop other items.
