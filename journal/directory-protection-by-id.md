@@ -30,4 +30,4 @@ A restricted file stores its former owner, because it would otherwise inherit th
 
 ## Cost
 
-A few bytes in each deletion and each commit of a mount. A restore into a replaced dataset takes one more commit for each batch. A dataset's root still returns by path, because the first segment allocation can create it without naming a file; the comparison then protects the file.
+A few bytes in each deletion and each commit of a mount. A restore into a replaced dataset takes one more commit for each batch. A restore makes a dataset's root by id too. For a mount's commit it cannot, because the first segment allocation can create it without naming a file; the comparison then protects the file.

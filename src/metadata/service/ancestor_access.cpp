@@ -1,12 +1,35 @@
 #include "metadata/service/ancestor_access.h"
 
 #include "base/path.h"
+#include "metadata/service/discarded_history.h"
 #include "metadata/state/directory_access.h"
+#include "metadata/state/former_ancestors.h"
+#include "metadata/state/limits.h"
+#include "metadata/state/removed_directories.h"
 #include "topology/datasets.h"
 #include "topology/private_mode.h"
 
 namespace paldera::metadata {
 namespace {
+
+// The directory that was last removed at `path`. Its root is the present one unless `dataset` was removed since.
+Task<Result<pb::DirectoryAccess>> read_last_removed_access(ShardSession& session, pb::DatasetRecord dataset,
+                                                           std::string path) {
+  pb::DirectoryAccess access;
+  *access.mutable_attributes() = read_removed_directory_access(session.get_state(), dataset.dataset_id(), path);
+  bool has_same_root = dataset.removal_sequence() == 0;
+  for (std::uint64_t sequence = dataset.dataset().last_sequence();
+       !has_same_root && sequence > dataset.removal_sequence(); --sequence) {
+    if (sequence % kMaxStepItemCount == 0) co_await yield_execution();
+    CO_RETURN_IF_ERROR(session.check_active());
+    const std::optional<pb::EventRecord> stored = DatasetReader(session.get_state(), dataset).read_event(sequence);
+    has_same_root = stored && stored->event().child_sequence() != 0 && stored->event().path() == path;
+  }
+  access.set_root_id(has_same_root ? dataset.dataset().parent_sequence() : kRemovedDirectoryId);
+  co_return access;
+}
+
+}  // namespace
 
 Task<Result<std::optional<pb::DirectoryAccess>>> fetch_access(ShardSession& session, ShardRouter& router,
                                                               std::string path, std::uint64_t directory_id,
@@ -20,8 +43,6 @@ Task<Result<std::optional<pb::DirectoryAccess>>> fetch_access(ShardSession& sess
   CO_RETURN_IF_ERROR(response);
   co_return response->access();
 }
-
-}  // namespace
 
 Task<Result<pb::GetDirectoryAccess::Response>> serve_get_directory_access(ShardRouter& router, ShardSession& session,
                                                                           const CallContext& call,
@@ -37,8 +58,14 @@ Task<Result<pb::GetDirectoryAccess::Response>> serve_get_directory_access(ShardR
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
   const Error unknown = make_error(ErrorCode::kNotFound, "directory '{}' with directory_id={} is unknown",
                                    request.path(), request.directory_id());
-  const std::optional<pb::DatasetRecord> dataset = session.read_dataset(dataset_path);
+  const std::optional<pb::DatasetRecord> dataset = read_last_history(session, dataset_path);
   if (!dataset) co_return unknown;
+  pb::GetDirectoryAccess::Response response;
+  if (request.directory_id() == kRemovedDirectoryId) {
+    CO_ASSIGN_OR_RETURN(*response.mutable_access(),
+                        co_await read_last_removed_access(session, *dataset, request.path()));
+    co_return response;
+  }
   const DatasetReader reader(session.get_state(), *dataset);
   std::uint64_t directory_id = request.directory_id();
   if (directory_id == 0) {
@@ -50,7 +77,6 @@ Task<Result<pb::GetDirectoryAccess::Response>> serve_get_directory_access(ShardR
   if (!access || reader.read_event(directory_id).value_or(pb::EventRecord{}).event().path() != request.path()) {
     co_return unknown;
   }
-  pb::GetDirectoryAccess::Response response;
   if (request.known_sequence() != 0) {
     response.set_change_sequence(find_access_change(session.get_state(), *dataset, get_base_name(request.path()),
                                                     *access, request.known_sequence()));

@@ -2,6 +2,7 @@
 
 #include "base/path.h"
 #include "base/scope_exit.h"
+#include "metadata/service/ancestor_access.h"
 #include "metadata/state/dataset_reader.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
@@ -14,6 +15,18 @@ constexpr std::uint64_t kMaxParentCallCount = 32;
 
 std::uint32_t get_shard_number(const ShardSession& session, std::string_view dataset_path) {
   return to_integer(get_dataset_shard(session.get_settings(), dataset_path));
+}
+
+// 0 unless the dataset is removed and the last deletion of `file_path` has ancestor ids.
+std::uint64_t find_former_root_id(const ShardSession& session, std::string_view dataset_path,
+                                  std::string_view file_path) {
+  const std::optional<pb::DatasetRecord> record = session.read_dataset(dataset_path);
+  if (!record || is_live_dataset(*record)) return 0;
+  const DatasetReader reader(session.get_state(), *record);
+  const std::vector<std::uint64_t> file_ids = reader.list_deleted_files(file_path, false, 1);
+  const std::optional<pb::EventRecord> creation = file_ids.empty() ? std::nullopt : reader.read_event(file_ids.front());
+  if (!creation || creation->inode().deletion().ancestor_ids().empty()) return 0;
+  return creation->inode().deletion().ancestor_ids(0);
 }
 
 }  // namespace
@@ -39,6 +52,25 @@ Task<Status> DatasetLifecycle::ensure_dataset(ShardSession& session, const Princ
     CO_RETURN_IF_ERROR(
         co_await create_dataset(session, principal, path, creates_entry, deadline, checks_reservation, restores_file));
   }
+}
+
+Task<Status> DatasetLifecycle::restore_former_entries(ShardSession& session, const Principal& principal,
+                                                      std::string path, std::string file_path, Deadline deadline) {
+  const std::uint64_t root_id = find_former_root_id(session, path, file_path);
+  if (root_id == 0) co_return Status{};
+  CO_RETURN_IF_ERROR(co_await complete_removal(session, path, deadline));
+  co_return co_await restore_entry(session, principal, std::move(path), root_id, deadline);
+}
+
+Task<Status> DatasetLifecycle::restore_entry(ShardSession& session, const Principal& principal, std::string path,
+                                             std::uint64_t directory_id, Deadline deadline) {
+  if (path == "/") co_return Status{};
+  CO_ASSIGN_OR_RETURN(const auto access, co_await fetch_access(session, router_, path, directory_id, deadline));
+  if (!access) co_return Status{};  // It returns by path.
+  CO_RETURN_IF_ERROR(
+      co_await restore_entry(session, principal, std::string(get_parent_path(path)), access->root_id(), deadline));
+  co_return to_status(
+      co_await make_entry(session, principal, std::move(path), deadline, true, true, access->attributes()));
 }
 
 Task<Status> DatasetLifecycle::create_dataset(ShardSession& session, const Principal& principal, std::string path,
@@ -79,7 +111,7 @@ Task<Result<pb::Entry>> DatasetLifecycle::look_up_entry(ShardSession& session, s
 
 Task<Result<pb::Entry>> DatasetLifecycle::make_entry(ShardSession& session, const Principal& principal,
                                                      std::string path, Deadline deadline, bool checks_reservation,
-                                                     bool restores_file) {
+                                                     bool restores_file, std::optional<pb::Attributes> access) {
   // The ancestors are created with the server's key, so the caller's right to create the beamline is checked here.
   const std::string beamline_path(get_path_prefix(path, 1));
   if (!principal.has_permission(pb::PERMISSION_ADMIN, beamline_path)) {
@@ -95,6 +127,7 @@ Task<Result<pb::Entry>> DatasetLifecycle::make_entry(ShardSession& session, cons
   mutation.mutable_make_directory()->set_creates_parents(true);
   mutation.mutable_make_directory()->set_is_implicit(true);
   mutation.mutable_make_directory()->set_restores_access(restores_file);
+  if (access) *mutation.mutable_make_directory()->mutable_attributes() = *std::move(access);
   mutation.mutable_make_directory()->set_checks_reservation(checks_reservation);
   const Result<pb::MutationResult> result = co_await mutate_parent(session, path, std::move(mutation), deadline);
   if (result.has_error(ErrorCode::kAlreadyExists)) {

@@ -20,6 +20,10 @@ class DatasetLifecycle {
   // the name of the entry or of a missing ancestor.
   Task<Status> ensure_dataset(ShardSession& session, const Principal& principal, std::string path, bool creates_entry,
                               Deadline deadline, bool checks_reservation, bool restores_file = false);
+  // Precedes ensure_dataset() for the restore of `file_path`. Makes the missing entries of the removed dataset `path`
+  // and of its ancestors with the mode and owner of the directories that held the file.
+  Task<Status> restore_former_entries(ShardSession& session, const Principal& principal, std::string path,
+                                      std::string file_path, Deadline deadline);
   // The sequence number of the parent's entry of the live dataset `path` if it is not the dataset's parent_sequence,
   // because a promotion or a reconciliation has replaced the entry. Otherwise 0.
   Task<Result<std::uint64_t>> find_replaced_entry(ShardSession& session, std::string path, Deadline deadline);
@@ -37,7 +41,10 @@ class DatasetLifecycle {
                               Deadline deadline, bool checks_reservation, bool restores_file);
   Task<Result<pb::Entry>> look_up_entry(ShardSession& session, std::string path, Deadline deadline);
   Task<Result<pb::Entry>> make_entry(ShardSession& session, const Principal& principal, std::string path,
-                                     Deadline deadline, bool checks_reservation, bool restores_file);
+                                     Deadline deadline, bool checks_reservation, bool restores_file,
+                                     std::optional<pb::Attributes> access = std::nullopt);
+  Task<Status> restore_entry(ShardSession& session, const Principal& principal, std::string path,
+                             std::uint64_t directory_id, Deadline deadline);
   Task<Result<pb::MutationResult>> mutate_parent(ShardSession& session, std::string path, pb::Mutation mutation,
                                                  Deadline deadline);
   Task<Status> wait_for_sequence(ShardSession& session, std::string dataset_path, std::uint64_t sequence,

@@ -17,11 +17,16 @@ pb::DatasetRecord make_discarded_record(const pb::DatasetRecord& current) {
   return discarded;
 }
 
-// A fenced site publishes no event, so no file has passed its content on. Servers must not merge the history again.
+// A fenced site publishes no event, so no file has passed its content on.
+bool has_intact_discarded_history(const ShardSession& session, const pb::DatasetRecord& record) {
+  return record.reusable_dataset_id() != 0 && record.dataset().last_sequence() == 0 &&
+         session.get_role() == pb::SITE_ROLE_FENCED;
+}
+
+// Servers must not merge the history again.
 bool may_read_discarded_history(const ShardSession& session, const Principal& principal,
                                 const pb::DatasetRecord& record) {
-  return record.reusable_dataset_id() != 0 && record.dataset().last_sequence() == 0 &&
-         session.get_role() == pb::SITE_ROLE_FENCED && !principal.is_server() &&
+  return has_intact_discarded_history(session, record) && !principal.is_server() &&
          principal.has_permission(pb::PERMISSION_ADMIN, record.dataset().path());
 }
 
@@ -58,6 +63,12 @@ std::optional<pb::DatasetRecord> read_visible_history(const ShardSession& sessio
       record && may_read_discarded_history(session, principal, *record) &&
       (has_discarded_keys(Table::kEntry) || (includes_deleted_files && has_discarded_keys(Table::kDeletedFile)));
   if (reads_discarded_history) return make_discarded_record(*record);
+  return record;
+}
+
+std::optional<pb::DatasetRecord> read_last_history(const ShardSession& session, std::string_view dataset_path) {
+  std::optional<pb::DatasetRecord> record = session.read_dataset(dataset_path);
+  if (record && has_intact_discarded_history(session, *record)) return make_discarded_record(*record);
   return record;
 }
 

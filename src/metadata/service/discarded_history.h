@@ -13,6 +13,9 @@ namespace paldera::metadata {
 std::optional<pb::DatasetRecord> read_visible_history(const ShardSession& session, const Principal& principal,
                                                       std::string_view dataset_path, bool includes_deleted_files);
 
+// The discarded history if a fenced site still has it, and otherwise the current one.
+std::optional<pb::DatasetRecord> read_last_history(const ShardSession& session, std::string_view dataset_path);
+
 Task<Result<pb::GetDiscardedState::Response>> serve_get_discarded_state(ShardSession& session, const CallContext& call,
                                                                         pb::GetDiscardedState::Request request);
 

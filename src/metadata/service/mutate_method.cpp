@@ -334,10 +334,7 @@ class MutateCall {
     }
     Status status;
     if (outcome.blocker() == pb::BLOCKER_DATASET) {
-      status = co_await lifecycle_.ensure_dataset(
-          session_, principal_, dataset_path, creates_dataset_entry(mutation), deadline_,
-          !principal_.is_server() || mutation.make_directory().checks_reservation(),
-          mutation.has_restore_file() || mutation.make_directory().restores_access());
+      status = co_await ensure_dataset(mutation);
     } else if (outcome.blocker() == pb::BLOCKER_NAME) {
       result.set_is_waiting_for_name(is_polling(mutation));
       if (result.is_waiting_for_name()) co_return true;
@@ -358,6 +355,17 @@ class MutateCall {
     // The refusal is committed too, so that a duplicate of the request cannot succeed later (I9).
     *retries_[index].mutable_dataset_error() = to_proto(status);
     co_return outcome.blocker() == pb::BLOCKER_NONE;
+  }
+
+  Task<Status> ensure_dataset(const pb::Mutation& mutation) {
+    if (mutation.has_restore_file()) {
+      CO_RETURN_IF_ERROR(co_await lifecycle_.restore_former_entries(session_, principal_, mutation.dataset_path(),
+                                                                    get_target_path(mutation), deadline_));
+    }
+    co_return co_await lifecycle_.ensure_dataset(
+        session_, principal_, mutation.dataset_path(), creates_dataset_entry(mutation), deadline_,
+        !principal_.is_server() || mutation.make_directory().checks_reservation(),
+        mutation.has_restore_file() || mutation.make_directory().restores_access());
   }
 
   Task<Status> add_outer_ancestors(int index, std::uint64_t former_root_id) {

@@ -1,6 +1,7 @@
 #include "metadata/service/shard_maintenance.h"
 
 #include "base/log.h"
+#include "metadata/service/child_datasets.h"
 #include "metadata/service/draft_leases.h"
 #include "metadata/service/list_deleted_files.h"
 #include "metadata/service/move_targets.h"
@@ -277,11 +278,17 @@ class ShardMaintenance {
     std::vector<pb::Operation> operations;
     for (const auto& [key, value] : items) {
       const std::optional<pb::DatasetRecord> record = session_.read_dataset(key.substr(1));
-      if (record && is_dataset_trimmable(session_.get_state(), *record, session_.get_role(), now, history_retention)) {
-        operations.emplace_back().set_trim_dataset_path(key.substr(1));
+      if (!record ||
+          !is_dataset_trimmable(session_.get_state(), *record, session_.get_role(), now, history_retention)) {
+        continue;
       }
+      // An unavailable child delays only the trim of its parent.
+      const Result<bool> has_child =
+          co_await has_untrimmed_child(session_, lifecycle_.get_router(), *record, kCommandTimeout);
+      CO_RETURN_IF_ERROR(session_.check_active());
+      if (has_child.is_ok() && !*has_child) operations.emplace_back().set_trim_dataset_path(key.substr(1));
     }
-    return submit_operations(std::move(operations));
+    co_return co_await submit_operations(std::move(operations));
   }
 
   Task<Status> collect_datasets(const KeyValues& items) {

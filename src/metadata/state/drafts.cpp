@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/format_version.h"
 #include "base/path.h"
 #include "metadata/state/dataset_writer.h"
 #include "metadata/state/file_content.h"
@@ -10,7 +11,7 @@
 #include "metadata/state/row_reservations.h"
 #include "metadata/state/staged_files.h"
 #include "metadata/state/staged_writer.h"
-#include "topology/private_mode.h"
+#include "topology/inherited_access.h"
 
 namespace paldera::metadata {
 namespace {
@@ -107,6 +108,26 @@ bool recover_at_reserved_path(ShardUpdate& update, const pb::Operation::ExpireDr
   return recover_at_path(update, *dataset, operation, draft, *path);
 }
 
+// A recovered file leaves its directories, except the root of its dataset.
+void store_directory_owner(ShardUpdate& update, pb::DraftRecord& draft) {
+  pb::DatasetRecord* dataset = update.find_dataset(draft.dataset_path());
+  if (dataset == nullptr) return;
+  const DatasetReader reader(update.get_store(), *dataset);
+  const auto read_attributes = [&](std::string_view path) -> pb::Attributes {
+    if (dataset->dataset().has_staging()) {
+      const StagedWriter writer(update, *dataset);
+      const Result<PathLocation> staged = writer.get_names().find_entry(path);
+      if (staged.is_ok()) return writer.read_node(*staged).entry().attributes();
+    }
+    const Result<PathLocation> directory = reader.find_entry(path);
+    return directory.is_ok() ? directory->record->entry().attributes() : pb::Attributes{};
+  };
+  for (std::string_view path = get_parent_path(draft.path()); path.size() > draft.dataset_path().size();
+       path = get_parent_path(path)) {
+    store_inherited_owner(*draft.mutable_attributes(), read_attributes(path));
+  }
+}
+
 // If every candidate path is taken, the draft stays, and the next attempt has other candidates.
 void recover_draft(ShardUpdate& update, const pb::Operation::ExpireDraft& operation, const pb::DraftRecord& draft) {
   pb::DatasetRecord* dataset = update.find_dataset(draft.dataset_path());
@@ -159,6 +180,7 @@ void expire_draft(ShardUpdate& update, const pb::Operation::ExpireDraft& operati
       update.put_draft(operation.draft_id(), *draft);
     }
     if (update.get_format_version() >= 3) restrict_to_owner(*draft->mutable_attributes());
+    if (has_ancestor_ids(update.get_format_version())) store_directory_owner(update, *draft);
     recover_draft(update, operation, *draft);
   }
 }

@@ -4,7 +4,8 @@
 
 #include "base/path.h"
 #include "metadata/state/directory_access.h"
-#include "topology/private_mode.h"
+#include "metadata/state/removed_directories.h"
+#include "topology/inherited_access.h"
 
 namespace paldera::metadata {
 namespace {
@@ -16,9 +17,8 @@ struct AncestorPair {
   bool is_replaced = true;
 };
 
-// An entry has the mode and owner of its directory unless it stores its own.
 std::optional<pb::Attributes> find_restriction(const std::vector<AncestorPair>& ancestors, const pb::Attributes& file) {
-  pb::Attributes former = make_root_access(ACCESSPERMS & ~(S_IWGRP | S_IWOTH));
+  pb::Attributes former = make_default_access();
   pb::Attributes current = former;
   bool is_exposed = false;
   for (const AncestorPair& ancestor : ancestors) {
@@ -26,14 +26,10 @@ std::optional<pb::Attributes> find_restriction(const std::vector<AncestorPair>& 
     current.MergeFrom(ancestor.current);
     is_exposed |= ancestor.is_replaced && ancestor.former.ByteSizeLong() > 0 && loses_restrictions(former, current);
   }
-  is_exposed |= !file.has_user_id() && former.user_id() != current.user_id();
-  is_exposed |= !file.has_group_id() && former.group_id() != current.group_id();
-  is_exposed |= !file.has_mode() && (current.mode() & ~former.mode() & (S_IRGRP | S_IROTH)) != 0;
-  if (!is_exposed) return std::nullopt;
+  if (!is_exposed && !changes_inherited_access(former, current, file)) return std::nullopt;
   pb::Attributes restriction = get_access_attributes(file);
   restrict_to_owner(restriction);
-  if (!file.has_user_id()) restriction.set_user_id(former.user_id());
-  if (!file.has_group_id()) restriction.set_group_id(former.group_id());
+  store_inherited_owner(restriction, former);
   return restriction;
 }
 
@@ -68,6 +64,20 @@ std::vector<std::uint64_t> list_ancestor_ids(const KeyValueReader& store, const 
   return ids;
 }
 
+AncestorIds infer_ancestor_ids(const KeyValueReader& store, const pb::DatasetRecord& dataset, std::string_view path,
+                               std::uint64_t deletion_sequence) {
+  const DatasetReader reader(store, dataset);
+  bool is_replaced = dataset.removal_sequence() > deletion_sequence;
+  AncestorIds ids;
+  ids.Add(is_replaced ? kRemovedDirectoryId : dataset.dataset().parent_sequence());
+  for (std::size_t depth = get_path_depth(reader.get_path()) + 1; depth < get_path_depth(path); ++depth) {
+    const Result<PathLocation> directory = reader.find_entry(get_path_prefix(path, depth));
+    is_replaced |= !directory.is_ok() || get_binding_sequence(*directory->record) > deletion_sequence;
+    ids.Add(is_replaced ? kRemovedDirectoryId : directory->record->entry().sequence());
+  }
+  return ids;
+}
+
 Result<AncestorPlan> plan_ancestors(const MutationContext& context, const pb::DatasetRecord& dataset,
                                     std::string_view path, const AncestorIds& former_ids,
                                     const pb::Attributes& file_attributes) {
@@ -80,7 +90,11 @@ Result<AncestorPlan> plan_ancestors(const MutationContext& context, const pb::Da
   AncestorPlan plan;
   if (common_count == ancestor_ids.size()) return plan;
 
-  const auto find_access = [&](std::uint64_t directory_id) -> std::optional<pb::Attributes> {
+  const auto find_access = [&](std::uint64_t directory_id, std::size_t index) -> std::optional<pb::Attributes> {
+    if (directory_id == kRemovedDirectoryId) {
+      const std::size_t depth = get_path_depth(dataset.dataset().path()) + index;
+      return read_removed_directory_access(store, dataset.dataset_id(), get_path_prefix(path, depth));
+    }
     const std::optional<pb::DirectoryAccess> access = find_directory_access(store, dataset, directory_id);
     return access ? std::optional(access->attributes()) : std::nullopt;
   };
@@ -88,10 +102,11 @@ Result<AncestorPlan> plan_ancestors(const MutationContext& context, const pb::Da
   bool has_difference = common_count == 0;
   for (std::size_t index = 1; index < ancestor_ids.size(); ++index) {
     const bool is_replaced = index >= common_count;
-    const std::optional<pb::Attributes> former = find_access(is_replaced ? ancestor_ids[index] : current_ids[index]);
+    const std::optional<pb::Attributes> former =
+        find_access(is_replaced ? ancestor_ids[index] : current_ids[index], index);
     std::optional<pb::Attributes> current;
     if (index < current_ids.size()) {
-      current = find_access(current_ids[index]);
+      current = find_access(current_ids[index], index);
     } else if (!dataset.dataset().has_staging()) {  // Staged directories have no ids, and may admit anybody.
       current = plan.missing_directories.emplace_back(former.value_or(pb::Attributes{}));
     }

@@ -14,6 +14,14 @@ using AncestorIds = google::protobuf::RepeatedField<std::uint64_t>;
 std::vector<std::uint64_t> list_ancestor_ids(const KeyValueReader& store, const pb::DatasetRecord& dataset,
                                              std::string_view path);
 
+// Stands for the directory that was last removed at a path; see removed_directories.h.
+inline constexpr std::uint64_t kRemovedDirectoryId = UINT64_MAX;
+
+// For a deletion from before format 7, which has no ids. A directory that had its path before `deletion_sequence` is
+// the file's own, and the others are kRemovedDirectoryId.
+AncestorIds infer_ancestor_ids(const KeyValueReader& store, const pb::DatasetRecord& dataset, std::string_view path,
+                               std::uint64_t deletion_sequence);
+
 struct AncestorPlan {
   std::vector<pb::Attributes> missing_directories;  // From the top down.
   std::optional<pb::Attributes> restriction;        // A change of the file's attributes.

@@ -1,5 +1,6 @@
 #include "metadata/state/namespace_mutations.h"
 
+#include "base/format_version.h"
 #include "base/path.h"
 #include "metadata/state/former_ancestors.h"
 #include "metadata/state/limits.h"
@@ -37,8 +38,9 @@ Status make_directory(const MutationContext& context, DatasetWriter& writer, con
   }
   pb::Event event = make_event(pb::EVENT_TYPE_MAKE_DIRECTORY, request.path());
   if (request.has_attributes()) *event.mutable_attributes() = request.attributes();
-  // Nothing is recorded before format 3.
-  if (request.restores_access()) restore_directory_access(context.get_update(), writer.get_id(), event);
+  // Nothing is recorded before format 3. In format 7 the request can have the access that was found by id.
+  const bool has_access = request.has_attributes() && has_ancestor_ids(context.get_update().get_format_version());
+  if (request.restores_access() && !has_access) restore_directory_access(context.get_update(), writer.get_id(), event);
   context.set_entry(writer, writer.create_entry(std::move(event), location, std::nullopt, request.is_implicit()),
                     request.path());
   return {};
@@ -206,7 +208,11 @@ Status finish_dataset(const MutationContext& context, DatasetWriter& writer, pb:
 Result<pb::EntryRecord> bind_deleted_file(const MutationContext& context, DatasetWriter& writer,
                                           const pb::DatasetRecord& dataset, LocatedFile file, PathLocation location) {
   const std::string path = file.path;
-  const auto& ancestor_ids = file.creation.inode().deletion().ancestor_ids();
+  const pb::Inode::Deletion& deletion = file.creation.inode().deletion();
+  AncestorIds ancestor_ids = deletion.ancestor_ids();
+  if (ancestor_ids.empty() && has_ancestor_ids(context.get_update().get_format_version())) {
+    ancestor_ids = infer_ancestor_ids(context.get_update().get_store(), dataset, path, deletion.sequence());
+  }
   pb::Event event = make_event(pb::EVENT_TYPE_RESTORE, path);
   if (!ancestor_ids.empty()) {
     const pb::Entry& entry = file.record.entry();

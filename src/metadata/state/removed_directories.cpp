@@ -53,6 +53,12 @@ void record_deleted_file_ancestors(ShardUpdate& update, const DatasetReader& rea
   }
 }
 
+pb::Attributes read_removed_directory_access(const KeyValueReader& store, std::uint64_t dataset_id,
+                                             std::string_view path) {
+  return read_record<pb::Attributes>(store, make_key(Table::kRemovedDirectory, dataset_id, path))
+      .value_or(pb::Attributes{});
+}
+
 void restore_directory_access(const ShardUpdate& update, std::uint64_t dataset_id, pb::Event& event) {
   auto access =
       read_record<pb::Attributes>(update.get_store(), make_key(Table::kRemovedDirectory, dataset_id, event.path()));

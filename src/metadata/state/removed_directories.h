@@ -18,6 +18,9 @@ void record_removed_directory(ShardUpdate& update, std::uint64_t dataset_id, std
 // Call it when the file `path` is deleted. In format 6 it records the file's ancestors in the dataset for a restore,
 // because they can lose their paths by the rename of a higher directory.
 void record_deleted_file_ancestors(ShardUpdate& update, const DatasetReader& reader, std::string_view path);
+// Empty if nothing is recorded for `path`.
+pb::Attributes read_removed_directory_access(const KeyValueReader& store, std::uint64_t dataset_id,
+                                             std::string_view path);
 // Sets the attributes of the event that makes a directory again, if any were recorded.
 void restore_directory_access(const ShardUpdate& update, std::uint64_t dataset_id, pb::Event& event);
 // Makes the missing ancestors of `path`, and updates its `location`.

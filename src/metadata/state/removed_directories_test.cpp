@@ -1,3 +1,4 @@
+#include "metadata/state/limits.h"
 #include "support/metadata_harness.h"
 
 namespace paldera::metadata {
@@ -62,6 +63,17 @@ class FormerAncestorsTest : public MetadataServiceTest {
     }
   }
 
+  void set_format_version(std::uint32_t format_version) {
+    site_.map.mutable_servers(0)->set_format_version(format_version);
+    site_.publish_map();
+  }
+
+  void remove_file_in_format_6(const std::string& top_directory, std::uint32_t mode) {
+    set_format_version(6);
+    remove_file_below(top_directory, mode);
+    set_format_version(7);
+  }
+
   // The close of a mount that has created kFile in the present directories.
   pb::Mutation make_mount_close() {
     pb::Mutation mutation = make_close(kFile);
@@ -107,10 +119,31 @@ TEST_P(ReplacedAncestorTest, SecondRemovalDoesNotExposeTheRestoredFile) {
   remove_file_below(GetParam(), 0700);
   admin_.require_mutations(
       {make_mkdir(GetParam()), make_access_change(GetParam(), 0755, 8), make_rmdir(GetParam()), make_restore(kFile)});
-  // The root of a dataset returns as the last directory of its path.
-  const bool is_dataset_root = get_path_depth(GetParam()) <= get_path_depth(kDataset);
-  EXPECT_EQ(format_access(GetParam()), is_dataset_root ? "755 8:8" : "700 7:7");
-  EXPECT_EQ(format_access(kFile), is_dataset_root ? "600 7:7" : "644 0:0");
+  EXPECT_EQ(format_access(GetParam()), "700 7:7");
+  EXPECT_EQ(format_access(kFile), "644 0:0");
+}
+
+TEST_P(ReplacedAncestorTest, DirectoryReturnsAfterTheHistoryRetention) {
+  site_.map.mutable_settings()->set_history_retention_ns(Duration(1s).count());
+  site_.publish_map();
+  remove_file_below(GetParam(), 0750);
+  world_.run_for(3min);
+  admin_.require_mutations({make_restore(kFile)});
+  EXPECT_EQ(format_access(GetParam()), "750 7:7");
+  EXPECT_EQ(format_access(kFile), "644 0:0");
+}
+
+TEST_P(ReplacedAncestorTest, WiderModeRestrictsAFileThatWasDeletedInFormat6) {
+  remove_file_in_format_6(GetParam(), 0700);
+  admin_.require_mutations({make_mkdir(GetParam()), make_access_change(GetParam(), 0755, 7), make_restore(kFile)});
+  EXPECT_EQ(format_access(kFile), "600 7:7");
+}
+
+TEST_P(ReplacedAncestorTest, MissingDirectoryReturnsForAFileThatWasDeletedInFormat6) {
+  remove_file_in_format_6(GetParam(), 0750);
+  admin_.require_mutations({make_restore(kFile)});
+  EXPECT_EQ(format_access(GetParam()), "750 7:7");
+  EXPECT_EQ(format_access(kFile), "644 0:0");
 }
 
 TEST_P(ReplacedAncestorTest, WiderModeRestrictsTheFileOfAMount) {
@@ -131,6 +164,32 @@ TEST_F(FormerAncestorsTest, CloseRestoresTheDirectoryOfItsIdAfterASecondRemoval)
                             make_rmdir("/b/p/d/s"), close});
   EXPECT_EQ(format_access("/b/p/d/s"), "700 7:7");
   EXPECT_EQ(format_access(kFile), "644 7:7");
+}
+
+TEST_F(FormerAncestorsTest, EarlierProposalOfThePathDoesNotAffectADeletionInFormat6) {
+  admin_.require_mutations({make_mkdir("/b/p"), make_access_change("/b/p", 0700, 8), make_rmdir("/b/p")});
+  remove_file_in_format_6(kDataset, 0750);
+  admin_.require_mutations({make_restore(kFile)});
+  EXPECT_EQ(format_access(kFile), "644 0:0");
+}
+
+TEST_F(FormerAncestorsTest, ProposalIsTrimmedAfterItsDatasets) {
+  site_.map.mutable_settings()->set_history_retention_ns(Duration(1s).count());
+  site_.map.mutable_settings()->set_retention_ns(Duration(2min).count());
+  site_.publish_map();
+  remove_file_below("/b/p", 0750);
+  world_.run_for(90s);
+  EXPECT_EQ(admin_.get_dataset("/b/p").trimmed_sequence(), 0U);
+  world_.run_for(4min);
+  EXPECT_NE(admin_.get_dataset("/b/p").trimmed_sequence(), 0U);
+}
+
+TEST_F(FormerAncestorsTest, RecoveredFileKeepsTheOwnerOfItsDirectory) {
+  admin_.require_mutations({make_mkdir("/b/p/d/s"), make_access_change("/b/p/d/s", 0700, 7),
+                            make_access_change(kDataset, 0755, 8),
+                            make_draft_write(kFile, 1, pb::DRAFT_KIND_ACKNOWLEDGED, 0)});
+  world_.run_for(kDraftLease + 15s);
+  EXPECT_EQ(format_access("/b/p/d/.recovered/s/f"), "600 7:7");
 }
 
 TEST_F(FormerAncestorsTest, AncestorIdsMustMatchThePath) {
