@@ -2,18 +2,67 @@
 
 #include <algorithm>
 
+#include "base/format_version.h"
 #include "base/path.h"
 #include "replication/dataset_positions.h"
-#include "topology/private_mode.h"
+#include "shardlog/shard_router.h"
+#include "topology/datasets.h"
+#include "topology/inherited_access.h"
 
 namespace paldera {
 namespace {
+
+constexpr Duration kRequestTimeout = 30s;
 
 bool is_absent(const Result<pb::Entry>& entry) {
   return entry.has_error(ErrorCode::kNotFound) || entry.has_error(ErrorCode::kNotDirectory);
 }
 
 }  // namespace
+
+Task<Result<std::optional<pb::Attributes>>> InheritedAccessReader::read_local_access(std::string path,
+                                                                                     bool is_marked_exposed) {
+  if (!is_marked_exposed || !is_path_within(dataset_path_, path)) {
+    const Result<pb::Entry> entry = co_await local_.look_up_local_entry(path);
+    if (is_absent(entry)) co_return std::nullopt;
+    CO_RETURN_IF_ERROR(entry);
+    co_return get_access_attributes(entry->attributes());
+  }
+  // A fenced site retains a discarded history, whereas a replica replaces it with the primary's.
+  if (local_.get_view().get_map().role() != pb::SITE_ROLE_FENCED ||
+      !has_ancestor_ids(local_.get_view().get_format_version())) {
+    co_return std::nullopt;
+  }
+  pb::GetDirectoryAccess::Request request;
+  request.set_shard_id(to_integer(get_dataset_shard(local_.get_settings(), get_parent_path(path))));
+  request.set_path(std::move(path));
+  const auto response = co_await local_.get_router().call_leader<pb::GetDirectoryAccess>(
+      request, local_.get_runtime().clock.get_deadline(kRequestTimeout));
+  if (response.has_error(ErrorCode::kNotFound)) co_return std::nullopt;
+  CO_RETURN_IF_ERROR(response);
+  co_return response->access().attributes();
+}
+
+Task<Result<InheritedAccess>> InheritedAccessReader::read_access(std::string path, bool is_marked_exposed) {
+  if (path == "/") co_return InheritedAccess{make_default_access(), make_default_access()};
+  const std::pair key(path, is_marked_exposed);
+  if (access_by_request_.contains(key)) co_return access_by_request_.at(key);
+  CO_ASSIGN_OR_RETURN(InheritedAccess access,
+                      co_await read_access(std::string(get_parent_path(path)), is_marked_exposed));
+  const Result<pb::Entry> peer_entry = co_await peer_.look_up_local_entry(path);
+  if (!is_absent(peer_entry)) {
+    CO_RETURN_IF_ERROR(peer_entry);
+    access.peer.MergeFrom(get_access_attributes(peer_entry->attributes()));
+  }
+  CO_ASSIGN_OR_RETURN(const auto local_access, co_await read_local_access(path, is_marked_exposed));
+  if (local_access) {
+    access.local.MergeFrom(*local_access);
+  } else {
+    access.local = is_marked_exposed ? make_unknown_access() : access.peer;
+  }
+  access_by_request_.emplace(key, access);
+  co_return access;
+}
 
 Task<Result<bool>> is_directory_exposed(Client& peer_client, pb::Entry directory) {
   if (!has_private_mode(directory.attributes())) co_return false;

@@ -14,7 +14,7 @@
 #include "replication/merge_target.h"
 #include "replication/peer_restore.h"
 #include "topology/datasets.h"
-#include "topology/private_mode.h"
+#include "topology/inherited_access.h"
 
 namespace paldera {
 namespace {
@@ -137,7 +137,9 @@ class HistoryMerge {
         co_return co_await merge_directory(entry.path());
       }
       CO_ASSIGN_OR_RETURN(const bool is_exposed, co_await is_directory_exposed(primary_, entry));
-      if (is_exposed) exposed_child_paths_.insert(entry.path());
+      CO_ASSIGN_OR_RETURN(const InheritedAccess access, co_await inherited_access_.read_access(entry.path(), false));
+      if (is_exposed || changes_inherited_access(access.local, access.peer, {}))
+        exposed_child_paths_.insert(entry.path());
       co_return Status{};
     });
   }
@@ -252,20 +254,31 @@ class HistoryMerge {
     co_return keeps_restrictions;
   }
 
+  // Restricts `file` to its owner if its directories at the primary would give other users access to it.
+  Task<Status> protect_file(pb::Entry& file, bool keeps_restrictions) {
+    const std::string directory(get_parent_path(file.path()));
+    const bool is_marked_exposed = file.sequence() <= exposed_sequence_;
+    CO_ASSIGN_OR_RETURN(const InheritedAccess access,
+                        co_await inherited_access_.read_access(directory, is_marked_exposed));
+    const bool is_access_changed = changes_inherited_access(access.local, access.peer, file.attributes());
+    if (keeps_restrictions && !is_marked_exposed && !is_access_changed) co_return Status{};
+    const pb::Attributes former = get_access_attributes(file.attributes());
+    restrict_to_owner(*file.mutable_attributes());
+    if (is_access_changed) store_inherited_owner(*file.mutable_attributes(), access.local);
+    if (!is_same_access(former, get_access_attributes(file.attributes())) &&
+        reported_directories_.insert(directory).second) {
+      add_unrepeated_note(directory, "group_and_other_permissions_of_files");
+    }
+    co_return Status{};
+  }
+
   Task<Status> store_entry(pb::Entry entry, FileReader* reader, bool tries_own_path) {
     if (second_copy_ && entry.type() == pb::ENTRY_TYPE_DIRECTORY) co_return Status{};
     tries_own_path &= !sets_all_aside();
     if (tries_own_path) {
       CO_ASSIGN_OR_RETURN(const bool keeps_restrictions,
                           co_await prepare_directory(std::string(get_parent_path(entry.path()))));
-      if ((!keeps_restrictions || entry.sequence() <= exposed_sequence_) && entry.type() == pb::ENTRY_TYPE_FILE) {
-        const std::uint32_t mode = entry.attributes().mode();
-        restrict_to_owner(*entry.mutable_attributes());
-        const std::string directory(get_parent_path(entry.path()));
-        if (entry.attributes().mode() != mode && reported_directories_.insert(directory).second) {
-          add_unrepeated_note(directory, "group_and_other_permissions_of_files");
-        }
-      }
+      if (entry.type() == pb::ENTRY_TYPE_FILE) CO_RETURN_IF_ERROR(co_await protect_file(entry, keeps_restrictions));
     }
     CO_ASSIGN_OR_RETURN(std::string path, co_await target_.store_entry(entry, reader, tries_own_path));
     if (path == entry.path()) {
@@ -287,6 +300,7 @@ class HistoryMerge {
   pb::ReconcileDataset::Response& progress_;
   std::optional<SecondCopy> second_copy_;
   MergeTarget target_;
+  InheritedAccessReader inherited_access_{local_, primary_, dataset_path_};
   std::uint64_t common_sequence_ = 0;
   std::uint64_t exposed_sequence_ = 0;
   std::set<std::string> exposed_child_paths_;  // The exposed root directories of child datasets.

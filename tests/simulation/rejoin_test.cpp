@@ -60,6 +60,54 @@ class RejoinTest : public ReplicationFixture {
   std::vector<std::string> notes_;
 };
 
+// The parameter is a directory above a file without an owner, which has another owner at each site.
+class InheritedOwnerTest : public RejoinTest, public testing::WithParamInterface<const char*> {
+ protected:
+  void set_owner(Client& client, const std::string& path, std::uint32_t owner_id) {
+    pb::Attributes attributes;
+    attributes.set_user_id(owner_id);
+    attributes.set_group_id(owner_id);
+    ASSERT_TRUE(is_ok(run_task(client.set_attributes(path, attributes))));
+  }
+};
+
+TEST_P(InheritedOwnerTest, RejoinDoesNotGiveTheFileToTheOwnerAtThePeer) {
+  ASSERT_TRUE(is_ok(run_task(primary_->make_directory("/b/p/d/s", true))));
+  set_owner(*primary_, GetParam(), 8);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  set_owner(*primary_, GetParam(), 7);
+  put_file("/b/p/d/s/late", 1000);
+  promote_north();
+  ASSERT_TRUE(is_ok(rejoin_primary()));
+  const pb::Attributes attributes = require_value(run_task(north_->look_up_local_entry("/b/p/d/s/late"))).attributes();
+  EXPECT_EQ(attributes.mode(), 0600U);
+  EXPECT_EQ(attributes.user_id(), 7U);
+  EXPECT_EQ(attributes.group_id(), 7U);
+}
+
+TEST_P(InheritedOwnerTest, ReconciliationDoesNotGiveTheFileToTheOwnerAtThePrimary) {
+  ASSERT_TRUE(is_ok(run_task(primary_->make_directory("/b/p/d/s", true))));
+  set_owner(*primary_, GetParam(), 8);
+  wait_until_remote_safe("/");
+  const std::function<void()> roll_back_primary = take_snapshot(cluster_.get_primary());
+  set_owner(*primary_, GetParam(), 7);
+  put_file("/b/p/d/s/late", 1000);
+  wait_until_remote_safe("/");
+  roll_back_primary();
+  world_.run_for(30s);
+  for (const std::string& path : require_value(run_task(plan_reconciliation(*north_, "/")))) {
+    ASSERT_TRUE(is_ok(run_task(run_reconciliation(*north_, path, [](const auto&) {})))) << path;
+  }
+  const pb::Entry entry = require_value(run_task(primary_->look_up_local_entry("/b/p/d/s/late")));
+  EXPECT_EQ(entry.attributes().mode(), 0600U);
+  ASSERT_TRUE(entry.attributes().has_user_id());
+  // The entry of a dataset's root is replaced before the merge of that dataset.
+  EXPECT_EQ(entry.attributes().user_id(), std::string_view(GetParam()) == "/b/p/d/s" ? 7U : 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(AtEachDepth, InheritedOwnerTest, testing::Values("/b/p/d/s", "/b/p/d", "/b/p"));
+
 // North is promoted after /b/p was reconciled, and before /b/p/d was.
 class InterruptedReconciliationTest : public RejoinTest {
  protected:
