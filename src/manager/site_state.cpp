@@ -277,7 +277,7 @@ SiteUsage SiteState::compute_usage() const {
     if (has_chunk_devices(report.load)) ++writable_server_count;
   }
   const pb::SiteSettings& settings = view_.get_settings();
-  SiteUsage usage{compute_site_usage(flash_spaces, settings), compute_site_usage(capacity_spaces, settings)};
+  SiteUsage usage{compute_site_usage(flash_spaces, view_), compute_site_usage(capacity_spaces, view_)};
   usage.unreadable_backlog_bytes = unreadable_backlog_bytes_;
   const auto peer_report = usage.unreadable_backlog_bytes.extract(kDivergedBacklogName);
   bool has_diverged_dataset = false;

@@ -28,7 +28,7 @@ using ExtentItems = std::span<const pb::ListSegmentExtents::Item* const>;
 TierUsage get_site_usage(const ClusterView& view, TierSpace (*get_space)(const pb::ServerLoad&)) {
   std::vector<TierSpace> spaces;
   for (const pb::ServerLoad* load : list_live_server_loads(view)) spaces.push_back(get_space(*load));
-  return compute_site_usage(spaces, view.get_settings());
+  return compute_site_usage(spaces, view);
 }
 
 // Reads the rows as one file, so that adjacent rows share their disk reads and every cell is verified (I3).

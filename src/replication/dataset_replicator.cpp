@@ -45,7 +45,7 @@ Task<bool> has_capacity_for_purged_files(ReplicationResources resources, std::ui
   const ClusterView& view = resources.view;
   std::vector<TierSpace> spaces;
   for (const pb::ServerLoad* load : list_live_server_loads(view)) spaces.push_back(get_capacity_space(*load));
-  const TierUsage usage = compute_site_usage(spaces, view.get_settings());
+  const TierUsage usage = compute_site_usage(spaces, view);
   co_return usage.size_bytes == 0 ||
       2 * static_cast<double>(backlog_bytes) <= (kCapacityPolicy.refusal_level - usage.level) * usage.size_bytes;
 }

@@ -6,6 +6,7 @@
 
 #include "manager/admission/tier_levels.h"
 #include "support/server_fixture.h"
+#include "support/test_racks.h"
 
 namespace paldera {
 namespace {
@@ -71,13 +72,31 @@ TEST(RateDivision, KeepsGuaranteesWhileTheLevelOfATierIsLowered) {
   EXPECT_NEAR(division.compute_share(greedy), 2.5, 1e-9);
 }
 
+std::vector<TierSpace> make_empty_spaces(std::uint32_t server_count) {
+  std::vector<TierSpace> spaces;
+  for (std::uint32_t id = 1; id <= server_count; ++id)
+    spaces.push_back({.total_bytes = 100, .server_id = ServerId{id}});
+  return spaces;
+}
+
 TEST(SiteUsage, LevelIsHighWhenTooFewServersHaveRoom) {
-  const pb::SiteSettings settings = make_test_cluster_map(8).settings();
-  std::vector<TierSpace> spaces(8, {0, 100});
+  const ClusterView view(make_test_cluster_map(8));
+  std::vector<TierSpace> spaces = make_empty_spaces(8);
   spaces[0].used_bytes = spaces[1].used_bytes = 100;
-  EXPECT_DOUBLE_EQ(compute_site_usage(spaces, settings).level, 0.25);
+  EXPECT_DOUBLE_EQ(compute_site_usage(spaces, view).level, 0.25);
   spaces[2].used_bytes = 90;
-  EXPECT_DOUBLE_EQ(compute_site_usage(spaces, settings).level, 0.9);
+  EXPECT_DOUBLE_EQ(compute_site_usage(spaces, view).level, 0.9);
+}
+
+TEST(SiteUsage, LevelIsHighWhenAHostThatEverySegmentNeedsIsFull) {
+  pb::ClusterMap map = make_test_cluster_map(12);
+  assign_server_groups(*map.mutable_settings()->mutable_hosts(), 12, 2);
+  const ClusterView view(map);
+  std::vector<TierSpace> spaces = make_empty_spaces(12);
+  spaces[0].used_bytes = spaces[2].used_bytes = spaces[4].used_bytes = 100;
+  EXPECT_DOUBLE_EQ(compute_site_usage(spaces, view).level, 0.25);
+  spaces[1].used_bytes = 90;
+  EXPECT_DOUBLE_EQ(compute_site_usage(spaces, view).level, 0.9);
 }
 
 }  // namespace
