@@ -6,6 +6,6 @@
 
 **Cause:** the check for foreign certificates compared only paths.
 
-**Fix:** a renewal and each step of `rotate ca` replace only a certificate that the deployment's present or next authority has issued, and otherwise fail before they write. A gateway certificate at another path is left alone, so the refusal has a remedy. The generated one names the hosts of `s3_endpoint`.
+**Fix:** a renewal and each step of `rotate ca` replace only a certificate that the deployment's present or next authority has issued under this program's common name, and otherwise fail before they write. The first fix compared only the issuer, and a second independent test lost the keys again after making `ca.crt` the operator's own authority. A gateway certificate at another path is left alone, so the refusal has a remedy. The generated one names the hosts of `s3_endpoint`.
 
 **Tests:** `RotationTest` and `ForeignCertificateTest` in `src/devcluster`.

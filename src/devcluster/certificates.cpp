@@ -7,6 +7,7 @@
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
+#include <array>
 #include <memory>
 
 namespace paldera {
@@ -115,6 +116,14 @@ bool is_certificate_issued_by(const std::string& certificate, const std::string&
   const CertificatePointer subject = read_certificate(certificate);
   const CertificatePointer issuer = read_certificate(authority_certificate);
   return subject && issuer && X509_check_issued(issuer.get(), subject.get()) == X509_V_OK;
+}
+
+std::string get_common_name(const std::string& certificate) {
+  const CertificatePointer subject = read_certificate(certificate);
+  std::array<char, 256> name{};
+  if (subject)
+    X509_NAME_get_text_by_NID(X509_get_subject_name(subject.get()), NID_commonName, name.data(), name.size());
+  return name.data();
 }
 
 std::string generate_random_hex(std::size_t size_bytes) {

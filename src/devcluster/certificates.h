@@ -21,6 +21,8 @@ Result<CertifiedKey> issue_certificate(const CertifiedKey& authority, const std:
                                        const std::vector<std::string>& hosts, CertificateUse use);
 // Both are PEM text, of which the first certificate counts.
 bool is_certificate_issued_by(const std::string& certificate, const std::string& authority_certificate);
+// Of the subject of the first certificate in PEM text. Empty if there is none.
+std::string get_common_name(const std::string& certificate);
 // Hexadecimal text of `size_bytes` cryptographically random bytes.
 std::string generate_random_hex(std::size_t size_bytes);
 

@@ -100,11 +100,11 @@ Status write_host_certificates(const path& secrets_directory, const CertifiedKey
   if (includes_gateways) {
     ASSIGN_OR_RETURN(const std::vector<std::string> gateway_hosts, add_endpoint_hosts(hosts, sites));
     ASSIGN_OR_RETURN(const CertifiedKey s3,
-                     issue_certificate(authority, "Paldera S3", gateway_hosts, CertificateUse::kServer));
+                     issue_certificate(authority, kGatewayCommonName, gateway_hosts, CertificateUse::kServer));
     RETURN_IF_ERROR(write_certified_key(secrets_directory / "s3", s3));
   }
   ASSIGN_OR_RETURN(const CertifiedKey server,
-                   issue_certificate(authority, "Paldera server", hosts, CertificateUse::kServerAndClient));
+                   issue_certificate(authority, kServerCommonName, hosts, CertificateUse::kServerAndClient));
   return write_certified_key(secrets_directory / "server", server);
 }
 

@@ -21,6 +21,8 @@ std::filesystem::path get_admin_config_path(const std::filesystem::path& directo
 std::string generate_cluster_secret();
 // Writes STEM.crt and STEM.key.
 Status write_certified_key(const std::filesystem::path& stem, const CertifiedKey& certified_key);
+inline constexpr const char* kServerCommonName = "Paldera server";
+inline constexpr const char* kGatewayCommonName = "Paldera S3";
 // Issues the servers' certificate, and with `includes_gateways` also theirs, for the hosts of `sites`.
 Status write_host_certificates(const std::filesystem::path& secrets_directory, const CertifiedKey& authority,
                                const std::vector<SiteConfig>& sites, bool includes_gateways);

@@ -47,14 +47,18 @@ bool uses_generated_gateway_path(const Deployment& deployment) {
   });
 }
 
-Status check_generated_issuer(const Deployment& deployment, std::string_view name, std::string_view advice) {
+// The name matters too, because ca.crt may have become the operator's own authority.
+Status check_generated_issuer(const Deployment& deployment, std::string_view name, std::string_view common_name,
+                              std::string_view advice) {
   const path certificate_path = deployment.directory / "secrets" / name;
   ASSIGN_OR_RETURN(const std::string certificate, read_host_file(certificate_path));
   for (const char* stem : {kAuthorityStem, kNextAuthorityStem}) {
     const Result<std::string> authority = read_host_file((deployment.directory / stem).string() + ".crt");
-    if (authority.is_ok() && is_certificate_issued_by(certificate, *authority)) return {};
+    if (authority.is_ok() && get_common_name(certificate) == common_name &&
+        is_certificate_issued_by(certificate, *authority))
+      return {};
   }
-  return make_error(ErrorCode::kConflict, "{} is from another authority, so it and its key are not replaced; {}",
+  return make_error(ErrorCode::kConflict, "{} was not issued by this program, so it and its key are not replaced; {}",
                     certificate_path.string(), advice);
 }
 
@@ -69,9 +73,10 @@ Status check_generated_certificates(const Deployment& deployment) {
           site.settings.site_name(), configured_path.string(), (deployment.directory / "secrets" / name).string());
     }
   }
-  RETURN_IF_ERROR(check_generated_issuer(deployment, "server.crt", "replace the certificates manually"));
+  RETURN_IF_ERROR(
+      check_generated_issuer(deployment, "server.crt", kServerCommonName, "replace the certificates manually"));
   if (!uses_generated_gateway_path(deployment)) return {};
-  return check_generated_issuer(deployment, "s3.crt",
+  return check_generated_issuer(deployment, "s3.crt", kGatewayCommonName,
                                 "give both other names, and set s3_certificate_file and s3_private_key_file to those");
 }
 

@@ -33,8 +33,8 @@ class RotationTest : public testing::Test {
   }
 
   CertifiedKey write_foreign_certificate(const std::string& stem) const {
-    const CertifiedKey authority = require_value(generate_certificate_authority("Other CA"));
-    CertifiedKey certified_key = require_value(issue_certificate(authority, "Other", {"h"}, CertificateUse::kServer));
+    CertifiedKey certified_key =
+        require_value(issue_certificate(foreign_authority_, "Other", {"h"}, CertificateUse::kServer));
     EXPECT_TRUE(is_ok(write_certified_key(output_directory_ / "secrets" / stem, certified_key)));
     return certified_key;
   }
@@ -45,6 +45,7 @@ class RotationTest : public testing::Test {
     ASSERT_TRUE(is_ok(replace_host_file(path, text, FileAccess::kWorldReadable)));
   }
 
+  const CertifiedKey foreign_authority_ = require_value(generate_certificate_authority("Other CA"));
   TemporaryDirectory directory_;
   const std::filesystem::path output_directory_ = directory_.get_path() / "output";
 };
@@ -56,12 +57,19 @@ TEST_P(ForeignCertificateTest, RenewalAndActivationAreRefusedAndKeepTheKey) {
   const CertifiedKey foreign = write_foreign_certificate(GetParam());
   for (const Status& status : {renew_certificates(load_files()), apply_next_authority_step(load_files())}) {
     ASSERT_TRUE(has_error(status, ErrorCode::kConflict));
-    EXPECT_THAT(status.get_error().message, testing::HasSubstr(GetParam() + ".crt is from another authority"));
+    EXPECT_THAT(status.get_error().message, testing::HasSubstr(GetParam() + ".crt was not issued by this program"));
   }
   EXPECT_EQ(read_secret(GetParam() + ".key"), foreign.private_key);
 }
 
 INSTANTIATE_TEST_SUITE_P(Stems, ForeignCertificateTest, testing::Values("s3", "server"));
+
+TEST_F(RotationTest, RotationIsRefusedAfterAChangeToTheOperatorsAuthority) {
+  for (const char* stem : {"server", "s3"}) write_foreign_certificate(stem);
+  ASSERT_TRUE(is_ok(replace_host_file(output_directory_ / "secrets/ca.crt", foreign_authority_.certificate,
+                                      FileAccess::kWorldReadable)));
+  EXPECT_TRUE(has_error(apply_next_authority_step(load_files()), ErrorCode::kConflict));
+}
 
 TEST_F(RotationTest, GatewayCertificateOfAnotherNameIsLeftAloneInEveryStep) {
   const CertifiedKey foreign = write_foreign_certificate("public");
