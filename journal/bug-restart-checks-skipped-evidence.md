@@ -12,3 +12,5 @@ Found by an independent test, by a model that wrote none of the code.
 **Test.** `test_a_rolling_restart_stops_at_a_device_that_cannot_be_opened`, and `IncompleteReplica.RepeatedMaintenanceIsCheckedUnlessTheServerIsDown`.
 
 **Cost.** The maintenance of a running server cannot be extended while a new one would be refused.
+
+A second independent test interrupted the command while a server restarted without a disk. The repetition called that server unchanged and continued. It cannot know which devices had failed before, so it now stops once at any failed device of that server: `test_a_resumed_restart_stops_at_a_device_that_has_not_returned`.

@@ -155,7 +155,12 @@ class RollingRestart {
     CO_RETURN_IF_ERROR(co_await site_.wait_until(
         server.name() + " is back",
         [&] { return describe_recovery(server.name(), old_incarnation, voter_count, process); }, get_server_timeout()));
-    co_return co_await site_.activate_server(server, pb::SERVER_MODE_MAINTENANCE);
+    CO_RETURN_IF_ERROR(co_await site_.activate_server(server, pb::SERVER_MODE_MAINTENANCE));
+    // Only the interrupted command knew which devices had failed before.
+    CO_ASSIGN_OR_RETURN(const pb::ServerStatus restarted_server, co_await site_.fetch_server(server.name()));
+    pb::ServerStatus intact_server = restarted_server;
+    for (pb::DeviceStatus& device : *intact_server.mutable_devices()) device.mutable_info()->clear_is_failed();
+    co_return check_devices_returned(intact_server, restarted_server);
   }
 
   Task<Status> restart_server(std::string name) {

@@ -132,6 +132,14 @@ Task<Status> finish_directories(Session& session) {
 Task<Status> declare_primary_lost(Session& session, const SiteLossOptions& options) {
   Client& client = session.get_client();
   const pb::ClusterMap& map = client.get_view().get_map();
+  const std::string finish_warning =
+      "Datasets that only the lost primary had are absent afterwards, and their names can be used again.";
+  // The promoted site has a new replica already.
+  if (options.finishes_directories && map.role() == pb::SITE_ROLE_PRIMARY && map.has_lost_primary()) {
+    CO_RETURN_IF_ERROR(
+        co_await session.confirm_action("Finish the directories? " + finish_warning, options.is_confirmed));
+    co_return co_await finish_directories(session);
+  }
   if (map.role() != pb::SITE_ROLE_REPLICA && map.role() != pb::SITE_ROLE_PROMOTED) {
     co_return make_error(ErrorCode::kConflict, "site {} is not a replica: run this command at the surviving site",
                          map.settings().site_name());
@@ -139,17 +147,15 @@ Task<Status> declare_primary_lost(Session& session, const SiteLossOptions& optio
   const bool suspends_purges = map.role() == pb::SITE_ROLE_REPLICA || !map.has_resumed_purges();
   CO_RETURN_IF_ERROR(co_await session.confirm_action(
       fmt::format("Declare site {} lost? It is fenced, and its unreplicated files are missing until it rejoins.{}",
-                  map.peer().site_name(),
-                  options.finishes_directories
-                      ? " Datasets that only it had are absent afterwards, and their names can be used again."
-                      : ""),
+                  map.peer().site_name(), options.finishes_directories ? " " + finish_warning : ""),
       options.is_confirmed));
   co_await wait_for_earlier_lease(session);
   CO_ASSIGN_OR_RETURN(const auto response, co_await client.call_site<pb::DeclarePrimaryLost>({}));
   if (suspends_purges) {
-    print_notice(
-        "purges are suspended until 'admin resume-purges'. A deleted file may be the source of a move whose target "
-        "was lost; 'restore [-r] PATH' brings it back");
+    print_notice(fmt::format(
+        "purges are suspended until 'admin resume-purges', after which this site's retention={}s applies. A deleted "
+        "file may be the source of a move whose target was lost; 'restore [-r] PATH' brings it back",
+        to_seconds(Duration(client.get_settings().retention_ns()))));
   }
   CO_ASSIGN_OR_RETURN(const auto datasets, co_await list_surviving_datasets(client, response.map_version()));
   const Status entry_status = co_await restore_dataset_entries(session, datasets);

@@ -157,6 +157,23 @@ def test_a_rolling_restart_stops_at_a_device_that_cannot_be_opened(create_cluste
     assert {entry["mode"] for entry in cluster.get_status()["servers"]} == {"active"}
 
 
+def test_a_resumed_restart_stops_at_a_device_that_has_not_returned(create_cluster, tmp_path):
+    cluster = create_cluster("--sites", 1, *SITE)
+    server = cluster.get_servers()[5]
+    device, pipe = server.capacity_devices[0], tmp_path / "pipe"
+    os.mkfifo(pipe)
+    prepare_command_during_restart(cluster, server, f'mv "{device}" "{device}.moved"; timeout 120 cat "{pipe}"', False)
+    restart = cluster.start_command("admin", "restart", server.name)
+    wait_until(Path(f"{device}.moved").exists, "the server is starting")
+    restart.kill()
+    restart.wait(timeout=60)
+    pipe.write_bytes(b"")
+    wait_until(lambda: cluster.get_status()["failed_device_count"] == 1, "the server has reported its devices")
+    wait_until(lambda: get_server_status(cluster, server.name)["state"] == "up", "the server is up")
+    assert_refused(cluster, "restart", "--if-changed", server.name, cause=str(device))
+    cluster.run_command("admin", "restart", "--if-changed", server.name)
+
+
 def test_a_rolling_restart_waits_for_complete_replicas(create_cluster):
     cluster = create_cluster("--sites", 1, *SITE, "--repair-grace", "1h")
     server = cluster.get_servers()[5]
