@@ -18,11 +18,13 @@ Datasets replicate independently, and the mode of a proposal is an event of its 
 
 ## As built
 
-After fetching events, `find_access_dependency` reads each ancestor at North, and the same id at the primary, which walks the entry's versions back to North's. If the mode or owner has changed in them, the attempt publishes none of these events, gives up its slot and expedites the dataset that holds the entry.
+After fetching events, `check_ancestor_access` reads each ancestor at North, and the same id at the primary, which walks the entry's versions back to North's. If the mode or owner has changed in them, the attempt publishes none of these events, gives up its slot and expedites the dataset that holds the entry.
 
 No cycle of waits exists. The awaited event precedes the removal of its directory, which is the only event of that dataset that waits for anything below the directory, and every other wait of this kind is for a higher directory.
 
-The first version asked each ancestor's leader at the primary directly. Every dataset then needed the WAN port of the one server that leads `/`, and blocking it stopped all replication. The dataset's own leader now forwards the request within its site.
+An independent test broke the first version of this rule twice. Each attempt awaited the newest change, so a mode that alternated faster than the parent replicated held a file back for ever; `AccessWait` now keeps the changes and the dataset's position from the first attempt. And a diverged parent already had the awaited sequence number, so the attempts spun. Such a parent gets no events, so a dataset below it continues unless North's mode is wider, and is reported as held back otherwise.
+
+The first version also asked each ancestor's leader at the primary directly. Every dataset then needed the WAN port of the one server that leads `/`, and blocking it stopped all replication. The dataset's own leader now forwards the request within its site.
 
 ## Cost
 

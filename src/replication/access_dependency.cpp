@@ -1,7 +1,9 @@
 #include "replication/access_dependency.h"
 
 #include "base/path.h"
+#include "replication/dataset_positions.h"
 #include "topology/datasets.h"
+#include "topology/private_mode.h"
 
 namespace paldera {
 namespace {
@@ -27,10 +29,36 @@ Task<Result<std::optional<Dependency>>> find_directory_dependency(Client& local_
   request.set_directory_id(local.access().directory_id());
   request.set_known_sequence(local.access().version_sequence());
   CO_ASSIGN_OR_RETURN(const auto primary, co_await fetch_access(primary_client, dataset_path, request));
-  if (primary.change_sequence() == 0 || primary.access().creation_unix_ns() != local.access().creation_unix_ns()) {
+  const bool is_wider_here = loses_restrictions(primary.access().attributes(), local.access().attributes());
+  if (primary.access().creation_unix_ns() != local.access().creation_unix_ns() ||
+      (primary.change_sequence() == 0 && !is_wider_here)) {
     co_return std::nullopt;
   }
-  co_return Dependency{&local_client, std::string(get_parent_path(path)), primary.change_sequence()};
+  // A diverged dataset gets no events, and its sequence numbers are not the primary's.
+  const std::string parent_path(get_parent_path(path));
+  CO_ASSIGN_OR_RETURN(const pb::Dataset parent, co_await read_dataset(local_client, parent_path));
+  if (parent.is_diverged() && is_wider_here) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "'{}' is less restricted at this site until `paldera admin reconcile {}`", path, parent_path);
+  }
+  if (parent.is_diverged() || primary.change_sequence() == 0) co_return std::nullopt;
+  co_return Dependency{&local_client, parent_path, primary.change_sequence()};
+}
+
+Task<Result<std::vector<Dependency>>> list_access_dependencies(Client& local_client, Client& primary_client,
+                                                               std::string_view dataset_path) {
+  std::vector<Task<Result<std::optional<Dependency>>>> searches;
+  for (std::string_view path = dataset_path; path != "/"; path = get_parent_path(path)) {
+    searches.push_back(find_directory_dependency(local_client, primary_client, dataset_path, path));
+  }
+  std::vector<Dependency> dependencies;
+  for (const Result<std::optional<Dependency>>& result : co_await wait_for_all(std::move(searches))) {
+    // A site lacks the directory only during a reconciliation, or after a promotion has interrupted one.
+    if (result.has_error(ErrorCode::kNotFound)) continue;
+    CO_ASSIGN_OR_RETURN(const std::optional<Dependency> dependency, result);
+    if (dependency) dependencies.push_back(*dependency);
+  }
+  co_return dependencies;
 }
 
 }  // namespace
@@ -50,17 +78,27 @@ bool may_expose_entry(const pb::Event& event) {
   }
 }
 
-Task<Result<std::optional<Dependency>>> find_access_dependency(Client& local_client, Client& primary_client,
-                                                               std::string dataset_path) {
-  std::vector<Task<Result<std::optional<Dependency>>>> searches;
-  for (std::string_view path = dataset_path; path != "/"; path = get_parent_path(path)) {
-    searches.push_back(find_directory_dependency(local_client, primary_client, dataset_path, path));
+Task<Result<AccessVerdict>> check_ancestor_access(Client& local_client, Client& primary_client,
+                                                  std::string dataset_path, pb::Event last_event,
+                                                  std::optional<AccessWait>& wait) {
+  CO_ASSIGN_OR_RETURN(std::vector<Dependency> dependencies,
+                      co_await list_access_dependencies(local_client, primary_client, dataset_path));
+  if (dependencies.empty()) {
+    wait.reset();
+    co_return AccessVerdict{last_event.sequence()};
   }
-  for (Result<std::optional<Dependency>>& result : co_await wait_for_all(std::move(searches))) {
-    // A site lacks the directory only during a reconciliation, or after a promotion has interrupted one.
-    if (result.is_ok() ? result->has_value() : !result.has_error(ErrorCode::kNotFound)) co_return std::move(result);
+  AccessVerdict verdict{.dependency = dependencies.front()};
+  if (wait) {
+    for (const Dependency& dependency : wait->dependencies) {
+      CO_ASSIGN_OR_RETURN(const bool is_satisfied, co_await check_dependency(dependency));
+      if (!is_satisfied) co_return AccessVerdict{.dependency = dependency};
+    }
+    // The primary may have been rolled back meanwhile.
+    const Status status = co_await check_peer_has_event(primary_client, dataset_path, wait->last_event);
+    if (status.is_ok()) verdict.permitted_sequence = wait->last_event.sequence();
   }
-  co_return std::nullopt;
+  wait = AccessWait{std::move(last_event), std::move(dependencies)};
+  co_return verdict;
 }
 
 }  // namespace paldera

@@ -11,9 +11,22 @@ namespace paldera {
 // Whether `event` may give a user a name or bytes to read.
 bool may_expose_entry(const pb::Event& event);
 
-// An event that this site lacks, and that gave the dataset's root or one of its ancestors the mode or owner that it has
-// at the primary. Requires format 7 at both sites.
-Task<Result<std::optional<Dependency>>> find_access_dependency(Client& local_client, Client& primary_client,
-                                                               std::string dataset_path);
+// The changes of access that one dataset waits for. It outlives an attempt, so later changes do not extend the wait.
+struct AccessWait {
+  pb::Event last_event;  // The sequence number and digest of the dataset's last event before the changes were read.
+  std::vector<Dependency> dependencies;
+};
+
+struct AccessVerdict {
+  std::uint64_t permitted_sequence = 0;  // The events up to this one may be published.
+  std::optional<Dependency> dependency;  // Unset if that is all of them.
+};
+
+// Decides for the events up to `last_event`, which the primary had before this call, and updates `wait`. They may be
+// published once this site has the events that gave the dataset's root and its ancestors the mode and owner that they
+// have at the primary now. Requires format 7 at both sites.
+Task<Result<AccessVerdict>> check_ancestor_access(Client& local_client, Client& primary_client,
+                                                  std::string dataset_path, pb::Event last_event,
+                                                  std::optional<AccessWait>& wait);
 
 }  // namespace paldera

@@ -8,7 +8,6 @@
 #include "metadata/state/site_role_checks.h"
 #include "proto/monitoring.pb.h"
 #include "proto/purged_files.pb.h"
-#include "replication/access_dependency.h"
 #include "replication/dataset_positions.h"
 #include "rpc/conversions.h"
 #include "topology/datasets.h"
@@ -106,7 +105,7 @@ Task<Status> DatasetReplicator::replicate_dataset(SlotPolicy policy) {
   CO_RETURN_IF_ERROR(load_status);
   const ScopeExit cancel([this] { stages_.cancel_tasks(); });
   spawn_stage(fetch_events(policy));
-  spawn_stage(check_ancestors());
+  if (target_ == Target::kHistory) spawn_stage(check_ancestors(*policy.access_wait));
   spawn_stage(publish_events());
   spawn_stage(acknowledge_events());
   while (failure_.is_ok() && (has_remaining_events() || acknowledged_sequence_ != published_sequence_)) {
@@ -173,6 +172,8 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
     if (!std::exchange(has_checked_depth, true)) CO_RETURN_IF_ERROR(co_await policy.depth_status.take_value());
     has_caught_up_ = response.events().empty();
     if (has_caught_up_) break;
+    peer_last_event_.set_sequence(response.dataset().last_sequence());
+    peer_last_event_.set_digest(response.dataset().last_digest());
     if (response.layouts_size() != response.events_size()) {
       co_return make_error(ErrorCode::kInternal, "the primary sent {} layouts for {} events", response.layouts_size(),
                            response.events_size());
@@ -208,7 +209,7 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
       pending.ignores_dependency = ignores_dependency;
       require_ancestors(pending);
       // Attempts that end at this check must not fill the links with copies, which would delay the awaited event.
-      while (pending.needs_ancestors && protected_sequence_ == 0) co_await changed_.wait();
+      while (awaits_ancestors(pending) && (protected_sequence_ == 0 || access_dependency_)) co_await changed_.wait();
       if (const auto target = move_targets.find(pending.event.sequence()); target != move_targets.end()) {
         *pending.copy.publication.mutable_move_target() = target->second;
       }
@@ -313,22 +314,18 @@ void DatasetReplicator::require_ancestors(PendingEvent& pending) {
   changed_.notify_all();
 }
 
-// One check covers all events that were fetched before it, and overlaps the copies of their files.
-Task<Status> DatasetReplicator::check_ancestors() {
-  while (true) {
-    while (protected_sequence_ == exposing_sequence_) co_await changed_.wait();
-    const std::uint64_t sequence = exposing_sequence_;
-    CO_ASSIGN_OR_RETURN(
-        std::optional<Dependency> dependency,
-        co_await find_access_dependency(resources_.local_client, resources_.peer_client, dataset_path_));
-    if (dependency) {
-      dependency_ = std::move(dependency);
-      lacks_ancestor_access_ = true;
-      co_return Status{};
-    }
-    protected_sequence_ = sequence;
+// One check covers all events that the primary had at the last fetch, and overlaps the copies of their files.
+Task<Status> DatasetReplicator::check_ancestors(std::optional<AccessWait>& wait) {
+  while (!access_dependency_) {
+    while (protected_sequence_ >= exposing_sequence_) co_await changed_.wait();
+    CO_ASSIGN_OR_RETURN(AccessVerdict verdict,
+                        co_await check_ancestor_access(resources_.local_client, resources_.peer_client, dataset_path_,
+                                                       peer_last_event_, wait));
+    protected_sequence_ = std::max(protected_sequence_, verdict.permitted_sequence);
+    access_dependency_ = std::move(verdict.dependency);
     changed_.notify_all();
   }
+  co_return Status{};
 }
 
 bool DatasetReplicator::awaits_ancestors(const PendingEvent& pending) const {
@@ -342,7 +339,7 @@ bool DatasetReplicator::is_publishable(const PendingEvent& pending) const {
 // Whether this attempt can publish more events.
 bool DatasetReplicator::has_remaining_events() const {
   if (pending_events_.empty()) return !has_fetched_all_;
-  return !lacks_ancestor_access_ || !awaits_ancestors(pending_events_.front());
+  return !access_dependency_ || !awaits_ancestors(pending_events_.front());
 }
 
 // Sends one ordered batch at a time. The shard refuses any event that does not follow its last one.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "replication/access_dependency.h"
 #include "replication/dependency.h"
 #include "replication/file_copier.h"
 #include "replication/move_target_finder.h"
@@ -19,7 +20,8 @@ class DatasetReplicator {
     std::function<bool(std::uint64_t fetched_sequence)> should_yield;
     std::function<bool()> may_idle;  // Whether to wait for further events when there are none.
     Promise<Status> depth_status;    // Nothing is copied or published before both sites have the same dataset depth.
-    std::optional<Checksum> waived_digest;  // Of an event whose dependency is ignored.
+    std::optional<Checksum> waived_digest;             // Of an event whose dependency is ignored.
+    std::optional<AccessWait>* access_wait = nullptr;  // Required for Target::kHistory.
   };
 
   enum class Target {
@@ -36,7 +38,7 @@ class DatasetReplicator {
   // Returns when the dataset has caught up and stayed idle. If it should yield, or its next event depends on one of
   // another dataset that is not published, returns after the events in progress.
   Task<Status> replicate_dataset(SlotPolicy policy);
-  const std::optional<Dependency>& get_dependency() const { return dependency_; }
+  const std::optional<Dependency>& get_dependency() const { return dependency_ ? dependency_ : access_dependency_; }
   bool has_unacknowledged_events() const { return acknowledged_sequence_ < published_sequence_; }
   // Whether the last fetch found no further event.
   bool has_caught_up() const { return has_caught_up_; }
@@ -67,7 +69,7 @@ class DatasetReplicator {
   bool has_format_at_both_sites(std::uint32_t format_version) const;
   void add_missing_file(PendingEvent& pending);
   void require_ancestors(PendingEvent& pending);
-  Task<Status> check_ancestors();
+  Task<Status> check_ancestors(std::optional<AccessWait>& wait);
   bool awaits_ancestors(const PendingEvent& pending) const;
   bool has_remaining_events() const;
   bool is_publishable(const PendingEvent& pending) const;
@@ -86,9 +88,10 @@ class DatasetReplicator {
   std::uint64_t published_sequence_ = 0;
   Checksum published_digest_ = 0;
   std::uint64_t acknowledged_sequence_ = 0;
-  std::uint64_t exposing_sequence_ = 0;   // Of the last fetched event that needs the ancestors' access.
-  std::uint64_t protected_sequence_ = 0;  // This site had that access after this event was fetched.
-  bool lacks_ancestor_access_ = false;
+  std::uint64_t exposing_sequence_ = 0;          // Of the last fetched event that needs the ancestors' access.
+  std::uint64_t protected_sequence_ = 0;         // This site had that access after this event was fetched.
+  pb::Event peer_last_event_;                    // Its sequence number and digest, at the last fetch.
+  std::optional<Dependency> access_dependency_;  // Of the events after protected_sequence_.
   // Up to published_sequence_, a superset of the dataset's missing files, unless may_have_unlisted_files_ is set.
   std::vector<std::uint64_t> missing_file_ids_;
   bool may_have_unlisted_files_ = false;

@@ -87,6 +87,41 @@ TEST_F(AccessDependencyTest, FileOfARemovedDatasetGetsTheLastModeOfItsAncestors)
   wait_until_remote_safe("/");
 }
 
+TEST_F(AccessDependencyTest, LaterChangesOfModeDoNotExtendTheWait) {
+  start_with_mode(0755);
+  const auto get_path = [](int index) { return fmt::format("/b/log{}", index); };
+  constexpr int kBacklogCount = 10;
+  for (int index = 0; index < 6 * kBacklogCount; ++index) {
+    put_file(get_path(index), 200'000);
+    change_mode("/b/p", index % 2 == 0 ? 0555 : 0755);
+    if (index == kBacklogCount) put_file(kNewFile, 1000);
+    if (index >= kBacklogCount) wait_for_north(get_path(index - kBacklogCount));
+  }
+  EXPECT_TRUE(is_at_north(kNewFile));
+}
+
+TEST_F(AccessDependencyTest, RestrictionInADivergedParentHoldsBackOnlyTheDatasetsBelowIt) {
+  put_file("/b/q/d/first", 1000);
+  start_with_mode(0755);
+  const std::function<void()> roll_back_primary = take_snapshot(cluster_.get_primary());
+  for (const char* path : {"/b/a", "/b/b", "/b/c"}) put_file(path, 1000);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  roll_back_primary();
+  change_mode("/b/p", 0700);
+  change_mode("/b/q", 0775);
+  cluster_.set_wan_cut(false);
+  SimulatedSite& north = cluster_.get_north();
+  ASSERT_TRUE(cluster_.wait_for_status(north, [](const auto& status) { return status.diverged_dataset_count() > 0; }));
+  put_file(kNewFile, 1000);
+  put_file("/b/q/d/new", 1000);
+  wait_for_north("/b/q/d/new");
+  EXPECT_TRUE(cluster_.wait_for_status(north, [](const auto& status) {
+    return std::ranges::count(status.held_back_datasets(), "/b/p/d", &pb::HeldBackDataset::path) == 1;
+  }));
+  EXPECT_FALSE(is_at_north(kNewFile));
+}
+
 TEST_F(AccessDependencyTest, WaitingDatasetsLeaveASlotForTheirAncestor) {
   start_with_mode(0755);
   const std::uint32_t dataset_count = 80 * primary_->get_settings().shard_count();

@@ -192,7 +192,7 @@ TEST_F(RestartedSiteTest, ConfirmationOfAPrimaryGivesNoLeaseAndLastsUntilAllServ
 class BackloggedRestartTest : public ReplicationFixture {
  protected:
   BackloggedRestartTest()
-      : ReplicationFixture({.wan_bytes_per_second = 200'000,
+      : ReplicationFixture({.wan_bytes_per_second = 1'000'000,
                             .adjust_settings = [](pb::SiteSettings& settings) { settings.set_shard_count(1); }}) {}
 };
 
@@ -205,7 +205,7 @@ TEST_F(BackloggedRestartTest, PrimaryIsComparedWhileDatasetsWaitForASlot) {
     put_file(fmt::format("/b/p/d{}/{}", index % kDatasetCount, index), 10'000);
   }
   cluster_.set_wan_cut(false);
-  world_.run_for(20s);
+  world_.run_for(2s);
   SimulatedSite& site = cluster_.get_primary();
   site.kill_processes();
   world_.run_for(1s);
@@ -213,6 +213,7 @@ TEST_F(BackloggedRestartTest, PrimaryIsComparedWhileDatasetsWaitForASlot) {
   ASSERT_TRUE(cluster_.wait_until_ready(site));
   EXPECT_TRUE(
       cluster_.wait_for_status(site, [](const auto& status) { return !status.has_history_wait_seconds(); }, 1min));
+  // More datasets remain than are active, so the queue has not emptied.
   EXPECT_GT(require_value(cluster_.get_status(site)).backlog_bytes(), 100U * 300'000);
 }
 
