@@ -22,7 +22,9 @@ After fetching events, `check_ancestor_access` reads each ancestor at North, and
 
 No cycle of waits exists. The awaited event precedes the removal of its directory, which is the only event of that dataset that waits for anything below the directory, and every other wait of this kind is for a higher directory.
 
-An independent test broke the first version of this rule twice. Each attempt awaited the newest change, so a mode that alternated faster than the parent replicated held a file back for ever; `AccessWait` now keeps the changes and the dataset's position from the first attempt. And a diverged parent already had the awaited sequence number, so the attempts spun. Such a parent gets no events, so a dataset below it continues unless North's mode is wider, and is reported as held back otherwise.
+An independent test broke the first version of this rule. Each attempt awaited the newest change, so a mode that alternated faster than the parent replicated held a file back for ever; `AccessWait` now keeps the changes and the dataset's position from the first attempt. And a diverged parent already had the awaited sequence number, so the attempts spun. Such a parent gets no events, so a dataset below it continues unless North's mode is wider, and is reported as held back otherwise. That must not depend on the mark of the divergence, which can come later than the file.
+
+The same test deadlocked a full North: a purged file waited for a `chmod`, which waited for the space that the purge would free. A file that is published without its bytes for that reason no longer waits.
 
 The first version also asked each ancestor's leader at the primary directly. Every dataset then needed the WAN port of the one server that leads `/`, and blocking it stopped all replication. The dataset's own leader now forwards the request within its site.
 

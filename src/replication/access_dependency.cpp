@@ -34,15 +34,16 @@ Task<Result<std::optional<Dependency>>> find_directory_dependency(Client& local_
       (primary.change_sequence() == 0 && !is_wider_here)) {
     co_return std::nullopt;
   }
-  // A diverged dataset gets no events, and its sequence numbers are not the primary's.
   const std::string parent_path(get_parent_path(path));
   CO_ASSIGN_OR_RETURN(const pb::Dataset parent, co_await read_dataset(local_client, parent_path));
-  if (parent.is_diverged() && is_wider_here) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "'{}' is less restricted at this site until `paldera admin reconcile {}`", path, parent_path);
+  if (!parent.is_diverged() && parent.last_sequence() < primary.change_sequence()) {
+    co_return Dependency{&local_client, parent_path, primary.change_sequence()};
   }
-  if (parent.is_diverged() || primary.change_sequence() == 0) co_return std::nullopt;
-  co_return Dependency{&local_client, parent_path, primary.change_sequence()};
+  // Either the change has just arrived, or the parent has another history here, which may not be marked yet.
+  CO_ASSIGN_OR_RETURN(const auto current, co_await fetch_access(local_client, parent_path, request));
+  if (!loses_restrictions(primary.access().attributes(), current.access().attributes())) co_return std::nullopt;
+  co_return make_error(ErrorCode::kUnavailable,
+                       "'{}' is less restricted at this site until `paldera admin reconcile {}`", path, parent_path);
 }
 
 Task<Result<std::vector<Dependency>>> list_access_dependencies(Client& local_client, Client& primary_client,

@@ -207,13 +207,14 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
       }
       PendingEvent& pending = pending_events_.emplace_back(PendingEvent{std::move(*response.mutable_events(index))});
       pending.ignores_dependency = ignores_dependency;
-      require_ancestors(pending);
+      const bool skips_content = skips_purged_files && response.layouts(index).is_purged();
+      // A skipped file exposes no bytes, and the awaited event may need the space that the purges after it free.
+      if (!skips_content) require_ancestors(pending);
       // Attempts that end at this check must not fill the links with copies, which would delay the awaited event.
       while (awaits_ancestors(pending) && (protected_sequence_ == 0 || access_dependency_)) co_await changed_.wait();
       if (const auto target = move_targets.find(pending.event.sequence()); target != move_targets.end()) {
         *pending.copy.publication.mutable_move_target() = target->second;
       }
-      const bool skips_content = skips_purged_files && response.layouts(index).is_purged();
       const bool reuses_content = reusable_sequences.contains(pending.event.sequence());
       pending.copy.publication.set_reuses_content(reuses_content);
       pending.has_peer_content = has_stored_content(response.layouts(index));

@@ -9,7 +9,7 @@ constexpr const char* kNewFile = "/b/p/d/new";
 // The files in /b delay the events of the entry of /b/p by tens of seconds.
 class AccessDependencyTest : public ReplicationFixture {
  protected:
-  AccessDependencyTest() : ReplicationFixture({.wan_bytes_per_second = kLinkRate}) {}
+  AccessDependencyTest() : ReplicationFixture({.disk_size_bytes = 32 * kMiB, .wan_bytes_per_second = kLinkRate}) {}
 
   void start_with_mode(std::uint32_t mode) {
     put_file("/b/p/d/first", 1000);
@@ -105,21 +105,43 @@ TEST_F(AccessDependencyTest, RestrictionInADivergedParentHoldsBackOnlyTheDataset
   start_with_mode(0755);
   const std::function<void()> roll_back_primary = take_snapshot(cluster_.get_primary());
   for (const char* path : {"/b/a", "/b/b", "/b/c"}) put_file(path, 1000);
+  change_mode("/b/p", 0755);
   wait_until_remote_safe("/");
   cluster_.set_wan_cut(true);
   roll_back_primary();
   change_mode("/b/p", 0700);
   change_mode("/b/q", 0775);
-  cluster_.set_wan_cut(false);
-  SimulatedSite& north = cluster_.get_north();
-  ASSERT_TRUE(cluster_.wait_for_status(north, [](const auto& status) { return status.diverged_dataset_count() > 0; }));
   put_file(kNewFile, 1000);
   put_file("/b/q/d/new", 1000);
+  cluster_.set_wan_cut(false);
+  SimulatedSite& north = cluster_.get_north();
   wait_for_north("/b/q/d/new");
   EXPECT_TRUE(cluster_.wait_for_status(north, [](const auto& status) {
     return std::ranges::count(status.held_back_datasets(), "/b/p/d", &pb::HeldBackDataset::path) == 1;
   }));
   EXPECT_FALSE(is_at_north(kNewFile));
+}
+
+// The purged files would take over half of North's free space, so it skips their bytes.
+TEST_F(AccessDependencyTest, SkippedFilesDoNotDelayTheirPurges) {
+  start_with_mode(0755);
+  cluster_.set_wan_cut(true);
+  put_file("/b/large", 20'000'000);
+  change_mode("/b/p", 0700);
+  for (int index = 0; index < 25; ++index) {
+    const std::string path = fmt::format("/b/p/d/{}", index);
+    put_file(path, 4'000'000);
+    ASSERT_TRUE(is_ok(run_task(primary_->delete_file(path))));
+  }
+  pb::Mutation purge;
+  purge.set_dataset_path("/b/p/d");
+  purge.mutable_purge_files()->set_path("/b/p/d");
+  ASSERT_TRUE(is_ok(run_task(primary_->apply_mutation(purge))));
+  const std::uint64_t last_sequence = require_value(run_task(read_dataset(*primary_, "/b/p/d"))).last_sequence();
+  cluster_.set_wan_cut(false);
+  world_.run_for(40s);
+  EXPECT_EQ(require_value(run_task(read_dataset(*north_, "/b/p/d"))).last_sequence(), last_sequence);
+  EXPECT_FALSE(is_at_north("/b/large"));
 }
 
 TEST_F(AccessDependencyTest, WaitingDatasetsLeaveASlotForTheirAncestor) {
