@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/checksum.h"
 #include "base/log.h"
@@ -26,9 +27,20 @@ constexpr Duration kMinReloadInterval = 50ms;
 constexpr const char* kBarrierKey = "etcd/commit_barrier";
 constexpr Duration kRetryDelay = 50ms;
 constexpr int kAttemptTimeoutFactor = 4;  // In multiples of the failure timeout.
+constexpr std::string_view kAlphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567";
+constexpr std::size_t kBucketCount = 128;
+
+// By the first two random characters, so that a sorted listing completes one bucket after another.
+std::size_t get_bucket_index(std::string_view access_key) {
+  std::size_t prefix = 0;
+  for (const std::size_t index : {2, 3}) {
+    const std::size_t digit = index < access_key.size() ? kAlphabet.find(access_key[index]) : 0;
+    prefix = prefix * kAlphabet.size() + digit % kAlphabet.size();
+  }
+  return prefix * kBucketCount / (kAlphabet.size() * kAlphabet.size());
+}
 
 std::string generate_access_key(Random& random) {
-  constexpr std::string_view kAlphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567";
   constexpr std::size_t kAccessKeyLength = 20;
   std::string access_key = "PK";
   while (access_key.size() < kAccessKeyLength) access_key += kAlphabet[random.generate_below(kAlphabet.size())];
@@ -82,6 +94,17 @@ KeyStore::KeyStore(Runtime runtime, ClusterView& view, KeyRing& key_ring, RpcSer
       });
   rpc_server.register_method<pb::ListKeys>(
       Access::kAdmin, [this](CallContext& call, const auto& request) { return list_keys(request, call.deadline); });
+  rpc_server.register_method<pb::ListDifferingKeys>(Access::kServer, [this](CallContext& call, const auto& request) {
+    return list_differing_keys(request, call.deadline);
+  });
+  rpc_server.register_method<pb::ReloadKeys>(
+      Access::kServer, [this](CallContext&, pb::ReloadKeys::Request request) -> Task<Result<pb::ReloadKeys::Response>> {
+        CO_RETURN_IF_ERROR(co_await wait_for_reload());
+        const std::vector<std::uint64_t> digests = compute_bucket_digests(request.is_revoked_only());
+        pb::ReloadKeys::Response response;
+        response.mutable_bucket_digests()->Assign(digests.begin(), digests.end());
+        co_return response;
+      });
 }
 
 Deadline KeyStore::get_attempt_deadline() const {
@@ -121,12 +144,19 @@ Task<Status> KeyStore::reload_keys(Deadline deadline) {
 }
 
 // A record changes only by its revocation.
-std::uint64_t KeyStore::compute_digest() const {
-  std::uint64_t digest = 0;
+std::vector<std::uint64_t> KeyStore::compute_bucket_digests(bool is_revoked_only) const {
+  std::vector<std::uint64_t> digests(kBucketCount);
   for (const auto& [access_key, record] : records_) {
-    digest += SeededRandom(compute_checksum(as_byte_span(access_key)) + record.key.is_revoked()).generate_uint64();
+    if (is_revoked_only && !record.key.is_revoked()) continue;
+    digests[get_bucket_index(access_key)] +=
+        SeededRandom(compute_checksum(as_byte_span(access_key)) + record.key.is_revoked()).generate_uint64();
   }
-  return digest;
+  return digests;
+}
+
+std::uint64_t KeyStore::compute_digest() const {
+  const std::vector<std::uint64_t> digests = compute_bucket_digests(/*is_revoked_only=*/false);
+  return std::reduce(digests.begin(), digests.end());
 }
 
 void KeyStore::export_changes(std::int64_t known_revision, pb::SendHeartbeat::Response& response) const {
@@ -288,6 +318,30 @@ Task<Result<pb::ListKeys::Response>> KeyStore::list_keys(pb::ListKeys::Request r
     if (response.has_more()) break;
     *response.add_keys() = record->second.key;
     size_bytes += record->second.key.ByteSizeLong();
+  }
+  co_return response;
+}
+
+Task<Result<pb::ListDifferingKeys::Response>> KeyStore::list_differing_keys(pb::ListDifferingKeys::Request request,
+                                                                            Deadline deadline) {
+  if (request.bucket_digests_size() != kBucketCount) {
+    co_return make_error(ErrorCode::kInvalidArgument, "bucket_digests has {} values; expected {}",
+                         request.bucket_digests_size(), kBucketCount);
+  }
+  CO_RETURN_IF_ERROR(co_await reload_keys(deadline));
+  const std::vector<std::uint64_t> digests = compute_bucket_digests(request.is_revoked_only());
+  const std::size_t page_bytes = std::clamp<std::size_t>(request.page_bytes(), 1, kMaxKeyPageBytes);
+  pb::ListDifferingKeys::Response response;
+  std::size_t size_bytes = 0;
+  for (auto record = records_.upper_bound(request.start_after()); record != records_.end(); ++record) {
+    const pb::AccessKey& key = record->second.key;
+    const std::size_t index = get_bucket_index(record->first);
+    if (digests[index] == request.bucket_digests(static_cast<int>(index))) continue;
+    if (request.is_revoked_only() && !key.is_revoked()) continue;
+    response.set_has_more(size_bytes >= page_bytes);
+    if (response.has_more()) break;
+    *response.add_keys() = key;
+    size_bytes += key.ByteSizeLong();
   }
   co_return response;
 }

@@ -7,6 +7,7 @@
 #include "io/coordinator.h"
 #include "io/runtime.h"
 #include "manager/coalesced_operation.h"
+#include "proto/key_copy.pb.h"
 #include "proto/manager.pb.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
@@ -58,6 +59,9 @@ class KeyStore {
   Task<Result<pb::AccessKey>> find_key(std::string access_key, Deadline deadline);
   Task<Status> apply_revocation_at_servers(const pb::AccessKey& key, Deadline deadline);
   Task<Result<pb::ListKeys::Response>> list_keys(pb::ListKeys::Request request, Deadline deadline);
+  Task<Result<pb::ListDifferingKeys::Response>> list_differing_keys(pb::ListDifferingKeys::Request request,
+                                                                    Deadline deadline);
+  std::vector<std::uint64_t> compute_bucket_digests(bool is_revoked_only) const;
   Task<Status> reload_keys(Deadline deadline);
   // Stores `key` unless its record exists and `key` does not revoke it.
   Task<Status> store_key(pb::AccessKey key, Deadline deadline);

@@ -1,7 +1,6 @@
 #include "replication/peer_site_service.h"
 
 #include "base/log.h"
-#include "client/key_listing.h"
 #include "metadata/state/site_role_checks.h"
 #include "replication/depth_replication.h"
 #include "replication/link_shares.h"
@@ -12,7 +11,7 @@ namespace paldera {
 namespace {
 
 constexpr Duration kKeyCopyInterval = 2s;
-constexpr Duration kKeyCopyTimeout = 10s;
+constexpr Duration kProposalCopyTimeout = 10s;
 constexpr Duration kAlertInterval = 2s;
 // A shorter failure is usually a change of leader.
 constexpr double kMinAlertSeconds = 5;
@@ -30,6 +29,7 @@ PeerSiteService::PeerSiteService(Runtime runtime, ServerId server_id, ClusterVie
       manager_service_(manager_service),
       proposal_service_(proposal_service),
       clients_(runtime, server_id, view, key_ring),
+      key_copier_(runtime.clock, server_id, view, rpc_server, rpc_client, manager_service, clients_),
       handover_service_(runtime, view, rpc_server, rpc_client, manager_service, clients_,
                         [this] { return copy_keys_and_proposals(); }) {
   register_site_loss_methods(runtime.clock, view, rpc_server, manager_service, clients_, std::move(map_barrier),
@@ -112,8 +112,7 @@ Task<void> PeerSiteService::replicate_keys_and_proposals() {
   while (true) {
     // Either site creates and revokes keys, and a merge only adds keys and revocations.
     while (view_.get_map().role() == pb::SITE_ROLE_STANDALONE) co_await view_.get_map_change_condition().wait();
-    const Status status =
-        co_await run_with_deadline(clock, clock.get_deadline(kKeyCopyTimeout), copy_keys_and_proposals());
+    const Status status = co_await copy_keys_and_proposals();
     if (!status.is_ok() && !has_failed) {
       log_warning("cannot copy the access keys and proposal rules from the peer site: {}", status.get_error().message);
     }
@@ -134,17 +133,17 @@ Task<Status> PeerSiteService::revoke_key_at_peer(pb::AccessKey key) {
 
 Task<Status> PeerSiteService::copy_keys_and_proposals() {
   CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
-  CO_ASSIGN_OR_RETURN(std::vector<pb::AccessKey> keys,
-                      co_await list_all_keys(*peer_client, manager_service_.compute_key_digest()));
-  CO_RETURN_IF_ERROR(
-      co_await manager_service_.merge_keys(std::move(keys), runtime_.clock.get_deadline(kKeyCopyTimeout)));
+  CO_RETURN_IF_ERROR(co_await key_copier_.copy_all_keys());
   // Before format 3 the rules have no times, so only a replica can tell which site has the newer ones.
   const std::uint32_t format_version =
       std::min(view_.get_format_version(), peer_client->get_view().get_format_version());
   if (format_version < (view_.get_map().role() == pb::SITE_ROLE_REPLICA ? 2 : 3)) co_return Status{};
   CO_ASSIGN_OR_RETURN(const pb::ListProposals::Request request, co_await proposal_service_.make_copy_request());
-  CO_ASSIGN_OR_RETURN(pb::ListProposals::Response buckets, co_await peer_client->call_site<pb::ListProposals>(request));
-  co_return co_await proposal_service_.adopt_buckets(std::move(buckets), runtime_.clock.get_deadline(kKeyCopyTimeout));
+  CO_ASSIGN_OR_RETURN(pb::ListProposals::Response buckets,
+                      co_await run_with_deadline(runtime_.clock, runtime_.clock.get_deadline(kProposalCopyTimeout),
+                                                 peer_client->call_site<pb::ListProposals>(request)));
+  co_return co_await proposal_service_.adopt_buckets(std::move(buckets),
+                                                     runtime_.clock.get_deadline(kProposalCopyTimeout));
 }
 
 }  // namespace paldera

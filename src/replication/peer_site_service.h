@@ -3,6 +3,7 @@
 #include "io/runtime.h"
 #include "manager/proposal_service.h"
 #include "replication/handover_service.h"
+#include "replication/key_copier.h"
 #include "replication/site_loss.h"
 #include "rpc/rpc_server.h"
 #include "security/key_ring.h"
@@ -32,6 +33,7 @@ class PeerSiteService {
   ManagerService& manager_service_;
   ProposalService& proposal_service_;
   SiteClients clients_;
+  KeyCopier key_copier_;
   HandoverService handover_service_;
 };
 

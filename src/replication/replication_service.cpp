@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/scope_exit.h"
+#include "proto/key_copy.pb.h"
 #include "replication/copy_check.h"
 #include "replication/fenced_comparison.h"
 #include "replication/handover_check.h"
@@ -19,6 +20,7 @@ constexpr Duration kConnectRetryDelay = 500ms;
 constexpr Duration kFirstContactTimeout = 5s;
 constexpr Duration kReplicaContactTimeout = 30s;
 constexpr Duration kMismatchLogInterval = 10min;
+constexpr Duration kRevocationCopyTimeout = 30s;
 constexpr Duration kRestoreInterval = 10s;
 
 }  // namespace
@@ -51,6 +53,11 @@ ReplicationService::ReplicationService(Dependencies dependencies, ShardRouter& r
   metadata_service.get_shard_host().add_leader_task([this](const std::shared_ptr<ShardLeader>& leader) {
     return run_in_role(dependencies_.view, pb::SITE_ROLE_FENCED,
                        [this, shard_id = leader->get_shard_id()] { return serve_fenced_shard(shard_id); });
+  });
+  // Concurrently with the comparison, and before the replica's transfers fill the links.
+  metadata_service.get_shard_host().add_leader_task([this](const std::shared_ptr<ShardLeader>& leader) {
+    return run_in_role(dependencies_.view, pb::SITE_ROLE_PRIMARY,
+                       [this, shard_id = leader->get_shard_id()] { return wait_for_peer_revocations(shard_id); });
   });
   for (const pb::SiteRole role : {pb::SITE_ROLE_PRIMARY, pb::SITE_ROLE_REPLICA}) {
     tasks_.spawn_task(run_in_role(dependencies_.view, role, [this] { return restore_lost_segments(); }));
@@ -95,6 +102,7 @@ Result<ReplicaShard*> ReplicationService::find_replica_shard(ShardId shard_id) {
 Task<Status> ReplicationService::wait_for_replica_history(ShardId shard_id, Deadline deadline) {
   Clock& clock = dependencies_.runtime.clock;
   deadline = std::min(deadline, clock.get_deadline(dependencies_.view.get_failure_timeout()));
+  const bool is_key_current = read_statuses_.contains(shard_id) || compared_shards_.is_history_known(shard_id);
   while (!read_statuses_.contains(shard_id)) {
     if (!co_await clock.wait_for_notification(read_status_changed_, deadline)) {
       co_return make_error(ErrorCode::kUnavailable,
@@ -103,7 +111,10 @@ Task<Status> ReplicationService::wait_for_replica_history(ShardId shard_id, Dead
                            shard_id);
     }
   }
-  co_return read_statuses_.at(shard_id);
+  CO_RETURN_IF_ERROR(read_statuses_.at(shard_id));
+  if (is_key_current) co_return Status{};
+  // The caller's key was checked before the peer's revocations arrived. The client repeats the request.
+  co_return make_error(ErrorCode::kUnavailable, "shard {} was compared while the request waited", shard_id);
 }
 
 Status ReplicationService::check_primary_history(ShardId shard_id, RequestKind kind) {
@@ -127,7 +138,32 @@ std::optional<Duration> ReplicationService::get_history_wait(ShardId shard_id) {
 }
 
 void ReplicationService::record_comparison(ShardId shard_id) {
-  if (is_primary_site(dependencies_.view.get_map().role())) compared_shards_.add_shard(shard_id);
+  if (is_primary_site(dependencies_.view.get_map().role())) tasks_.spawn_task(add_primary_shard(shard_id));
+}
+
+Task<Status> ReplicationService::copy_peer_revocations(ShardId shard_id) {
+  if (compared_shards_.is_history_known(shard_id)) co_return Status{};
+  const pb::CopyPeerRevocations::Request request;
+  co_return to_status(co_await dependencies_.rpc_client.call_method<pb::CopyPeerRevocations>(
+      dependencies_.server_id, request, dependencies_.runtime.clock.get_deadline(kRevocationCopyTimeout)));
+}
+
+Task<void> ReplicationService::wait_for_peer_revocations(ShardId shard_id) {
+  while (is_primary_site(dependencies_.view.get_map().role())) {
+    const Status status = co_await copy_peer_revocations(shard_id);
+    if (status.is_ok()) co_return;
+    log_debug("shard {} lacks the revocations of the peer site: {}", shard_id, status.get_error().message);
+    co_await dependencies_.runtime.clock.sleep_for(kConnectRetryDelay);
+  }
+}
+
+Task<void> ReplicationService::add_primary_shard(ShardId shard_id) {
+  const std::uint32_t handover_serial = dependencies_.view.get_map().role_state().dataset_origin().serial();
+  co_await wait_for_peer_revocations(shard_id);
+  const pb::ClusterMap& map = dependencies_.view.get_map();
+  if (is_primary_site(map.role()) && map.role_state().dataset_origin().serial() == handover_serial) {
+    compared_shards_.add_shard(shard_id);
+  }
 }
 
 void ReplicationService::set_read_status(ShardId shard_id, Status status) {
@@ -188,6 +224,7 @@ Task<Status> ReplicationService::prepare_and_replicate_shard(ShardId shard_id) {
   replica_shards_[shard_id] = &shard;
   const ScopeExit unregister([&] { replica_shards_.erase(shard_id); });
   co_await shard.wait_for_takeover();
+  CO_RETURN_IF_ERROR(co_await copy_peer_revocations(shard_id));
   // This site may have been emptied or rolled back since it last led the shard, and nothing in it would show that.
   CO_RETURN_IF_ERROR(co_await shard.get_comparer().compare_shard());
   compared_shards_.add_shard(shard_id);

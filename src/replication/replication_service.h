@@ -50,6 +50,11 @@ class ReplicationService final : private HistoryGate {
   std::optional<Duration> get_history_wait(ShardId shard_id) override;
   LeaseState get_lease_state(ShardId shard_id) override { return replica_lease_.get_lease_state(shard_id); }
   void record_comparison(ShardId shard_id) override;
+  // A rollback also undoes revocations, so a shard counts as compared only after this has succeeded.
+  Task<Status> copy_peer_revocations(ShardId shard_id);
+  // Also returns when the site is no longer a primary.
+  Task<void> wait_for_peer_revocations(ShardId shard_id);
+  Task<void> add_primary_shard(ShardId shard_id);
   void set_read_status(ShardId shard_id, Status status);
   // For a shard whose comparison has failed or cannot start.
   void update_read_status(ShardId shard_id);
