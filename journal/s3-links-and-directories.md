@@ -53,7 +53,7 @@ So no object leaves a listing, and the guard stays for every key. What the objec
 | The link's own time | `rclone move --update` deletes an older source without an upload |
 | Time 0 (chosen) | Every upload replaces the link. But `rclone copy --max-age 1d` omits a new link and exits with 0, and `rclone delete --min-age 30d` deletes it. rclone reads one time for both purposes, so no answer serves both, and this one loses no file's bytes. `test_rclone_age_filter_omits_opaque_link.py` shows it |
 
-The size, `ETag` and MD5 derive from the object's path. A file has that size by an accident of 1 in 4,096, which matters only to clients that compare nothing else. Whether an object is opaque is one function of the key, the links and the target (`src/s3/opaque_objects.cpp`), so the listing and HEAD agree. A wait for remote safety follows every link, because waiting for more is safe.
+The `ETag`, the MD5 and [the size above the target's](bug-opaque-link-ends-early.md) derive from the object's path. A file has that size by an accident of 1 in 4,096, which matters only to clients that compare nothing else. Whether an object is opaque is one function of the key, the links and the target (`src/s3/opaque_objects.cpp`), so the listing and HEAD agree. A wait for remote safety follows every link, because waiting for more is safe.
 
 ### What the 50 cases missed
 
@@ -62,6 +62,18 @@ A larger matrix combined 20 arrangements of links with these clients, their opti
 Their recursive listings now record the aliases of opaque objects, and their next deletion of a target is refused. Refusing only that one keeps [other syncs](bug-link-guard-refuses-ordinary-updates.md) possible: they succeed when repeated, while this sync lists the link again. It costs a lookup for each key that these clients delete. The aws cli deletes while it lists, so a link on a later page comes too late (`test_aws_sync_deletes_target_of_link_on_later_page.py`). Only an index from files to their links, across shards, would cover that.
 
 With that change, 3,624 cases of the matrix lost no bytes, and none exited with 0 and a wrong result: 1,580 succeeded, and 2,044 ended with an error.
+
+### What stays open
+
+An independent test then found these cases, which `tests/regressions/test_s3_clients_misjudge_links.py` shows. Each remedy was rejected by analysis, and none was built.
+
+| Case | Remedy | Why not |
+|---|---|---|
+| `rclone sync --delete-before` deletes the target of a link in a directory that only the source has | Record the aliases of the whole subtree at each listing with a delimiter | Listing one directory would read the tree. The exact remedy is the index from files to links |
+| A sync cannot replace an immutable link, and deletes its target. The source still has the bytes | Record aliases also if the listing includes the target | s5cmd lists alike for `rm`, so removing a tree with links would fail |
+| `rclone copy --update` keeps a stale copy of an opaque link | A later time | `rclone move --update` would delete sources without an upload |
+| A sync deletes a link to a directory whose keys it excludes | Do not list the link itself | A move that has emptied the directory would [omit the linked keys](bug-rclone-move-omits-linked-keys.md) and exit with 0 |
+| rclone lists such a link as one file | 404 for its HEAD | rclone would take the present time, and `move --update` would delete a source of that name |
 
 ## Implicit directories
 

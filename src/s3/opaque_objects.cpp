@@ -52,11 +52,10 @@ bool is_opaque_error(const Status& status) {
 
 EntityTag compute_opaque_tag(const Principal& principal, std::string_view path, const Result<pb::Entry>& target) {
   const Checksum checksum = compute_checksum(as_byte_span(path));
-  // Clients send no request for an empty object.
-  const std::uint64_t size = 1 + (checksum % kOpaqueSizeCount);
-  const bool has_target_size =
-      target.is_ok() && target->size() == size && principal.has_permission(pb::PERMISSION_READ, target->path());
-  return {checksum, has_target_size ? size + 1 : size};
+  const bool shows_target_size = target.is_ok() && target->type() == pb::ENTRY_TYPE_FILE &&
+                                 principal.has_permission(pb::PERMISSION_READ, target->path());
+  // Clients send no request for an offset at or past the size, and report the end of the file.
+  return {checksum, (shows_target_size ? target->size() : 0) + 1 + (checksum % kOpaqueSizeCount)};
 }
 
 }  // namespace paldera::s3

@@ -15,7 +15,7 @@ inline constexpr UnixSeconds kOpaqueTime{};
 Status check_linked_target(const Principal& principal, const LinkTrail& trail, const pb::Entry& target);
 // For the outcome of that check, or of the resolution of a link.
 bool is_opaque_error(const Status& status);
-// Derives from the object's own `path`. The size is 1 to 4,097 bytes, and differs from that of a readable `target`.
+// Derives from the object's own `path`. The size is 1 to 4,096 bytes above that of a readable `target`, or above 0.
 EntityTag compute_opaque_tag(const Principal& principal, std::string_view path, const Result<pb::Entry>& target);
 
 }  // namespace paldera::s3

@@ -15,7 +15,7 @@ from s3_helpers import BUCKET, Gateway, ProgramRunner, get_object_key, list_item
 
 pytestmark = requires_fuse
 
-# Larger than every opaque object, whose size derives from its path.
+# No opaque object has this size: it exceeds that of the target, or is at most 4,096 bytes.
 TARGET_CONTENT, LOCAL_CONTENT = b"frame" * 1000, b"local" * 1000
 
 
@@ -239,6 +239,16 @@ def test_object_is_opaque_to_a_key_that_can_change_what_it_depends_on(gateway, o
             assert user.send_request("GET", path, headers=fields).get_error() == (409, "UnresolvedLink")
         copy = user.send_request("PUT", dataset + "/copy", headers={"x-amz-copy-source": path})
         assert copy.get_error() == (409, "UnresolvedLink")
+
+
+def test_opaque_object_is_larger_than_its_target(gateway):
+    """Otherwise a client would take an offset within the target for the end of the file, and send no GET."""
+    dataset, client = make_dataset_path(), gateway.create_boto3_client()
+    gateway.send_request("PUT", dataset + "/frame", TARGET_CONTENT)
+    create_links(gateway.cluster, dataset, {"best": "frame"})
+    key = get_object_key(dataset + "/best")
+    (item,) = client.list_objects_v2(Bucket=BUCKET, Prefix=key)["Contents"]
+    assert item["Size"] == client.head_object(Bucket=BUCKET, Key=key)["ContentLength"] > len(TARGET_CONTENT)
 
 
 def stage_link(gateway, tmp_path, target="frame"):
