@@ -6,8 +6,8 @@
 
 **Cause:** the XML writer replaced the byte with U+FFFD, also in common prefixes and in `NextMarker`.
 
-**Fix:** [a reversible escape](s3-key-encoding.md) in every listing, path, prefix, marker, copy source and deleted key.
+**Fix:** [a reversible escape](s3-key-encoding.md) in every listing, prefix, marker, copy source and path that is read.
 
-**Cost:** clients see private-use characters. An upload under the unescaped name is refused, and so is a recursive listing of the aws cli whose escapes are out of order.
+**Cost:** clients see the escapes. [A write with an escaped key](bug-sync-deletes-escaped-key.md) is refused, and so is a recursive listing of the aws cli whose escapes are out of order.
 
 **Tests:** `tests/interop/test_s3_key_encoding.py`, `src/s3/key_encoding_test.cpp`.

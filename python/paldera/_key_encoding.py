@@ -1,10 +1,10 @@
-"""The S3 key of a store path. It has U+EF00 + b for each byte b that is not UTF-8, or of a character in that range."""
+"""The S3 key of a store path. It has U+10600 + b for each byte b that is not UTF-8, or of a character in that range."""
 
 from __future__ import annotations
 
 import re
 
-FIRST_ESCAPE = 0xEF00
+FIRST_ESCAPE = 0x10600
 URL_PREFIX = "s3:/"
 
 
@@ -14,7 +14,7 @@ def format_url(path: str) -> str:
     def escape_character(match: re.Match[str]) -> str:
         return "".join(chr(FIRST_ESCAPE + byte) for byte in match[0].encode(errors="surrogateescape"))
 
-    return URL_PREFIX + re.sub("[\udc80-\udcff\uef00-\uefff]", escape_character, path)
+    return URL_PREFIX + re.sub("[\udc80-\udcff\U00010600-\U000106ff]", escape_character, path)
 
 
 def parse_path(path_or_url: str) -> bytes:

@@ -8,7 +8,8 @@ namespace {
 
 namespace utf = boost::locale::utf;
 
-constexpr utf::code_point kFirstEscape = 0xEF00;
+// Letters of Linear A. `s5cmd sync` cannot request a key with characters that are not printable.
+constexpr utf::code_point kFirstEscape = 0x10600;
 
 struct Character {
   utf::code_point code_point = utf::illegal;
@@ -63,7 +64,18 @@ Result<std::string> decode_key(std::string_view key) {
   }
   if (name == key || encode_key(name, KeyFormat::kUrl) == key || encode_key(name, KeyFormat::kXml) == key) return name;
   return make_error(ErrorCode::kInvalidArgument,
-                    "'{}' has a character from U+EF00 to U+EFFF that is not the escape of a listed key", key);
+                    "'{}' has a character from U+10600 to U+106FF that is not the escape of a listed key", key);
+}
+
+Status check_key_is_writable(std::string_view key) {
+  for (std::string_view rest = key; !rest.empty();) {
+    if (!is_escape(take_character(rest).code_point)) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the key '{}' has an escape from U+10600 to U+106FF, so it is read-only; use `paldera put`, "
+                      "`paldera rm` or a mount",
+                      key);
+  }
+  return {};
 }
 
 }  // namespace paldera::s3

@@ -11,19 +11,26 @@ namespace paldera::s3 {
 namespace {
 
 TEST(KeyEncoding, EscapesOnlyWhatAListingCannotHold) {
-  EXPECT_EQ(encode_key("é/\n\x01\xb5\uEF41", KeyFormat::kUrl), "é/\n\x01\uEFB5\uEFEE\uEFBD\uEF81");
-  EXPECT_EQ(encode_key("é/\n\x01\uFFFF", KeyFormat::kXml), "é/\n\uEF01\uEFEF\uEFBF\uEFBF");
+  EXPECT_EQ(encode_key("é/\n\x01\xb5\U00010641", KeyFormat::kUrl),
+            "é/\n\x01\U000106B5\U000106F0\U00010690\U00010699\U00010681");
+  EXPECT_EQ(encode_key("é/\n\x01\uFFFF", KeyFormat::kXml), "é/\n\U00010601\U000106EF\U000106BF\U000106BF");
 }
 
 TEST(KeyEncoding, RefusesEscapesOfBytesThatNeedNone) {
-  for (const char* key : {"a\uEF2Fb", "\uEF2E\uEF2E", "\uEF00", "\uEF0A", "\uEFC3\uEFA9", "\uEFC3\xa9"}) {
+  for (const char* key :
+       {"a\U0001062Fb", "\U0001062E\U0001062E", "\U00010600", "\U0001060A", "\U000106C3\U000106A9", "\U000106C3\xa9"}) {
     EXPECT_TRUE(decode_key(key).has_error(ErrorCode::kInvalidArgument)) << key;
   }
 }
 
+TEST(KeyEncoding, OnlyKeysWithoutEscapesAreWritable) {
+  EXPECT_TRUE(check_key_is_writable("é/\x01\xb5\uEFB5\uFFFD").is_ok());
+  EXPECT_TRUE(check_key_is_writable("5\U000106B5m/frame").has_error(ErrorCode::kInvalidArgument));
+}
+
 TEST(KeyEncoding, EveryNameSurvivesADocument) {
-  constexpr std::array kPieces{"a",    " ",    "\r",   "\x01",   "\xb5",   "\xc3",   "\xee",
-                               "\xbc", "\xed", "\xa0", "\uEF01", "\uFFFD", "\uFFFE", "&#0;"};
+  constexpr std::array kPieces{"a",    " ",    "\r",   "\x01",       "\xb5",   "\xc3",   "\xee", "\xf0\x90",
+                               "\x98", "\xed", "\xa0", "\U00010601", "\uFFFD", "\uFFFE", "&#0;"};
   SeededRandom random(1);
   for (int index = 0; index < 10'000; ++index) {
     std::string name;

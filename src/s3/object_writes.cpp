@@ -266,8 +266,8 @@ Result<Resource> parse_deleted_object(const Call& call, XmlRecord& object) {
       return make_error(kNotImplemented, "<{}> is not supported", name);
     }
   }
-  ASSIGN_OR_RETURN(const std::string name, decode_key(object["Key"]));
-  return parse_resource(call.get_path() + "/" + name);
+  RETURN_IF_ERROR(check_key_is_writable(object["Key"]));
+  return parse_resource(call.get_path() + "/" + object["Key"]);
 }
 
 }  // namespace

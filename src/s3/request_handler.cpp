@@ -25,31 +25,24 @@ Result<http::Target> parse_request_target(std::string_view text) {
   return target;
 }
 
-// botocore, and so the aws cli, always lists with encoding-type=url. rclone and s5cmd do not.
-KeyFormat get_listing_format(const http::Request& request) {
-  const std::string_view user_agent = request.fields.get_value("user-agent");
-  const bool is_botocore = boost::icontains(user_agent, "botocore") || boost::icontains(user_agent, "aws-cli");
-  return is_botocore ? KeyFormat::kUrl : KeyFormat::kXml;
+bool has_extension_parameter(const http::Fields& parameters) {
+  return std::ranges::any_of(
+      parameters, [](const http::Fields::Field& parameter) { return parameter.first.starts_with(kExtensionPrefix); });
 }
 
 Result<std::string> decode_request_path(const http::Request& request, const http::Target& target) {
-  const auto is_extension = [](const http::Fields::Field& parameter) {
-    return parameter.first.starts_with(kExtensionPrefix);
-  };
-  if (request.fields.has_field(kEntryField) || std::ranges::any_of(target.parameters, is_extension)) return target.path;
-  ASSIGN_OR_RETURN(std::string path, decode_key(target.path));
-  if (request.method != "PUT" && request.method != "POST") return path;
-  // A sync would upload the object under one key, and delete it under the listed one.
-  const std::string listed_path = encode_key(path, get_listing_format(request));
-  if (listed_path == target.path) return path;
-  return make_error(kInvalidUri, "{} would be listed as {}; use that key, or `paldera put`",
-                    http::encode_percent(target.path, "/"), http::encode_percent(listed_path, "/"));
+  if (request.fields.has_field(kEntryField) || has_extension_parameter(target.parameters)) return target.path;
+  const bool aborts_upload = request.method == "DELETE" && target.parameters.has_field("uploadId");
+  if (request.method != "GET" && request.method != "HEAD" && !aborts_upload) {
+    RETURN_IF_ERROR(check_key_is_writable(target.path));
+  }
+  return decode_key(target.path);
 }
 
-// A lookup, a listing or a download.
+// A lookup, a listing or a download. After a redirect, a download has the parameters of a presigned URL.
 bool is_command_line_read(const http::Request& request, const http::Fields& parameters) {
   if (parameters.has_field(kEntryParameter) || parameters.has_field(kDirectoryParameter)) return true;
-  return request.method == "GET" && request.fields.has_field(kEntryField) && parameters.begin() == parameters.end();
+  return request.method == "GET" && request.fields.has_field(kEntryField) && !has_extension_parameter(parameters);
 }
 
 }  // namespace

@@ -74,7 +74,7 @@ def test_listings_equal_a_model_for_every_prefix_delimiter_and_page_size(gateway
     start = {"Marker" if operation == "list_objects" else "StartAfter": root + "d/e/f"}
     assert list(list_items(client, operation, 2, Prefix=root, **start)) == [key for key in keys if key > root + "d/e/f"]
     plain_keys = gateway.send_request("GET", f"/{BUCKET}?prefix={root[:-1]}").find_texts("Key")
-    assert plain_keys == [key.replace("\x01", "\uef01") for key in keys]
+    assert plain_keys == [key.replace("\x01", "\U00010601") for key in keys]
 
 
 @pytest.mark.parametrize("operation", ["list_objects", "list_objects_v2"])

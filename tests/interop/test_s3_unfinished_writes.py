@@ -2,6 +2,8 @@
 
 import os
 
+import pytest
+
 from cli_helpers import make_dataset_path
 from local_cluster import run_paldera
 from local_mount import open_mount
@@ -21,6 +23,20 @@ def test_command_line_reports_an_open_file_that_s3_hides(plain_gateway, tmp_path
         run_paldera("get", "-r", dataset, tmp_path, environment=environment, expected_status=4)
         run_paldera("manifest", "export", dataset, environment=environment, expected_status=4)
         assert plain_gateway.send_request("GET", dataset + "/frame").status == 404
+
+
+@requires_fuse
+@pytest.mark.parametrize("key_options", [(), ("--proxy-reads",)])
+def test_north_does_not_call_an_open_file_absent(gateway, tmp_path, key_options):
+    cluster, dataset = gateway.cluster, make_dataset_path()
+    cluster.run_command("stage", dataset)
+    user = gateway.create_key("--read", dataset, *key_options).wait_until_key_is_known()
+    environment = user.select_server("north").wait_until_key_is_known().get_paldera_environment()
+    with open_mount(cluster) as mount, open(mount.get_path(dataset + "/frame"), "wb", buffering=0) as file:
+        file.write(b"data")
+        os.fsync(file.fileno())
+        result = run_paldera("get", dataset + "/frame", tmp_path, environment=environment, expected_status=None)
+        assert result.returncode not in (0, 3) and b"is open for writing" in result.stderr, result.stderr
 
 
 def test_part_that_ends_after_the_abort_is_refused(plain_gateway):
