@@ -24,6 +24,17 @@ REPAIR_START_PATTERN = re.compile(r"repair start: \S+ margin=(\d+) lowest_waitin
 T = TypeVar("T")
 
 
+def awaits_shard_replicas(status: Any) -> bool:
+    """Whether `status` reports incomplete shard replicas that the running servers will complete.
+
+    Servers of release 0.6.0 report none, and the replicas in an unusable state directory stay incomplete.
+    """
+    texts = [finding["text"] for finding in status["findings"]]
+    if status["servers_up"] < status["servers_total"] or any(text.startswith("the state directory") for text in texts):
+        return False
+    return any("of their replicas complete" in text for text in texts)
+
+
 def wait_until(predicate: Callable[[], T], description: str, timeout_s: float = 180) -> T:
     """Return the first true value of `predicate`, or raise TimeoutError after `timeout_s`."""
     deadline = time.monotonic() + timeout_s
@@ -338,11 +349,11 @@ class LocalCluster:
         return self.wait_for_status(lambda status: status["undrained_bytes"] == 0, "flash has drained", site)
 
     def wait_until_settled(self, site: str = "primary") -> None:
-        """Wait until every server has reconciled, and each shard's preferred replica leads it."""
+        """Wait until every server has reconciled, and each shard has complete replicas and its preferred leader."""
 
         def has_all_servers_and_shards(status: Any) -> bool:
             counts = (status["servers_up"], status["servers_reconciling"], status["shards_available"])
-            return bool(counts == (status["servers_total"], 0, status["shards_total"]))
+            return counts == (status["servers_total"], 0, status["shards_total"]) and not awaits_shard_replicas(status)
 
         def has_preferred_leaders() -> bool:
             shards = self.run_json_lines_command("admin", "shards", site=site)

@@ -5,7 +5,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from local_cluster import list_child_pids, wait_until
+from local_cluster import awaits_shard_replicas, list_child_pids, wait_until
 
 DATASET = "/tomo/p1/scan"
 
@@ -63,6 +63,7 @@ def wait_until_protected(cluster, down_server_count=0, failed_device_count=0):
             status["servers_total"] - status["servers_up"] == down_server_count
             and status["failed_device_count"] == failed_device_count
             and status["servers_reconciling"] == status["degraded_segment_count"] == 0
+            and not awaits_shard_replicas(status)
         ),
         "every segment is fully protected",
     )

@@ -10,7 +10,8 @@ import tempfile
 from pathlib import Path
 
 import local_cluster
-from local_cluster import REPOSITORY, is_process_running, make_environment, open_new_cluster, wait_until
+from local_cluster import REPOSITORY, awaits_shard_replicas, is_process_running, make_environment, open_new_cluster
+from local_cluster import wait_until
 
 NEW_PROGRAM = Path(local_cluster.PALDERA)
 OLD_PROGRAM = REPOSITORY / "build/release-0.6.0/paldera"
@@ -110,6 +111,7 @@ def wait_until_protected(cluster, site="primary", timeout_s=90):
             and status["servers_reconciling"] == 0
             and status["shards_available"] == status["shards_total"]
             and status["degraded_segment_count"] == 0
+            and not awaits_shard_replicas(status)
         )
 
     return cluster.wait_for_status(is_protected, f"site {site} is fully protected", site, timeout_s)

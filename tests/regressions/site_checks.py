@@ -7,7 +7,7 @@ import os
 import subprocess
 import time
 
-from local_cluster import is_process_running
+from local_cluster import awaits_shard_replicas, is_process_running
 
 
 def set_operation_timeout(cluster, timeout):
@@ -21,6 +21,7 @@ def wait_until_protected(cluster, timeout_s=90):
             status["servers_up"] == status["servers_total"]
             and status["shards_available"] == status["shards_total"]
             and status["servers_reconciling"] == status["degraded_segment_count"] == status["failed_device_count"] == 0
+            and not awaits_shard_replicas(status)
         )
 
     return cluster.wait_for_status(is_protected, "all servers are up and no segment is degraded", timeout_s=timeout_s)

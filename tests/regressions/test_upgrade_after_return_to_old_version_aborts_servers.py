@@ -9,6 +9,7 @@ import shutil
 import subprocess
 import time
 
+from local_cluster import wait_until
 from operator_scenarios import (
     NEW_PROGRAM,
     OLD_PROGRAM,
@@ -32,8 +33,18 @@ TRIAL_SERVER_COUNT = 4
 DATASET_COUNT = 24
 
 
+def start_maintenance(cluster, name):
+    """Repeat the request while replicas are incomplete. `status` omits those of the shards that old servers lead."""
+
+    def request_maintenance():
+        result = run_client(cluster, "admin", "maintenance", "start", name)
+        return None if b"complete replicas" in result.stderr else result
+
+    require_success(wait_until(request_maintenance, "each shard's replicas are complete"))
+
+
 def return_to_old_program(cluster, name):
-    require_success(run_client(cluster, "admin", "maintenance", "start", name))
+    start_maintenance(cluster, name)
     stop_server(cluster, name)
     shutil.rmtree(get_server_directory(cluster, name) / "state/metadata")
     install_program(cluster, name, OLD_PROGRAM)

@@ -6,7 +6,7 @@ import subprocess
 import time
 from typing import Any, Callable
 
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, awaits_shard_replicas
 
 from .history import SITES
 
@@ -19,6 +19,7 @@ def is_protected(status: Any) -> bool:
         status["degraded_segment_count"] == status["servers_reconciling"] == 0
         and status["servers_up"] == status["servers_total"]
         and status["shards_available"] == status["shards_total"]
+        and not awaits_shard_replicas(status)
     )
 
 
