@@ -26,26 +26,36 @@ def find_stored_markers(descriptor: int, markers: set[bytes]) -> Iterator[Stored
                 yield StoredMarker(descriptor, offset + match.start(), marker)
 
 
+def find_site_markers(
+    cluster: LocalCluster, markers: set[bytes], site: str, open_files: contextlib.ExitStack
+) -> list[StoredMarker]:
+    """Return each copy of `markers` on the devices of `site`. `open_files` owns their descriptors."""
+    copies: list[StoredMarker] = []
+    for device in (device for server in cluster.get_servers(site) for device in server.devices):
+        copies += find_stored_markers(open_files.enter_context(open(device, "r+b")).fileno(), markers)
+    # A server may have reused the space since the search.
+    return [copy for copy in copies if os.pread(copy.descriptor, MARKER_SIZE, copy.offset) == copy.marker]
+
+
 def overwrite_stored_bytes(
-    cluster: LocalCluster, content: bytes, offsets: Iterable[int], site: str = "primary"
+    cluster: LocalCluster, content: bytes, offsets: Iterable[int], site: str = "primary", repeats_search: bool = False
 ) -> None:
     """Overwrite every copy at `site` of MARKER_SIZE bytes of `content` at each of `offsets`.
 
     The search takes seconds, so it ends before the first write. Otherwise a running site could repair one damaged cell
-    after the other, and never have all of them at once.
+    after the other, and never have all of them at once. With `repeats_search`, the copies that the site has made
+    meanwhile are overwritten too, until a search finds none.
     """
     markers = {content[offset : offset + MARKER_SIZE] for offset in offsets}
     with contextlib.ExitStack() as open_files:
-        copies: list[StoredMarker] = []
-        for device in (device for server in cluster.get_servers(site) for device in server.devices):
-            copies += find_stored_markers(open_files.enter_context(open(device, "r+b")).fileno(), markers)
-        # A server may have reused the space since the search.
-        copies = [copy for copy in copies if os.pread(copy.descriptor, MARKER_SIZE, copy.offset) == copy.marker]
+        copies = find_site_markers(cluster, markers, site, open_files)
         found_count = len({copy.marker for copy in copies})
         if found_count != len(markers):
             raise RuntimeError(f"found {found_count} of {len(markers)} markers on the devices of site={site}")
-        for copy in copies:
-            os.pwrite(copy.descriptor, bytes(MARKER_SIZE), copy.offset)
+        while copies:
+            for copy in copies:
+                os.pwrite(copy.descriptor, bytes(MARKER_SIZE), copy.offset)
+            copies = find_site_markers(cluster, markers, site, open_files) if repeats_search else []
 
 
 def overwrite_data_cells(cluster: LocalCluster, rows: Iterable[bytes]) -> None:

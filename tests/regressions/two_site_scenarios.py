@@ -150,6 +150,10 @@ def fail_wan_after_handover(cluster):
 
 def damage_file(cluster, content, site="primary"):
     """Make a file of one row unreadable at `site` by overwriting bytes of its four data cells. The code must be 4+3."""
-    if any(is_process_running(server.pid) for server in cluster.get_servers(site)):
-        cluster.wait_until_drained(site)  # Drain could copy the intact bytes between the search and the writes.
-    overwrite_stored_bytes(cluster, content, range(1000, len(content), len(content) // 4), site)
+    is_running = any(is_process_running(server.pid) for server in cluster.get_servers(site))
+    # Drain could copy the intact bytes between the search and the writes. The status can precede the file, so the wait
+    # does not exclude that, and the search is repeated.
+    if is_running:
+        cluster.wait_until_drained(site)
+    offsets = range(1000, len(content), len(content) // 4)
+    overwrite_stored_bytes(cluster, content, offsets, site, repeats_search=is_running)
