@@ -52,6 +52,15 @@ def read_tree(root):
     return {str(path.relative_to(root)): path.read_text() for path in root.rglob("*") if path.is_file()}
 
 
+def is_open_file(path):
+    try:
+        return os.getxattr(path, "user.paldera.open") == b"true"
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ESTALE):
+            raise
+        return False
+
+
 def run_mover(mover, source, target):
     return subprocess.run([*mover, source, target], timeout=TIMEOUT_S).returncode
 
@@ -120,6 +129,7 @@ def test_move_does_not_drop_the_mark_of_an_incomplete_file(shared_cluster, mount
     )
     writer = subprocess.run([*make_python_command(program), source / "killed"], timeout=TIMEOUT_S)
     assert writer.returncode == -signal.SIGKILL
+    wait_until(lambda: not is_open_file(source / "killed"), "the mount has released the killed writer's file")
     wait_until(lambda: "half" in read_tree(source).values(), "the killed writer's file is recovered")
     expected_tree = read_tree(source)
     assert run_mover(mover, source, target) != 0

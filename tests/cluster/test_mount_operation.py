@@ -20,6 +20,7 @@ from prerequisites import mark_prerequisite
 pytestmark = requires_fuse
 
 MAX_FILE_COUNT = 4096  # Bounds the disk space of a test that is never refused.
+MAX_STOP_DELAY_S = 0.5  # Half of the time for which a mount expects the RELEASE of a closed file.
 
 
 def test_unmount_ends_the_process_and_sigterm_unmounts(shared_cluster):
@@ -200,24 +201,41 @@ def test_server_and_disk_failures_are_invisible_to_an_open_file(single_site_clus
             servers[2].send_signal(signal.SIGCONT)
 
 
-@requires_root
-@pytest.mark.skipif(not os.path.isdir("/sys/class/bdi"), reason="the mount cannot see the end of its superblock")
-def test_unmount_right_after_a_close_leaves_a_complete_file(shared_cluster):
-    """The mount is stopped from the end of the close until the unmount has dropped its RELEASE."""
-    with open_mount(shared_cluster) as mount:
+def unmount_after_close(cluster):
+    """Stop the mount from the end of a close until the unmount has dropped its RELEASE.
+
+    Return whether the file is marked incomplete, and the seconds from the start of the close to the stop.
+    """
+    with open_mount(cluster) as mount:
         path = mount.create_dataset() / "frame"
         descriptor = os.open(path, os.O_RDWR | os.O_CREAT)
         os.write(descriptor, b"frame")
         libc = ctypes.CDLL(None)
         libc.mmap.restype = ctypes.c_void_p
         address = libc.mmap(None, ctypes.c_size_t(5), mmap.PROT_READ, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+        close_time = time.monotonic()
         os.close(descriptor)
         mount.process.send_signal(signal.SIGSTOP)
         try:
             os.waitid(os.P_PID, mount.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            stop_delay_s = time.monotonic() - close_time
             assert libc.munmap(ctypes.c_void_p(address), ctypes.c_size_t(5)) == 0
             assert libc.umount2(bytes(mount.root), 0) == 0
         finally:
             mount.process.send_signal(signal.SIGCONT)
-    (entry,) = shared_cluster.run_json_lines_command("ls", mount.get_store_path(path.parent))
-    assert (entry["path"], entry["size"], entry.get("incomplete", False)) == (mount.get_store_path(path), 5, False)
+    (entry,) = cluster.run_json_lines_command("ls", mount.get_store_path(path.parent))
+    assert (entry["path"], entry["size"]) == (mount.get_store_path(path), 5)
+    return entry.get("incomplete", False), stop_delay_s
+
+
+@requires_root
+@pytest.mark.skipif(not os.path.isdir("/sys/class/bdi"), reason="the mount cannot see the end of its superblock")
+def test_unmount_right_after_a_close_leaves_a_complete_file(shared_cluster):
+    """A mount that runs for 1 s without the RELEASE rightly marks the file, so only such an attempt is repeated."""
+
+    def is_file_complete():
+        is_marked, stop_delay_s = unmount_after_close(shared_cluster)
+        assert not is_marked or stop_delay_s > MAX_STOP_DELAY_S
+        return not is_marked
+
+    wait_until(is_file_complete, f"the mount is stopped within {MAX_STOP_DELAY_S} s of a close")

@@ -232,6 +232,8 @@ def test_killed_writers_publish_only_under_recovered(mounts):
             assert os.getxattr(written / "out", "user.paldera.open") == b"true"
             assert not (other / "out").exists()
     for name, views in datasets.items():
+        # The writer's own mount shows the open file until it has the site's reply to the recovery.
+        wait_until(lambda path=views[0]: "out" not in os.listdir(path), f"the file of writer={name} is released")
         for dataset in views:
             assert wait_for_file(dataset / ".recovered/out") == b"saved", name
             assert os.listdir(dataset) == [".recovered"]
