@@ -9,11 +9,20 @@ from mount_scenarios import MOUNT_ARGUMENTS, write_with_inherited_mapping
 from verdict import IS_CONTROL, known_issue, require_promise
 
 
+def check_killed_child_marks_file(is_written):
+    with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
+        is_marked = write_with_inherited_mapping(mount.create_dataset() / "frame", not IS_CONTROL, is_written)
+        require_promise(is_marked != IS_CONTROL, f"incomplete={not IS_CONTROL}", is_marked)
+
+
 @known_issue
 def test_child_killed_before_writing_its_mapping_is_not_noticed():
-    with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
-        is_marked = write_with_inherited_mapping(mount.create_dataset() / "frame", not IS_CONTROL, is_written=False)
-        require_promise(is_marked != IS_CONTROL, f"incomplete={not IS_CONTROL}", is_marked)
+    check_killed_child_marks_file(is_written=False)
+
+
+@known_issue
+def test_child_killed_after_writing_half_of_its_mapping_is_not_noticed():
+    check_killed_child_marks_file(is_written=True)
 
 
 def test_file_stays_open_for_child_with_inherited_mapping():
