@@ -156,10 +156,8 @@ def test_kernel_enforces_owner_and_mode_at_both_sites(shared_cluster, mount, nor
     assert run_as_other_user("cat public", replica) == 0 and run_as_other_user("cat secret", replica) != 0
 
 
-def test_close_releases_flock_before_the_next_attempt(shared_cluster, mount):
-    dataset_path = make_dataset_path()
-    shared_cluster.run_command("stage", dataset_path)
-    path = mount.get_path(f"{dataset_path}/file")
+def test_close_releases_flock_before_the_next_attempt(mount):
+    path = mount.create_dataset() / "file"
     path.write_bytes(b"content")
     for _ in range(200):
         with open(path, "rb") as file:

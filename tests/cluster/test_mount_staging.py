@@ -16,7 +16,8 @@ import pytest
 from cli_helpers import make_dataset_path
 from local_cluster import wait_until
 from local_mount import open_mount
-from mount_helpers import expect_error, generate_bytes, make_python_command, requires_fuse, wait_for_file
+from mount_helpers import expect_error, generate_bytes, get_stat_error, make_python_command, requires_fuse
+from mount_helpers import wait_for_file
 
 pytestmark = requires_fuse
 
@@ -336,11 +337,16 @@ def test_fsync_and_close_survive_a_killed_mount(shared_cluster, views):
         descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
         os.write(descriptor, content)
         os.fsync(descriptor)
+        path.with_name("closed_last").write_bytes(content)
         mount.process.kill()
         mount.process.wait()
         with expect_error(errno.ENOTCONN):
             os.close(descriptor)
     assert views.second.read_bytes() == views.second.with_name("closed").read_bytes() == content
+    # If the kill has preceded the publication, the name is busy until the mount's lease ends.
+    last_path = views.second.with_name("closed_last")
+    wait_until(lambda: get_stat_error(last_path) != errno.EBUSY, f"{last_path} is published")
+    assert last_path.read_bytes() == content
 
 
 def test_north_refuses_until_the_finish_and_the_primary_afterwards(shared_cluster, views):

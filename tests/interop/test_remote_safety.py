@@ -34,8 +34,11 @@ def cluster(two_sites):
 
 
 def cut_wan_when_remote_safe(cluster):
+    """Return the monotonic time just before the cut."""
     cluster.run_command("wait", "/", "--remote-safe")
+    cut_time = time.monotonic()
     cluster.cut_wan()
+    return cut_time
 
 
 def append_own_checksum(payload):
@@ -53,8 +56,7 @@ def test_all_interfaces_agree_after_a_restore_and_renames(cluster, tmp_path):
     dataset = make_dataset_path()
     files = put_files(cluster, [f"{dataset}/{name}" for name in ("restored", "old", "old_tree/f", "kept/f")], size=100)
     cluster.run_command("rm", f"{dataset}/restored")
-    lease_end_time = time.monotonic() + MIN_LEASE_S
-    cut_wan_when_remote_safe(cluster)
+    lease_end_time = cut_wan_when_remote_safe(cluster) + MIN_LEASE_S
     cluster.run_command("restore", f"{dataset}/restored")
     cluster.run_command("mv", f"{dataset}/old", f"{dataset}/new")
     cluster.run_command("mv", f"{dataset}/old_tree", f"{dataset}/new_tree")

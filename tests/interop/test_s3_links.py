@@ -234,7 +234,9 @@ def test_object_is_opaque_to_a_key_that_can_change_what_it_depends_on(gateway, o
         if item["Key"].removeprefix(root) not in opaque_keys:
             assert user.send_request("GET", path).body == b"data"
             continue
-        assert item["LastModified"].timestamp() == 0 and item["Size"] not in (0, len(b"data"))
+        assert item["LastModified"].timestamp() == 0 and item["Size"] != 0
+        # The size derives from the random path, and avoids only that of the link's own target.
+        assert item["Size"] != len(b"data") or item["Key"] == root + "directory"
         for fields in ({}, {"if-none-match": item["ETag"]}, {"range": "bytes=5000-"}):
             assert user.send_request("GET", path, headers=fields).get_error() == (409, "UnresolvedLink")
         copy = user.send_request("PUT", dataset + "/copy", headers={"x-amz-copy-source": path})
@@ -361,9 +363,15 @@ def test_purge_deletes_a_tree_that_was_listed_through_links(gateway, current_cli
         gateway.send_request("PUT", f"{dataset}/raw/frame{index}", b"data")
     create_links(gateway.cluster, dataset, {"latest": "raw", "master": "raw/frame0"})
     remote = f"store:{dataset[1:]}"
-    command = "move" if is_move else "copy"
-    runner.run_rclone_command(command, "--check-first", "--retries=1", remote, tmp_path / "copy", succeeds=False)
-    assert read_files(tmp_path / "copy") == {f"raw/frame{index}": b"data" for index in range(10)}
+    arguments = ("--check-first", "--retries=1", remote, tmp_path / "copy")
+    expected_names = [f"raw/frame{index}" for index in range(10)]
+    if is_move:
+        runner.run_rclone_command("move", *arguments, succeeds=False)
+    else:
+        reader = gateway.create_key("--read", dataset).wait_until_key_is_known()
+        ProgramRunner(reader, current_clients, tmp_path).run_rclone_command("copy", *arguments)
+        expected_names += ["master", *(f"latest/frame{index}" for index in range(10))]
+    assert read_files(tmp_path / "copy") == dict.fromkeys(expected_names, b"data")
     runner.run_rclone_command("purge", "--retries=3", remote)
     assert not list(list_items(gateway.create_boto3_client(), "list_objects_v2", 1000, Prefix=get_object_key(dataset)))
 

@@ -24,7 +24,9 @@ def test_follow_from_skips_files_of_replaced_history():
         cluster.run_command("finish", DATASET)
         follow = try_command(cluster, "follow", DATASET, "--from", next_sequence)
         require_promise(
-            follow.returncode != 0 or b"unseen" in follow.stdout, "the new file, or an error", format_result(follow)
+            follow.returncode == 2 and b"--any-history" in follow.stderr,
+            "exit status 2, and a message that names --any-history",
+            format_result(follow),
         )
 
 

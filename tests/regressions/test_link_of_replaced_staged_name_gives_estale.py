@@ -3,6 +3,8 @@
 With --control the other host replaces another name.
 """
 
+import contextlib
+
 from mount_scenarios import find_error_during_replacements
 from verdict import IS_CONTROL, require_promise
 
@@ -22,3 +24,14 @@ def test_link_of_replaced_staged_name_gives_estale():
         link_and_unlink, is_replaced=not IS_CONTROL, is_existing=True, file_mode=FILE_MODE
     )
     require_promise(error is None, "no error except EBUSY", repr(error))
+
+
+def link_and_unlink_if_found(path):
+    with contextlib.suppress(FileNotFoundError):
+        link_and_unlink(path)
+
+
+def test_link_of_replaced_ordinary_file_gives_estale():
+    """The kernel fetches the attributes of such a file for its permission check."""
+    error = find_error_during_replacements(link_and_unlink_if_found, is_replaced=not IS_CONTROL, is_existing=True)
+    require_promise(error is None, "no error except EBUSY and ENOENT", repr(error))

@@ -1,6 +1,6 @@
 """The lost primary is restored from an older copy and rejoins. North then reports an acknowledged file as absent.
 
-With --control the primary returns with its current directories.
+With --control the primary returns with its current directories, and rejoins with --not-restored.
 """
 
 from two_site_scenarios import (
@@ -29,8 +29,11 @@ def test_rejoin_of_older_copy_denies_acknowledged_file():
         if not IS_CONTROL:
             roll_back_primary()
         restart_lost_primary(cluster)
-        rejoin = try_command(cluster, "admin", "rejoin", "--yes")
-        assert rejoin.returncode == 0 or b"older copy" in rejoin.stderr, format_result(rejoin)
+        if IS_CONTROL:
+            cluster.run_command("admin", "rejoin", "--yes", "--not-restored")
+        else:
+            rejoin = cluster.run_command("admin", "rejoin", "--yes", expected_status=1)
+            assert b"older copy" in rejoin.stderr, format_result(rejoin)
         read = try_command(cluster, "get", FILE_PATH, "-", site="north")
         require_promise(
             read.stdout == b"second" or read.returncode == 4, "the file, or exit status 4", format_result(read)
