@@ -37,7 +37,7 @@ def test_wait_returns_before_file_is_recovered():
             wait_for_file(dataset / ".recovered/out")
         mount.process.send_signal(signal.SIGSTOP)
         try:
-            wait = try_command(cluster, "wait", store_path, "--remote-safe", "--timeout", 20)
+            wait = try_command(cluster, "wait", store_path, "--remote-safe", "--timeout", 5)
             stat = try_command(cluster, "stat", f"{store_path}/.recovered/out", site="north")
         finally:
             mount.process.send_signal(signal.SIGCONT)
