@@ -30,3 +30,5 @@
 **Cost.** After a restart of all servers, a connection and one WAN round trip more, and the primary must reach North, not only the reverse. Each server that leads a shard may transfer the missing revocations itself.
 
 **Tests.** `KeyCopyTest.RolledBack*` in `tests/simulation`.
+
+**Open, from a second independent test.** A peer without an etcd quorum cannot list its revocations, so a restarted site then needs `admin confirm-history` although the peer answers. Answering from memory is not exact, because a server other than the manager holds only the records of its last reload. And only the shards' requests are gated, so a revoked admin key can still create a key before the copy ends. Neither fix was attempted.
