@@ -20,6 +20,8 @@ Only the chosen option was built.
 
 **Cost:** about 50 bytes of the mount's memory for each entry of a move in progress, outside `memory_budget`, and one more round trip for each file and directory that a mover opens. A long-lived process that has failed a rename and listed its source cannot remove later files there until it repeats the rename.
 
+[Later fixes](bug-move-after-other-rename-errors.md) extend the rule to other errors of the rename.
+
 **Not covered:** a move to another mount or file system, whose rename the kernel refuses by itself, and a copy and a removal by separate processes. Before format 7 the shard checks the version, but only the mount checks the lease.
 
 **Tests:** `tests/cluster/test_mount_moves.py`, `MoveSourceTest` and `StagingTest.ConditionalDeletionRequiresTheClosedVersion`.

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "fuse/expected_entries.h"
+#include "fuse/failed_renames.h"
 #include "fuse/file_handle.h"
 #include "fuse/leaf_lookups.h"
 #include "fuse/mover_table.h"
@@ -172,7 +173,14 @@ class FileSystem {
   Task<Status> remove_entry(Worker& worker, const fuse_ctx& caller, const NodeState& node, PathReference reference,
                             pb::Mutation mutation);
 
-  // After the rename of `node` at `path` has failed with kCrossDataset. An error replaces that one.
+  // For a lookup that has found no entry at `path`. The kernel may fail a rename after it, without another request.
+  Task<void> record_missing_target(Worker& worker, pid_t thread_id, std::string path);
+  // Returns the reply to the rename of `node` from `path` to `new_path`, whose result is `status`.
+  Task<Status> record_rename_result(Worker& worker, pid_t thread_id, const NodeState& node, std::string path,
+                                    std::string new_path, Status status);
+  // Fails if a copy of the file or directory would pass for a complete one.
+  Task<Status> check_movable(Worker& worker, const NodeState& node);
+  // Makes the thread's process a mover of `node` at `path`, unless check_movable() fails.
   Task<Status> begin_move(Worker& worker, pid_t thread_id, const NodeState& node, std::string path);
   // Fails if the thread's process is moving the file or directory, and its copy would pass for a complete one.
   Task<Status> check_mover_open(Worker& worker, pid_t thread_id, const NodeState& node);
@@ -279,6 +287,7 @@ class FileSystem {
   ReadPath read_path_;
   RepeatedOpens repeated_opens_;
   LeafLookups leaf_lookups_;
+  FailedRenames failed_renames_;
   MoverTable movers_;
 
   std::mutex mutex_;

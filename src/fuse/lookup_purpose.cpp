@@ -31,7 +31,7 @@ Task<SystemCall> wait_for_system_call(Worker& worker, pid_t thread_id) {
 
 struct PathAddresses {
   std::uint64_t new_path = 0;
-  std::uint64_t source_path = 0;  // Of link().
+  std::uint64_t source_path = 0;  // Of link() and rename().
 };
 
 // Unset unless the call creates a name.
@@ -57,6 +57,34 @@ std::optional<PathAddresses> find_path_addresses(const SystemCall& call) {
   }
 }
 
+// Unset unless the call is a rename.
+std::optional<PathAddresses> find_rename_addresses(const SystemCall& call) {
+#ifdef SYS_rename
+  if (call.number == SYS_rename) return PathAddresses{call.arguments[1], call.arguments[0]};
+#endif
+  if (call.number != SYS_renameat && call.number != SYS_renameat2) return std::nullopt;
+  return PathAddresses{call.arguments[3], call.arguments[1]};
+}
+
+struct PathArguments {
+  std::filesystem::path new_path;
+  std::filesystem::path source_path;
+};
+
+Task<Result<PathArguments>> read_path_arguments(Worker& worker, pid_t thread_id, PathAddresses addresses) {
+  const auto inspect_paths = [=]() -> Result<PathArguments> {
+    const std::optional<std::string> new_path = read_path_argument(thread_id, addresses.new_path);
+    const std::optional<std::string> source_path = addresses.source_path == 0
+                                                       ? std::optional<std::string>("")
+                                                       : read_path_argument(thread_id, addresses.source_path);
+    if (new_path && source_path) return PathArguments{*new_path, *source_path};
+    return make_error(ErrorCode::kIoError, "cannot read the memory of thread_id={}", thread_id);
+  };
+  Clock& clock = worker.get_clock();
+  co_return co_await run_with_deadline(clock, clock.get_deadline(kPurposeInspectionTimeout),
+                                       worker.get_loop().run_blocking(inspect_paths));
+}
+
 // A relative path can begin in a renamed directory, whose entries still exist, so `name` must be none of its others.
 bool is_new_name(const std::filesystem::path& name, std::filesystem::path new_path,
                  const std::filesystem::path& source_path) {
@@ -72,25 +100,23 @@ bool is_new_name(const std::filesystem::path& name, std::filesystem::path new_pa
 Task<bool> is_creating_name(Worker& worker, pid_t thread_id, std::string name) {
   const std::optional<PathAddresses> addresses = find_path_addresses(co_await wait_for_system_call(worker, thread_id));
   if (!addresses) co_return false;
-  const auto inspect_paths = [=]() -> Result<bool> {
-    const std::optional<std::string> new_path = read_path_argument(thread_id, addresses->new_path);
-    const std::optional<std::string> source_path = addresses->source_path == 0
-                                                       ? std::optional<std::string>("")
-                                                       : read_path_argument(thread_id, addresses->source_path);
-    return new_path && source_path && is_new_name(name, *new_path, *source_path);
-  };
-  Clock& clock = worker.get_clock();
-  const Result<bool> is_creating = co_await run_with_deadline(clock, clock.get_deadline(kPurposeInspectionTimeout),
-                                                              worker.get_loop().run_blocking(inspect_paths));
-  co_return is_creating.is_ok() && *is_creating;
+  const Result<PathArguments> paths = co_await read_path_arguments(worker, thread_id, *addresses);
+  co_return paths.is_ok() && is_new_name(name, paths->new_path, paths->source_path);
 }
 
 Task<bool> is_renaming(Worker& worker, pid_t thread_id) {
-  const SystemCall call = co_await wait_for_system_call(worker, thread_id);
-#ifdef SYS_rename
-  if (call.number == SYS_rename) co_return true;
-#endif
-  co_return call.number == SYS_renameat || call.number == SYS_renameat2;
+  co_return find_rename_addresses(co_await wait_for_system_call(worker, thread_id)).has_value();
+}
+
+Task<std::optional<std::string>> read_rename_source_name(Worker& worker, pid_t thread_id, std::string name) {
+  const std::optional<PathAddresses> addresses =
+      find_rename_addresses(co_await wait_for_system_call(worker, thread_id));
+  if (!addresses) co_return std::nullopt;
+  const Result<PathArguments> paths = co_await read_path_arguments(worker, thread_id, *addresses);
+  if (!paths.is_ok() || std::ranges::count(paths->new_path, std::filesystem::path(name)) == 0) co_return std::nullopt;
+  const std::filesystem::path& path = paths->source_path;
+  const std::string source_name = (path.has_filename() ? path : path.parent_path()).filename();
+  co_return source_name == "." || source_name == ".." ? std::string() : source_name;
 }
 
 }  // namespace paldera::mount

@@ -10,5 +10,8 @@ namespace paldera::mount {
 Task<bool> is_creating_name(Worker& worker, pid_t thread_id, std::string name);
 // Whether the thread is known to be in rename().
 Task<bool> is_renaming(Worker& worker, pid_t thread_id);
+// Set if the thread is known to be in a rename() whose new path has the component `name`: the last component of the old
+// path, or an empty string if that is "." or "..".
+Task<std::optional<std::string>> read_rename_source_name(Worker& worker, pid_t thread_id, std::string name);
 
 }  // namespace paldera::mount

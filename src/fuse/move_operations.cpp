@@ -1,8 +1,10 @@
-// What a process may copy and remove after its rename across datasets has failed.
+// What a process may copy and remove after its rename has failed.
 // journal/bug-move-deletes-uncopied-files.md has the reasoning.
 
 #include "base/format_version.h"
+#include "base/path.h"
 #include "fuse/file_system.h"
+#include "fuse/lookup_purpose.h"
 
 namespace paldera::mount {
 namespace {
@@ -20,17 +22,33 @@ Task<Status> check_not_aborted(Client& client, std::string directory_path) {
 
 }  // namespace
 
-Task<Status> FileSystem::begin_move(Worker& worker, pid_t thread_id, const NodeState& node, std::string path) {
-  CO_RETURN_IF_ERROR(movers_.record_failed_rename(thread_id, path, node.attributes));
-  // mv(1) makes the target directory before it opens the source.
-  if (!S_ISDIR(node.attributes.mode)) co_return Status{};
-  co_return co_await check_not_aborted(worker.get_client(), std::move(path));
+// shutil.move() tests the target before its rename, so a first miss needs no inspection. That spares most creations.
+Task<void> FileSystem::record_missing_target(Worker& worker, pid_t thread_id, std::string path) {
+  if (!failed_renames_.record_missing_path(thread_id, path)) co_return;
+  const std::optional<std::string> source_name =
+      co_await read_rename_source_name(worker, thread_id, std::string(get_base_name(path)));
+  if (source_name) failed_renames_.record_rename(thread_id, *source_name, std::move(path));
 }
 
-Task<Status> FileSystem::check_mover_open(Worker& worker, pid_t thread_id, const NodeState& node) {
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<MoveSource> source, movers_.find_source(thread_id, node.path));
-  if (!source) co_return Status{};
+Task<Status> FileSystem::record_rename_result(Worker& worker, pid_t thread_id, const NodeState& node, std::string path,
+                                              std::string new_path, Status status) {
+  const Result<std::shared_ptr<MoveSource>> source = movers_.find_source(thread_id, path);
+  if (source.is_ok() && *source && (*source)->get_path() == path) movers_.remove_source(**source);
+  // No copy can replace a directory.
+  if (status.is_ok() || status.has_error(ErrorCode::kNotEmpty)) co_return status;
+  if (status.has_error(ErrorCode::kCrossDataset)) {
+    // After EXDEV, mv(1) removes or makes the target before it opens the source.
+    const Status move_status = co_await begin_move(worker, thread_id, node, path);
+    if (move_status.is_ok()) co_return status;
+    status = move_status;
+  }
+  failed_renames_.record_rename(thread_id, std::string(get_base_name(path)), std::move(new_path));
+  co_return status;
+}
+
+Task<Status> FileSystem::check_movable(Worker& worker, const NodeState& node) {
   if (S_ISDIR(node.attributes.mode)) co_return co_await check_not_aborted(worker.get_client(), node.path);
+  if (S_ISLNK(node.attributes.mode)) co_return Status{};
   if (node.file || node.attributes.is_live) co_return make_open_file_error();
   CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await fetch_entry(worker, node));
   if (!convert_entry(worker, entry).is_same_entry(node.attributes)) {
@@ -39,7 +57,29 @@ Task<Status> FileSystem::check_mover_open(Worker& worker, pid_t thread_id, const
   if (entry.is_incomplete()) {
     co_return Error{ErrorCode::kDatasetFinished, "a move to another dataset would lose the mark 'incomplete'; copy it"};
   }
-  source->record_open(node.path, node.attributes);
+  co_return Status{};
+}
+
+Task<Status> FileSystem::begin_move(Worker& worker, pid_t thread_id, const NodeState& node, std::string path) {
+  CO_RETURN_IF_ERROR(co_await check_movable(worker, node));
+  co_return movers_.record_failed_rename(thread_id, path, node.attributes);
+}
+
+Task<Status> FileSystem::check_mover_open(Worker& worker, pid_t thread_id, const NodeState& node) {
+  if (failed_renames_.is_source(thread_id, node.path)) {
+    const Status status = co_await begin_move(worker, thread_id, node, node.path);
+    // After ESTALE the kernel repeats the open.
+    if (!status.has_error(ErrorCode::kExpired)) failed_renames_.end_rename(thread_id);
+    if (!S_ISDIR(node.attributes.mode) || !status.has_error(ErrorCode::kDatasetFinished)) co_return status;
+    // A listing is harmless, and shutil.move() makes the target next.
+    failed_renames_.refuse_target(thread_id);
+    co_return Status{};
+  }
+  failed_renames_.end_rename(thread_id);
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<MoveSource> source, movers_.find_source(thread_id, node.path));
+  if (!source) co_return Status{};
+  CO_RETURN_IF_ERROR(co_await check_movable(worker, node));
+  if (!S_ISDIR(node.attributes.mode)) source->record_open(node.path, node.attributes);
   co_return Status{};
 }
 

@@ -8,7 +8,7 @@
 
 namespace paldera::mount {
 
-// A file or tree that one process has failed to rename across datasets. mv(1) then copies it, and removes whatever it
+// A file or tree that one process has failed to rename. mv(1) then copies it, and removes whatever it
 // has by then. This records each entry's version before the copy, so that only those are removed. Thread-safe.
 class MoveSource {
  public:

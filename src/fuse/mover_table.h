@@ -8,8 +8,8 @@
 
 namespace paldera::mount {
 
-// The processes whose rename across datasets has failed, until they exit or remove its source. Thread-safe. Calls that
-// take a thread id fail if the mount has no descriptor to identify its process.
+// The processes that copy what they have failed to rename, until they exit or remove its source. Thread-safe. Calls
+// that take a thread id fail if the mount has no descriptor to identify its process.
 class MoverTable {
  public:
   Status record_failed_rename(pid_t thread_id, const std::string& path, const NodeAttributes& attributes);

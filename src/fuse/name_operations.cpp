@@ -76,7 +76,7 @@ Task<Result<bool>> FileSystem::is_overtaken_rename(Worker& worker, pid_t thread_
 }
 
 Task<void> FileSystem::look_up_at_site(Worker& worker, Request request, NodeId parent_id, std::string name) {
-  const PathLocks::Lock lock = co_await lock_path(worker, parent_id, name);
+  PathLocks::Lock lock = co_await lock_path(worker, parent_id, name);
   const std::string path = get_child_path(parent_id, name);
   const TimePoint time = get_monotonic_time();
   Result<NameState> state = co_await look_up_child(worker, parent_id, name);
@@ -108,6 +108,8 @@ Task<void> FileSystem::look_up_at_site(Worker& worker, Request request, NodeId p
   }
   nodes_.record_missing_child(parent_id, name, time);
   if (state->creation_status.is_ok()) record_free_name({parent_id, path, get_monotonic_time(), state->is_staging});
+  lock.reset();
+  co_await record_missing_target(worker, request.get_caller().pid, path);
   request.reply_error_number(ENOENT);
 }
 
@@ -130,6 +132,9 @@ void FileSystem::make_entry(Request request, NodeId parent_id, std::string name,
 }
 
 void FileSystem::make_directory(Request request, NodeId parent_id, std::string name, mode_t mode) {
+  if (failed_renames_.take_target_refusal(request.get_caller().pid, get_child_path(parent_id, name))) {
+    return refuse_name(request, parent_id, name, "it is the target of a move that would lose the state 'aborted'");
+  }
   const pb::Attributes attributes = to_stored_attributes(make_new_attributes(request, parent_id, S_IFDIR | mode));
   make_entry(request, parent_id, std::move(name), [attributes](std::string path) {
     pb::Mutation mutation;
@@ -215,6 +220,7 @@ Task<Status> FileSystem::expect_entry_of_owner(Worker& worker, PathReference ref
 
 Task<Status> FileSystem::remove_entry(Worker& worker, const fuse_ctx& caller, const NodeState& node,
                                       PathReference reference, pb::Mutation mutation) {
+  failed_renames_.end_rename(caller.pid);
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<MoveSource> source,
                       movers_.find_source(caller.pid, get_child_path(reference.node_id, reference.name)));
   if (!source && node.is_unpublished()) {
@@ -266,6 +272,7 @@ void FileSystem::remove_directory(Request request, NodeId parent_id, std::string
 void FileSystem::rename_entry(Request request, NodeId parent_id, std::string name, NodeId new_parent_id,
                               std::string new_name, unsigned flags) {
   leaf_lookups_.remove_thread(request.get_caller().pid);
+  failed_renames_.end_rename(request.get_caller().pid);
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     return request.refuse_operation(EINVAL, get_child_path(parent_id, name),
                                     fmt::format("flags={:#x} are not supported", flags));
@@ -277,7 +284,7 @@ void FileSystem::rename_entry(Request request, NodeId parent_id, std::string nam
   post_child_operation(request, parent_id, name, [=, this](Worker& worker, NodeState node) -> Task<void> {
     const PathReference source{parent_id, name};
     const PathReference target{new_parent_id, new_name};
-    const PathLocks::Lock lock = co_await path_locks_.lock_exclusive(worker.get_loop(), source, target);
+    PathLocks::Lock lock = co_await path_locks_.lock_exclusive(worker.get_loop(), source, target);
     const std::string path = get_child_path(parent_id, name);
     const Status status = node.is_unpublished()
                               ? co_await rename_open_file(worker, node, source, target)
@@ -289,12 +296,11 @@ void FileSystem::rename_entry(Request request, NodeId parent_id, std::string nam
           EPERM, get_child_path(new_parent_id, new_name),
           fmt::format("renaming {} cannot replace an existing entry; {}", path, kStagingHint));
     }
-    if (status.has_error(ErrorCode::kCrossDataset)) {
-      const Status move_status = co_await begin_move(worker, request.get_caller().pid, node, path);
-      if (!move_status.is_ok()) co_return request.reply_status(move_status, path);
-    }
     if (status.is_ok() && !node.is_unpublished()) nodes_.move_child(parent_id, name, new_parent_id, new_name);
-    request.reply_status(status, path);
+    lock.reset();  // The checks of a move lock the path again.
+    const Status reply = co_await record_rename_result(worker, request.get_caller().pid, node, path,
+                                                       get_child_path(new_parent_id, new_name), status);
+    request.reply_status(reply, path);
   });
 }
 

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import signal
 import subprocess
 
@@ -155,3 +156,74 @@ def test_process_can_remove_its_source_after_a_failed_rename(shared_cluster, mou
     (source / "first").unlink()
     (source / "raw/second").unlink()
     (source / "raw").rmdir()
+
+
+@with_each_dataset_kind
+def test_move_to_a_missing_parent_keeps_an_open_file_and_succeeds_after_its_close(shared_cluster, mounts, is_staging):
+    source, _, target = create_source(shared_cluster, mounts, is_staging)
+    with open(source / "open", "wb", buffering=0) as file:
+        file.write(b"before, ")
+        os.fsync(file.fileno())
+        assert run_mover(SHUTIL_COMMAND, source, target / "failed") != 0
+        file.write(b"after")
+    assert not list(target.rglob("open"))
+    assert run_mover(SHUTIL_COMMAND, f"{source}/", target / "missing/moved") == 0
+    assert read_tree(target / "missing/moved") == {
+        "first": "first",
+        "raw/second": "raw/second",
+        "open": "before, after",
+    }
+    assert not source.exists()
+
+
+def test_move_to_a_missing_parent_keeps_a_file_that_is_created_after_the_copy(shared_cluster, mounts):
+    source, other_source, target = create_source(shared_cluster, mounts)
+    command = [*make_python_command(PAUSING_PROGRAM), source, target / "moved"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as mover:
+        assert mover.stdout.readline() == b"copied\n"
+        (other_source / "new").write_text("new")
+        mover.communicate(b"\n", timeout=TIMEOUT_S)
+    assert read_tree(other_source) == {"new": "new"}
+
+
+def test_move_to_a_missing_parent_keeps_an_aborted_dataset(shared_cluster, mounts):
+    source, _, target = create_source(shared_cluster, mounts)
+    shared_cluster.run_command("finish", "--aborted", mounts[0].get_store_path(source))
+    assert run_mover(SHUTIL_COMMAND, source, target / "moved") != 0
+    assert len(read_tree(source)) == 2
+    assert not target.exists()
+
+
+@with_each_mover
+def test_refused_move_keeps_the_existing_target(shared_cluster, mounts, mover):
+    source, _, _ = create_source(shared_cluster, mounts, is_staging=True)
+    target, _, _ = create_source(shared_cluster, mounts, is_staging=True)
+    expected_tree = read_tree(target)
+    with open(source / "open", "wb", buffering=0) as file:
+        file.write(b"new")
+        assert run_mover(mover, source / "open", target / "first") != 0
+    assert read_tree(target) == expected_tree
+
+
+def test_process_can_copy_an_aborted_dataset_after_its_refused_rename(shared_cluster, mounts):
+    source, _, target = create_source(shared_cluster, mounts)
+    shared_cluster.run_command("finish", "--aborted", mounts[0].get_store_path(source))
+    with expect_error(errno.EPERM):
+        source.rename(target)
+    assert sorted(os.listdir(source)) == ["first", "raw"]
+    copy = shutil.copytree(source, source.with_name(f"{source.name}_copy"))
+    assert read_tree(copy) == {"first": "first", "raw/second": "raw/second"}
+
+
+def test_process_is_no_mover_after_its_repeated_rename_has_succeeded(shared_cluster, mounts):
+    source, _, _ = create_source(shared_cluster, mounts)
+    target = source / "missing/raw"
+    assert not target.exists()
+    with expect_error(errno.ENOENT):
+        (source / "raw").rename(target)
+    assert os.listdir(source / "raw") == ["second"]
+    target.parent.mkdir()
+    (source / "raw").rename(target)
+    (source / "raw").mkdir()
+    (source / "raw/later").write_text("later")
+    shutil.rmtree(source / "raw")
