@@ -7,41 +7,44 @@ namespace {
 
 TEST(FailedRenamesTest, RenameOutlastsLookupsOfMissingPaths) {
   FailedRenames renames;
-  renames.record_rename(1, "file", "/target/file");
+  renames.record_rename(1, "/source/file", "/target/file");
   EXPECT_FALSE(renames.record_missing_path(1, "/other"));
   EXPECT_TRUE(renames.record_missing_path(1, "/other"));
-  EXPECT_TRUE(renames.is_source(1, "/source/file"));
-  EXPECT_FALSE(renames.is_source(1, "/source/other"));
-  EXPECT_FALSE(renames.is_source(2, "/source/file"));
+  EXPECT_TRUE(renames.is_source(1, "/source/file", false));
+  EXPECT_FALSE(renames.is_source(1, "/other/file", false));
+  EXPECT_FALSE(renames.is_source(2, "/source/file", false));
   renames.end_rename(1);
-  EXPECT_FALSE(renames.is_source(1, "/source/file"));
+  EXPECT_FALSE(renames.is_source(1, "/source/file", false));
 }
 
-TEST(FailedRenamesTest, EntryThatWasMissingIsNoSource) {
+TEST(FailedRenamesTest, BaseNameMatchesOnlyDirectoriesThatWereNotMissing) {
   FailedRenames renames;
-  renames.record_rename(1, "file", "/missing");
-  EXPECT_FALSE(renames.is_source(1, "/missing/file"));
-  EXPECT_TRUE(renames.is_source(1, "/missing_not/file"));
+  renames.record_rename(1, "name", "/missing");
+  EXPECT_TRUE(renames.is_source(1, "/source/name", true));
+  EXPECT_FALSE(renames.is_source(1, "/source/name", false));
+  EXPECT_FALSE(renames.is_source(1, "/missing/name", true));
 }
 
-TEST(FailedRenamesTest, TargetIsRefusedOnce) {
+TEST(FailedRenamesTest, ListingIsReturnedOnce) {
   FailedRenames renames;
   renames.record_rename(1, "source", "/target");
-  renames.refuse_target(1);
-  renames.record_missing_path(1, "/target");
-  EXPECT_FALSE(renames.take_target_refusal(1, "/other"));
-  EXPECT_TRUE(renames.take_target_refusal(1, "/target"));
-  EXPECT_FALSE(renames.take_target_refusal(1, "/target"));
+  renames.record_listing(1, {"/source"});
+  EXPECT_FALSE(renames.take_listing(1, "/other"));
+  EXPECT_TRUE(renames.take_listing(1, "/target/source"));
+  EXPECT_FALSE(renames.end_rename(1));
+  renames.record_listing(1, {"/source"});
+  EXPECT_EQ(renames.end_rename(1), "/source");
+  EXPECT_FALSE(renames.take_listing(1, "/target"));
 }
 
 TEST(FailedRenamesTest, DropsOnlyTheStatesOfInactiveThreads) {
   FailedRenames renames;
-  for (const pid_t thread_id : {1, 2}) renames.record_rename(thread_id, "file", "/target");
+  for (const pid_t thread_id : {1, 2}) renames.record_rename(thread_id, "/file", "/target");
   for (pid_t thread_id = 3; thread_id < 10'000; ++thread_id) {
     renames.end_rename(thread_id);
-    ASSERT_TRUE(renames.is_source(1, "/file"));
+    ASSERT_TRUE(renames.is_source(1, "/file", false));
   }
-  EXPECT_FALSE(renames.is_source(2, "/file"));
+  EXPECT_FALSE(renames.is_source(2, "/file", false));
 }
 
 }  // namespace

@@ -178,6 +178,10 @@ class FileSystem {
   // Returns the reply to the rename of `node` from `path` to `new_path`, whose result is `status`.
   Task<Status> record_rename_result(Worker& worker, pid_t thread_id, const NodeState& node, std::string path,
                                     std::string new_path, Status status);
+  // Also ends a move for which the thread has listed the source, but made no target.
+  void end_failed_rename(pid_t thread_id);
+  // No effect unless `path` is a source of the thread's process.
+  void end_move(pid_t thread_id, std::string_view path);
   // Fails if a copy of the file or directory would pass for a complete one.
   Task<Status> check_movable(Worker& worker, const NodeState& node);
   // Makes the thread's process a mover of `node` at `path`, unless check_movable() fails.

@@ -27,23 +27,33 @@ Task<void> FileSystem::record_missing_target(Worker& worker, pid_t thread_id, st
   if (!failed_renames_.record_missing_path(thread_id, path)) co_return;
   const std::optional<std::string> source_name =
       co_await read_rename_source_name(worker, thread_id, std::string(get_base_name(path)));
-  if (source_name) failed_renames_.record_rename(thread_id, *source_name, std::move(path));
+  if (!source_name) co_return;
+  end_failed_rename(thread_id);
+  failed_renames_.record_rename(thread_id, *source_name, std::move(path));
 }
 
 Task<Status> FileSystem::record_rename_result(Worker& worker, pid_t thread_id, const NodeState& node, std::string path,
                                               std::string new_path, Status status) {
-  const Result<std::shared_ptr<MoveSource>> source = movers_.find_source(thread_id, path);
-  if (source.is_ok() && *source && (*source)->get_path() == path) movers_.remove_source(**source);
-  // No copy can replace a directory.
-  if (status.is_ok() || status.has_error(ErrorCode::kNotEmpty)) co_return status;
+  end_move(thread_id, path);
+  // No copy can replace a directory. A stale source is missing, or the kernel repeats the rename.
+  if (status.is_ok() || status.has_error(ErrorCode::kNotEmpty) || is_stale_path(status)) co_return status;
   if (status.has_error(ErrorCode::kCrossDataset)) {
     // After EXDEV, mv(1) removes or makes the target before it opens the source.
     const Status move_status = co_await begin_move(worker, thread_id, node, path);
     if (move_status.is_ok()) co_return status;
     status = move_status;
   }
-  failed_renames_.record_rename(thread_id, std::string(get_base_name(path)), std::move(new_path));
+  failed_renames_.record_rename(thread_id, std::move(path), std::move(new_path));
   co_return status;
+}
+
+void FileSystem::end_failed_rename(pid_t thread_id) {
+  if (const std::optional<std::string> path = failed_renames_.end_rename(thread_id)) end_move(thread_id, *path);
+}
+
+void FileSystem::end_move(pid_t thread_id, std::string_view path) {
+  const Result<std::shared_ptr<MoveSource>> source = movers_.find_source(thread_id, path);
+  if (source.is_ok() && *source && (*source)->get_path() == path) movers_.remove_source(**source);
 }
 
 Task<Status> FileSystem::check_movable(Worker& worker, const NodeState& node) {
@@ -66,20 +76,22 @@ Task<Status> FileSystem::begin_move(Worker& worker, pid_t thread_id, const NodeS
 }
 
 Task<Status> FileSystem::check_mover_open(Worker& worker, pid_t thread_id, const NodeState& node) {
-  if (failed_renames_.is_source(thread_id, node.path)) {
+  const bool is_directory = S_ISDIR(node.attributes.mode);
+  if (failed_renames_.is_source(thread_id, node.path, is_directory)) {
     const Status status = co_await begin_move(worker, thread_id, node, node.path);
     // After ESTALE the kernel repeats the open.
-    if (!status.has_error(ErrorCode::kExpired)) failed_renames_.end_rename(thread_id);
-    if (!S_ISDIR(node.attributes.mode) || !status.has_error(ErrorCode::kDatasetFinished)) co_return status;
-    // A listing is harmless, and shutil.move() makes the target next.
-    failed_renames_.refuse_target(thread_id);
+    if (!status.has_error(ErrorCode::kExpired)) end_failed_rename(thread_id);
+    const bool is_aborted = status.has_error(ErrorCode::kDatasetFinished);
+    if (!is_directory || !(status.is_ok() || is_aborted)) co_return status;
+    // A listing is harmless. Only the mkdir of the target shows that a copy follows.
+    failed_renames_.record_listing(thread_id, {node.path, is_aborted});
     co_return Status{};
   }
-  failed_renames_.end_rename(thread_id);
+  end_failed_rename(thread_id);
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<MoveSource> source, movers_.find_source(thread_id, node.path));
   if (!source) co_return Status{};
   CO_RETURN_IF_ERROR(co_await check_movable(worker, node));
-  if (!S_ISDIR(node.attributes.mode)) source->record_open(node.path, node.attributes);
+  if (!is_directory) source->record_open(node.path, node.attributes);
   co_return Status{};
 }
 

@@ -132,7 +132,8 @@ void FileSystem::make_entry(Request request, NodeId parent_id, std::string name,
 }
 
 void FileSystem::make_directory(Request request, NodeId parent_id, std::string name, mode_t mode) {
-  if (failed_renames_.take_target_refusal(request.get_caller().pid, get_child_path(parent_id, name))) {
+  const auto listing = failed_renames_.take_listing(request.get_caller().pid, get_child_path(parent_id, name));
+  if (listing && listing->is_aborted) {
     return refuse_name(request, parent_id, name, "it is the target of a move that would lose the state 'aborted'");
   }
   const pb::Attributes attributes = to_stored_attributes(make_new_attributes(request, parent_id, S_IFDIR | mode));
@@ -220,7 +221,7 @@ Task<Status> FileSystem::expect_entry_of_owner(Worker& worker, PathReference ref
 
 Task<Status> FileSystem::remove_entry(Worker& worker, const fuse_ctx& caller, const NodeState& node,
                                       PathReference reference, pb::Mutation mutation) {
-  failed_renames_.end_rename(caller.pid);
+  end_failed_rename(caller.pid);
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<MoveSource> source,
                       movers_.find_source(caller.pid, get_child_path(reference.node_id, reference.name)));
   if (!source && node.is_unpublished()) {
@@ -272,7 +273,7 @@ void FileSystem::remove_directory(Request request, NodeId parent_id, std::string
 void FileSystem::rename_entry(Request request, NodeId parent_id, std::string name, NodeId new_parent_id,
                               std::string new_name, unsigned flags) {
   leaf_lookups_.remove_thread(request.get_caller().pid);
-  failed_renames_.end_rename(request.get_caller().pid);
+  end_failed_rename(request.get_caller().pid);
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     return request.refuse_operation(EINVAL, get_child_path(parent_id, name),
                                     fmt::format("flags={:#x} are not supported", flags));

@@ -215,15 +215,12 @@ def test_process_can_copy_an_aborted_dataset_after_its_refused_rename(shared_clu
     assert read_tree(copy) == {"first": "first", "raw/second": "raw/second"}
 
 
-def test_process_is_no_mover_after_its_repeated_rename_has_succeeded(shared_cluster, mounts):
+def test_process_is_no_mover_if_it_only_lists_its_source(shared_cluster, mounts):
     source, _, _ = create_source(shared_cluster, mounts)
     target = source / "missing/raw"
     assert not target.exists()
     with expect_error(errno.ENOENT):
         (source / "raw").rename(target)
     assert os.listdir(source / "raw") == ["second"]
-    target.parent.mkdir()
-    (source / "raw").rename(target)
-    (source / "raw").mkdir()
     (source / "raw/later").write_text("later")
     shutil.rmtree(source / "raw")
