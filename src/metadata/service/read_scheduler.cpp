@@ -62,6 +62,13 @@ bool ReadScheduler::is_idle() const {
   return std::ranges::all_of(queues_, [](const ClassQueue& queue) { return queue.keys.empty(); });
 }
 
+// Short rounds split the responses to lookups, and the chunk reads that follow them, into small batches. That costs a
+// third of the rate of small-file reads, and only the latency of closes needs it.
+Duration ReadScheduler::get_class_budget(std::size_t class_index, Duration other_work_duration) const {
+  if (class_index != to_integer(ReadClass::kScan) && clock_.get_time() >= ingest_idle_deadline_) return kMaxClassBudget;
+  return std::clamp(other_work_duration / kBudgetDivisors[class_index], kMinClassBudget, kMaxClassBudget);
+}
+
 Task<void> ReadScheduler::run_rounds() {
   Duration other_work_duration{};
   while (true) {
@@ -71,8 +78,7 @@ Task<void> ReadScheduler::run_rounds() {
     }
     for (std::size_t index = 0; index < queues_.size(); ++index) {
       if (queues_[index].keys.empty()) continue;
-      const Deadline budget_deadline = clock_.get_deadline(
-          std::clamp(other_work_duration / kBudgetDivisors[index], kMinClassBudget, kMaxClassBudget));
+      const Deadline budget_deadline = clock_.get_deadline(get_class_budget(index, other_work_duration));
       do {
         run_next_turn(queues_[index]);
       } while (!queues_[index].keys.empty() && clock_.get_time() < budget_deadline);

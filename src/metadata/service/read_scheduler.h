@@ -31,11 +31,14 @@ class ReadScheduler {
 
   static constexpr Duration kMinClassBudget = 200us;
   static constexpr Duration kMaxClassBudget = 5ms;
+  static constexpr Duration kIngestIdleTimeout = 1s;
 
   explicit ReadScheduler(Clock& clock);
 
   Task<void> wait_for_turn(ReadClass read_class, std::string_view access_key, Position position = Position::kBack);
   bool has_waiting_reads(ReadClass read_class) const { return !queues_[to_integer(read_class)].keys.empty(); }
+  // Lookups have kMaxClassBudget, except within kIngestIdleTimeout of this call.
+  void record_ingest() { ingest_idle_deadline_ = clock_.get_deadline(kIngestIdleTimeout); }
 
  private:
   using ReadsByKey = std::map<std::string, WaiterList, std::less<>>;
@@ -47,12 +50,13 @@ class ReadScheduler {
 
   static void run_next_turn(ClassQueue& queue);
   bool is_idle() const;
+  Duration get_class_budget(std::size_t class_index, Duration other_work_duration) const;
   Task<void> run_rounds();
 
   Clock& clock_;
   std::array<ClassQueue, 3> queues_;  // By ReadClass.
   Condition read_arrived_;
-  TimePoint turn_start_time_{};
+  Deadline ingest_idle_deadline_{};
   TaskGroup tasks_;
 };
 

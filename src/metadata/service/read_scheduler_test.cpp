@@ -93,6 +93,7 @@ TEST_F(ReadSchedulerTest, KeysOfOneClassAlternate) {
 }
 
 TEST_F(ReadSchedulerTest, LookupOfWriterIsFirstInNextRoundBesideAnyCrowd) {
+  scheduler_.record_ingest();
   for (int index = 0; index < 1000; ++index) {
     start_reads(1, ReadClass::kLookup, fmt::format("LOOKUP{}", index), kBudget);
     start_reads(1, ReadClass::kScan, "WRITER", kBudget);
@@ -100,6 +101,18 @@ TEST_F(ReadSchedulerTest, LookupOfWriterIsFirstInNextRoundBesideAnyCrowd) {
   EXPECT_THAT(run_until_poll(), ElementsAre("LOOKUP0", "WRITER"));
   start_reads(1, ReadClass::kWriterLookup, "WRITER", 1us);
   EXPECT_THAT(run_until_poll(), ElementsAre("WRITER", "LOOKUP1", "WRITER"));
+}
+
+TEST_F(ReadSchedulerTest, LookupsHaveMaximumBudgetOnlyWithoutIngest) {
+  constexpr std::size_t kMaxTurnCount = ReadScheduler::kMaxClassBudget / kBudget;
+  for (const ReadClass read_class : {ReadClass::kWriterLookup, ReadClass::kLookup}) {
+    start_reads(2 * kMaxTurnCount + 1, read_class, "CROWD", kBudget);
+    EXPECT_EQ(run_until_poll().size(), kMaxTurnCount);
+    scheduler_.record_ingest();
+    EXPECT_EQ(run_until_poll().size(), 1);
+    clock_.advance_time(ReadScheduler::kIngestIdleTimeout);
+    EXPECT_EQ(run_until_poll().size(), kMaxTurnCount);
+  }
 }
 
 TEST_F(ReadSchedulerTest, ReadsKeepBoundedShareOfSaturatedLoop) {
