@@ -1,6 +1,6 @@
 # Figures of version 0.7.0
 
-Every run behind [the published figures](../docs/performance.md), which have the commands and the hardware.
+Every run behind [the published figures](../docs/performance.md), which have the commands and the hardware. [Later runs](cost-of-the-fixes.md) replace some of them, and trace the slower reads.
 
 ## Library, commands and S3
 
