@@ -1,6 +1,3 @@
-#include <map>
-#include <set>
-
 #include "base/path.h"
 #include "cli/commands.h"
 #include "cli/transfer_pool.h"
@@ -33,48 +30,22 @@ Task<Status> restore_and_count(Client& client, TransferPool& pool, pb::Entry ent
   co_return Status{};
 }
 
-using DeletionTimes = std::map<std::string, std::int64_t>;
-
-// For each directory, the last deletion of a restorable file below it.
-Task<Result<DeletionTimes>> find_directory_deletion_times(Client& client, std::string root) {
-  DeletionTimes times;
-  CO_RETURN_IF_ERROR(co_await visit_deleted_files(client, std::move(root), [&](pb::DeletedFile file) -> Task<Status> {
-    for (std::string_view parent = get_parent_path(file.entry().path()); parent != "/";
-         parent = get_parent_path(parent)) {
-      std::int64_t& time_unix_ns = times[std::string(parent)];
-      time_unix_ns = std::max(time_unix_ns, file.deletion_unix_ns());
-    }
-    co_return Status{};
-  }));
-  co_return times;
-}
-
 Task<Status> restore_tree(Session& session, TransferPool& pool, std::string root, std::optional<Duration> max_age) {
   Client& client = session.get_client();
-  const std::int64_t now_ns = to_unix_nanoseconds(session.get_clock().get_wall_time());
-  CO_ASSIGN_OR_RETURN(const DeletionTimes directory_times, co_await find_directory_deletion_times(client, root));
-  std::set<std::string, std::less<>> replaced_directories;
-  std::string previous_path;
-  CO_RETURN_IF_ERROR(co_await visit_deleted_files(client, root, [&](pb::DeletedFile file) -> Task<Status> {
-    const std::string& path = file.entry().path();
-    if (max_age && Duration(now_ns - file.deletion_unix_ns()) > *max_age) co_return Status{};
-    if (std::exchange(previous_path, path) == path) co_return Status{};
-    // Of a file and a directory that had the same name, the one that was deleted last returns.
-    const auto directory = directory_times.find(path);
-    bool is_superseded = directory != directory_times.end() && directory->second > file.deletion_unix_ns();
-    if (directory != directory_times.end() && !is_superseded) replaced_directories.insert(path);
-    for (std::string_view parent = get_parent_path(path); parent != "/"; parent = get_parent_path(parent)) {
-      is_superseded |= replaced_directories.contains(parent);
-    }
-    if (is_superseded) {
+  bool has_files = false;
+  const auto visit_file = [&](pb::Entry entry, RestoreAction action) -> Task<Status> {
+    has_files = true;
+    if (action == RestoreAction::kSkip) {
       pool.count_skipped_file();
-    } else {
-      co_await pool.start_transfer(0, restore_and_count(client, pool, file.entry()));
+      co_return Status{};
     }
+    co_await pool.start_transfer(0, restore_and_count(client, pool, std::move(entry)));
+    if (action == RestoreAction::kRestoreAndWait) co_await pool.join_transfers();
     co_return Status{};
-  }));
+  };
+  CO_RETURN_IF_ERROR(co_await visit_in_restore_order(client, root, max_age, visit_file));
   // An existing path without deleted files is what an earlier run leaves.
-  if (!previous_path.empty() || (co_await client.look_up_local_entry(root)).is_ok()) co_return Status{};
+  if (has_files || (co_await client.look_up_local_entry(root)).is_ok()) co_return Status{};
   co_return make_error(ErrorCode::kNotFound, "no deleted file at or below {} can be restored", root);
 }
 
