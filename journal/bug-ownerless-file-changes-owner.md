@@ -16,4 +16,4 @@
 
 An independent test lost a `chmod 750` of a dataset's root. `reconcile` stored its files without an owner as 0600 root:root, although both sites had the same owner; 0.6.0 kept that owner. `Dataset.exposed_sequence` does not record whether the mode or the owner differed, and the merge of the parent has replaced the root's entry by then.
 
-No fix was built. Using the primary's owner, or not marking a difference in mode, would expose files again. The exact fix stores the former owner in `MarkHistory` and `Dataset`, in format 7. Until then `chown` repairs the files, whose directories `reconcile` reports.
+`RejoinTest.ReconciliationStoresRootIfOnlyTheModeDiffers` shows it. No fix was built. Using the primary's owner, or not marking a difference in mode, would expose files again. The exact fix stores the former owner in `MarkHistory` and `Dataset`, in format 7. Until then `chown` repairs the files, whose directories `reconcile` reports.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/deleted_files.h"
 #include "metadata/service/move_targets.h"
@@ -107,6 +108,29 @@ TEST_P(InheritedOwnerTest, ReconciliationDoesNotGiveTheFileToTheOwnerAtThePrimar
 }
 
 INSTANTIATE_TEST_SUITE_P(AtEachDepth, InheritedOwnerTest, testing::Values("/b/p/d/s", "/b/p/d", "/b/p"));
+
+// A known issue: see journal/bug-ownerless-file-changes-owner.md.
+TEST_F(RejoinTest, ReconciliationStoresRootIfOnlyTheModeDiffers) {
+  ASSERT_TRUE(is_ok(run_task(primary_->make_directory("/b/p/d", true))));
+  pb::Attributes access;
+  access.set_user_id(7);
+  ASSERT_TRUE(is_ok(run_task(primary_->set_attributes("/b/p/d", access))));
+  wait_until_remote_safe("/");
+  const std::function<void()> roll_back_primary = take_snapshot(cluster_.get_primary());
+  access.set_mode(0750);
+  ASSERT_TRUE(is_ok(run_task(primary_->set_attributes("/b/p/d", access))));
+  put_file("/b/p/d/late", 1000);
+  wait_until_remote_safe("/");
+  roll_back_primary();
+  world_.run_for(30s);
+  for (const std::string& path : require_value(run_task(plan_reconciliation(*north_, "/")))) {
+    ASSERT_TRUE(is_ok(run_task(run_reconciliation(*north_, path, [](const auto&) {})))) << path;
+  }
+  const pb::Attributes attributes = require_value(run_task(primary_->look_up_local_entry("/b/p/d/late"))).attributes();
+  EXPECT_EQ(attributes.mode(), 0600U);
+  const bool keeps_owner = !attributes.has_user_id() || attributes.user_id() == 7;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_owner), "keeps_owner");
+}
 
 // North is promoted after /b/p was reconciled, and before /b/p/d was.
 class InterruptedReconciliationTest : public RejoinTest {
