@@ -125,6 +125,7 @@ Each file records one design decision: the problem, the options with their numbe
 |---|---|
 | [The S3 gateway and the feed](s3-gateway.md) | A stateless client of the site |
 | [Checking the gateway against AWS's documents](s3-conformance.md) | What S3 promises beyond the requests of common clients |
+| [Keys for names that are not UTF-8](s3-key-encoding.md) | Escapes that lead back to their entry |
 | [Entity tags are identities](s3-entity-tags.md) | Why the `ETag` has a version |
 | [An MD5 for rclone](s3-md5.md) | Keeping rclone from comparing only sizes |
 | [Symbolic links and directories in S3](s3-links-and-directories.md) | Which keys follow links, and when directories end |
@@ -152,6 +153,8 @@ Each file records one design decision: the problem, the options with their numbe
 | [The one-hour run](soak-run.md) | Looking for leaks under faults |
 | [Bounding the cluster tests](bounding-the-cluster-tests.md) | Why pytest-timeout alone bounds no test |
 | [Intermittent failures of the cluster tests](intermittent-test-failures.md) | Their causes and fixes |
+| [What was kept of a refused submission](keeping-refused-work.md) | Fixes that stayed, rules that were replaced, and features that were removed |
+| [Unconfirmed leads](unconfirmed-leads.md) | Suspected bugs without a reproduction |
 | [The package on a stock Debian host](packaged-host.md) | What an operator gets from the `.deb` |
 
 ## Measurements
@@ -168,6 +171,7 @@ Each file records one design decision: the problem, the options with their numbe
 | [The file rate on separate hosts](file-rate.md) | Small files at scale, and the procedure of those runs |
 | [Starting 500 servers](starting-500-servers.md) | Retries whose cost grows with the number of servers |
 | [Figures of version 0.7.0](figures-of-0.7.0.md) | Every run beside version 0.6.0 and the peers |
+| [Cost of the fixes since 0.6.0](cost-of-the-fixes.md) | Runs on idle machines, and the causes |
 | [Figures before version 0.7.0](figures-before-0.7.0.md) | The tables of versions 0.1.0 to 0.6.0 |
 | [Cost of the fixes](cost-of-fixes.md) | What each release of fixes cost in speed |
 | [The final comparison with version 0.1.0](final-comparison.md) | Every run of that comparison |

@@ -1,0 +1,17 @@
+# Unconfirmed leads
+
+Independent tests and fixers, all models, noted these. None has a reproduction that repeats, and "read" means that nothing was run.
+
+| Lead | What was tried |
+|---|---|
+| After a backlog had drained, the status still showed `replication_held_back` for `/`, a beamline and a proposal | Seen once, on idle cores |
+| While 40,000 datasets were created, single files took up to 21 s | Seen once, on idle cores |
+| Behind 200 backlogged datasets at 1 MB/s, a new dataset waited for over 50 s | Seen once; not compared with 0.6.0 |
+| One damaged chunk and m servers that are briefly down may fail a close for good | Two probes did not show it |
+| A failed check for free space may never be repeated while etcd's alarm lasts | Read |
+| Concurrent `finish` commands may each add a quarter of the backlog limit | Read |
+| A local writer that opens a file after `mv` has, or a rename of the source during its removal, may defeat the guard of moves | Read |
+| An admin's mount at a fenced site, or `export-unreplicated`, may expose private files | Read |
+| A promotion asks one server for the earlier lease, and waits if that server is paused | `MetadataLoopRoleTest.PromotionIsAcknowledgedOnlyOnceMetadataLoopHasMap` failed with one intermediate build |
+| A new primary has no lease if the WAN is cut at the end of the switch, so `remote_safe_sequence` is 0. That is allowed, but `HandoverTest.RolesSwitchAndSwitchBackWithoutCopyingAFileAgain` expects 1 | It failed with two intermediate builds. The simulator is deterministic, so it cannot fail by chance for one build |
+| Restoring the new primary from a copy that precedes its switch leaves two replicas, which no runbook covers | Seen once, and recovered |
