@@ -15,3 +15,4 @@ Independent tests and fixers, all models, noted these. None has a reproduction t
 | A promotion asks one server for the earlier lease, and waits if that server is paused | `MetadataLoopRoleTest.PromotionIsAcknowledgedOnlyOnceMetadataLoopHasMap` failed with one intermediate build |
 | A new primary has no lease if the WAN is cut at the end of the switch, so `remote_safe_sequence` is 0. That is allowed, but `HandoverTest.RolesSwitchAndSwitchBackWithoutCopyingAFileAgain` expects 1 | It failed with two intermediate builds. The simulator is deterministic, so it cannot fail by chance for one build |
 | Restoring the new primary from a copy that precedes its switch leaves two replicas, which no runbook covers | Seen once, and recovered |
+| A site that rejoins without a restart may skip the copy of its peer's revocations, because `has_peer_revocations_` is never reset | Read |
