@@ -22,3 +22,5 @@
 **Not covered:** a mount that may not trace its caller does not see the missing parent. Nor does any mount see a rename onto an existing file that the kernel refuses by itself, and a rename that ends with `ESTALE` makes no mover. A process that has moved a directory above an aborted dataset or an incomplete file is a mover, and cannot open those.
 
 **Tests:** the last six of `tests/cluster/test_mount_moves.py`, and `FailedRenamesTest`.
+
+A third independent test moved four datasets at once to `archive/2027/01/10`, and lost bytes of 7 and 14 of 80 open files. Another mover had made a parent between the test of the target and the rename, so the second miss was deeper and was not inspected. A miss below the previous one now counts too: `FailedRenamesTest.MissBelowThePreviousOneIsRepeated`.

@@ -14,7 +14,8 @@ FailedRenames::ThreadState& FailedRenames::get_state(pid_t thread_id) {
 
 bool FailedRenames::record_missing_path(pid_t thread_id, const std::string& path) {
   const std::lock_guard lock(mutex_);
-  return std::exchange(get_state(thread_id).missing_path, path) == path;
+  const std::string previous_path = std::exchange(get_state(thread_id).missing_path, path);
+  return !previous_path.empty() && is_path_within(path, previous_path);
 }
 
 void FailedRenames::record_rename(pid_t thread_id, std::string source, std::string target_path) {

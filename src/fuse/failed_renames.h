@@ -19,7 +19,8 @@ class FailedRenames {
     bool is_aborted = false;
   };
 
-  // For each lookup that finds no entry. Returns whether the thread's previous one had `path` too.
+  // For each lookup that finds no entry. Returns whether the thread's previous one had `path` too, or an ancestor,
+  // which another process may have made since.
   bool record_missing_path(pid_t thread_id, const std::string& path);
   // `source` is an absolute path, the base name of a directory, or empty for any directory. `target_path` is the
   // target, or its first missing ancestor.

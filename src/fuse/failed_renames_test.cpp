@@ -17,6 +17,13 @@ TEST(FailedRenamesTest, RenameOutlastsLookupsOfMissingPaths) {
   EXPECT_FALSE(renames.is_source(1, "/source/file", false));
 }
 
+TEST(FailedRenamesTest, MissBelowThePreviousOneIsRepeated) {
+  FailedRenames renames;
+  EXPECT_FALSE(renames.record_missing_path(1, "/archive"));
+  EXPECT_TRUE(renames.record_missing_path(1, "/archive/2027/01"));
+  EXPECT_FALSE(renames.record_missing_path(1, "/archive/2027/02"));
+}
+
 TEST(FailedRenamesTest, BaseNameMatchesOnlyDirectoriesThatWereNotMissing) {
   FailedRenames renames;
   renames.record_rename(1, "name", "/missing");
