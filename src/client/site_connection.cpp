@@ -1,5 +1,6 @@
 #include "client/site_connection.h"
 
+#include "base/scope_exit.h"
 #include "topology/datasets.h"
 #include "topology/map_entries.h"
 #include "topology/proposal_refusals.h"
@@ -10,6 +11,7 @@ namespace {
 
 constexpr Duration kConnectTimeout = 15s;
 constexpr int kOlderMapCountOfRollback = 5;
+constexpr int kSlowCallTimeoutFactor = 4;  // In failure timeouts.
 // A seed that has not answered by then is raced against the next one.
 constexpr Duration kSeedDelay = 200ms;
 constexpr Duration kStoredMapPollInterval = 50ms;
@@ -152,9 +154,18 @@ ServerId SiteConnection::get_preferred_server() {
 
 Task<Result<Reply<Buffer>>> SiteConnection::call_preferred_server(MethodId method_id, std::string request,
                                                                   CallOptions options) {
+  if (std::exchange(*abandoned_index_, std::nullopt) == preferred_server_index_) ++preferred_server_index_;
   const ServerId server_id = get_preferred_server();
   const std::uint64_t server_index = preferred_server_index_;
+  // A caller with a shorter deadline than an attempt's would otherwise stay with a peer's server that lacks etcd.
+  Deadline slow_deadline = options_.remote_site
+                               ? get_clock().get_deadline(kSlowCallTimeoutFactor * view_.get_failure_timeout())
+                               : kNoDeadline;
+  const ScopeExit record_cancellation([&slow_deadline, &clock = get_clock(), index = abandoned_index_, server_index] {
+    if (slow_deadline != kNoDeadline && clock.get_time() >= slow_deadline) *index = server_index;
+  });
   auto reply = co_await rpc_client_->call_serialized(server_id, method_id, std::move(request), std::move(options));
+  slow_deadline = kNoDeadline;
   if (reply.is_ok()) has_called_server_ = true;
   if (!reply.is_ok() && is_transient(reply.get_error().code) && preferred_server_index_ == server_index) {
     ++preferred_server_index_;

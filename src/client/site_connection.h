@@ -74,6 +74,8 @@ class SiteConnection {
   std::uint64_t client_id_;
   std::uint64_t last_request_serial_ = 0;
   std::uint64_t preferred_server_index_;
+  // The value of preferred_server_index_ in a slow call that was cancelled. Such a call can outlive this object.
+  std::shared_ptr<std::optional<std::uint64_t>> abandoned_index_ = std::make_shared<std::optional<std::uint64_t>>();
   bool has_called_server_ = false;  // A preferred server has answered a call.
   int older_map_count_ = 0;         // Consecutive replies with a lower version than that of view_.
   std::map<ServerId, std::string> addresses_;

@@ -1,3 +1,4 @@
+#include "proto/handover.pb.h"
 #include "replication/handover_client.h"
 #include "simulation/replication_fixture.h"
 
@@ -43,6 +44,27 @@ TEST_F(OutdatedRoleTest, AbsentNameIsNotFoundIfMapServerHasMissedSwitch) {
   for (const auto& client : clients) {
     EXPECT_TRUE(has_error(run_task(client->look_up_entry("/b/p/d/absent")), ErrorCode::kNotFound));
   }
+}
+
+// The handover's calls of the peer end before the client's own attempt does.
+TEST_F(OutdatedRoleTest, PeerClientLeavesAnIsolatedServerAfterACancelledCall) {
+  ClientOptions options = cluster_.get_north().make_client_options(kServerAccessKey);
+  options.remote_site = primary_->get_view().get_map().peer();
+  std::vector<std::unique_ptr<Client>> clients(6 * cluster_.get_north().get_server_count());
+  for (auto& client : clients) {
+    client = require_value(run_task(Client::connect(world_.get_host("client").get_runtime(), options)));
+  }
+  isolate_last_server(cluster_.get_north());
+  const auto times_out = [&](Client& client) {
+    Clock& clock = world_.get_clock();
+    const Deadline deadline = clock.get_deadline(6 * client.get_view().get_failure_timeout());
+    const pb::AcceptHandover::Request request;
+    return run_task(run_with_deadline(clock, deadline, client.call_site<pb::AcceptHandover>(request)))
+        .has_error(ErrorCode::kTimeout);
+  };
+  std::erase_if(clients, [&](const auto& client) { return !times_out(*client); });
+  ASSERT_FALSE(clients.empty());
+  for (const auto& client : clients) EXPECT_FALSE(times_out(*client));
 }
 
 }  // namespace
