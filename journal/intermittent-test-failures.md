@@ -108,3 +108,22 @@ Other tests were only at risk. Their set-up now waits for the state that they as
 Of the strict expected failures, a reading found one that a slow machine could make pass: the cycle of two processes' locks was released after 2 s, perhaps before it had formed. It now lasts until `EDEADLK`.
 
 **Still at risk.** `test_replaced_staged_name_gives_estale` fails if its mount stalls for over 1 s, which is the known issue of `test_delayed_open_of_replaced_name_gives_estale`. `test_restored_metadata_truncates_open_segment` must copy its state directories within a segment's idle timeout.
+
+### The environment
+
+Each stage has its own network and process namespaces, and its clusters are on ext4 in memory. The conda clients are pinned, and the interop clusters end with their module. A failed regression test prints its assertion and its servers' logs. `make test` runs every stage and ends with a summary. The stages with real processes stay in series, and now precede lint and the sanitizers, because their failures take longest to trace.
+
+### Runs
+
+All shared 32 cores with other tests and builds.
+
+| Run | Result |
+|---|---|
+| Full, at `0542a4a6`; from the sanitizers on at `1040213f` | 62 minutes: unit tests 85 s, cluster 1,060, regression 873, lint 443, ASan 860 and TSan 159 with cold caches, mutations 229. One unit test failed: it still expected a removed command, and was restored |
+| 656 cluster tests at `fe3ca181` | Passed |
+| 279 regression tests at `f6fa160b` | Two failed, as below |
+
+| Test | Cause |
+|---|---|
+| `test_purge_through_isolated_server_purges_source_of_move`, 3 of 60 runs | [A product bug](bug-switch-stays-with-isolated-server.md) |
+| `test_follower_blocks_at_recorded_loss_during_wan_cut`, 8 of 8 runs | `damage_file` now waits for drain, and on a disk the first bytes of a cell share a page with the preceding file, which was destroyed too. The test passed only if that file had replicated before the cut. The damage is now in the middle of each cell; no assertion changed |

@@ -155,5 +155,6 @@ def damage_file(cluster, content, site="primary"):
     # does not exclude that, and the search is repeated.
     if is_running:
         cluster.wait_until_drained(site)
-    offsets = range(1000, len(content), len(content) // 4)
+    # The middle of a cell, because its ends can share a disk's page of 32 KiB with other files.
+    offsets = range(len(content) // 8, len(content), len(content) // 4)
     overwrite_stored_bytes(cluster, content, offsets, site, repeats_search=is_running)
