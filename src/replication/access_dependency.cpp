@@ -10,14 +10,6 @@ namespace {
 
 constexpr Duration kRequestTimeout = 30s;
 
-// Asks the leader of the dataset `leader_dataset_path`.
-Task<Result<pb::GetDirectoryAccess::Response>> fetch_access(Client& client, std::string_view leader_dataset_path,
-                                                            pb::GetDirectoryAccess::Request request) {
-  request.set_shard_id(to_integer(get_dataset_shard(client.get_settings(), leader_dataset_path)));
-  co_return co_await client.get_router().call_leader<pb::GetDirectoryAccess>(
-      request, client.get_runtime().clock.get_deadline(kRequestTimeout));
-}
-
 // It compares the directory that this site has, by id. A later directory of that path follows a removal, which waits
 // for the dataset. The primary is asked through the dataset's own leader, so no other server need be reachable.
 Task<Result<std::optional<Dependency>>> find_directory_dependency(Client& local_client, Client& primary_client,
@@ -25,10 +17,10 @@ Task<Result<std::optional<Dependency>>> find_directory_dependency(Client& local_
                                                                   std::string_view path) {
   pb::GetDirectoryAccess::Request request;
   request.set_path(std::string(path));
-  CO_ASSIGN_OR_RETURN(const auto local, co_await fetch_access(local_client, get_parent_path(path), request));
+  CO_ASSIGN_OR_RETURN(const auto local, co_await fetch_directory_access(local_client, get_parent_path(path), request));
   request.set_directory_id(local.access().directory_id());
   request.set_known_sequence(local.access().version_sequence());
-  CO_ASSIGN_OR_RETURN(const auto primary, co_await fetch_access(primary_client, dataset_path, request));
+  CO_ASSIGN_OR_RETURN(const auto primary, co_await fetch_directory_access(primary_client, dataset_path, request));
   const bool is_wider_here = loses_restrictions(primary.access().attributes(), local.access().attributes());
   if (primary.access().creation_unix_ns() != local.access().creation_unix_ns() ||
       (primary.change_sequence() == 0 && !is_wider_here)) {
@@ -40,7 +32,7 @@ Task<Result<std::optional<Dependency>>> find_directory_dependency(Client& local_
     co_return Dependency{&local_client, parent_path, primary.change_sequence()};
   }
   // Either the change has just arrived, or the parent has another history here, which may not be marked yet.
-  CO_ASSIGN_OR_RETURN(const auto current, co_await fetch_access(local_client, parent_path, request));
+  CO_ASSIGN_OR_RETURN(const auto current, co_await fetch_directory_access(local_client, parent_path, request));
   if (!loses_restrictions(primary.access().attributes(), current.access().attributes())) co_return std::nullopt;
   co_return make_error(ErrorCode::kUnavailable,
                        "'{}' is less restricted at this site until `paldera admin reconcile {}`", path, parent_path);
@@ -63,6 +55,14 @@ Task<Result<std::vector<Dependency>>> list_access_dependencies(Client& local_cli
 }
 
 }  // namespace
+
+Task<Result<pb::GetDirectoryAccess::Response>> fetch_directory_access(Client& client,
+                                                                      std::string_view leader_dataset_path,
+                                                                      pb::GetDirectoryAccess::Request request) {
+  request.set_shard_id(to_integer(get_dataset_shard(client.get_settings(), leader_dataset_path)));
+  co_return co_await client.get_router().call_leader<pb::GetDirectoryAccess>(
+      request, client.get_runtime().clock.get_deadline(kRequestTimeout));
+}
 
 bool may_expose_entry(const pb::Event& event) {
   switch (event.type()) {

@@ -8,6 +8,11 @@
 // behind. An event that exposes an entry waits for those.
 namespace paldera {
 
+// Asks the leader of the dataset `leader_dataset_path`.
+Task<Result<pb::GetDirectoryAccess::Response>> fetch_directory_access(Client& client,
+                                                                      std::string_view leader_dataset_path,
+                                                                      pb::GetDirectoryAccess::Request request);
+
 // Whether `event` may give a user a name or bytes to read.
 bool may_expose_entry(const pb::Event& event);
 
@@ -23,8 +28,8 @@ struct AccessVerdict {
 };
 
 // Decides for the events up to `last_event`, which the primary had before this call, and updates `wait`. They may be
-// published once this site has the events that gave the dataset's root and its ancestors the mode and owner that they
-// have at the primary now. Requires format 7 at both sites.
+// published once this site has the last events that have restricted the dataset's root and its ancestors at the
+// primary, or changed their owners. Requires format 7 at both sites.
 Task<Result<AccessVerdict>> check_ancestor_access(Client& local_client, Client& primary_client,
                                                   std::string dataset_path, pb::Event last_event,
                                                   std::optional<AccessWait>& wait);

@@ -205,6 +205,14 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
           break;
         }
       }
+      if (has_access_dependencies() &&
+          may_widen_dataset_root(resources_.local_client.get_settings(), dataset_path_, response.events(index))) {
+        while (!pending_events_.empty()) co_await changed_.wait();
+        CO_ASSIGN_OR_RETURN(dependency_,
+                            co_await find_widening_dependency(resources_.local_client, resources_.peer_client,
+                                                              response.events(index), *policy.widening_wait));
+        if (dependency_) break;
+      }
       PendingEvent& pending = pending_events_.emplace_back(PendingEvent{std::move(*response.mutable_events(index))});
       pending.ignores_dependency = ignores_dependency;
       const bool skips_content = skips_purged_files && response.layouts(index).is_purged();
@@ -305,11 +313,14 @@ void DatasetReplicator::add_missing_file(PendingEvent& pending) {
   if (!may_have_unlisted_files_) missing_file_ids_.push_back(pending.event.sequence());
 }
 
-void DatasetReplicator::require_ancestors(PendingEvent& pending) {
+bool DatasetReplicator::has_access_dependencies() const {
   const std::uint32_t format_version = std::min(resources_.local_client.get_view().get_format_version(),
                                                 resources_.peer_client.get_view().get_format_version());
-  pending.needs_ancestors =
-      target_ == Target::kHistory && has_ancestor_dependencies(format_version) && may_expose_entry(pending.event);
+  return target_ == Target::kHistory && has_ancestor_dependencies(format_version);
+}
+
+void DatasetReplicator::require_ancestors(PendingEvent& pending) {
+  pending.needs_ancestors = has_access_dependencies() && may_expose_entry(pending.event);
   if (!pending.needs_ancestors) return;
   exposing_sequence_ = pending.event.sequence();
   changed_.notify_all();

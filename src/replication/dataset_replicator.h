@@ -9,6 +9,7 @@
 #include "replication/dependency.h"
 #include "replication/file_copier.h"
 #include "replication/move_target_finder.h"
+#include "replication/widening_dependency.h"
 
 namespace paldera {
 
@@ -20,8 +21,9 @@ class DatasetReplicator {
     std::function<bool(std::uint64_t fetched_sequence)> should_yield;
     std::function<bool()> may_idle;  // Whether to wait for further events when there are none.
     Promise<Status> depth_status;    // Nothing is copied or published before both sites have the same dataset depth.
-    std::optional<Checksum> waived_digest;             // Of an event whose dependency is ignored.
-    std::optional<AccessWait>* access_wait = nullptr;  // Required for Target::kHistory.
+    std::optional<Checksum> waived_digest;                 // Of an event whose dependency is ignored.
+    std::optional<AccessWait>* access_wait = nullptr;      // Required for Target::kHistory.
+    std::optional<WideningWait>* widening_wait = nullptr;  // Likewise.
   };
 
   enum class Target {
@@ -68,6 +70,7 @@ class DatasetReplicator {
   Task<Result<bool>> may_defer_content(const pb::Event& event, ErrorCode code);
   bool has_format_at_both_sites(std::uint32_t format_version) const;
   void add_missing_file(PendingEvent& pending);
+  bool has_access_dependencies() const;
   void require_ancestors(PendingEvent& pending);
   Task<Status> check_ancestors(std::optional<AccessWait>& wait);
   bool awaits_ancestors(const PendingEvent& pending) const;

@@ -154,13 +154,16 @@ Task<Result<std::optional<Dependency>>> ShardReplicator::attempt_replication(std
   const std::uint64_t& awaited_sequence = awaited_sequences_.at(dataset_path);
   const auto waiver = waived_digests_.find(dataset_path);
   std::optional<AccessWait>& access_wait = access_waits_[dataset_path];
+  std::optional<WideningWait>& widening_wait = widening_waits_[dataset_path];
   const Status status = co_await replicator.replicate_dataset(
       {.should_yield = [&](std::uint64_t sequence) { return !queued_paths_.empty() && sequence >= awaited_sequence; },
        .may_idle = [this] { return active_count_ <= kMaxActiveDatasets / 2; },
        .depth_status = depth_status,
        .waived_digest = waiver == waived_digests_.end() ? std::nullopt : std::optional(waiver->second),
-       .access_wait = &access_wait});
+       .access_wait = &access_wait,
+       .widening_wait = &widening_wait});
   if (!access_wait || (status.is_ok() && replicator.has_caught_up())) access_waits_.erase(dataset_path);
+  if (!widening_wait || (status.is_ok() && !replicator.get_dependency())) widening_waits_.erase(dataset_path);
   if (status.is_ok()) waived_digests_.erase(dataset_path);
   // An event that is not published yet may purge a missing file, or record it as lost.
   if (status.is_ok() && replicator.has_caught_up() && !replicator.get_missing_file_ids().empty()) {

@@ -41,8 +41,9 @@ class ShardReplicator {
   HistoryComparer& comparer_;
   // The queued, active and suspended datasets, each with the last of its events that another dataset waits for.
   std::map<std::string, std::uint64_t> awaited_sequences_;
-  std::map<std::string, Checksum> waived_digests_;                 // By dataset, until an attempt succeeds.
-  std::map<std::string, std::optional<AccessWait>> access_waits_;  // By dataset.
+  std::map<std::string, Checksum> waived_digests_;                     // By dataset, until an attempt succeeds.
+  std::map<std::string, std::optional<AccessWait>> access_waits_;      // By dataset.
+  std::map<std::string, std::optional<WideningWait>> widening_waits_;  // By dataset.
   std::deque<std::string> queued_paths_;
   std::size_t active_count_ = 0;
   std::size_t suspended_count_ = 0;

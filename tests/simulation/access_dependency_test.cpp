@@ -75,15 +75,22 @@ TEST_F(AccessDependencyTest, FileOfARemovedDatasetGetsTheLastModeOfItsAncestors)
   cluster_.set_wan_cut(true);
   put_file("/b/large", 8'000'000);
   change_mode("/b/p", 0700);
-  put_file(kNewFile, 1000);
+  const std::uint64_t change_sequence = require_value(run_task(read_dataset(*primary_, "/b"))).last_sequence();
+  const std::uint64_t file_sequence = put_file(kNewFile, 1000).sequence();
   put_file("/b/p/d/medium", 2'000'000);
   for (const char* path : {"/b/p/d/first", kNewFile, "/b/p/d/medium"}) {
     ASSERT_TRUE(is_ok(run_task(primary_->delete_file(path))));
   }
   for (const char* path : {"/b/p/d", "/b/p"}) ASSERT_TRUE(is_ok(run_task(primary_->remove_directory(path))));
   cluster_.set_wan_cut(false);
-  wait_for_north(kNewFile);
-  EXPECT_EQ(read_north_mode(), 0700U);
+  // North may publish the file and its deletion together, so the name need never be visible.
+  const auto read_north_sequence = [&](const char* path) {
+    return require_value(run_task(read_dataset(*north_, path))).last_sequence();
+  };
+  for (const Deadline deadline = get_deadline(); read_north_sequence("/b/p/d") < file_sequence; world_.run_for(100ms)) {
+    ASSERT_LT(world_.get_clock().get_time(), deadline);
+  }
+  EXPECT_GE(read_north_sequence("/b"), change_sequence);
   wait_until_remote_safe("/");
 }
 
@@ -143,6 +150,85 @@ TEST_F(AccessDependencyTest, SkippedFilesDoNotDelayTheirPurges) {
   EXPECT_EQ(require_value(run_task(read_dataset(*north_, "/b/p/d"))).last_sequence(), last_sequence);
   EXPECT_FALSE(is_at_north("/b/large"));
 }
+
+// The parameter is the directory whose mode is widened.
+class WiderModeTest : public AccessDependencyTest, public testing::WithParamInterface<const char*> {
+ protected:
+  static constexpr const char* kPrivateFile = "/b/p/d/first";
+
+  // Later events of /b/p/d replicate after tens of seconds.
+  void SetUp() override {
+    put_file(kPrivateFile, 1000);
+    change_mode(GetParam(), 0700);
+    wait_until_remote_safe("/");
+    cluster_.set_wan_cut(true);
+    put_file("/b/p/d/large", 4'000'000);
+  }
+
+  std::uint32_t read_mode(const std::string& path) {
+    return require_value(run_task(north_->look_up_local_entry(path))).attributes().mode();
+  }
+
+  void replicate_until_mode(std::uint32_t mode) {
+    cluster_.set_wan_cut(false);
+    for (const Deadline deadline = get_deadline(); read_mode(GetParam()) != mode; world_.run_for(100ms)) {
+      ASSERT_LT(world_.get_clock().get_time(), deadline);
+    }
+  }
+};
+
+TEST_P(WiderModeTest, DoesNotOvertakeADeletion) {
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file(kPrivateFile))));
+  change_mode(GetParam(), 0755);
+  replicate_until_mode(0755);
+  EXPECT_FALSE(is_at_north(kPrivateFile));
+}
+
+TEST_P(WiderModeTest, DoesNotOvertakeARestriction) {
+  change_mode(kPrivateFile, 0600);
+  change_mode(GetParam(), 0750);
+  change_mode(GetParam(), 0755);
+  replicate_until_mode(0755);
+  EXPECT_EQ(read_mode(kPrivateFile), 0600U);
+}
+
+TEST_P(WiderModeTest, OvertakesNewFiles) {
+  change_mode(GetParam(), 0755);
+  replicate_until_mode(0755);
+  EXPECT_FALSE(is_at_north("/b/p/d/large"));
+}
+
+TEST_P(WiderModeTest, LaterRestrictionCausesNoDeadlock) {
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file(kPrivateFile))));
+  change_mode(GetParam(), 0755);
+  cluster_.set_wan_cut(false);
+  world_.run_for(10s);
+  put_file(kNewFile, 1000);
+  change_mode(GetParam(), 0700);
+  wait_until_remote_safe("/");
+}
+
+TEST_P(WiderModeTest, LaterCreationCausesNoDeadlock) {
+  change_mode(GetParam(), 0755);
+  for (const char* path : {kPrivateFile, "/b/p/d/large"}) ASSERT_TRUE(is_ok(run_task(primary_->delete_file(path))));
+  for (const char* path : {"/b/p/d", "/b/p", "/b"}) ASSERT_TRUE(is_ok(run_task(primary_->remove_directory(path))));
+  put_file(kNewFile, 1000);
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file(kNewFile))));
+  cluster_.set_wan_cut(false);
+  wait_until_remote_safe("/");
+}
+
+// A known issue: see journal/bug-wider-mode-overtakes-deletion.md.
+TEST_P(WiderModeTest, TemporaryModeDoesNotOvertakeADeletion) {
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file(kPrivateFile))));
+  change_mode(GetParam(), 0755);
+  change_mode(GetParam(), 0750);
+  replicate_until_mode(0750);
+  ASSERT_TRUE(is_at_north(kPrivateFile)) << "the known issue is fixed";
+  GTEST_SKIP() << "known issue: a wider mode that is restricted again does not wait";
+}
+
+INSTANTIATE_TEST_SUITE_P(Directories, WiderModeTest, testing::Values("/b", "/b/p/d"));
 
 TEST_F(AccessDependencyTest, WaitingDatasetsLeaveASlotForTheirAncestor) {
   start_with_mode(0755);

@@ -3,6 +3,15 @@
 #include "topology/private_mode.h"
 
 namespace paldera::metadata {
+namespace {
+
+// Both are results of get_access_attributes().
+bool has_only_gained_permissions(pb::Attributes previous, const pb::Attributes& current) {
+  if (previous.has_mode() && (previous.mode() & ~current.mode() & ACCESSPERMS) == 0) previous.set_mode(current.mode());
+  return is_same_access(previous, current);
+}
+
+}  // namespace
 
 pb::DirectoryAccess make_directory_access(const pb::EntryRecord& record, std::uint64_t root_id) {
   pb::DirectoryAccess access;
@@ -33,13 +42,14 @@ std::uint64_t find_access_change(const KeyValueReader& store, const pb::DatasetR
   const DatasetReader reader(store, dataset);
   const std::string sort_key = make_sort_key(name, pb::ENTRY_TYPE_DIRECTORY);
   std::uint64_t sequence = access.version_sequence();
+  pb::Attributes current = access.attributes();
   for (int version_count = 0; sequence > known_sequence; ++version_count) {
     const std::optional<pb::EntryRecord> previous =
         reader.find_version(PathLocation{}.directory_id, sort_key, sequence - 1);
-    if (version_count == kMaxVersionCount || !previous ||
-        !is_same_access(get_access_attributes(previous->entry().attributes()), access.attributes())) {
-      return sequence;
-    }
+    if (version_count == kMaxVersionCount || !previous) return sequence;
+    const pb::Attributes previous_access = get_access_attributes(previous->entry().attributes());
+    if (!has_only_gained_permissions(previous_access, current)) return sequence;
+    current = previous_access;
     sequence = previous->version_sequence();
   }
   return 0;

@@ -11,8 +11,8 @@ pb::DirectoryAccess make_directory_access(const pb::EntryRecord& record, std::ui
 std::optional<pb::DirectoryAccess> find_directory_access(const KeyValueReader& store, const pb::DatasetRecord& dataset,
                                                          std::uint64_t directory_id);
 
-// For the directory `name` directly in the dataset's root, which has `access`. 0 if it has had that mode and owner in
-// every version since `known_sequence`. Otherwise an event from which it has had them.
+// For the directory `name` directly in the dataset's root, which has `access`. 0 if no version after
+// `known_sequence` has removed a permission or changed the owner. Otherwise an event after which none has.
 std::uint64_t find_access_change(const KeyValueReader& store, const pb::DatasetRecord& dataset, std::string_view name,
                                  const pb::DirectoryAccess& access, std::uint64_t known_sequence);
 

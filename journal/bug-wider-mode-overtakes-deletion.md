@@ -1,0 +1,25 @@
+# A wider mode reached North before a deletion below it
+
+**Found by** an independent test, by a model that wrote none of the code.
+
+**Symptom:** a user deleted or restricted a file in a private dataset, and then made the dataset or its proposal public. Behind a backlog, North applied the `chmod` first, and other users read the file there.
+
+**Cause:** the mode of a dataset's root is an event of the parent dataset. [Files waited for their ancestors' permissions](permissions-ahead-of-events.md), but nothing waited in the other direction.
+
+**Fix:** an event that adds a read or search bit to a dataset's root waits for the last deletion, rename or change of mode or owner that each dataset at or below it has in the backlog when North reaches the event. That snapshot contains every earlier event, so no clock is involved.
+
+The two waits would form a cycle: the wider mode waits for a deletion, which follows a file, which waits for the mode. So a file now waits only for the last event that removed a permission or changed the owner. All later modes are wider than that one.
+
+**Open:** the cycle remains if the same directory is restricted, given to another owner or created again later in the backlog. The wider mode then does not wait, as before. A `chown` is such a restriction itself. To break that cycle North must know which files preceded the event:
+
+| Option | Why not |
+|---|---|
+| Order the events by their times | The existing guarantee for new files would depend on the servers' clocks, which may differ by 10 minutes without a warning. Every ancestor would have to be evaluated at that time, because a later `chmod` of a nearer one also closes the cycle |
+| The `chmod` stores the positions of all datasets below it | Exact, but it needs every shard, and the event has no bound on its size |
+| North publishes the event, and shows the former mode until the backlog has passed | No cycle, but the stored mask outlives a promotion, and the sites then disagree |
+
+**Cost:** before each `chmod` of a dataset's root, North publishes the earlier events and reads the local mode. A wider one takes two WAN round trips and one reading of the backlog's events below it, and for a proposal or beamline a listing of each shard's backlog. While it waits, so do the later datasets of its parent, also behind an unreadable file.
+
+**Tests:** `WiderModeTest` in `tests/simulation`. `TemporaryModeDoesNotOvertakeADeletion` is the expected failure.
+
+`AccessDependencyTest.FileOfARemovedDatasetGetsTheLastModeOfItsAncestors` polled for a name that North may publish together with its deletion, and failed with the new timing. It now compares the sequence numbers of the two events.
