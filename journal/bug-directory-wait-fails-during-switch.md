@@ -1,11 +1,13 @@
-# A wait for a directory fails at the replica during a switch
+# A directory's wait failed at the replica during a switch
 
-**Found by:** an independent test of replication, by a model that wrote none of it.
+**Found by** an independent test of role switches, by a model that wrote none of the code.
 
-**Symptom:** 189 of 915 runs of `wait --remote-safe` for a remote-safe directory exited with 4 during 16 switches; 50 said "this site has no replica".
+**Symptom:** `wait --remote-safe` for a remote-safe directory exited with 4 if the client took its site for the replica.
 
-**Cause:** [the wait starts again](bug-wait-denies-replica-during-switch.md) only if the client's map calls its site the primary. A replica asks its peer, and turns every refusal into `kPrimaryUnreachable`.
+**Cause:** a replica asks the primary what it lacks below a directory. During a switch both sites are replicas for a moment, and afterwards the client's site is the primary. Both cases were reported as an unreachable primary. Two replicas also forwarded the request to each other.
 
-**Open:** the client cannot tell that error from a WAN cut, so repeating it would delay the error of every cut. A distinct answer needs a change of the protocol, and there was no time to attempt it. Repeat the command after the switch.
+**Fix:** a replica asks only the peer's shards, and repeats the request while they have another role. A server that has become the primary says so, and the client starts again with a new map, as [it does at a former primary](bug-wait-denies-replica-during-switch.md).
 
-**Test:** `tests/regressions/test_directory_wait_fails_during_switch.py` is expected to fail in some runs.
+**Rejected:** answering from the new primary's own shards with the servers' key, to which the lease does not apply.
+
+**Tests:** `OutdatedRoleTest.DirectoryWaitsSucceedThroughoutASwitch`, and `test_directory_wait_fails_during_switch` with real processes.

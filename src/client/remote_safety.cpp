@@ -41,8 +41,23 @@ std::set<ShardId> list_path_shards(const pb::SiteSettings& settings, std::string
   return shard_ids;
 }
 
-Task<Result<std::vector<pb::PendingEvents>>> fetch_from_shards(Client& client, std::vector<std::string> paths,
-                                                               PendingTargets reached_targets) {
+Task<Result<std::vector<pb::PendingEvents>>> fetch_through_replica(Client& client, std::vector<std::string> paths,
+                                                                   PendingTargets reached_targets) {
+  pb::GetPendingEventsAtPrimary::Request request;
+  request.mutable_paths()->Assign(paths.begin(), paths.end());
+  *request.mutable_reached_targets() = std::move(reached_targets);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await client.call_site<pb::GetPendingEventsAtPrimary>(request));
+  if (response.results_size() != request.paths_size()) {
+    co_return Error{ErrorCode::kInternal, "a GetPendingEventsAtPrimary response lacks a result"};
+  }
+  co_return std::vector<pb::PendingEvents>(response.results().begin(), response.results().end());
+}
+
+}  // namespace
+
+Task<Result<std::vector<pb::PendingEvents>>> fetch_pending_events_from_shards(Client& client,
+                                                                              std::vector<std::string> paths,
+                                                                              PendingTargets reached_targets) {
   std::map<ShardId, std::vector<std::size_t>> path_indexes;
   for (std::size_t index = 0; index < paths.size(); ++index) {
     for (const ShardId shard_id : list_path_shards(client.get_settings(), paths[index])) {
@@ -75,25 +90,11 @@ Task<Result<std::vector<pb::PendingEvents>>> fetch_from_shards(Client& client, s
   co_return results;
 }
 
-Task<Result<std::vector<pb::PendingEvents>>> fetch_through_replica(Client& client, std::vector<std::string> paths,
-                                                                   PendingTargets reached_targets) {
-  pb::GetPendingEventsAtPrimary::Request request;
-  request.mutable_paths()->Assign(paths.begin(), paths.end());
-  *request.mutable_reached_targets() = std::move(reached_targets);
-  CO_ASSIGN_OR_RETURN(const auto response, co_await client.call_site<pb::GetPendingEventsAtPrimary>(request));
-  if (response.results_size() != request.paths_size()) {
-    co_return Error{ErrorCode::kInternal, "a GetPendingEventsAtPrimary response lacks a result"};
-  }
-  co_return std::vector<pb::PendingEvents>(response.results().begin(), response.results().end());
-}
-
-}  // namespace
-
 Task<Result<std::vector<pb::PendingEvents>>> fetch_pending_events(Client& client, std::vector<std::string> paths,
                                                                   PendingTargets reached_targets) {
   if (client.get_view().get_map().role() == pb::SITE_ROLE_REPLICA)
     co_return co_await fetch_through_replica(client, std::move(paths), std::move(reached_targets));
-  co_return co_await fetch_from_shards(client, std::move(paths), std::move(reached_targets));
+  co_return co_await fetch_pending_events_from_shards(client, std::move(paths), std::move(reached_targets));
 }
 
 template <typename T>

@@ -22,6 +22,11 @@ inline bool is_entry_acknowledged(const pb::Entry& entry) {
 Task<Result<std::vector<pb::PendingEvents>>> fetch_pending_events(Client& client, std::vector<std::string> paths,
                                                                   PendingTargets reached_targets = {});
 
+// The same from the client's own site. kInvalidArgument for valid paths if a shard does not have the primary role.
+Task<Result<std::vector<pb::PendingEvents>>> fetch_pending_events_from_shards(Client& client,
+                                                                              std::vector<std::string> paths,
+                                                                              PendingTargets reached_targets);
+
 // The answers of a client that need more than one entry. All of them come from fetch_pending_events().
 class RemoteSafety {
  public:

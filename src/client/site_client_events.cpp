@@ -91,10 +91,10 @@ Task<Status> SiteClient::wait_until_remote_safe(std::string path, Deadline deadl
   CO_ASSIGN_OR_RETURN(path, normalize_path(path));
   std::optional<Deadline> role_deadline;
   for (std::uint32_t failure_count = 1;; ++failure_count) {
-    const bool expects_primary = is_primary_site(get_role());
+    const bool has_peer = is_primary_site(get_role()) || get_role() == pb::SITE_ROLE_REPLICA;
     Status status = co_await remote_safety_.wait_for_path(path, deadline);
-    // A shard refuses a valid path with kInvalidArgument only if it does not have the primary role.
-    if (!expects_primary || !status.has_error(ErrorCode::kInvalidArgument)) co_return status;
+    // A server refuses a valid path with kInvalidArgument only if it has another role than this client expects.
+    if (!has_peer || !status.has_error(ErrorCode::kInvalidArgument)) co_return status;
     if (!co_await wait_after_role_mismatch(failure_count, role_deadline)) {
       co_return make_error(ErrorCode::kUnavailable, "cannot wait for {} while the role of site {} changes", path,
                            get_settings().site_name());

@@ -88,7 +88,7 @@ KeyStore::KeyStore(Runtime runtime, ClusterView& view, KeyRing& key_ring, RpcSer
   rpc_server.register_method<pb::ApplyRevocation>(
       Access::kServer,
       [this](CallContext&, pb::ApplyRevocation::Request request) -> Task<Result<pb::ApplyRevocation::Response>> {
-        key_ring_.update_key(request.key());
+        update_key_ring(request.key());
         if (save_revocation_) co_await save_revocation_(request.key());
         co_return pb::ApplyRevocation::Response{};
       });
@@ -100,11 +100,16 @@ KeyStore::KeyStore(Runtime runtime, ClusterView& view, KeyRing& key_ring, RpcSer
   rpc_server.register_method<pb::ReloadKeys>(
       Access::kServer, [this](CallContext&, pb::ReloadKeys::Request request) -> Task<Result<pb::ReloadKeys::Response>> {
         CO_RETURN_IF_ERROR(co_await wait_for_reload());
-        const std::vector<std::uint64_t> digests = compute_bucket_digests(request.is_revoked_only());
+        const std::vector<std::uint64_t> digests = compute_bucket_digests(records_, request.is_revoked_only());
         pb::ReloadKeys::Response response;
         response.mutable_bucket_digests()->Assign(digests.begin(), digests.end());
         co_return response;
       });
+}
+
+void KeyStore::update_key_ring(const pb::AccessKey& key) {
+  key_ring_.update_key(key);
+  if (key.is_revoked()) revocations_.try_emplace(key.access_key(), key);
 }
 
 Deadline KeyStore::get_attempt_deadline() const {
@@ -134,7 +139,7 @@ Task<Status> KeyStore::reload_keys(Deadline deadline) {
   for (const CoordinatorEntry& entry : entries) {
     if (entry.revision <= records_revision_) continue;
     CO_ASSIGN_OR_RETURN(const pb::SiteRecord record, decode_site_record(entry));
-    key_ring_.update_key(record.key());
+    update_key_ring(record.key());
     records_[record.key().access_key()] = {record.key(), entry.revision};
     newest_revision = std::max(newest_revision, entry.revision);
   }
@@ -144,9 +149,9 @@ Task<Status> KeyStore::reload_keys(Deadline deadline) {
 }
 
 // A record changes only by its revocation.
-std::vector<std::uint64_t> KeyStore::compute_bucket_digests(bool is_revoked_only) const {
+std::vector<std::uint64_t> KeyStore::compute_bucket_digests(const Records& records, bool is_revoked_only) {
   std::vector<std::uint64_t> digests(kBucketCount);
-  for (const auto& [access_key, record] : records_) {
+  for (const auto& [access_key, record] : records) {
     if (is_revoked_only && !record.key.is_revoked()) continue;
     digests[get_bucket_index(access_key)] +=
         SeededRandom(compute_checksum(as_byte_span(access_key)) + record.key.is_revoked()).generate_uint64();
@@ -155,7 +160,7 @@ std::vector<std::uint64_t> KeyStore::compute_bucket_digests(bool is_revoked_only
 }
 
 std::uint64_t KeyStore::compute_digest() const {
-  const std::vector<std::uint64_t> digests = compute_bucket_digests(/*is_revoked_only=*/false);
+  const std::vector<std::uint64_t> digests = compute_bucket_digests(records_, /*is_revoked_only=*/false);
   return std::reduce(digests.begin(), digests.end());
 }
 
@@ -175,8 +180,9 @@ void KeyStore::export_changes(std::int64_t known_revision, pb::SendHeartbeat::Re
 }
 
 void KeyStore::import_changes(const pb::SendHeartbeat::Response& response) {
-  for (const pb::AccessKey& key : response.keys()) key_ring_.update_key(key);
+  for (const pb::AccessKey& key : response.keys()) update_key_ring(key);
   revision_ = std::max(revision_, response.key_revision());
+  if (response.keys().empty()) last_catch_up_time_ = runtime_.clock.get_time();
 }
 
 Task<Status> KeyStore::try_store_key(const pb::AccessKey& key, Deadline deadline) {
@@ -187,7 +193,7 @@ Task<Status> KeyStore::try_store_key(const pb::AccessKey& key, Deadline deadline
   *record.mutable_key() = key;
   CO_RETURN_IF_ERROR(
       co_await coordinator_.compare_and_swap(coordinator_key, entry.revision, encode_site_record(record), deadline));
-  key_ring_.update_key(key);
+  update_key_ring(key);
   co_return Status{};
 }
 
@@ -328,12 +334,20 @@ Task<Result<pb::ListDifferingKeys::Response>> KeyStore::list_differing_keys(pb::
     co_return make_error(ErrorCode::kInvalidArgument, "bucket_digests has {} values; expected {}",
                          request.bucket_digests_size(), kBucketCount);
   }
-  CO_RETURN_IF_ERROR(co_await reload_keys(deadline));
-  const std::vector<std::uint64_t> digests = compute_bucket_digests(request.is_revoked_only());
+  // A restarted peer site serves nobody until it has the revocations, so they must not need the coordinator. Every
+  // server has a confirmed revocation, and one that was down gets it from the manager.
+  const TimePoint start_time = runtime_.clock.get_time();
+  const bool has_all_revocations =
+      request.is_revoked_only() &&
+      last_catch_up_time_ >= start_time - kAttemptTimeoutFactor * view_.get_failure_timeout();
+  const Status status = co_await reload_keys(has_all_revocations ? start_time + (deadline - start_time) / 2 : deadline);
+  if (!has_all_revocations) CO_RETURN_IF_ERROR(status);
+  const Records& records = status.is_ok() ? records_ : revocations_;
+  const std::vector<std::uint64_t> digests = compute_bucket_digests(records, request.is_revoked_only());
   const std::size_t page_bytes = std::clamp<std::size_t>(request.page_bytes(), 1, kMaxKeyPageBytes);
   pb::ListDifferingKeys::Response response;
   std::size_t size_bytes = 0;
-  for (auto record = records_.upper_bound(request.start_after()); record != records_.end(); ++record) {
+  for (auto record = records.upper_bound(request.start_after()); record != records.end(); ++record) {
     const pb::AccessKey& key = record->second.key;
     const std::size_t index = get_bucket_index(record->first);
     if (digests[index] == request.bucket_digests(static_cast<int>(index))) continue;

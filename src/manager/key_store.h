@@ -53,6 +53,9 @@ class KeyStore {
     std::int64_t revision = 0;
   };
 
+  using Records = std::map<std::string, Record>;
+
+  void update_key_ring(const pb::AccessKey& key);
   Task<Result<pb::CreateKey::Response>> create_key(pb::AccessKey key, Deadline deadline);
   Task<Result<pb::RevokeKey::Response>> revoke_key(pb::RevokeKey::Request request, bool is_from_peer,
                                                    Deadline deadline);
@@ -61,7 +64,7 @@ class KeyStore {
   Task<Result<pb::ListKeys::Response>> list_keys(pb::ListKeys::Request request, Deadline deadline);
   Task<Result<pb::ListDifferingKeys::Response>> list_differing_keys(pb::ListDifferingKeys::Request request,
                                                                     Deadline deadline);
-  std::vector<std::uint64_t> compute_bucket_digests(bool is_revoked_only) const;
+  static std::vector<std::uint64_t> compute_bucket_digests(const Records& records, bool is_revoked_only);
   Task<Status> reload_keys(Deadline deadline);
   // Stores `key` unless its record exists and `key` does not revoke it.
   Task<Status> store_key(pb::AccessKey key, Deadline deadline);
@@ -76,7 +79,9 @@ class KeyStore {
   std::function<void()> on_change_;
   PeerRevocation revoke_at_peer_;
   RevocationSaver save_revocation_;
-  std::map<std::string, Record> records_;  // As of this server's last reload.
+  Records records_;                                  // As of this server's last reload.
+  Records revocations_;                              // From any source, without their revisions.
+  TimePoint last_catch_up_time_ = TimePoint::min();  // Of the last heartbeat for which the manager had no further keys.
   std::int64_t records_revision_ = 0;
   std::int64_t revision_ = 0;
   CoalescedOperation reload_;

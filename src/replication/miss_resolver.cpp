@@ -12,11 +12,13 @@
 #include "replication/dataset_positions.h"
 #include "topology/datasets.h"
 #include "topology/event_identity.h"
+#include "topology/map_entries.h"
 
 namespace paldera {
 namespace {
 
 constexpr int kTimeoutInFailureTimeouts = 6;
+constexpr Duration kRolePollInterval = 50ms;
 constexpr Duration kContactInterval = 500ms;
 
 Task<Result<bool>> has_reached_target(Client& client, const pb::PendingEvents::Target& target) {
@@ -138,12 +140,16 @@ Task<Result<pb::GetPendingEventsAtPrimary::Response>> MissResolver::serve_pendin
     CallContext& call, pb::GetPendingEventsAtPrimary::Request request) {
   const std::vector<std::string> paths(request.paths().begin(), request.paths().end());
   CO_RETURN_IF_ERROR(metadata::check_pending_event_paths(*call.principal, request.paths()));
-  if (view_.get_map().role() != pb::SITE_ROLE_REPLICA) {
-    co_return Error{ErrorCode::kPrimaryUnreachable, "this site is not a replica and has no primary site"};
+  Result<std::vector<pb::PendingEvents>> answer =
+      Error{ErrorCode::kPrimaryUnreachable, "this site is not a replica and has no primary site"};
+  if (view_.get_map().role() == pb::SITE_ROLE_REPLICA) {
+    answer = co_await ask_primary(fetch_pending_events_at_primary(paths, request.reached_targets()),
+                                  "this site may lack files below the directory");
   }
-  CO_ASSIGN_OR_RETURN(std::vector<pb::PendingEvents> results,
-                      co_await ask_primary(fetch_pending_events_at_primary(paths, request.reached_targets()),
-                                           "this site may lack files below the directory"));
+  if (!answer.is_ok() && is_primary_site(view_.get_map().role())) {
+    co_return Error{ErrorCode::kInvalidArgument, "this site has become the primary; repeat the request"};
+  }
+  CO_ASSIGN_OR_RETURN(std::vector<pb::PendingEvents> results, std::move(answer));
   CO_ASSIGN_OR_RETURN(Client* const client, co_await clients_.get_local_client());
   pb::GetPendingEventsAtPrimary::Response response;
   for (std::size_t index = 0; index < results.size(); ++index) {
@@ -161,7 +167,15 @@ Task<Result<pb::GetPendingEventsAtPrimary::Response>> MissResolver::serve_pendin
 Task<Result<std::vector<pb::PendingEvents>>> MissResolver::fetch_pending_events_at_primary(
     std::vector<std::string> paths, PendingTargets reached_targets) {
   CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
-  co_return co_await fetch_pending_events(*peer_client, std::move(paths), std::move(reached_targets));
+  // During a switch both sites are replicas, until this one takes over.
+  for (;; co_await clock_.sleep_for(kRolePollInterval)) {
+    auto results = co_await fetch_pending_events_from_shards(*peer_client, paths, reached_targets);
+    const pb::ClusterMap& peer_map = peer_client->get_view().get_map();
+    if (!results.has_error(ErrorCode::kInvalidArgument) || view_.get_map().role() != pb::SITE_ROLE_REPLICA ||
+        peer_map.role() == pb::SITE_ROLE_PROMOTED) {
+      co_return results;
+    }
+  }
 }
 
 Task<Result<pb::Entry>> MissResolver::look_up_at_primary(std::string path) {

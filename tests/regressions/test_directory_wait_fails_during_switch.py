@@ -1,4 +1,4 @@
-"""During a planned switch, `wait --remote-safe` of a remote-safe directory fails if the client's site is the replica.
+"""During a planned switch, `wait --remote-safe` of a remote-safe directory must not fail if the client's site is the replica.
 
 With --control the roles are not switched.
 """
@@ -9,14 +9,13 @@ import threading
 import time
 
 from two_site_scenarios import open_cluster, try_command, wait_until_remote_safe
-from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 SITES = ("primary", "north")
 SWITCH_COUNT = 16
 DATASET = "/mx/p1/scan"
 
 
-@intermittent_known_issue
 def test_directory_wait_fails_during_switch():
     with open_cluster() as (cluster, _), concurrent.futures.ThreadPoolExecutor(4) as pool:
         cluster.put_bytes(f"{DATASET}/frame", b"frame")

@@ -46,6 +46,27 @@ TEST_F(OutdatedRoleTest, AbsentNameIsNotFoundIfMapServerHasMissedSwitch) {
   }
 }
 
+TEST_F(OutdatedRoleTest, DirectoryWaitsSucceedThroughoutASwitch) {
+  put_file("/b/p/d/first", 1000);
+  wait_until_remote_safe("/");
+  std::vector<std::unique_ptr<Client>> clients;
+  for (int count = 0; count < 4; ++count) {
+    for (const auto& site : cluster_.get_sites()) clients.push_back(cluster_.connect_client(*site));
+  }
+  std::set<std::string> error_messages;
+  const auto repeat_wait = [&](Client& client) -> Task<void> {
+    for (;; co_await world_.get_clock().sleep_for(5ms)) {
+      const Status status = co_await client.wait_until_remote_safe("/b/p/d", get_deadline());
+      if (!status.is_ok()) error_messages.insert(status.get_error().message);
+    }
+  };
+  TaskGroup waits;
+  for (const auto& client : clients) waits.spawn_task(repeat_wait(*client));
+  ASSERT_TRUE(try_switch_roles());
+  world_.run_for(5s);
+  EXPECT_EQ(error_messages, std::set<std::string>{});
+}
+
 // The handover's calls of the peer end before the client's own attempt does.
 TEST_F(OutdatedRoleTest, PeerClientLeavesAnIsolatedServerAfterACancelledCall) {
   ClientOptions options = cluster_.get_north().make_client_options(kServerAccessKey);
