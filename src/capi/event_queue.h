@@ -11,7 +11,7 @@ namespace paldera {
 // Follows a dataset in the background, for a caller that asks for one event at a time.
 class EventQueue {
  public:
-  // An event, or the state in which the dataset has ended.
+  // An event, or the state in which the dataset has ended. The restore of an incomplete file is EVENT_TYPE_RECOVERED.
   using Item = std::variant<pb::Event, pb::DatasetState>;
 
   // Starts after `last_event`.

@@ -78,6 +78,7 @@ Task<Result<std::unique_ptr<SequentialReader>>> create_reader(ClientThread& thre
 }
 
 paldera_event_type get_event_type(const pb::Event& event) {
+  if (event.type() == pb::EVENT_TYPE_RECOVERED) return PALDERA_EVENT_INCOMPLETE_FILE;
   if (is_file_event(event)) return PALDERA_EVENT_FILE;
   if (event.type() == pb::EVENT_TYPE_RENAME) return PALDERA_EVENT_RENAME;
   return event.type() == pb::EVENT_TYPE_DELETE ? PALDERA_EVENT_DELETE : PALDERA_EVENT_OTHER;
@@ -221,6 +222,10 @@ std::uint64_t paldera_get_file_size(const paldera_reader* reader) {
   return reader == nullptr ? 0 : reader->object->get_file_size();
 }
 
+int paldera_is_file_incomplete(const paldera_reader* reader) {
+  return reader == nullptr || reader->object->is_file_incomplete() ? 1 : 0;
+}
+
 paldera_status paldera_read_at(paldera_reader* reader, std::uint64_t offset, void* data, std::size_t size,
                                std::size_t* read_size) {
   if (read_size != nullptr) *read_size = 0;
@@ -273,6 +278,18 @@ paldera_status paldera_read_live_at(paldera_live_reader* reader, std::uint64_t o
           *read_size += buffer.size();
         }
       }
+      co_return Status{};
+    });
+  });
+}
+
+paldera_status paldera_is_live_file_incomplete(paldera_live_reader* reader, int* is_incomplete) {
+  if (is_incomplete != nullptr) *is_incomplete = 1;
+  return run_operation({reader, is_incomplete}, [&] {
+    return reader->thread->run_task([&]() -> Task<Status> {
+      CO_RETURN_IF_ERROR(co_await reader->object->refresh_entry());
+      const pb::Entry& entry = reader->object->get_entry();
+      *is_incomplete = entry.is_incomplete() || entry.staged().is_open() ? 1 : 0;
       co_return Status{};
     });
   });

@@ -47,11 +47,12 @@ typedef enum paldera_status {
 
 typedef enum paldera_event_type {
   PALDERA_EVENT_OTHER = 0,
-  PALDERA_EVENT_FILE = 1, /* A file was closed, recovered or restored. */
+  PALDERA_EVENT_FILE = 1, /* A complete file was closed or restored. */
   PALDERA_EVENT_RENAME = 2,
   PALDERA_EVENT_DELETE = 3,
   PALDERA_EVENT_FINISHED = 4, /* No event follows this one or the next. Further reads repeat it. */
-  PALDERA_EVENT_ABORTED = 5
+  PALDERA_EVENT_ABORTED = 5,
+  PALDERA_EVENT_INCOMPLETE_FILE = 6 /* Instead of PALDERA_EVENT_FILE: see paldera_is_file_incomplete(). */
 } paldera_event_type;
 
 /* The strings are valid until the calling thread's next paldera_read_event(). */
@@ -59,7 +60,7 @@ typedef struct paldera_event {
   paldera_event_type type;
   uint64_t sequence; /* 0 for the end of the dataset. */
   const char* path;
-  const char* old_path; /* Empty unless it is a rename. */
+  const char* old_path; /* Of a rename, or the name that the writer gave a recovered file. Otherwise empty. */
   uint64_t file_id;
   uint64_t size;
 } paldera_event;
@@ -99,6 +100,8 @@ paldera_status paldera_open_file(paldera_client* client, const char* path, palde
 paldera_status paldera_open_file_by_id(paldera_client* client, const char* dataset_path, uint64_t file_id,
                                        paldera_reader** reader);
 uint64_t paldera_get_file_size(const paldera_reader* reader);
+/* Nonzero if the file's writer was killed or failed, so that it may not have written all of it. */
+int paldera_is_file_incomplete(const paldera_reader* reader);
 /* Stores fewer than `size` bytes only at the end of the file. After a failure, the content of `data` is undefined. */
 paldera_status paldera_read_at(paldera_reader* reader, uint64_t offset, void* data, size_t size, size_t* read_size);
 void paldera_close_reader(paldera_reader* reader);
@@ -115,6 +118,8 @@ paldera_status paldera_open_live_file(paldera_client* client, const char* path, 
 /* As paldera_read_at(), from the newest version of the file. */
 paldera_status paldera_read_live_at(paldera_live_reader* reader, uint64_t offset, void* data, size_t size,
                                     size_t* read_size);
+/* As paldera_is_file_incomplete(), of the newest version. A file that is still being written is incomplete too. */
+paldera_status paldera_is_live_file_incomplete(paldera_live_reader* reader, int* is_incomplete);
 void paldera_close_live_reader(paldera_live_reader* reader);
 
 /* Follows the events from the first one on. The dataset need not exist yet. PALDERA_INVALID_ARGUMENT if `from_sequence`

@@ -16,6 +16,7 @@ class SequentialReader {
   SequentialReader(Client& client, std::unique_ptr<FileReader> reader, Semaphore& read_ahead_memory);
 
   std::uint64_t get_file_size() const { return reader_->get_entry().size(); }
+  bool is_file_incomplete() const { return reader_->get_entry().is_incomplete(); }
   // Returns the number of bytes, which is less at the end of the file. Calls may overlap.
   Task<Result<std::size_t>> read_into(std::uint64_t offset, std::span<std::uint8_t> destination);
 
