@@ -15,6 +15,7 @@
 #include <mutex>
 
 #include "base/allocator.h"
+#include "base/log.h"
 #include "io/asio_operation.h"
 #include "io/core_count.h"
 #include "io/file_device_ring.h"
@@ -156,9 +157,15 @@ class AsioEventLoop final : public EventLoop {
   }
 
  private:
+  // I/O loops only add speed, so a process that is out of threads or descriptors continues with those that it has.
   void start_io_threads(std::size_t loop_count) {
-    while (io_loops_.get_loop_count() < loop_count) {
-      io_loops_.add_loop(threads_.emplace_back(fmt::format("io-{}", io_loops_.get_loop_count())).get_loop());
+    try {
+      while (!has_failed_thread_start_ && io_loops_.get_loop_count() < loop_count) {
+        io_loops_.add_loop(threads_.emplace_back(fmt::format("io-{}", io_loops_.get_loop_count())).get_loop());
+      }
+    } catch (const std::runtime_error& error) {
+      has_failed_thread_start_ = true;
+      log_warning("started {} of {} I/O threads: {}", io_loops_.get_loop_count(), loop_count, error.what());
     }
   }
 
@@ -235,6 +242,7 @@ class AsioEventLoop final : public EventLoop {
   IoLoops io_loops_{*this};
   TransferMonitor transfer_monitor_{clock_, count_usable_cores};
   std::list<LoopThread> threads_;  // Owners precede the I/O loops that they use.
+  bool has_failed_thread_start_ = false;
   std::size_t worker_count_;
   std::map<WorkerPool, asio::thread_pool> workers_;  // Started on first use.
 };

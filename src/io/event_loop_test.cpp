@@ -1,11 +1,14 @@
 #include "io/event_loop.h"
 
 #include <gtest/gtest.h>
+#include <pthread.h>
 
 #include <boost/asio/steady_timer.hpp>
 #include <thread>
 
+#include "base/scope_exit.h"
 #include "base/task_group.h"
+#include "io/io_loops.h"
 
 namespace paldera {
 namespace {
@@ -30,6 +33,30 @@ TEST(EventLoop, WakesForTimersAfterOneExpiredAtTheEndOfThePreviousTask) {
   loop->run_task(clock.sleep_for(1ms));
 
   EXPECT_LT(clock.get_time(), watchdog.expiry());
+}
+
+// While the result exists, no thread can be started, because the default stack exceeds the address space.
+auto refuse_new_threads() {
+  const auto set_default_stack_size = [](std::size_t size_bytes) {
+    pthread_attr_t attributes;
+    pthread_getattr_default_np(&attributes);
+    std::size_t previous_bytes = 0;
+    pthread_attr_getstacksize(&attributes, &previous_bytes);
+    pthread_attr_setstacksize(&attributes, size_bytes);
+    pthread_setattr_default_np(&attributes);
+    pthread_attr_destroy(&attributes);
+    return previous_bytes;
+  };
+  return ScopeExit([=, previous_bytes = set_default_stack_size(1ULL << 60)] { set_default_stack_size(previous_bytes); });
+}
+
+TEST(EventLoop, ContinuesWithoutIoThreadsThatCannotBeStarted) {
+  const std::unique_ptr<EventLoop> loop = EventLoop::create();
+  const auto refusal = refuse_new_threads();
+
+  loop->start_io_loops(2);
+
+  EXPECT_EQ(loop->get_runtime().io_loops.get_loop_count(), 0U);
 }
 
 }  // namespace

@@ -57,7 +57,11 @@ Task<Result<std::vector<tcp::endpoint>>> resolve_address(asio::io_context& io_co
   const auto numeric_results =
       resolver->resolve(parts.host, std::to_string(parts.port), tcp::resolver::numeric_host, error);
   if (error) {
-    resolver->async_resolve(parts.host, std::to_string(parts.port), tcp::resolver::numeric_service, deliver);
+    try {
+      resolver->async_resolve(parts.host, std::to_string(parts.port), tcp::resolver::numeric_service, deliver);
+    } catch (const boost::system::system_error& failure) {  // That thread cannot be started.
+      deliver(failure.code(), {});
+    }
   } else {
     deliver(error, numeric_results);
   }
