@@ -168,6 +168,7 @@ void FileSystem::get_attributes(Request request, NodeId id) {
       if (is_directory && is_stale_path(status)) {
         co_return request.refuse_operation(ESTALE, node.path, "another client has renamed or removed the directory");
       }
+      if (status.is_ok()) static_cast<void>(co_await refresh_parent_attributes(worker, node.id));
       co_await report_appended_size(worker, node.id);
     }
     reply_attributes(request, nodes_.get_node(node.id));

@@ -106,6 +106,9 @@ void FileSystem::read_directory(Request request, NodeId id, const fuse_file_info
     if (status.is_ok() && offset == 0 && handle.stream.find_entry(0) == nullptr) {
       status = co_await check_not_staged_at_primary(worker.get_client(), node.path);
     }
+    if (status.is_ok() && includes_attributes && get_monotonic_time() < handle.begin_time + kAttributeLifetime) {
+      status = co_await refresh_inherited_attributes(worker, id);
+    }
     // readdir(3) takes ENOENT for the end of the directory.
     if (is_stale_path(status)) co_return request.refuse_operation(ESTALE, node.path, status.get_error().message);
     if (!status.is_ok()) co_return request.reply_status(status, node.path);

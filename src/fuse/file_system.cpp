@@ -4,6 +4,7 @@
 
 #include "base/format_version.h"
 #include "base/path.h"
+#include "base/scope_exit.h"
 #include "topology/datasets.h"
 #include "topology/map_entries.h"
 
@@ -185,7 +186,9 @@ Task<void> FileSystem::refresh_open_file(Worker& worker, const NodeState& node) 
   Clock& clock = worker.get_clock();
   const Status status =
       co_await run_with_deadline(clock, clock.get_deadline(kAttributeLifetime), reader->refresh_entry());
-  if (status.is_ok()) co_await node.file->adopt_site_attributes(reader->get_entry());
+  if (!status.is_ok()) co_return;
+  co_await node.file->adopt_site_attributes(reader->get_entry());
+  static_cast<void>(co_await refresh_parent_attributes(worker, node.id));
 }
 
 Task<Result<pb::Entry>> FileSystem::change_entry(Worker& worker, const NodeState& node,
@@ -218,6 +221,29 @@ NodeAttributes FileSystem::make_new_attributes(const Request& request, NodeId pa
 Task<Result<pb::Entry>> FileSystem::fetch_entry(Worker& worker, const NodeState& node) {
   if (node.attributes.is_staged_file()) co_return co_await fetch_staged_entry(worker, node);
   const PathLocks::Lock lock = co_await lock_path(worker, node.id);
+  co_return co_await fetch_named_entry(worker, node);
+}
+
+Task<Status> FileSystem::refresh_inherited_attributes(Worker& worker, NodeId directory_id) {
+  const TimePoint time = get_monotonic_time() - kAttributeLifetime;
+  for (const NodeState& directory : nodes_.list_outdated_attribute_sources(directory_id, time)) {
+    const Status status = to_status(co_await fetch_named_entry(worker, directory));
+    // A file that has lost its directory keeps its attributes.
+    if (!is_stale_path(status)) CO_RETURN_IF_ERROR(status);
+  }
+  co_return Status{};
+}
+
+// A lookup of another hard link can move the node, and so release its directory.
+Task<Status> FileSystem::refresh_parent_attributes(Worker& worker, NodeId id) {
+  if (!nodes_.get_node(id).attributes.inherits_any()) co_return Status{};
+  const NodeId parent_id = nodes_.retain_parent(id).parent_id;
+  const ScopeExit release_parent([&] { nodes_.forget_node(parent_id, 1); });
+  const PathLocks::Lock lock = co_await lock_path(worker, parent_id);
+  co_return co_await refresh_inherited_attributes(worker, parent_id);
+}
+
+Task<Result<pb::Entry>> FileSystem::fetch_named_entry(Worker& worker, const NodeState& node) {
   const TimePoint time = get_monotonic_time();
   CO_ASSIGN_OR_RETURN(pb::Entry entry, co_await worker.get_client().look_up_local_entry(nodes_.get_node(node.id).path));
   if (node.id == kRootNodeId) co_return entry;

@@ -128,6 +128,13 @@ class FileSystem {
   // The present entry of a node that is not an open file. kExpired if its name now belongs to another entry. A staged
   // file is found by its id, and the result can be a newer version than the node's.
   Task<Result<pb::Entry>> fetch_entry(Worker& worker, const NodeState& node);
+  // The same for any node but a staged file. The path must be locked.
+  Task<Result<pb::Entry>> fetch_named_entry(Worker& worker, const NodeState& node);
+  // Renews what the entries of a directory inherit. The kernel does not look up the ancestors of a working directory or
+  // a descriptor. The path must be locked.
+  Task<Status> refresh_inherited_attributes(Worker& worker, NodeId directory_id);
+  // The same for the directory of a node, whose path must not be locked.
+  Task<Status> refresh_parent_attributes(Worker& worker, NodeId id);
   Task<void> refresh_root(Worker& worker);
   // Lets a locked, open file take the permissions and extended attributes that other hosts have set.
   Task<void> refresh_open_file(Worker& worker, const NodeState& node);

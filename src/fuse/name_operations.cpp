@@ -90,7 +90,9 @@ Task<void> FileSystem::look_up_at_site(Worker& worker, Request request, NodeId p
   const Result<bool> is_overtaken = co_await is_overtaken_rename(worker, request.get_caller().pid, state->entry);
   if (!is_overtaken.is_ok()) co_return request.reply_status(is_overtaken.get_error(), path);
   if (state->entry) {
-    const Status status = co_await fetch_content_change_time(worker, *state->entry);
+    Status status = co_await fetch_content_change_time(worker, *state->entry);
+    const NodeAttributes attributes = convert_entry(worker, *state->entry);
+    if (status.is_ok() && attributes.inherits_any()) status = co_await refresh_inherited_attributes(worker, parent_id);
     if (!status.is_ok()) co_return request.reply_status(status, path);
     const auto reply_node = [=, this](const NodeState& node) {
       // If both names of a rename have one node, the kernel reports success without a request.
@@ -104,7 +106,7 @@ Task<void> FileSystem::look_up_at_site(Worker& worker, Request request, NodeId p
       const bool takes_lease = repeated_opens_.begin_lease_attempt(request.get_caller().pid, parent_id, name);
       takes_lease ? reply_leased_entry(request, parent_id, name, node.id) : reply_entry(request, node);
     };
-    co_return bind_found_entry(parent_id, name, *state->entry, convert_entry(worker, *state->entry), time, reply_node);
+    co_return bind_found_entry(parent_id, name, *state->entry, attributes, time, reply_node);
   }
   nodes_.record_missing_child(parent_id, name, time);
   if (state->creation_status.is_ok()) record_free_name({parent_id, path, get_monotonic_time(), state->is_staging});

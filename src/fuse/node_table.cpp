@@ -30,6 +30,17 @@ NodeAttributes NodeTable::resolve_child_attributes(NodeId parent_id, const NodeA
   return resolve_attributes({.parent_id = parent_id, .attributes = attributes});
 }
 
+std::vector<NodeState> NodeTable::list_outdated_attribute_sources(NodeId id, TimePoint time) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<NodeState> directories;
+  while (id != kRootNodeId) {
+    const Node& node = nodes_.at(id);
+    if (node.fetch_time < time) directories.push_back(make_state(id));
+    id = node.attributes.inherits_any() ? node.parent_id : kRootNodeId;
+  }
+  return directories;
+}
+
 NodeState NodeTable::make_state(NodeId id) const {
   const Node& node = nodes_.at(id);
   std::vector<const std::string*> names;

@@ -75,6 +75,9 @@ class NodeTable {
   std::optional<NodeState> find_child(NodeId parent_id, std::string_view name) const;
   // Adds what an entry of this directory inherits.
   NodeAttributes resolve_child_attributes(NodeId parent_id, const NodeAttributes& attributes) const;
+  // The directory `id` and the ancestors from which it inherits, if their attributes are from before `time`. The root
+  // has no stored attributes, and is omitted.
+  std::vector<NodeState> list_outdated_attribute_sources(NodeId id, TimePoint time) const;
   // Whether the name of the node belongs to it, or to another version of its staged file.
   bool has_name_of_its_file(NodeId id) const;
   std::size_t get_node_count() const;

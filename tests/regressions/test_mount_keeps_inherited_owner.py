@@ -7,26 +7,41 @@ With --control the mount looks the proposal up again.
 import os
 import time
 
+import pytest
+
 from guard_scenarios import open_cluster
 from local_mount import open_mount
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 ATTRIBUTE_CACHE_LIFETIME_S = 1
+GROUP_QUERIES = {
+    "lookup": lambda directory, file: os.stat("second", dir_fd=directory).st_gid,
+    "descriptor": lambda directory, file: os.fstat(file).st_gid,
+    "listing": lambda directory, file: min(entry.stat().st_gid for entry in os.scandir(directory)),
+}
 
 
-@known_issue
-def test_mount_keeps_inherited_owner():
+@pytest.fixture(scope="module")
+def site():
     with open_cluster("--sites=1") as cluster, open_mount(cluster) as writer, open_mount(cluster) as reader:
-        cluster.put_bytes("/b/p/scan/first", b"first")
-        os.chown(writer.get_path("/b/p"), 2001, 3001)
-        directory_descriptor = os.open(reader.get_path("/b/p/scan"), os.O_RDONLY | os.O_DIRECTORY)
-        try:
-            os.chown(writer.get_path("/b/p"), 2002, 3002)
-            cluster.put_bytes("/b/p/scan/second", b"second")
+        yield cluster, writer, reader
+
+
+@pytest.mark.parametrize("query", GROUP_QUERIES)
+def test_mount_keeps_inherited_owner(site, query):
+    cluster, writer, reader = site
+    proposal = f"/b/{query}"
+    cluster.put_bytes(f"{proposal}/scan/first", b"first")
+    os.chown(writer.get_path(proposal), 2001, 3001)
+    directory_descriptor = os.open(reader.get_path(f"{proposal}/scan"), os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        with open(reader.get_path(f"{proposal}/scan/first"), "rb") as file:
+            os.chown(writer.get_path(proposal), 2002, 3002)
+            cluster.put_bytes(f"{proposal}/scan/second", b"second")
             time.sleep(2 * ATTRIBUTE_CACHE_LIFETIME_S)
             if IS_CONTROL:
-                reader.get_path("/b/p").stat()
-            group_id = os.stat("second", dir_fd=directory_descriptor).st_gid
-        finally:
-            os.close(directory_descriptor)
-        require_promise(group_id == 3002, "group_id=3002", f"{group_id=}")
+                reader.get_path(proposal).stat()
+            group_id = GROUP_QUERIES[query](directory_descriptor, file.fileno())
+    finally:
+        os.close(directory_descriptor)
+    require_promise(group_id == 3002, "group_id=3002", f"{group_id=}")
