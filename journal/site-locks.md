@@ -1,6 +1,6 @@
 # File locks across the site
 
-**Removed.** A lock service is a feature, so locks are local to a mount again; commit 343db644 removed the design below, except for [Queries](#queries). `tests/regressions/test_flock_is_granted_on_two_hosts.py` shows the open bug.
+**Removed.** A lock service is a feature, so locks are local to a mount again; commit 343db644 removed the design below, except for [Queries](#queries). An exclusive `flock` now [claims a name](flock-by-claim.md) instead.
 
 ## Problem
 

@@ -388,7 +388,7 @@ void FileSystem::synchronize_file(Request request, NodeId id, const fuse_file_in
 
 void FileSystem::release_file(Request request, const fuse_file_info& info) {
   unregister_deferred_open(get_file_handle(info));
-  locks_.release_handle(get_file_handle(info).get_locked_file_id(), info.fh);
+  end_locks_at_release(info);
   get_file_handle(info).pending_reads.run_after_reads([=, this] {
     const std::unique_ptr<FileHandle> handle(&get_file_handle(info));
     if (handle->staged_worker != nullptr) release_staged_file(*handle);

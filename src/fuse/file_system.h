@@ -235,10 +235,17 @@ class FileSystem {
 
   // Polls `is_complete` for as long as the RELEASE of a closed handle can take to arrive. Calls `on_timeout` otherwise.
   void start_release_wait(std::function<bool()> is_complete, std::function<void()> on_timeout);
+  Worker& get_claiming_worker(const LockedFileId& file) { return *workers_[file.inode_number % workers_.size()]; }
+  // Replies to a request that has got an exclusive flock() on this mount, once that excludes other mounts too.
+  // `is_leased`: the handle has the write lease of a staged file.
+  void claim_lock(Request request, LockedFileId file, FileLock lock, bool may_block, bool is_leased);
+  // Calls `on_completion` when the claim has ended, unless another process has the lock by then.
+  void release_lock_claim(LockedFileId file, std::function<void()> on_completion);
   void interrupt_lock_request(LockTable::WaiterId id);
   // For a blocking request of a record lock that has begun to wait.
   void start_deadlock_detection(LockTable::WaiterId id, pid_t thread_id);
   void end_locks_at_close(pid_t thread_id, const fuse_file_info& info);
+  void end_locks_at_release(const fuse_file_info& info);
   // Cancels the read-ahead that may delay a RELEASE which ends locks of `file`.
   void start_read_ahead_cancellation(const LockedFileId& file, bool requires_waiter = true);
 

@@ -10,6 +10,9 @@ constexpr Duration kReleaseTimeout = 1s;
 constexpr Duration kPollInterval = 2ms;
 // A read-ahead that ends within this time is not cancelled for a lock request.
 constexpr Duration kReadAheadTimeout = 100ms;
+// Between the attempts to get the lock of another mount.
+constexpr Duration kMinClaimRetryDelay = 5ms;
+constexpr Duration kMaxClaimRetryDelay = 250ms;
 // An inspection blocks while the process is in execve().
 constexpr Duration kCallInspectionTimeout = 10s;
 
@@ -65,11 +68,21 @@ void FileSystem::start_release_wait(std::function<bool()> is_complete, std::func
 
 void FileSystem::change_lock(Request request, const fuse_file_info& info, const struct flock& range, bool is_flock,
                              bool may_block) {
-  const LockedFileId file = get_file_handle(info).get_locked_file_id();
+  FileHandle& file_handle = get_file_handle(info);
+  const LockedFileId file = file_handle.get_locked_file_id();
   const FileLock lock = make_file_lock(info, range, is_flock);
+  const bool is_writer = file_handle.get_file() != nullptr;
+  // No other mount sees a new ordinary file while it has a writer.
+  const bool needs_claim = is_flock && lock.is_exclusive && (!is_writer || file_handle.staged_worker != nullptr);
+  if (needs_claim) file_handle.has_requested_claim = true;
+  const auto complete_request = [=, this, ends_claim = is_flock && file_handle.has_requested_claim](int error_number) {
+    if (needs_claim && error_number == 0) return claim_lock(request, file, lock, may_block, is_writer);
+    if (needs_claim || !ends_claim) return request.reply_error_number(error_number);
+    release_lock_claim(file, [=] { request.reply_error_number(error_number); });
+  };
   if (range.l_type == F_UNLCK) {
     locks_.release_range(file, lock);
-    return request.reply_error_number(0);
+    return complete_request(0);
   }
   const auto prepare_cancellation = [&](LockTable::WaiterId id) {
     start_read_ahead_cancellation(file);
@@ -84,9 +97,41 @@ void FileSystem::change_lock(Request request, const fuse_file_info& info, const 
     };
     fuse_req_interrupt_func(request.get_handle(), handle_signal, reinterpret_cast<void*>(id));
   };
-  locks_.acquire_lock(
-      file, lock, may_block, [request](int error_number) { request.reply_error_number(error_number); },
-      prepare_cancellation);
+  locks_.acquire_lock(file, lock, may_block, complete_request, prepare_cancellation);
+}
+
+// The other mount ends its claim only after the holder's close has returned, so a request that may not block waits too.
+void FileSystem::claim_lock(Request request, LockedFileId file, FileLock lock, bool may_block, bool is_leased) {
+  Worker& worker = get_claiming_worker(file);
+  worker.post_task([=, this, &worker, &clock = worker.get_clock()]() -> Task<void> {
+    Status status = co_await worker.get_lock_claims().acquire_claim(locks_, file);
+    const Deadline deadline = may_block ? kNoDeadline : clock.get_deadline(kReleaseTimeout);
+    const auto is_interrupted = [&] { return is_stopping_ || fuse_req_interrupted(request.get_handle()) != 0; };
+    for (Duration delay = kMinClaimRetryDelay;
+         status.has_error(ErrorCode::kConflict) && clock.get_time() < deadline && !is_interrupted();
+         delay = std::min(2 * delay, kMaxClaimRetryDelay)) {
+      co_await clock.sleep_for(delay);
+      status = co_await worker.get_lock_claims().acquire_claim(locks_, file);
+    }
+    const bool is_conflict = status.has_error(ErrorCode::kConflict);
+    // HDF5 opens no file for writing without the lock. The lease excludes the other writers.
+    const bool is_refused = !status.is_ok() && !is_conflict && !is_transient(status.get_error().code);
+    if (status.is_ok() || (is_refused && is_leased)) co_return request.reply_error_number(0);
+    locks_.release_range(file, lock);
+    release_lock_claim(file, [] {});
+    if (is_conflict) co_return request.reply_error_number(may_block ? EINTR : EAGAIN);
+    request.refuse_operation(ENOLCK, file.dataset_path,
+                             "an exclusive lock must exclude other hosts, which needs the creation of a draft: " +
+                                 status.get_error().message);
+  });
+}
+
+void FileSystem::release_lock_claim(LockedFileId file, std::function<void()> on_completion) {
+  Worker& worker = get_claiming_worker(file);
+  worker.post_task([=, this, &worker]() -> Task<void> {
+    co_await worker.get_lock_claims().release_claim(locks_, file);
+    on_completion();
+  });
 }
 
 // On a worker, because libfuse can report a signal while the table's mutex is held.
@@ -122,6 +167,12 @@ void FileSystem::end_locks_at_close(pid_t thread_id, const fuse_file_info& info)
   locks_.record_close(file, info.fh, info.lock_owner,
                       read_thread_status(thread_id).value_or(ThreadStatus{}).process_id);
   start_read_ahead_cancellation(file);
+}
+
+void FileSystem::end_locks_at_release(const fuse_file_info& info) {
+  const FileHandle& handle = get_file_handle(info);
+  locks_.release_handle(handle.get_locked_file_id(), info.fh);
+  if (handle.has_requested_claim) release_lock_claim(handle.get_locked_file_id(), [] {});
 }
 
 // Repeated, because the kernel sends further reads as earlier ones end.

@@ -48,6 +48,14 @@ bool LockTable::has_locks(const LockedFileId& file) {
   return owners_.contains(file);
 }
 
+bool LockTable::has_exclusive_flock(const LockedFileId& file) {
+  const std::lock_guard guard(mutex_);
+  const auto found = owners_.find(file);
+  return found != owners_.end() && std::ranges::any_of(found->second, [](const Owner& owner) {
+           return owner.last_lock.is_flock && owner.last_lock.is_exclusive;
+         });
+}
+
 bool LockTable::has_record_lock(const LockedFileId& file, std::uint64_t owner_id) {
   const std::lock_guard guard(mutex_);
   return find_owner(file, {.owner_id = owner_id}) != nullptr;

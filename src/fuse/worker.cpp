@@ -23,6 +23,7 @@ Task<Status> Worker::connect_client(Loop& caller, ClientOptions options) {
     get_loop().start_io_loops(0);
     CO_ASSIGN_OR_RETURN(client_, co_await Client::connect(get_loop().get_runtime(), owned));
     cache_.emplace(*client_, budget_.cache_bytes);
+    lock_claims_.emplace(*client_);
     co_return Status{};
   });
 }
@@ -42,6 +43,7 @@ void Worker::destroy_client() {
   tasks_.cancel_tasks();
   for (const std::shared_ptr<WritableFile>& file : std::exchange(open_files_, {})) file->stop_file();
   staged_readers_.clear();
+  lock_claims_.reset();
   if (const std::lock_guard lock(cache_mutex_); cache_) cache_.reset();
   client_.reset();
 }
@@ -52,6 +54,7 @@ Task<Status> Worker::finish_work(bool are_files_released) {
     tasks_.spawn_task([=] { return file->abandon_file("the file system was unmounted", are_files_released); });
   }
   co_await tasks_.join_tasks();
+  co_await lock_claims_->release_all_claims();
   co_await client_->release_segments();
   co_return Status{};
 }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "fuse/block_cache.h"
+#include "fuse/lock_claims.h"
 #include "io/core_count.h"
 #include "io/loop_thread.h"
 
@@ -57,6 +58,7 @@ class Worker {
   Clock& get_clock() { return get_loop().get_runtime().clock; }
   Client& get_client() { return *client_; }
   BlockCache& get_cache() { return *cache_; }
+  LockClaims& get_lock_claims() { return *lock_claims_; }
   // By FileHandle::staged_readers_key.
   std::map<std::uint64_t, StagedReaders>& get_staged_readers() { return staged_readers_; }
   // The dataset that holds the entry of `path`. The view points into the argument.
@@ -72,6 +74,7 @@ class Worker {
   std::unique_ptr<Client> client_;
   std::mutex cache_mutex_;  // Held by other threads that use the cache, and for its destruction.
   std::optional<BlockCache> cache_;
+  std::optional<LockClaims> lock_claims_;
   std::set<std::shared_ptr<WritableFile>> open_files_;
   std::map<std::uint64_t, StagedReaders> staged_readers_;
   std::atomic<std::size_t> open_file_count_ = 0;

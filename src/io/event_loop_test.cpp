@@ -47,7 +47,8 @@ auto refuse_new_threads() {
     pthread_attr_destroy(&attributes);
     return previous_bytes;
   };
-  return ScopeExit([=, previous_bytes = set_default_stack_size(1ULL << 60)] { set_default_stack_size(previous_bytes); });
+  return ScopeExit(
+      [=, previous_bytes = set_default_stack_size(1ULL << 60)] { set_default_stack_size(previous_bytes); });
 }
 
 TEST(EventLoop, ContinuesWithoutIoThreadsThatCannotBeStarted) {

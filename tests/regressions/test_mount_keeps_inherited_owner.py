@@ -7,8 +7,6 @@ With --control the mount looks the proposal up again.
 import os
 import time
 
-import pytest
-
 from guard_scenarios import open_cluster
 from local_mount import open_mount
 from verdict import IS_CONTROL, require_promise
@@ -21,15 +19,7 @@ GROUP_QUERIES = {
 }
 
 
-@pytest.fixture(scope="module")
-def site():
-    with open_cluster("--sites=1") as cluster, open_mount(cluster) as writer, open_mount(cluster) as reader:
-        yield cluster, writer, reader
-
-
-@pytest.mark.parametrize("query", GROUP_QUERIES)
-def test_mount_keeps_inherited_owner(site, query):
-    cluster, writer, reader = site
+def query_group_after_chown(cluster, writer, reader, query):
     proposal = f"/b/{query}"
     cluster.put_bytes(f"{proposal}/scan/first", b"first")
     os.chown(writer.get_path(proposal), 2001, 3001)
@@ -41,7 +31,12 @@ def test_mount_keeps_inherited_owner(site, query):
             time.sleep(2 * ATTRIBUTE_CACHE_LIFETIME_S)
             if IS_CONTROL:
                 reader.get_path(proposal).stat()
-            group_id = GROUP_QUERIES[query](directory_descriptor, file.fileno())
+            return GROUP_QUERIES[query](directory_descriptor, file.fileno())
     finally:
         os.close(directory_descriptor)
-    require_promise(group_id == 3002, "group_id=3002", f"{group_id=}")
+
+
+def test_mount_keeps_inherited_owner():
+    with open_cluster("--sites=1") as cluster, open_mount(cluster) as writer, open_mount(cluster) as reader:
+        group_ids = {query: query_group_after_chown(cluster, writer, reader, query) for query in GROUP_QUERIES}
+        require_promise(set(group_ids.values()) == {3002}, "group_id=3002", group_ids)

@@ -179,7 +179,10 @@ class FileWrite {
   Status save_draft_with_claim() {
     ASSIGN_OR_RETURN(pb::DatasetRecord* const dataset, context_.find_live_dataset());
     RETURN_IF_ERROR(check_dataset_open(*dataset));
-    if (dataset->dataset().has_staging()) return save_draft();
+    // The root is the only directory of a staging dataset that is not staged. The mount claims its names for locks.
+    if (dataset->dataset().has_staging() && get_parent_path(write_.path()) != context_.get_dataset_path()) {
+      return save_draft();
+    }
     const DatasetWriter writer(update_, *dataset);
     ASSIGN_OR_RETURN(const PathLocation location, writer.resolve_path(write_.path()));
     if (location.missing_directory_count > 0) {

@@ -1,0 +1,28 @@
+# An exclusive flock claims a name
+
+## Problem
+
+[A lock service](site-locks.md) is a feature and was removed, so two hosts could both hold an exclusive `flock`. Exclusive record locks need a descriptor that writes, which only one host has. `flock` needs none: `flock FILE COMMAND` opens its file for reading.
+
+## Options
+
+Only the chosen one was built.
+
+| Option | Verdict |
+|---|---|
+| `ENOLCK` unless the descriptor writes, as on NFS | Exact, but it breaks every second run of `flock FILE COMMAND` |
+| The write lease of a staged file, and `ENOLCK` for an immutable one | An advisory lock would refuse other hosts' writes and `finish`, and a writer without a lock would refuse the lock |
+| A new field that names the locked file to the shard | It would also serve finished datasets and keys for a part of a dataset, but is the start of a lock service |
+| **The claim that a create makes, of a name with the inode number** | Chosen. The lease, its renewal and the conflict exist, and the number survives renames, links and the publication |
+
+The shard changed in one place: a claim in the root of a staging dataset was ignored, and now counts.
+
+## Rules
+
+- The mount first grants the lock among its own processes, and then claims. The claim follows the state of the local table instead of its events, so a lock that passes between local processes needs no commit, and a late release cannot end a later holder's claim.
+- Where the claim is refused, the lock fails with `ENOLCK`. The exception is a descriptor with the write lease: HDF5 would not open a file for writing, and the lease already excludes other writers.
+- The kernel does not wait for the RELEASE that ends a lock, so a non-blocking request repeats its claim for 1 s.
+
+## Cost
+
+Two commits for each exclusive `flock` of a closed or staged file, as when HDF5 opens a staged file for writing; the second follows the close. Such a lock now waits for an unavailable site. New ordinary files and shared locks cost nothing.

@@ -1,0 +1,107 @@
+"""An exclusive `flock` excludes the exclusive ones of other mounts."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import signal
+import subprocess
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from local_mount import open_mount
+from mount_helpers import expect_error, requires_fuse
+
+pytestmark = requires_fuse
+
+MOUNT_ARGUMENTS = ("-o", "threads=2")
+TIMEOUT_S = 60
+
+
+@pytest.fixture(scope="module")
+def cluster(shared_cluster):
+    return shared_cluster
+
+
+@pytest.fixture(scope="module")
+def mounts(cluster):
+    with open_mount(cluster, *MOUNT_ARGUMENTS) as mount, open_mount(cluster, *MOUNT_ARGUMENTS) as other_mount:
+        yield mount, other_mount
+
+
+def create_lock_file(cluster, is_staged=True):
+    dataset = f"/mx1/p{uuid.uuid4().hex[:8]}/analysis"
+    if is_staged:
+        cluster.run_command("stage", dataset)
+    cluster.put_bytes(f"{dataset}/directory/lock", b"")
+    return f"{dataset}/directory/lock"
+
+
+def try_lock(file, operation=fcntl.LOCK_EX):
+    with contextlib.suppress(BlockingIOError):
+        fcntl.flock(file, operation | fcntl.LOCK_NB)
+        return True
+    return False
+
+
+@pytest.mark.parametrize("is_staged, first_mode", [(True, "rb"), (True, "ab"), (False, "rb")])
+def test_flock_has_one_holder_also_after_a_rename(cluster, mounts, is_staged, first_mode):
+    path = create_lock_file(cluster, is_staged)
+    with open(mounts[0].get_path(path), first_mode) as first_file:
+        assert try_lock(first_file)
+        cluster.run_command("mv", path, f"{path}.renamed")
+        with open(mounts[1].get_path(f"{path}.renamed"), "rb") as second_file:
+            assert not try_lock(second_file)
+            fcntl.flock(first_file, fcntl.LOCK_UN)
+            assert try_lock(second_file)
+            assert not try_lock(first_file)
+
+
+def test_flock_protects_counter_of_two_hosts(cluster, mounts, tmp_path):
+    path, counter_path = create_lock_file(cluster), tmp_path / "counter"
+    counter_path.write_text("0")
+
+    def increment_counter(mount):
+        for _ in range(5):
+            script = 'count=$(cat "$0"); sleep 0.02; echo $((count + 1)) > "$0"'
+            command = ["flock", mount.get_path(path), "sh", "-c", script, counter_path]
+            subprocess.run(command, check=True, timeout=TIMEOUT_S)
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(increment_counter, mounts * 2))
+    assert int(counter_path.read_text()) == 20
+
+
+def test_signal_ends_wait_for_flock_of_another_host(cluster, mounts):
+    path = create_lock_file(cluster)
+    with open(mounts[0].get_path(path), "rb") as holder:
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        command = ["flock", "--timeout", "0.3", "--conflict-exit-code", "7", mounts[1].get_path(path), "true"]
+        assert subprocess.run(command, timeout=TIMEOUT_S).returncode == 7
+    subprocess.run(["flock", mounts[1].get_path(path), "true"], check=True, timeout=TIMEOUT_S)
+
+
+def test_stopped_mount_releases_its_flock(cluster, mounts):
+    path = create_lock_file(cluster)
+    with open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
+        descriptor = os.open(mount.get_path(path), os.O_RDONLY)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        mount.process.send_signal(signal.SIGTERM)
+        assert mount.process.wait(TIMEOUT_S) == 0
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
+    with open(mounts[0].get_path(path), "rb") as file:
+        assert try_lock(file)
+
+
+def test_exclusive_flock_is_refused_in_finished_dataset(cluster, mounts):
+    path = create_lock_file(cluster, is_staged=False)
+    with open(mounts[0].get_path(path), "rb") as holder:
+        assert try_lock(holder)
+        cluster.run_command("finish", path.removesuffix("/directory/lock"))
+    with open(mounts[0].get_path(path), "rb") as file:
+        assert try_lock(file, fcntl.LOCK_SH)
+    with open(mounts[1].get_path(path), "rb") as file, expect_error(errno.ENOLCK):
+        fcntl.flock(file, fcntl.LOCK_EX)
