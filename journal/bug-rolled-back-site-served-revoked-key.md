@@ -31,4 +31,4 @@
 
 **Tests.** `KeyCopyTest.RolledBack*` in `tests/simulation`.
 
-**Open, from a second independent test.** A peer without an etcd quorum cannot list its revocations, so a restarted site then needs `admin confirm-history` although the peer answers. Answering from memory is not exact, because a server other than the manager holds only the records of its last reload. And only the shards' requests are gated, so a revoked admin key can still create a key before the copy ends. Neither fix was attempted.
+**Open, from a second independent test.** A peer without an etcd quorum cannot list its revocations, so a restarted site then needs `admin confirm-history` although the peer answers. Answering from memory is not exact, because a server other than the manager holds only the records of its last reload. [Admin commands](bug-rolled-back-site-obeyed-revoked-admin-key.md) have a gate of their own.

@@ -115,13 +115,15 @@ Each stage has its own network and process namespaces, and its clusters are on e
 
 ### Runs
 
-All shared 32 cores with other tests and builds.
+Unless marked as idle, each shared 32 cores with other tests and builds.
 
 | Run | Result |
 |---|---|
 | Full, at `0542a4a6`; from the sanitizers on at `1040213f` | 62 minutes: unit tests 85 s, cluster 1,060, regression 873, lint 443, ASan 860 and TSan 159 with cold caches, mutations 229. One unit test failed: it still expected a removed command, and was restored |
 | 656 cluster tests at `fe3ca181` | Passed |
 | 279 regression tests at `f6fa160b` | Two failed, as below |
+| Full, at `36049cde`, idle, warm cache | Passed in 41.5 minutes: unit tests 76 s, cluster 874, regression 731, lint 226, ASan 409, TSan 69, mutations 108 |
+| The same, by CI | Passed in 41.4 minutes |
 
 | Test | Cause |
 |---|---|

@@ -122,6 +122,24 @@ groups:
         annotations:
           summary: "The peer site of {{ $labels.site }} answers, but cannot replicate with it"
           runbook: docs/runbooks.md#mismatched-sites
+      - alert: PalderaCertificatesExpired
+        expr: max by (site) (paldera_health_condition{condition="certificates_expired"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Certificates of {{ $labels.site }} have expired, so new connections fail"
+          runbook: docs/operations.md#certificates
+      - alert: PalderaCertificatesExpiring
+        expr: max by (site) (paldera_health_condition{condition="certificates_expiring"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Certificates of {{ $labels.site }} expire within 30 days"
+          runbook: docs/operations.md#certificates
+      - alert: PalderaNoSecondSite
+        expr: max by (site) (paldera_health_condition{condition="no_second_site"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} was promoted and has no replica"
+          runbook: docs/runbooks.md#lost-site
       - alert: PalderaPeerUnreachable
         expr: max by (site) (paldera_health_condition{condition="peer_unreachable"}) == 1
         for: 1m

@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "base/text_format.h"
 #include "cli/commands.h"
 #include "cli/session.h"
 #include "client/key_listing.h"
@@ -123,8 +124,14 @@ Task<Status> run_step(Session& session, const RotationOptions& options, Rotation
 // Needs no running site, because expired certificates may have stopped it.
 Task<Status> run_renewal(Session& session, const RotationOptions& options) {
   CO_ASSIGN_OR_RETURN(const Deployment deployment, load_deployment(options.directory));
-  CO_RETURN_IF_ERROR(renew_certificates(deployment));
-  co_await print_step(session, deployment, "certificates", "renew", "");
+  const auto now = std::chrono::floor<std::chrono::seconds>(session.get_loop().get_runtime().clock.get_wall_time());
+  CO_ASSIGN_OR_RETURN(const Renewal renewal, renew_certificates(deployment, now));
+  std::string advice =
+      fmt::format("\nThe certificates expire at {}.", format_unix_time(to_unix_nanoseconds(renewal.expiry)));
+  if (renewal.has_extended_authority) {
+    advice += " The authority was extended too, so give the new ca.crt to the HTTPS clients of the gateways.";
+  }
+  co_await print_step(session, deployment, "certificates", "renew", advice);
   co_return Status{};
 }
 

@@ -48,6 +48,16 @@ bool is_ip_address(const std::string& host) {
   return inet_pton(AF_INET, host.c_str(), &parsed) == 1 || inet_pton(AF_INET6, host.c_str(), &parsed) == 1;
 }
 
+KeyPointer read_private_key(const std::string& text) {
+  return KeyPointer(PEM_read_bio_PrivateKey(open_text(text).get(), nullptr, nullptr, nullptr));
+}
+
+void set_serial_and_validity(X509* certificate) {
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), std::stoull(generate_random_hex(8), nullptr, 16));
+  X509_gmtime_adj(X509_getm_notBefore(certificate), -kSecondsPerDay);
+  X509_gmtime_adj(X509_getm_notAfter(certificate), kValidityDays * kSecondsPerDay);
+}
+
 // Self-signed if `issuer` is null.
 Result<CertifiedKey> create_certificate(const std::string& common_name, Extensions extensions, X509* issuer,
                                         EVP_PKEY* issuer_key) {
@@ -59,9 +69,7 @@ Result<CertifiedKey> create_certificate(const std::string& common_name, Extensio
     issuer_key = key.get();
   }
   X509_set_version(certificate.get(), X509_VERSION_3);
-  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), std::stoull(generate_random_hex(8), nullptr, 16));
-  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -kSecondsPerDay);
-  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), kValidityDays * kSecondsPerDay);
+  set_serial_and_validity(certificate.get());
   X509_set_pubkey(certificate.get(), key.get());
   X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate.get()), "CN", MBSTRING_UTF8,
                              reinterpret_cast<const unsigned char*>(common_name.c_str()), -1, -1, 0);
@@ -95,10 +103,26 @@ Result<CertifiedKey> generate_certificate_authority(const std::string& common_na
                             nullptr, nullptr);
 }
 
+Result<std::string> extend_certificate_authority(const CertifiedKey& authority) {
+  const BioPointer input = open_text(authority.certificate);
+  const CertificatePointer certificate(PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr));
+  const KeyPointer key = read_private_key(authority.private_key);
+  if (!certificate || !key || X509_check_private_key(certificate.get(), key.get()) != 1)
+    return make_openssl_error("read the certificate authority");
+  set_serial_and_validity(certificate.get());
+  const BioPointer output(BIO_new(BIO_s_mem()));
+  if (X509_sign(certificate.get(), key.get(), EVP_sha256()) == 0 ||
+      PEM_write_bio_X509(output.get(), certificate.get()) != 1) {
+    return make_openssl_error("sign the certificate authority");
+  }
+  return get_written_text(output.get()) +
+         authority.certificate.substr(authority.certificate.size() - BIO_ctrl_pending(input.get()));
+}
+
 Result<CertifiedKey> issue_certificate(const CertifiedKey& authority, const std::string& common_name,
                                        const std::vector<std::string>& hosts, CertificateUse use) {
   const CertificatePointer issuer = read_certificate(authority.certificate);
-  const KeyPointer key(PEM_read_bio_PrivateKey(open_text(authority.private_key).get(), nullptr, nullptr, nullptr));
+  const KeyPointer key = read_private_key(authority.private_key);
   if (!issuer || !key || X509_check_private_key(issuer.get(), key.get()) != 1)
     return make_openssl_error("read the certificate authority");
   std::vector<std::string> names;

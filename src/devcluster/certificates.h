@@ -16,6 +16,9 @@ struct CertifiedKey {
 enum class CertificateUse { kServer, kServerAndClient };
 
 Result<CertifiedKey> generate_certificate_authority(const std::string& common_name);
+// Signs the first certificate of `authority` again, with the same name and key and a new validity period, so what it
+// has issued stays valid. Returns it with the rest of the text.
+Result<std::string> extend_certificate_authority(const CertifiedKey& authority);
 // `hosts` are IP addresses or DNS names.
 Result<CertifiedKey> issue_certificate(const CertifiedKey& authority, const std::string& common_name,
                                        const std::vector<std::string>& hosts, CertificateUse use);

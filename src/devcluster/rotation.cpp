@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "devcluster/cluster_files.h"
+#include "server/certificate_expiry.h"
 #include "server/host_files.h"
 
 namespace paldera {
@@ -12,6 +13,8 @@ using std::filesystem::path;
 
 constexpr const char* kAuthorityStem = "secrets/ca";
 constexpr const char* kNextAuthorityStem = "secrets/ca-next";
+// An authority with a longer remaining lifetime is left alone, because HTTPS clients have copies of it.
+constexpr std::chrono::years kMinAuthorityLifetime{1};
 
 Result<CertifiedKey> read_certified_key(const path& stem) {
   CertifiedKey certified_key;
@@ -151,12 +154,22 @@ Status apply_next_authority_step(const Deployment& deployment) {
   return remove_host_tree(next_stem.string() + ".crt");
 }
 
-Status renew_certificates(const Deployment& deployment) {
+Result<Renewal> renew_certificates(const Deployment& deployment, std::chrono::sys_seconds now) {
   RETURN_IF_ERROR(check_generated_certificates(deployment));
   const bool uses_next = get_next_authority_step(deployment) == RotationStep::kFinish;
-  ASSIGN_OR_RETURN(const CertifiedKey authority,
-                   read_certified_key(deployment.directory / (uses_next ? kNextAuthorityStem : kAuthorityStem)));
-  return replace_host_certificates(deployment, authority);
+  const path stem = deployment.directory / (uses_next ? kNextAuthorityStem : kAuthorityStem);
+  ASSIGN_OR_RETURN(CertifiedKey authority, read_certified_key(stem));
+  Renewal renewal;
+  // The next authority is recognized by its text, and is newer than the current one.
+  if (!uses_next && find_certificate_expiry(deployment.secrets.cluster_tls) < now + kMinAuthorityLifetime) {
+    ASSIGN_OR_RETURN(authority.certificate, extend_certificate_authority(authority));
+    RETURN_IF_ERROR(replace_host_file(stem.string() + ".crt", authority.certificate, FileAccess::kWorldReadable));
+    renewal.has_extended_authority = true;
+  }
+  RETURN_IF_ERROR(replace_host_certificates(deployment, authority));
+  ASSIGN_OR_RETURN(const SiteSecrets secrets, load_site_secrets(deployment.sites.front().security));
+  renewal.expiry = find_certificate_expiry(secrets.cluster_tls).value_or(now);
+  return renewal;
 }
 
 }  // namespace paldera

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <vector>
 
@@ -29,7 +30,13 @@ Status apply_next_secret_step(const Deployment& deployment);
 
 RotationStep get_next_authority_step(const Deployment& deployment);
 Status apply_next_authority_step(const Deployment& deployment);
-// Issues new certificates for the configured hosts from the authority that the servers use.
-Status renew_certificates(const Deployment& deployment);
+
+struct Renewal {
+  std::chrono::sys_seconds expiry;  // Of the new certificates, or of their authority if that is earlier.
+  bool has_extended_authority = false;
+};
+// Issues new certificates for the configured hosts from the authority that the servers use. It also extends that
+// authority if the present certificates end within a year of `now`.
+Result<Renewal> renew_certificates(const Deployment& deployment, std::chrono::sys_seconds now);
 
 }  // namespace paldera

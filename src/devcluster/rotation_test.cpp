@@ -46,6 +46,7 @@ class RotationTest : public testing::Test {
   }
 
   const CertifiedKey foreign_authority_ = require_value(generate_certificate_authority("Other CA"));
+  const std::chrono::sys_seconds now_ = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
   TemporaryDirectory directory_;
   const std::filesystem::path output_directory_ = directory_.get_path() / "output";
 };
@@ -55,7 +56,8 @@ class ForeignCertificateTest : public RotationTest, public testing::WithParamInt
 TEST_P(ForeignCertificateTest, RenewalAndActivationAreRefusedAndKeepTheKey) {
   ASSERT_TRUE(is_ok(apply_next_authority_step(load_files())));
   const CertifiedKey foreign = write_foreign_certificate(GetParam());
-  for (const Status& status : {renew_certificates(load_files()), apply_next_authority_step(load_files())}) {
+  for (const Status& status :
+       {to_status(renew_certificates(load_files(), now_)), apply_next_authority_step(load_files())}) {
     ASSERT_TRUE(has_error(status, ErrorCode::kConflict));
     EXPECT_THAT(status.get_error().message, testing::HasSubstr(GetParam() + ".crt was not issued by this program"));
   }
@@ -75,15 +77,32 @@ TEST_F(RotationTest, GatewayCertificateOfAnotherNameIsLeftAloneInEveryStep) {
   const CertifiedKey foreign = write_foreign_certificate("public");
   replace_in_site_config("secrets/s3.", "secrets/public.");
   const std::string server_certificate = read_secret("server.crt");
-  ASSERT_TRUE(is_ok(renew_certificates(load_files())));
+  ASSERT_TRUE(is_ok(renew_certificates(load_files(), now_)));
   EXPECT_NE(read_secret("server.crt"), server_certificate);
   for (int step = 0; step < 3; ++step) ASSERT_TRUE(is_ok(apply_next_authority_step(load_files())));
   EXPECT_EQ(read_secret("public.key"), foreign.private_key);
 }
 
+TEST_F(RotationTest, RenewalExtendsAnAuthorityOnlyNearItsEndAndKeepsTheOtherAuthorities) {
+  ASSERT_TRUE(is_ok(apply_next_authority_step(load_files())));
+  const std::string old_authorities = read_secret("ca.crt");
+  const std::string old_certificate = read_secret("server.crt");
+  EXPECT_FALSE(require_value(renew_certificates(load_files(), now_)).has_extended_authority);
+  EXPECT_EQ(read_secret("ca.crt"), old_authorities);
+
+  const Renewal renewal = require_value(renew_certificates(load_files(), now_ + std::chrono::days(3640)));
+  EXPECT_TRUE(renewal.has_extended_authority);
+  EXPECT_GE(renewal.expiry, now_ + std::chrono::days(3650));
+  EXPECT_NE(read_secret("ca.crt"), old_authorities);
+  EXPECT_THAT(read_secret("ca.crt"), testing::EndsWith("-----END CERTIFICATE-----\n" + read_secret("ca-next.crt")));
+  EXPECT_TRUE(is_certificate_issued_by(old_certificate, read_secret("ca.crt")));
+  EXPECT_TRUE(is_certificate_issued_by(read_secret("server.crt"), old_authorities));
+  EXPECT_EQ(get_next_authority_step(load_files()), RotationStep::kActivate);
+}
+
 TEST_F(RotationTest, RenewedGatewayCertificateNamesThePublicEndpoint) {
   replace_in_site_config("s3_address = \"h:7401\"", "s3_address = \"h:7401\"\ns3_endpoint = \"https://data.example\"");
-  ASSERT_TRUE(is_ok(renew_certificates(load_files())));
+  ASSERT_TRUE(is_ok(renew_certificates(load_files(), now_)));
   const std::string text = read_secret("s3.crt");
   const std::unique_ptr<BIO, decltype(&BIO_free)> input(BIO_new_mem_buf(text.c_str(), -1), BIO_free);
   const std::unique_ptr<X509, decltype(&X509_free)> certificate(

@@ -203,6 +203,7 @@ class ManagerServiceImpl final : public ManagerService {
     pb::ProbeServer::Response response;
     *response.mutable_manager() = election_.get_manager();
     response.set_is_manager_responsive(election_.is_manager_responsive());
+    response.set_secret_generation(dependencies_.key_ring.get_secrets().current.generation);
     co_return response;
   }
 

@@ -14,7 +14,8 @@ constexpr int kServersPerExchange = 4;
 
 ComparedShards::ComparedShards(Clock& clock, ServerId server_id, ClusterView& view, RpcServer& rpc_server,
                                RpcClient& rpc_client)
-    : clock_(clock), server_id_(server_id), view_(view), rpc_client_(rpc_client) {
+    : clock_(clock), server_id_(server_id), view_(view), rpc_server_(rpc_server), rpc_client_(rpc_client) {
+  update_revocation_state();
   using Method = pb::ExchangeComparedShards;
   rpc_server.register_method<Method>(Access::kServer,
                                      [this](CallContext&, Method::Request request) -> Task<Result<Method::Response>> {
@@ -37,7 +38,10 @@ ComparedShards::ComparedShards(Clock& clock, ServerId server_id, ClusterView& vi
       });
   tasks_.spawn_task(run_exchanges());
   tasks_.spawn_task([this]() -> Task<void> {
-    for (;; co_await view_.get_map_change_condition().wait()) apply_role();
+    for (;; co_await view_.get_map_change_condition().wait()) {
+      apply_role();
+      update_revocation_state();
+    }
   });
 }
 
@@ -63,7 +67,17 @@ void ComparedShards::apply_role() {
   changed_.notify_all();
 }
 
+// A shard is added only after the peer's revocations were copied. A later change of the role undoes none of them.
+void ComparedShards::update_revocation_state() {
+  if (has_current_revocations_) return;
+  const pb::ClusterMap& map = view_.get_map();
+  const bool waits_for_peer = map.role() == pb::SITE_ROLE_REPLICA || is_primary_site(map.role());
+  has_current_revocations_ = !shard_ids_.empty() || is_confirmed_ || (!waits_for_peer && map.version() != 0);
+  rpc_server_.set_revocations_current(has_current_revocations_ || !waits_for_peer);
+}
+
 void ComparedShards::record_addition() {
+  update_revocation_state();
   addition_time_ = clock_.get_time();
   changed_.notify_all();
 }
@@ -84,6 +98,7 @@ Task<Status> ComparedShards::confirm_history() {
                          view_.get_settings().site_name());
   }
   if (!std::exchange(is_confirmed_, true)) log_warning("an operator has confirmed the history of this site");
+  update_revocation_state();
   TaskGroup calls;
   for (const pb::ServerInfo& server : view_.get_map().servers()) {
     if (ServerId{server.server_id()} != server_id_) calls.spawn_task(exchange_shards(ServerId{server.server_id()}));
@@ -116,6 +131,7 @@ void ComparedShards::merge_message(const pb::ComparedShardSet& message) {
   apply_role();
   if (message.handover_serial() != handover_serial_) return;
   is_confirmed_ |= message.is_confirmed();
+  update_revocation_state();
   const std::size_t old_count = shard_ids_.size();
   shard_ids_.insert(message.shard_ids().begin(), message.shard_ids().end());
   if (shard_ids_.size() > old_count) record_addition();

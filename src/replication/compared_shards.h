@@ -34,6 +34,7 @@ class ComparedShards {
 
  private:
   void apply_role();
+  void update_revocation_state();
   void record_addition();
   bool has_all_shards() const { return shard_ids_.size() >= view_.get_settings().shard_count(); }
   Result<Duration> get_earlier_lease();
@@ -46,12 +47,14 @@ class ComparedShards {
   Clock& clock_;
   ServerId server_id_;
   ClusterView& view_;
+  RpcServer& rpc_server_;
   RpcClient& rpc_client_;
   pb::SiteRole role_ = pb::SITE_ROLE_STANDALONE;
   std::uint32_t handover_serial_ = 0;
   std::set<std::uint32_t> shard_ids_;
   bool is_confirmed_ = false;
   bool has_stored_map_ = false;  // role_ is not that of the configuration.
+  bool has_current_revocations_ = false;
   bool has_new_shard_ = false;
   TimePoint reset_time_ = clock_.get_time();
   TimePoint addition_time_ = TimePoint::min();

@@ -30,6 +30,7 @@ class ForwardingRpcServer final : public RpcServer {
     return server_.start_listener(address, tls, user_pacer);
   }
   void stop_serving() override { server_.stop_serving(); }
+  void set_revocations_current(bool are_current) override { server_.set_revocations_current(are_current); }
   std::map<std::string, std::uint64_t> get_call_counts() const override { return server_.get_call_counts(); }
   void register_serialized(MethodId method_id, std::string name, Access access, SerializedHandler handler) override;
 

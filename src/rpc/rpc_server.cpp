@@ -73,6 +73,8 @@ class RpcServerImpl final : public RpcServer {
     return {};
   }
 
+  void set_revocations_current(bool are_current) override { are_revocations_current_ = are_current; }
+
   void stop_serving() override { tasks_.cancel_tasks(); }
 
   void register_serialized(MethodId method_id, std::string name, Access access, SerializedHandler handler) override {
@@ -321,6 +323,12 @@ class RpcServerImpl final : public RpcServer {
     }
     if (found->second.access == Access::kAdmin) {
       RETURN_IF_ERROR(context.principal->check_permission(pb::PERMISSION_ADMIN, "/"));
+      if (!are_revocations_current_ && !is_built_in_key(session.access_key)) {
+        return make_error(ErrorCode::kUnavailable,
+                          "all servers of this site were restarted, so it may lack revocations; until it has been "
+                          "compared with its peer, admin commands need the key {} instead of {}",
+                          kAdminAccessKey, session.access_key);
+      }
     }
     ++found->second.call_count;
     return &found->second;
@@ -331,6 +339,7 @@ class RpcServerImpl final : public RpcServer {
   KeyRing& key_ring_;
   AuditLog& audit_log_;
   std::map<MethodId, Method> methods_;
+  std::atomic<bool> are_revocations_current_ = true;
   const std::function<std::uint64_t()> get_site_id_;
   const std::uint64_t max_connection_count_;
   FairBudget client_connections_;

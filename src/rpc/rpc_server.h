@@ -57,6 +57,9 @@ class RpcServer {
   // Closes listeners and connections and cancels all handlers. Call it before destroying the services that they use.
   virtual void stop_serving() = 0;
 
+  // While a rollback may have undone revocations, only the built-in keys may call the admin methods. Thread-safe.
+  virtual void set_revocations_current(bool are_current) = 0;
+
   // `handler` is callable as Task<Result<Method::Response>>(CallContext&, Method::Request), and is kept alive.
   template <typename Method, typename Handler>
   void register_method(Access access, Handler handler) {

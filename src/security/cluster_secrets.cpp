@@ -1,5 +1,6 @@
 #include "security/cluster_secrets.h"
 
+#include <algorithm>
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <sstream>
@@ -46,6 +47,11 @@ Result<ClusterSecrets> parse_secret_lines(const std::string& text) {
 std::vector<const ClusterSecret*> ClusterSecrets::list_secrets() const {
   if (!accepted) return {&current};
   return {&current, &*accepted};
+}
+
+bool are_secrets_compatible(const ClusterSecrets& first, const ClusterSecrets& second) {
+  return std::ranges::count(first.list_secrets(), second.current.value, &ClusterSecret::value) > 0 &&
+         std::ranges::count(second.list_secrets(), first.current.value, &ClusterSecret::value) > 0;
 }
 
 Result<ClusterSecrets> parse_cluster_secrets(std::string_view text) {

@@ -25,6 +25,9 @@ struct ClusterSecrets {
   std::vector<const ClusterSecret*> list_secrets() const;
 };
 
+// Whether servers with these secrets accept each other.
+bool are_secrets_compatible(const ClusterSecrets& first, const ClusterSecrets& second);
+
 // Reads the line "current GENERATION SECRET" and an optional line "accepted GENERATION SECRET". A text that starts
 // with neither word is the secret of generation 0. An error does not quote the text.
 Result<ClusterSecrets> parse_cluster_secrets(std::string_view text);

@@ -17,10 +17,6 @@ constexpr Duration kCapabilityLifetime = 1h;
 constexpr Duration kRefreshTimeout = 3s;
 constexpr std::size_t kCapabilitySignatureBytes = 16;
 
-bool is_built_in_key(std::string_view access_key) {
-  return access_key == kServerAccessKey || access_key == kAdminAccessKey;
-}
-
 std::string compute_capability_signature(const Hmac& hmac, const pb::Capability& capability, const Principal& holder) {
   const std::array<boost::endian::little_uint64_t, 5> fields{capability.segment_id(), capability.is_writable(),
                                                              capability.begin_offset(), capability.end_offset(),

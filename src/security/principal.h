@@ -12,6 +12,10 @@ namespace paldera {
 inline constexpr std::string_view kServerAccessKey = "PALDERASERVER";
 inline constexpr std::string_view kAdminAccessKey = "PALDERAADMIN";
 
+inline bool is_built_in_key(std::string_view access_key) {
+  return access_key == kServerAccessKey || access_key == kAdminAccessKey;
+}
+
 struct Credentials {
   std::string access_key;
   std::string secret_key;

@@ -114,8 +114,8 @@ class NodeImpl final : public Node {
   }
   void set_state_directory_full(bool is_full) override { is_state_directory_full_ = is_full; }
   void set_state_directory_failed(bool is_failed) override { is_state_directory_failed_ = is_failed; }
-  void set_etcd_health_source(std::function<void(pb::ServerLoad&)> fill_etcd_health) override {
-    fill_etcd_health_ = std::move(fill_etcd_health);
+  void set_load_source(std::function<void(pb::ServerLoad&)> add_process_load) override {
+    add_process_load_ = std::move(add_process_load);
   }
   std::size_t get_foreign_server_count() const override { return foreign_server_ids_.size(); }
   Task<Error> wait_for_fatal_error() override { return fatal_error_.take_value(); }
@@ -142,7 +142,7 @@ class NodeImpl final : public Node {
     load.set_set_aside_store_count(static_cast<std::uint32_t>(health.set_aside_store_count));
     load.set_is_state_directory_failed(is_state_directory_failed_ ||
                                        (health.has_failed_recovery && !is_state_directory_full_));
-    if (fill_etcd_health_) fill_etcd_health_(load);
+    if (add_process_load_) add_process_load_(load);
     load.set_store_damage_count(health.damage_count);
     for (const ServerId peer_id : metadata_host_->get_report().slow_peers) load.add_slow_peer_ids(to_integer(peer_id));
     // Its heartbeats use established connections. As a slow server it hands over its shards and gets no new chunks.
@@ -192,7 +192,7 @@ class NodeImpl final : public Node {
   std::optional<PeerSiteService> peer_site_service_;
   bool is_state_directory_full_ = false;
   bool is_state_directory_failed_ = false;
-  std::function<void(pb::ServerLoad&)> fill_etcd_health_;
+  std::function<void(pb::ServerLoad&)> add_process_load_;
   Promise<Error> fatal_error_;
   TaskGroup tasks_;
 };

@@ -91,7 +91,7 @@ class Node {
   virtual void set_state_directory_full(bool is_full) = 0;
   // The heartbeats report these two for the site's health.
   virtual void set_state_directory_failed(bool is_failed) = 0;
-  virtual void set_etcd_health_source(std::function<void(pb::ServerLoad&)> fill_etcd_health) = 0;
+  virtual void set_load_source(std::function<void(pb::ServerLoad&)> add_process_load) = 0;
   // Completes if the node must not continue: its configuration contradicts the settings that the site has stored, or
   // the server was removed from the site.
   virtual Task<Error> wait_for_fatal_error() = 0;

@@ -211,6 +211,12 @@ Task<Result<pb::RestartServer::Response>> ProcessService::check_restart(pb::Rest
     CO_RETURN_IF_ERROR(check_fixed_settings(node_.get_view().get_map(), loaded->site.settings));
     CO_RETURN_IF_ERROR(check_configured_role(node_.get_view().get_map(), loaded->site.role));
     CO_RETURN_IF_ERROR(check_devices_remain(*loaded));
+    if (!are_secrets_compatible(inputs_.secrets.cluster_secrets, loaded->secrets.cluster_secrets)) {
+      co_return make_error(ErrorCode::kConflict,
+                           "{} is neither the running cluster secret nor the next step of its rotation, so the other "
+                           "servers would refuse this one",
+                           loaded->site.security.secret_file.string());
+    }
   }
   CO_RETURN_IF_ERROR(co_await loop_.run_blocking(
       [devices = node_.get_chunk_store().get_devices()] { return check_device_access(devices); }));

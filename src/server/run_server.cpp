@@ -14,10 +14,12 @@
 #include "s3/gateway.h"
 #include "security/audit_log.h"
 #include "server/bounded_audit_log.h"
+#include "server/certificate_expiry.h"
 #include "server/etcd_policy.h"
 #include "server/etcd_quorum_guard.h"
 #include "server/loop_count.h"
 #include "server/process_service.h"
+#include "server/secret_check.h"
 #include "server/state_space_monitor.h"
 #include "status/status_server.h"
 
@@ -53,6 +55,12 @@ EtcdClientOptions make_etcd_client_options(const ServerSetup& setup) {
     }
   }
   return options;
+}
+
+std::optional<std::chrono::sys_seconds> find_first_certificate_expiry(const SiteSecrets& secrets) {
+  const auto cluster_expiry = find_certificate_expiry(secrets.cluster_tls);
+  const auto gateway_expiry = find_certificate_expiry(secrets.s3_tls);
+  return gateway_expiry && (!cluster_expiry || gateway_expiry < cluster_expiry) ? gateway_expiry : cluster_expiry;
 }
 
 // Null if the server has no gateway.
@@ -146,6 +154,10 @@ Task<void> wait_for_volumes(Clock& clock, const ServerConfig& server) {
 Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
   const Runtime runtime = loop.get_runtime();
   co_await wait_for_volumes(runtime.clock, setup.server);
+  // Before the server listens, and again below if too few servers answer.
+  auto secret_check =
+      std::make_unique<SecretCheck>(runtime, setup.site, setup.server.id, setup.secrets.cluster_secrets);
+  CO_ASSIGN_OR_RETURN(const bool has_secret_agreement, co_await secret_check->compare_secrets());
   // The devices serve without it. A new server fails when it stores its bootstrap nonce.
   std::ignore = create_host_directories(setup.server.state_directory);
   const auto identity = std::make_shared<StateIdentity>(setup.server.state_directory, setup.site.settings);
@@ -194,7 +206,12 @@ Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
   EtcdRecovery etcd_recovery({loop, *node, *etcd_member, etcd_supervisor, saved_records, setup.inputs, *identity});
   EtcdQuorumGuard etcd_guard({loop, *node, *etcd_client, *etcd_member, etcd_supervisor, etcd_recovery, gate, identity});
   coordinator.get_agreement().set_outlier_handler(std::bind_front(&EtcdSupervisor::report_outlier, &etcd_supervisor));
-  node->set_etcd_health_source([&](pb::ServerLoad& load) {
+  const std::optional<std::chrono::sys_seconds> certificate_expiry = find_first_certificate_expiry(setup.secrets);
+  node->set_load_source([&](pb::ServerLoad& load) {
+    if (certificate_expiry) {
+      const auto now = std::chrono::floor<std::chrono::seconds>(runtime.clock.get_wall_time());
+      load.set_certificate_remaining_days(std::chrono::floor<std::chrono::days>(*certificate_expiry - now).count());
+    }
     load.set_lacks_etcd_quorum(etcd_supervisor.has_lost_quorum());
     load.set_has_etcd_space_alarm(etcd_supervisor.has_space_alarm());
   });
@@ -202,7 +219,7 @@ Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
   // Requests in progress hold locks of the components above.
   const ScopeExit stop_serving([&] {
     node->get_rpc_server().stop_serving();
-    node->set_etcd_health_source({});
+    node->set_load_source({});
     coordinator.get_agreement().set_outlier_handler({});
   });
   CO_ASSIGN_OR_RETURN(const auto gateway, start_gateway(loop, *node, setup));
@@ -214,6 +231,12 @@ Task<Status> serve_node(EventLoop& loop, ServerSetup setup) {
   TaskGroup tasks;
   tasks.spawn_task(monitor_state_space(loop, *node, setup.server.state_directory, setup.site.metadata_memory_bytes));
   tasks.spawn_task([&]() -> Task<void> { outcome.set_value(co_await node->wait_for_fatal_error()); });
+  tasks.spawn_task([&]() -> Task<void> {
+    if (!has_secret_agreement) {
+      if (Status status = co_await secret_check->wait_for_agreement(); !status.is_ok()) outcome.set_value(status);
+    }
+    secret_check.reset();
+  });
   tasks.spawn_task([&]() -> Task<void> {
     co_await process_service.wait_for_restart_request();
     outcome.set_value({});

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <map>
 #include <utility>
 
@@ -22,6 +23,7 @@ using pb::SiteStatus;
 constexpr double kCapacityWarningFraction = 0.8;
 constexpr std::uint64_t kHistoryWaitAlertSeconds = 30;  // Longer than a normal start.
 constexpr double kClockOffsetWarningSeconds = 600;      // A capability is valid for an hour.
+constexpr std::int64_t kCertificateWarningDays = 30;
 constexpr double kThrottlingWarningSeconds = 600;
 constexpr double kStagedAgeWarningSeconds = 24 * 3600;
 constexpr double kBacklogWarningSeconds = 4 * 3600;
@@ -163,6 +165,21 @@ Lines describe_held_back_datasets(const SiteStatus& status) {
   return lines;
 }
 
+// Covers the servers whose certificate_remaining_days is in [min_days, end_days).
+Lines describe_certificates(const SiteStatus& status, std::int64_t min_days, std::int64_t end_days) {
+  std::map<std::int64_t, std::uint64_t> server_counts;  // By the remaining days.
+  for (const pb::ServerStatus& server : status.servers()) {
+    const std::int64_t days = server.load().certificate_remaining_days();
+    if (server.state() == pb::SERVER_STATE_DOWN || !server.load().has_certificate_remaining_days()) continue;
+    if (days >= min_days && days < end_days) ++server_counts[std::max<std::int64_t>(days, -1)];
+  }
+  return describe_each(server_counts, [](const auto& entry) {
+    return fmt::format("Servers with a certificate that {}: {}; see `paldera admin rotate certificates`",
+                       entry.first < 0 ? "has expired" : fmt::format("expires within {} d", entry.first + 1),
+                       entry.second);
+  });
+}
+
 constexpr HealthCondition kConditions[] = {
     {"writes_refused", Severity::kCritical,
      [](const SiteStatus& status) {
@@ -220,6 +237,17 @@ constexpr HealthCondition kConditions[] = {
        return describe_if(
            !status.peer().mismatch().empty(),
            "The site at the peer's addresses cannot replicate with this one: " + status.peer().mismatch());
+     }},
+    {"certificates_expired", Severity::kCritical,
+     [](const SiteStatus& status) {
+       return describe_certificates(status, std::numeric_limits<std::int64_t>::min(), 0);
+     }},
+    {"certificates_expiring", Severity::kWarning,
+     [](const SiteStatus& status) { return describe_certificates(status, 0, kCertificateWarningDays); }},
+    {"no_second_site", Severity::kWarning,
+     [](const SiteStatus& status) {
+       return describe_if(status.role() == pb::SITE_ROLE_PROMOTED,
+                          "This site was promoted and has no replica, so no file has a second copy");
      }},
     {"peer_unreachable", Severity::kWarning,
      [](const SiteStatus& status) {

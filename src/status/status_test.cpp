@@ -56,6 +56,26 @@ TEST(HealthTest, IncompleteAndUnreportedReplicasAreFindings) {
   EXPECT_EQ(health.findings[0].text, "Shards with only 1 of their replicas complete: 1");
 }
 
+TEST(HealthTest, CertificatesAreAFindingFromThirtyDaysBeforeTheirExpiry) {
+  pb::SiteStatus status;
+  pb::ServerStatus& server = *status.add_servers();
+  server.set_state(pb::SERVER_STATE_UP);
+  EXPECT_EQ(assess_health(status).severity, Severity::kOk);
+  for (const auto& [remaining_days, expected] :
+       {std::pair{30, Severity::kOk}, {29, Severity::kWarning}, {0, Severity::kWarning}, {-1, Severity::kCritical}}) {
+    server.mutable_load()->set_certificate_remaining_days(remaining_days);
+    EXPECT_EQ(assess_health(status).severity, expected) << remaining_days;
+  }
+}
+
+TEST(HealthTest, PromotedSiteLacksASecondSite) {
+  pb::SiteStatus status;
+  status.set_role(pb::SITE_ROLE_PROMOTED);
+  const Health health = assess_health(status);
+  ASSERT_EQ(health.findings.size(), 1);
+  EXPECT_EQ(health.findings[0].condition->name, "no_second_site");
+}
+
 TEST(StatusPageTest, ShowsThrottleCauseForecastAndRebuildProgress) {
   pb::SiteStatus status = make_filling_status();
   status.set_admission(pb::ADMISSION_STATE_THROTTLED);

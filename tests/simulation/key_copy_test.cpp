@@ -1,4 +1,5 @@
 #include "client/key_listing.h"
+#include "proto/compared_shards.pb.h"
 #include "simulation/replication_fixture.h"
 
 namespace paldera {
@@ -10,11 +11,11 @@ class KeyCopyTest : public ReplicationFixture {
 
   KeyCopyTest() : ReplicationFixture({.wan_bytes_per_second = 200'000}) {}
 
-  std::string create_key(std::size_t description_bytes = 0) {
+  std::string create_key(std::size_t description_bytes = 0, pb::Permission permission = pb::PERMISSION_READ) {
     pb::CreateKey::Request request;
     pb::Grant& grant = *request.mutable_key()->add_grants();
-    grant.set_permission(pb::PERMISSION_READ);
-    grant.set_path_prefix("/b");
+    grant.set_permission(permission);
+    grant.set_path_prefix(permission == pb::PERMISSION_ADMIN ? "/" : "/b");
     request.mutable_key()->set_description(std::string(description_bytes, 'x'));
     return require_value(run_task(primary_->call_site<pb::CreateKey>(request))).key().access_key();
   }
@@ -35,6 +36,14 @@ class KeyCopyTest : public ReplicationFixture {
     CO_ASSIGN_OR_RETURN(const auto client, co_await Client::connect(world_.get_host("client").get_runtime(),
                                                                     site.make_client_options(access_key)));
     co_return to_status(co_await client->look_up_entry(kPath));
+  }
+
+  template <typename Method>
+  Task<Status> call_primary(std::string access_key, typename Method::Request request = {}) {
+    CO_ASSIGN_OR_RETURN(const auto client,
+                        co_await Client::connect(world_.get_host("client").get_runtime(),
+                                                 cluster_.get_primary().make_client_options(access_key)));
+    co_return to_status(co_await client->template call_site<Method>(request));
   }
 
   void expect_revocation_to_survive_rollback(SimulatedSite& site) {
@@ -68,6 +77,32 @@ TEST_F(KeyCopyTest, RolledBackPrimaryNeverServesARevokedKey) {
 
 TEST_F(KeyCopyTest, RolledBackNorthNeverServesARevokedKey) {
   expect_revocation_to_survive_rollback(cluster_.get_north());
+}
+
+TEST_F(KeyCopyTest, RolledBackSiteNeverObeysARevokedAdminKey) {
+  SimulatedSite& site = cluster_.get_primary();
+  const std::string revoked_key = create_key(0, pb::PERMISSION_ADMIN);
+  const std::string valid_key = create_key(0, pb::PERMISSION_ADMIN);
+  world_.run_for(5s);
+  const auto roll_back_site = snapshot_site(world_, site);
+  ASSERT_TRUE(cluster_.wait_until_ready(site));
+  cluster_.establish_history(site);
+  ASSERT_TRUE(revoke_key(revoked_key));
+  cluster_.set_wan_cut(true);
+  roll_back_site();
+  world_.run_for(10s);
+
+  pb::CreateKey::Request request;
+  pb::Grant& grant = *request.mutable_key()->add_grants();
+  grant.set_permission(pb::PERMISSION_ADMIN);
+  grant.set_path_prefix("/");
+  EXPECT_TRUE(has_error(run_task(call_primary<pb::CreateKey>(revoked_key, request)), ErrorCode::kUnavailable));
+  EXPECT_TRUE(has_error(run_task(call_primary<pb::ConfirmHistory>(revoked_key)), ErrorCode::kUnavailable));
+  EXPECT_TRUE(is_ok(run_task(call_primary<pb::ListKeys>(std::string(kAdminAccessKey)))));
+
+  cluster_.set_wan_cut(false);
+  EXPECT_TRUE(is_ok(run_task(call_primary<pb::CreateKey>(valid_key, request))));
+  EXPECT_TRUE(has_error(run_task(call_primary<pb::CreateKey>(revoked_key, request)), ErrorCode::kUnauthenticated));
 }
 
 TEST_F(KeyCopyTest, LargeKeyListCrossesASlowLinkAfterTheRevocations) {
