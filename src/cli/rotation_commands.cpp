@@ -88,6 +88,27 @@ Task<Status> check_no_previous_keys(Client& client, std::uint32_t generation) {
                        key_count, fmt::join(access_keys, ", "));
 }
 
+// Leaves out a site that is unreachable if the other one was promoted.
+Task<Result<std::vector<std::unique_ptr<Client>>>> connect_to_sites(Session& session, const Deployment& deployment) {
+  std::vector<std::unique_ptr<Client>> clients;
+  std::optional<Error> error;
+  for (std::size_t index = 0; index < deployment.sites.size(); ++index) {
+    CO_ASSIGN_OR_RETURN(ClientOptions options, load_client_options(get_admin_config_path(deployment.directory, index)));
+    auto client = co_await Client::connect(session.get_loop().get_runtime(), std::move(options));
+    if (client.is_ok()) {
+      clients.push_back(*std::move(client));
+    } else if (is_transient(client.get_error().code) && !error) {
+      error = client.get_error();
+    } else {
+      co_return client.get_error();
+    }
+  }
+  if (error && (clients.empty() || clients.front()->get_view().get_map().role() != pb::SITE_ROLE_PROMOTED)) {
+    co_return *error;
+  }
+  co_return clients;
+}
+
 Task<Status> run_step(Session& session, const RotationOptions& options, RotationSubject subject, RotationStep step) {
   CO_ASSIGN_OR_RETURN(const Deployment deployment, load_deployment(options.directory));
   const bool is_secret = subject == RotationSubject::kSecret;
@@ -97,15 +118,10 @@ Task<Status> run_step(Session& session, const RotationOptions& options, Rotation
     co_return make_error(ErrorCode::kConflict, "the next step of this rotation is '{}'", get_step_name(next_step));
   }
   const bool retires_secret = is_secret && step == RotationStep::kFinish;
-  std::vector<std::unique_ptr<Client>> clients;
-  for (const SiteConfig& site : deployment.sites) {
-    CO_ASSIGN_OR_RETURN(ClientOptions client_options,
-                        load_client_options(get_admin_config_path(deployment.directory, site)));
-    CO_ASSIGN_OR_RETURN(clients.emplace_back(),
-                        co_await Client::connect(session.get_loop().get_runtime(), std::move(client_options)));
-    CO_RETURN_IF_ERROR(co_await check_servers_use_files(*clients.back(), deployment, subject));
-    if (retires_secret)
-      CO_RETURN_IF_ERROR(co_await check_no_previous_keys(*clients.back(), secrets.current.generation));
+  CO_ASSIGN_OR_RETURN(const auto clients, co_await connect_to_sites(session, deployment));
+  for (const auto& client : clients) {
+    CO_RETURN_IF_ERROR(co_await check_servers_use_files(*client, deployment, subject));
+    if (retires_secret) CO_RETURN_IF_ERROR(co_await check_no_previous_keys(*client, secrets.current.generation));
   }
   if (retires_secret) {
     CO_RETURN_IF_ERROR(co_await session.confirm_action(
@@ -117,7 +133,11 @@ Task<Status> run_step(Session& session, const RotationOptions& options, Rotation
   record.set_step(get_step_name(step));
   for (const auto& client : clients) CO_RETURN_IF_ERROR(co_await client->call_site<pb::RecordRotationStep>(record));
   CO_RETURN_IF_ERROR(is_secret ? apply_next_secret_step(deployment) : apply_next_authority_step(deployment));
-  co_await print_step(session, deployment, record.subject(), record.step(), get_advice(subject, step));
+  std::string advice = get_advice(subject, step);
+  if (clients.size() < deployment.sites.size()) {
+    advice += "\nThe lost primary was left out. Give it the current files before its servers start again.";
+  }
+  co_await print_step(session, deployment, record.subject(), record.step(), advice);
   co_return Status{};
 }
 

@@ -82,8 +82,8 @@ path get_site_config_path(const path& directory, const std::string& site_name) {
   return directory / site_name / "site.toml";
 }
 
-path get_admin_config_path(const path& directory, const SiteConfig& site) {
-  const path admin_path = directory / site.settings.site_name() / kAdminConfigName;
+path get_admin_config_path(const path& directory, std::size_t site_index) {
+  const path admin_path = directory / kSiteNames.at(site_index) / kAdminConfigName;
   return is_existing_path(admin_path) ? admin_path : admin_path.parent_path() / kClientConfigName;
 }
 
@@ -182,12 +182,13 @@ Result<ClusterSummary> write_cluster_description(const path& directory, const st
                                      {"secret_key", credentials.secret_key},
                                      {"ca_file", sites.front().security.ca_file}};
   ClusterSummary summary{.description_path = directory / "cluster.json",
-                         .primary_client_config = get_admin_config_path(directory, sites.front())};
-  if (sites.size() > 1) summary.north_client_config = get_admin_config_path(directory, sites.back());
-  for (const SiteConfig& site : sites) {
+                         .primary_client_config = get_admin_config_path(directory, 0)};
+  if (sites.size() > 1) summary.north_client_config = get_admin_config_path(directory, 1);
+  for (std::size_t index = 0; index < sites.size(); ++index) {
+    const SiteConfig& site = sites[index];
     nlohmann::ordered_json& entry = description["sites"][site.settings.site_name()];
-    entry["client_config"] = get_admin_config_path(directory, site);
-    entry["server_config"] = get_site_config_path(directory, site.settings.site_name());
+    entry["client_config"] = get_admin_config_path(directory, index);
+    entry["server_config"] = get_site_config_path(directory, kSiteNames.at(index));
     for (const ServerConfig& server : site.servers) entry["servers"].push_back(describe_server(server, pids));
     summary.server_count += site.servers.size();
   }

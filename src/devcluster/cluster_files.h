@@ -16,7 +16,8 @@ inline constexpr std::array<const char*, 2> kSiteNames{"primary", "north"};
 
 std::filesystem::path get_site_config_path(const std::filesystem::path& directory, const std::string& site_name);
 // The client configuration that holds the admin key: admin.toml if there is one, or else client.toml.
-std::filesystem::path get_admin_config_path(const std::filesystem::path& directory, const SiteConfig& site);
+// The directory of a site keeps its name from kSiteNames, also if the site is replaced by one of another name.
+std::filesystem::path get_admin_config_path(const std::filesystem::path& directory, std::size_t site_index);
 
 std::string generate_cluster_secret();
 // Writes STEM.crt and STEM.key.

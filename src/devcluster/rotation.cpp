@@ -27,7 +27,9 @@ Result<CertifiedKey> read_certified_key(const path& stem) {
 Status replace_admin_secret_key(const Deployment& deployment, const ClusterSecret& old_secret,
                                 const ClusterSecret& new_secret) {
   std::vector<path> paths{deployment.directory / "cluster.json"};
-  for (const SiteConfig& site : deployment.sites) paths.push_back(get_admin_config_path(deployment.directory, site));
+  for (std::size_t index = 0; index < deployment.sites.size(); ++index) {
+    paths.push_back(get_admin_config_path(deployment.directory, index));
+  }
   for (const path& file_path : paths) {
     if (!is_existing_path(file_path)) continue;
     ASSIGN_OR_RETURN(std::string text, read_host_file(file_path));

@@ -100,6 +100,15 @@ TEST_F(RotationTest, RenewalExtendsAnAuthorityOnlyNearItsEndAndKeepsTheOtherAuth
   EXPECT_EQ(get_next_authority_step(load_files()), RotationStep::kActivate);
 }
 
+TEST_F(RotationTest, AdminKeyOfARenamedSiteIsReplaced) {
+  const std::filesystem::path admin_path = output_directory_ / "primary/admin.toml";
+  const std::string old_text = require_value(read_host_file(admin_path));
+  replace_in_site_config("\"primary\"", "\"successor\"");
+  ASSERT_EQ(load_files().sites.front().settings.site_name(), "successor");
+  for (int step = 0; step < 2; ++step) ASSERT_TRUE(is_ok(apply_next_secret_step(load_files())));
+  EXPECT_NE(require_value(read_host_file(admin_path)), old_text);
+}
+
 TEST_F(RotationTest, RenewedGatewayCertificateNamesThePublicEndpoint) {
   replace_in_site_config("s3_address = \"h:7401\"", "s3_address = \"h:7401\"\ns3_endpoint = \"https://data.example\"");
   ASSERT_TRUE(is_ok(renew_certificates(load_files(), now_)));
