@@ -10,6 +10,6 @@ A test for the disconnection alone was rejected: a gateway that is cut off retri
 
 **Cost.** One lookup for each deletion and rename target, unless the caller supplies the entry. Replacing a staged file or repeating an upload takes a second commit. An S3 client that half-closes its connection cannot write or delete.
 
-**Remaining.** A client whose disconnection never reaches the gateway looks like one that waits. A late request can still bind a free name or change attributes. Before format 3, bytes that a paused server has already received are not recalled.
+**Remaining.** A client whose disconnection never reaches the gateway looks like one that waits, so [the signature's time](s3-late-requests.md) is compared too. A late request can still bind a free name, and one of the client library can change attributes. Before format 3, bytes that a paused server has already received are not recalled.
 
 **Tests.** `test_abandoned_s3_request_replaces_newer_file.py`, `test_paused_gateway_applies_abandoned_request.py` and `test_timed_out_unlink_deletes_later_file.py` in `tests/regressions`; `src/metadata/state/expected_entries_test.cpp`.

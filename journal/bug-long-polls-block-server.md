@@ -8,6 +8,8 @@ Found by an independent test of the servers' guards, by a model that wrote none 
 
 **Cost.** With the default `rpc_memory`, one key can have about 24,000 polls at a server.
 
-**Remaining.** A poll still outlives its connection, so the key's own share stays taken for up to ten minutes. Other methods and large payloads are not shared by key; their waits are shorter.
+**Closed connections.** A poll first outlived its connection, so the key's own share stayed taken for up to ten minutes. A poll now tests its connection every 10 s, which costs one lookup of its dataset. A notification at the disconnection would need a second wake-up source in every wait. `ConcurrentReadTest.PollsOfClosedConnectionsReleaseTheShareOfTheirKey` shows it.
+
+**Remaining.** Other methods and large payloads are not shared by key; their waits are shorter.
 
 **Tests.** `tests/regressions/test_long_polls_of_one_key_block_all_keys.py`.

@@ -16,4 +16,4 @@ No encoding keeps the key of every valid name, since each short UTF-8 string is 
 
 **Escaped keys are read-only.** The first rule let every request use an escaped key, and refused an upload under another key than the listed one, which the user agent decided. The guess was that a sync stops deleting after a failed upload. [It deleted and renamed files](bug-sync-deletes-escaped-key.md): the aws cli does not stop, and rclone uploads under a valid spelling of its own. Now a key with an escape changes nothing, whichever client sends it, and any other key stands for its own bytes, as in 0.6.0. Allowing it to create a file was rejected: a local name with such a letter would be stored as another name, which its client could not delete. An escape that the encoder does not produce is refused for reads too.
 
-**Order.** The shard sorts by name, and the byte 0xB5 sorts before `µ` while U+106B5 sorts after it. Sorting by key would need a scan of the directory for each page. Only the aws cli relies on the order, so a page of its kind is 409 if its keys and the next one are not sorted. If the two groups of names meet only on a later page, its `sync --delete` can have deleted files of its destination before that error. The source keeps them.
+**Order.** The shard sorts by name, and the byte 0xB5 sorts before `µ` while U+106B5 sorts after it. Sorting by key would need a scan of the directory for each page. Only the aws cli relies on the order, so a page of its kind is 409 if its keys and the next one are not sorted. For its `sync`, the gateway also [checks the later pages](bug-sync-deletes-after-failed-listing.md) that can hold an inversion.

@@ -70,7 +70,7 @@ An independent test then found these cases, which `tests/regressions/test_s3_cli
 | Case | Remedy | Why not |
 |---|---|---|
 | `rclone sync --delete-before` deletes the target of a link in a directory that only the source has | Record the aliases of the whole subtree at each listing with a delimiter | Listing one directory would read the tree. The exact remedy is the index from files to links |
-| A sync cannot replace an immutable link, and deletes its target. The source still has the bytes | Record aliases also if the listing includes the target | s5cmd lists alike for `rm`, so removing a tree with links would fail |
+| s5cmd's sync cannot replace an immutable link, and deletes its target. The source still has the bytes | Record aliases also if the listing includes the target, [as for the aws cli](bug-sync-deletes-target-of-immutable-link.md) | s5cmd lists alike for `rm`, so removing a tree with links would fail |
 | `rclone copy --update` keeps a stale copy of an opaque link | A later time | `rclone move --update` would delete sources without an upload |
 | A sync deletes a link to a directory whose keys it excludes | Do not list the link itself | A move that has emptied the directory would [omit the linked keys](bug-rclone-move-omits-linked-keys.md) and exit with 0 |
 | rclone lists such a link as one file | 404 for its HEAD | rclone would take the present time, and `move --update` would delete a source of that name |

@@ -43,8 +43,9 @@ struct ClientOptions {
   bool accepts_configured_map = false;
 };
 
-// Returns an error if nobody waits for a mutation any more. The mutation is then not sent.
-using CallerCheck = std::function<Status()>;
+// Returns an error if nobody waits for a mutation any more. The mutation is then not sent. `destroyed_entries` are
+// those that it would remove or replace, as far as the client has looked them up.
+using CallerCheck = std::function<Status(const std::vector<pb::Entry>& destroyed_entries)>;
 
 struct CreateOptions {
   pb::Attributes attributes;

@@ -42,7 +42,8 @@ std::vector<std::string> list_unguarded_paths(const pb::Mutation& mutation) {
 }
 
 // After an error, the mutation expects the name to be free.
-Task<Status> add_expected_entry(SiteConnection& site, std::string path, pb::Mutation& mutation) {
+Task<Status> add_expected_entry(SiteConnection& site, std::string path, pb::Mutation& mutation,
+                                std::vector<pb::Entry>& destroyed_entries) {
   pb::ExpectedEntry& expected = *mutation.add_expected_entries();
   expected.set_path(path);
   pb::LookUp::Request request;
@@ -54,6 +55,8 @@ Task<Status> add_expected_entry(SiteConnection& site, std::string path, pb::Muta
   expected = make_expected_entry(std::move(path), entry);
   // Also of an open file, although its version may change so fast that every attempt fails.
   expected.mutable_identity()->set_staged_version(entry.staged().version());
+  // A close replaces only a staged entry.
+  if (!mutation.has_write_file() || entry.has_staged()) destroyed_entries.push_back(entry);
   co_return Status{};
 }
 
@@ -68,20 +71,21 @@ Task<Result<pb::MutationResult>> send_guarded_mutation(SiteConnection& site, pb:
   if (mutation.has_write_file()) {
     pb::Mutation exclusive_write = mutation;
     exclusive_write.mutable_write_file()->set_accepts_identical(false);
-    if (check_caller) CO_RETURN_IF_ERROR(check_caller());
+    if (check_caller) CO_RETURN_IF_ERROR(check_caller({}));
     CO_ASSIGN_OR_RETURN(pb::MutationResult result, co_await send_mutation(std::move(exclusive_write)));
     if (!from_proto(result.status()).has_error(ErrorCode::kAlreadyExists)) co_return result;
   }
   while (true) {
     pb::Mutation guarded = mutation;
     Status lookup_status;
+    std::vector<pb::Entry> destroyed_entries;
     for (std::string& path : list_unguarded_paths(mutation)) {
-      const Status status = co_await add_expected_entry(site, std::move(path), guarded);
+      const Status status = co_await add_expected_entry(site, std::move(path), guarded, destroyed_entries);
       if (status.is_ok()) continue;
       if (is_transient(status.get_error().code)) co_return status.get_error();
       lookup_status = status;  // The shard probably refuses the mutation too, and records that in its audit log.
     }
-    if (check_caller) CO_RETURN_IF_ERROR(check_caller());
+    if (check_caller) CO_RETURN_IF_ERROR(check_caller(destroyed_entries));
     CO_ASSIGN_OR_RETURN(pb::MutationResult result, co_await send_mutation(std::move(guarded)));
     if (!result.has_unexpected_entry_index() ||
         std::cmp_less(result.unexpected_entry_index(), mutation.expected_entries_size())) {

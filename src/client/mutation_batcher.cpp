@@ -25,7 +25,7 @@ Task<Result<pb::MutationResult>> MutationBatcher::submit_mutation(pb::Mutation m
     co_return co_await send_guarded_mutation(site_, std::move(mutation), std::move(check_caller),
                                              std::bind_front(&MutationBatcher::send_with_retries, this));
   }
-  if (check_caller) CO_RETURN_IF_ERROR(check_caller());
+  if (check_caller) CO_RETURN_IF_ERROR(check_caller({}));
   co_return co_await send_with_retries(std::move(mutation));
 }
 

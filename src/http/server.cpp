@@ -49,6 +49,7 @@ class SocketServer final : public Server {
                         co_await accept_connection(clock_, std::move(socket), tls_context_.get(),
                                                    clock_.get_deadline(options_.header_timeout), options_.io_timeout));
     const std::unique_ptr<Connection> connection = assign_io_loop(std::move(accepted));
+    PeerState peer_state;
     for (bool is_reusable = true; is_reusable;) {
       Result<Request> request = co_await connection->read_request(clock_.get_deadline(options_.header_timeout));
       if (!request.is_ok()) {
@@ -57,7 +58,8 @@ class SocketServer final : public Server {
         break;
       }
       connections_.set_evictable(entry, true);
-      Exchange exchange(*connection, *std::move(request), [&] { connections_.set_evictable(entry, false); });
+      Exchange exchange(*connection, peer_state, *std::move(request),
+                        [&] { connections_.set_evictable(entry, false); });
       co_await options_.handle_request(exchange);
       connections_.set_evictable(entry, true);
       is_reusable = exchange.is_connection_reusable();
@@ -73,7 +75,8 @@ class SocketServer final : public Server {
   }
 
   Task<void> refuse_request(Connection& connection, Error error) {
-    Exchange exchange(connection, {});
+    PeerState peer_state;
+    Exchange exchange(connection, peer_state, {});
     if (options_.handle_invalid_request) co_return co_await options_.handle_invalid_request(exchange, error);
     const unsigned status = error.code == ErrorCode::kLimitExceeded ? 431 : 400;
     static_cast<void>(co_await exchange.send_response({status, {{"Content-Type", "text/plain"}}}, error.message));
@@ -91,10 +94,13 @@ class SocketServer final : public Server {
 }  // namespace
 
 Task<Result<Buffer>> Exchange::read_body_piece(std::size_t size_bytes) {
-  if (!std::exchange(has_read_body_, true) && boost::iequals(request_.fields.get_value("expect"), "100-continue")) {
-    CO_RETURN_IF_ERROR(co_await connection_.write_buffers(BufferList(1, format_header("HTTP/1.1 100 Continue", {}))));
-  }
+  if (!std::exchange(has_read_body_, true)) CO_RETURN_IF_ERROR(co_await send_continue());
   co_return co_await connection_.read_body_piece(size_bytes);
+}
+
+Task<Status> Exchange::send_continue() {
+  if (!boost::iequals(request_.fields.get_value("expect"), "100-continue")) co_return Status{};
+  co_return co_await connection_.write_buffers(BufferList(1, format_header("HTTP/1.1 100 Continue", {})));
 }
 
 Task<Status> Exchange::send_response(Response response, std::string_view body) {

@@ -7,11 +7,19 @@
 
 namespace paldera::http {
 
+// What a handler keeps from one request of a connection to the next.
+struct PeerState {
+  std::optional<Duration> min_request_age;  // At arrival, by the times that the peer has put into its requests.
+};
+
 // One request and its response. The connection is closed if the handler leaves the response incomplete.
 class Exchange {
  public:
-  Exchange(Connection& connection, Request request, std::function<void()> prevent_eviction = {})
-      : connection_(connection), request_(std::move(request)), prevent_eviction_(std::move(prevent_eviction)) {}
+  Exchange(Connection& connection, PeerState& peer_state, Request request, std::function<void()> prevent_eviction = {})
+      : connection_(connection),
+        peer_state_(peer_state),
+        request_(std::move(request)),
+        prevent_eviction_(std::move(prevent_eviction)) {}
 
   // Keeps a new connection from replacing this one until the handler returns. The handler limits how many it protects.
   void prevent_eviction() const { prevent_eviction_(); }
@@ -21,6 +29,7 @@ class Exchange {
   }
 
   const Request& get_request() const { return request_; }
+  PeerState& get_peer_state() const { return peer_state_; }
   const std::string& get_peer_address() const { return connection_.get_peer_address(); }
   // kUnavailable if the client has disconnected. It may have repeated the request elsewhere and continued.
   Status check_client_connected() const {
@@ -30,6 +39,8 @@ class Exchange {
   // The next piece of the request's body; empty at its end. The first call answers "Expect: 100-continue".
   // `size_bytes` is that of Connection::read_body_piece().
   Task<Result<Buffer>> read_body_piece(std::size_t size_bytes);
+  // Sends "100 Continue" if the request expects that.
+  Task<Status> send_continue();
 
   // Adds a field to whichever response is sent.
   void add_response_field(std::string name, std::string value) {
@@ -50,6 +61,7 @@ class Exchange {
   Task<Status> write_buffers(BufferList buffers);
 
   Connection& connection_;
+  PeerState& peer_state_;
   Request request_;
   std::function<void()> prevent_eviction_;
   Fields response_fields_;

@@ -3,6 +3,8 @@
 #include "base/path.h"
 #include "client/row_size.h"
 #include "io/io_loops.h"
+#include "s3/late_requests.h"
+#include "s3/upload_heartbeat.h"
 #include "topology/datasets.h"
 
 namespace paldera::s3 {
@@ -38,6 +40,19 @@ std::string Call::get_bucket_name() const { return std::string(get_beamline_name
 
 std::string Call::get_object_key() const { return target.path.substr(target.path.find('/', 1) + 1); }
 
+CallerCheck Call::get_caller_check() const {
+  return [this](const std::vector<pb::Entry>& destroyed_entries) -> Status {
+    RETURN_IF_ERROR(exchange.check_client_connected());
+    const std::int64_t now_unix_ns = to_unix_nanoseconds(gateway.clock.get_wall_time());
+    for (const pb::Entry& entry : destroyed_entries) {
+      RETURN_IF_ERROR(check_entry_precedes_request(entry, send_unix_ns, now_unix_ns));
+    }
+    return {};
+  };
+}
+
+Status Call::check_metadata_change(const pb::Entry& entry) const { return get_caller_check()({entry}); }
+
 Status Call::check_permission(pb::Permission permission) const {
   return session->principal->check_permission(permission, get_path());
 }
@@ -70,7 +85,7 @@ Task<Result<http::Fields>> Call::receive_payload(std::uint64_t max_bytes, Payloa
     CO_ASSIGN_OR_RETURN(Buffer payload, co_await gateway.io_loops.run_function(work, decode));
     size += payload.size();
     if (size > max_bytes) break;
-    if (!payload.empty()) CO_RETURN_IF_ERROR(co_await consumer(std::move(payload)));
+    if (!payload.empty()) CO_RETURN_IF_ERROR(co_await run_with_heartbeat(*this, consumer(std::move(payload))));
   }
   co_return make_error(kEntityTooLarge, "the body exceeds the limit of {} bytes for this request", max_bytes);
 }

@@ -44,7 +44,9 @@ struct Call {
   const Signer& signer;
   std::shared_ptr<KeySession> session;
   Resource resource;
+  std::int64_t send_unix_ns = 0;  // See late_requests.h.
   bool is_from_command_line = false;
+  std::optional<TimePoint> next_continue_time;  // See upload_heartbeat.h.
 
   Client& get_client() const { return is_from_command_line ? *session->command_line_client : *session->client; }
   const http::Fields& get_fields() const { return exchange.get_request().fields; }
@@ -53,10 +55,10 @@ struct Call {
   std::string get_bucket_name() const;
   std::string get_object_key() const;
   pb::SiteRole get_site_role() const { return get_client().get_view().get_map().role(); }
-  // A client that has disconnected may have repeated the request elsewhere, and made later changes since.
-  CallerCheck get_caller_check() const {
-    return [&current_exchange = exchange] { return current_exchange.check_client_connected(); };
-  }
+  // A client that has abandoned the request may have repeated it elsewhere, and made later changes since.
+  CallerCheck get_caller_check() const;
+  // The same check, before the metadata of `entry` is replaced.
+  Status check_metadata_change(const pb::Entry& entry) const;
   Task<Result<pb::MutationResult>> apply_mutation(pb::Mutation mutation) const {
     return get_client().apply_checked_mutation(std::move(mutation), get_caller_check());
   }

@@ -53,6 +53,7 @@ ErrorKind get_error_kind(ErrorCode code) {
                                                      {kParentIsLink, {409, "ParentIsLink"}},
                                                      {kObjectHasAlias, {409, "ObjectHasAlias"}},
                                                      {kObjectMovedOntoItself, {409, "ObjectMovedOntoItself"}},
+                                                     {kRequestOutdated, {503, "RequestOutdated"}},
                                                      {kSlowDown, {503, "SlowDown"}}};
   const auto found = kKinds.find(code);
   return found == kKinds.end() ? ErrorKind{500, "InternalError"} : found->second;

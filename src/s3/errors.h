@@ -36,6 +36,7 @@ inline constexpr ErrorCode kUnresolvedLink{1025};
 inline constexpr ErrorCode kParentIsLink{1026};
 inline constexpr ErrorCode kObjectHasAlias{1027};
 inline constexpr ErrorCode kObjectMovedOntoItself{1028};
+inline constexpr ErrorCode kRequestOutdated{1029};
 
 // Carry the ErrorCode and the percent-encoded message of an error response, which has no body after HEAD.
 inline constexpr std::string_view kErrorCodeField = "x-paldera-error-code";

@@ -57,7 +57,8 @@ pb::Event read_event(const Json& json, pb::EventType type) {
   event.set_old_path(read_name(json, "old_path"));
   event.set_symlink_target(read_name(json, "target"));
   event.set_file_id(json.value("file_id", std::uint64_t{0}));
-  event.set_size(json.value("size", std::uint64_t{0}));
+  event.set_size(json.value(type == pb::EVENT_TYPE_RENAME ? "renamed_size" : "size", std::uint64_t{0}));
+  event.set_is_old_path_readable(json.value("old_path_readable", false));
   event.set_checksum(read_checksum(json, "checksum"));
   event.set_digest(read_checksum(json, "digest"));
   event.set_time_unix_ns(json.at("time_unix_ns"));
@@ -116,6 +117,10 @@ std::string format_event_message(const pb::Event& event, std::string_view datase
   }
   // A mirror identifies the renames that it has applied by their digest.
   if (event.type() == pb::EVENT_TYPE_RENAME) append_name(text, "digest", format_checksum(event.digest()));
+  // Without a digest, these tell a mirror that the rename moves no entry into or out of the key's grants.
+  if (event.type() == pb::EVENT_TYPE_RENAME && event.digest() == 0) {
+    fmt::format_to(output, R"(,"renamed_size":{},"old_path_readable":{})", event.size(), event.is_old_path_readable());
+  }
   return text + "}\n\n";
 }
 

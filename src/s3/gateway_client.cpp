@@ -139,17 +139,20 @@ class GatewayClientImpl final : public GatewayClient {
   template <typename Message>
   Task<Result<Message>> query_message(std::string path, http::Fields parameters, Deadline deadline) {
     CO_ASSIGN_OR_RETURN(path, normalize_path(path));
-    while (true) {
-      CO_ASSIGN_OR_RETURN(GatewayResponse response,
-                          co_await connection_.send_request({.target = {path, parameters}}, deadline));
+    for (std::optional<Deadline> resumption_deadline;;) {
+      CO_ASSIGN_OR_RETURN(
+          GatewayResponse response,
+          co_await connection_.send_request({.target = {path, parameters}}, resumption_deadline.value_or(deadline)));
       if (response.header.fields.get_value("content-type") != kMessageContentType) {
         co_return make_error(ErrorCode::kInvalidArgument, "{} is not a Paldera gateway", response.authority);
       }
       const Result<std::string> body = co_await response.connection->read_whole_body(kMaxMessageBytes);
       connection_.release_response(std::move(response));
       if (body.is_ok()) co_return parse_message<Message>(Buffer::copy_from(*body));
-      if (!is_transient(body.get_error().code) || !co_await connection_.prepare_retry(deadline))
+      if (!is_transient(body.get_error().code) ||
+          !co_await connection_.prepare_resumption(body.get_error(), resumption_deadline)) {
         co_return body.get_error();
+      }
     }
   }
 
@@ -185,7 +188,8 @@ class GatewayClientImpl final : public GatewayClient {
   // Returns the state of the stream's end message.
   Task<Result<std::string>> read_stream(http::Target target, Deadline deadline, EventVisitor visitor,
                                         std::set<AwaitedEvent>* awaited_events = nullptr) {
-    const GatewayRequest request{.target = std::move(target), .fields = {{kEntryField, "1"}}};
+    const GatewayRequest request{
+        .target = std::move(target), .fields = {{kEntryField, "1"}}, .extends_deadline = false};
     CO_ASSIGN_OR_RETURN(const GatewayResponse response,
                         co_await limit_read_duration(connection_.send_request(request, deadline), deadline));
     for (FeedParser parser; !response.connection->is_body_complete();) {

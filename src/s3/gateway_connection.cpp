@@ -9,6 +9,7 @@ namespace paldera::s3 {
 namespace {
 
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kSlowDownDelay = 1s;
 constexpr std::size_t kMaxIdleConnectionCount = 64;
 // Without this limit, the handshakes of waiting requests would keep a busy gateway from answering any request.
 constexpr std::uint64_t kMaxHandshakeCount = 4;
@@ -17,6 +18,8 @@ constexpr std::size_t kMaxErrorBodyBytes = 64 * kKiB;
 Error parse_error(const http::Response& response, std::string_view authority) {
   const std::optional<std::uint64_t> code = http::parse_unsigned(response.fields.get_value(kErrorCodeField));
   const Result<std::string> message = http::decode_percent(response.fields.get_value(kErrorMessageField));
+  if (code == static_cast<std::uint64_t>(kRequestOutdated) && message.is_ok())
+    return {ErrorCode::kUnavailable, *message};
   if (code && message.is_ok()) return {ErrorCode{static_cast<std::uint32_t>(*code)}, *message};
   // For instance from a load balancer. Its 404 says nothing about the store.
   return make_error(response.status >= 500 ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument,
@@ -53,11 +56,43 @@ GatewayConnection::GatewayConnection(EventLoop& loop, GatewayClientOptions optio
 Task<Result<GatewayResponse>> GatewayConnection::send_request(GatewayRequest request, Deadline deadline) {
   const bool is_probed = options_.probe_timeout != Duration{} && endpoints_.size() > 1;
   while (true) {
+    const TimePoint attempt_time = get_clock().get_time();
     Result<GatewayResponse> response = co_await (is_probed ? send_until_silent(request) : send_once(request));
-    if (response.is_ok() || !is_transient(response.get_error().code) || !co_await prepare_retry(deadline)) {
+    const TimePoint now = get_clock().get_time();
+    if (response.is_ok()) success_time_ = now;
+    bool is_busy = response.has_error(kSlowDown);
+    if (is_busy) {
+      response = Error{ErrorCode::kUnavailable, response.get_error().message};
+      co_await get_clock().sleep_until(
+          std::min(now + kSlowDownDelay, request.extends_deadline ? kNoDeadline : deadline));
+    } else if (response.is_ok() || !is_transient(response.get_error().code)) {
       co_return response;
+    } else if (now - attempt_time < options_.connect_options.timeout) {
+      failure_time_ = now;
+    } else {
+      // A silent break affects the idle connections too, and each would take another timeout.
+      idle_connections_.clear();
+      is_busy = request.extends_deadline && co_await is_gateway_working(attempt_time);
     }
+    if (is_busy && request.extends_deadline) deadline = std::max(deadline, get_operation_deadline());
+    if (!co_await prepare_retry(deadline)) co_return response;
   }
+}
+
+// A gateway sends nothing to a request that waits behind others of its key, which may be those of other processes.
+Task<bool> GatewayConnection::is_gateway_working(TimePoint attempt_time) {
+  if (success_time_ >= attempt_time) co_return true;
+  if (failure_time_ >= attempt_time) co_return false;
+  const GatewayRequest probe{.target = {"/", {{kSettingsParameter, ""}}}};
+  const Result<GatewayResponse> response = co_await run_with_deadline(
+      get_clock(), get_clock().get_deadline(options_.connect_options.timeout / 2), send_once(probe));
+  co_return response.is_ok() || response.has_error(kSlowDown);
+}
+
+Task<bool> GatewayConnection::prepare_resumption(Error error, std::optional<Deadline>& deadline) {
+  if (error.code == ErrorCode::kTimeout) idle_connections_.clear();
+  if (!deadline) deadline = get_operation_deadline();
+  return prepare_retry(*deadline);
 }
 
 Task<bool> GatewayConnection::prepare_retry(Deadline deadline) {

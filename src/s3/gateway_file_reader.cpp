@@ -36,17 +36,18 @@ class GatewayFileReader final : public FileReader {
     if (offset != 0) response.reset();
     size = std::min(size, entry_.size() - std::min(offset, entry_.size()));
     Checksum checksum = 0;
-    Deadline deadline = connection_.get_operation_deadline();
+    std::optional<Deadline> deadline;
     for (std::uint64_t received_size = 0; received_size < size;) {
       if (!response) {
-        CO_ASSIGN_OR_RETURN(response, co_await request_range({offset + received_size, size - received_size}, deadline));
+        CO_ASSIGN_OR_RETURN(response, co_await request_range({offset + received_size, size - received_size},
+                                                             deadline.value_or(connection_.get_operation_deadline())));
       }
       Result<Buffer> piece = co_await response->connection->read_body();
       if (piece.is_ok() && piece->empty())
         piece = Error{ErrorCode::kUnavailable, "the response is shorter than the file"};
       if (!piece.is_ok()) {
         response.reset();
-        if (!co_await connection_.prepare_retry(deadline)) co_return piece.get_error();
+        if (!co_await connection_.prepare_resumption(piece.get_error(), deadline)) co_return piece.get_error();
         continue;
       }
       const Buffer data = piece->get_slice(0, std::min(piece->size(), size - received_size));
@@ -57,7 +58,7 @@ class GatewayFileReader final : public FileReader {
                              format_checksum(checksum), format_checksum(entry_.checksum()));
       }
       CO_RETURN_IF_ERROR(co_await consumer(data));
-      deadline = connection_.get_operation_deadline();
+      deadline.reset();
     }
     if (response) connection_.release_response(*std::move(response));
     co_return Status{};

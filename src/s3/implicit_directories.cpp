@@ -4,6 +4,8 @@
 
 #include "base/path.h"
 #include "s3/errors.h"
+#include "s3/upload_drafts.h"
+#include "topology/datasets.h"
 
 namespace paldera::s3 {
 namespace {
@@ -62,6 +64,27 @@ Task<Status> remove_implicit_directories(Client& client, std::vector<std::string
     }
   }
   co_return Status{};
+}
+
+Task<Status> remove_unused_dataset(Call& call) {
+  const std::string dataset_path(get_entry_dataset(call.get_client().get_settings(), call.get_path()));
+  if (get_path_depth(dataset_path) <= 1) co_return Status{};
+  CO_ASSIGN_OR_RETURN(const auto session,
+                      co_await call.gateway.sessions.open_server_session(call.gateway.server_credentials));
+  pb::ReadEvents::Request request;
+  request.set_dataset_path(dataset_path);
+  CO_ASSIGN_OR_RETURN(const auto page, co_await session->client->read_events(std::move(request)));
+  const pb::Dataset& dataset = page.dataset();
+  if (dataset.state() != pb::DATASET_STATE_OPEN || dataset.last_sequence() > dataset.removal_sequence()) {
+    co_return Status{};
+  }
+  // Such an upload would create the dataset again, but the removal would have ended its followers.
+  bool has_other_upload = false;
+  CO_RETURN_IF_ERROR(
+      co_await visit_uploads(call, dataset_path + "/", [&](const UploadSummary&) { has_other_upload = true; }));
+  if (has_other_upload) co_return Status{};
+  CO_RETURN_IF_ERROR(co_await remove_implicit_directory(*session->client, dataset_path, ""));
+  co_return co_await remove_implicit_directories(call.get_client(), {dataset_path});
 }
 
 }  // namespace paldera::s3

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/client.h"
+#include "s3/call.h"
 
 namespace paldera::s3 {
 
@@ -10,5 +10,9 @@ bool is_implicit_directory(const pb::Entry& directory);
 // In S3 a prefix exists only while it has objects. Removes the ancestors of `deleted_paths` that are empty and were
 // made only as parents, as far as the key may. A concurrent close either prevents a removal or makes its parents again.
 Task<Status> remove_implicit_directories(Client& client, std::vector<std::string> deleted_paths);
+
+// The first stored row of an upload creates its dataset. Removes the dataset of the call's path, whatever the key's
+// delete grants, if it is implicit and has no event and no other upload of the key.
+Task<Status> remove_unused_dataset(Call& call);
 
 }  // namespace paldera::s3

@@ -46,6 +46,7 @@ Task<Result<pb::Entry>> LinkResolver::resolve_link(pb::Entry link, LinkTrail& tr
     co_return make_link_error(link, fmt::format("the path has a loop or more than {} links", kMaxLinkCount));
   }
   const std::string parent(get_parent_path(link.path()));
+  if (!trail.has_links()) trail.starts_with_staged_link = link.has_staged();
   trail.link_paths.push_back(link.path());
   if (client_.get_view().get_map().role() == pb::SITE_ROLE_PROMOTED && !link.is_replicated_from_peer()) {
     trail.has_unreplicated_entry = true;

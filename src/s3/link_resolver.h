@@ -14,7 +14,8 @@ struct LinkTrail {
   UnixSeconds last_modified;                 // Of the newest link.
   bool is_remote_safe = true;                // All links are.
   bool has_unreplicated_entry = false;  // At a replica or promoted site: a name on the way did not come by replication.
-  bool ends_with_link = false;          // The last name of the path is a link.
+  bool starts_with_staged_link = false;
+  bool ends_with_link = false;  // The last name of the path is a link.
 
   bool has_links() const { return !link_paths.empty(); }
   // True if a walk of the directory `path` would reach one of the links again.

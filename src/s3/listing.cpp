@@ -7,6 +7,7 @@
 #include "s3/object_transfer.h"
 #include "s3/operations.h"
 #include "s3/upload_drafts.h"
+#include "s3/user_agents.h"
 #include "topology/datasets.h"
 
 namespace paldera::s3 {
@@ -38,11 +39,24 @@ Result<ListingCursor> parse_start(const http::Fields& parameters, bool is_versio
   return cursor;
 }
 
+// rclone 1.60 lists "name/" after any error of HEAD, such as that of an unreadable file, and then copies nothing.
+Task<Status> check_prefix_is_no_file(Call& call, const ListingQuery& query) {
+  if (!names_rclone(call.get_fields()) || !query.prefix.ends_with('/')) co_return Status{};
+  const std::string path = fmt::format("{}/{}", query.bucket_path, query.prefix.substr(0, query.prefix.size() - 1));
+  if (!validate_path(path).is_ok()) co_return Status{};
+  LinkResolver resolver(call.get_client());
+  LinkTrail trail;
+  const Result<pb::Entry> entry = co_await resolver.resolve_path(path, trail);
+  if (!entry.is_ok() || entry->type() != pb::ENTRY_TYPE_FILE) co_return Status{};
+  co_return make_error(ErrorCode::kNotDirectory, "{} is a file, not a directory; it may be unreadable", path);
+}
+
 // Clients take an empty listing for "not found", which a site may say only when it knows (I14).
 Task<Result<ListingPage>> list_known_keys(Call& call, const ListingQuery& query) {
   CO_ASSIGN_OR_RETURN(ListingPage page, co_await list_keys(call.get_client(), call.session->principal, query));
   if (!page.files.empty() || !page.common_prefixes.empty()) co_return page;
   if (!page.has_directory) CO_RETURN_IF_ERROR(co_await check_bucket(call));
+  if (!page.has_directory) CO_RETURN_IF_ERROR(co_await check_prefix_is_no_file(call, query));
   std::string path = fmt::format("{}/{}", query.bucket_path, query.prefix);
   if (page.has_directory && path.ends_with('/')) co_return page;
   // The walk has checked the empty datasets that it listed whole, but not one that holds the prefix.
@@ -97,6 +111,32 @@ Status check_key_order(const Call& call, const ListingQuery& query, const Listin
                     *std::prev(unsorted), *unsorted);
 }
 
+// `aws s3 sync --delete` deletes while it lists, so an inversion must fail the first page that it concerns. A later key
+// can sort before one of this page only if both have the same text up to an escape or another 4-byte character. The
+// page that first ends in such a group of keys checks the rest of the group.
+Task<Status> check_order_of_later_keys(Call& call, ListingQuery query, const ListingPage& page) {
+  if (!is_aws_sync(call.get_fields()) || !query.delimiter.empty() || !page.next || page.files.empty()) {
+    co_return Status{};
+  }
+  const auto find_group = [](std::string_view name) -> std::optional<std::string> {
+    const std::string key = encode_key(name, KeyFormat::kUrl);
+    const auto lead = std::ranges::find_if(key, [](char byte) { return static_cast<unsigned char>(byte) >= 0xF0; });
+    return lead == key.end() ? std::nullopt : std::optional(std::string(key.begin(), lead));
+  };
+  const std::optional<std::string> group = find_group(page.files.back().key);
+  const std::optional<std::string> checked_group = find_group(query.start.key);
+  if (!group || group == checked_group) co_return Status{};
+  query.max_item_count = kMaxKeyCount;
+  for (ListingPage later{.next_key = page.next_key, .next = page.next};
+       later.next && later.next_key.starts_with(*group);) {
+    query.start = *later.next;
+    CO_ASSIGN_OR_RETURN(later, co_await list_keys(call.get_client(), call.session->principal, query));
+    CO_RETURN_IF_ERROR(check_key_order(call, query, later));
+    co_await call.session->pace_items(later.files.size());
+  }
+  co_return Status{};
+}
+
 void add_query_elements(const Call& call, const ListingQuery& query, bool is_truncated, XmlWriter& document) {
   document.add_text("IsTruncated", is_truncated ? "true" : "false").add_text("Prefix", format_key(call, query.prefix));
   if (!query.delimiter.empty()) document.add_text("Delimiter", format_key(call, query.delimiter));
@@ -139,6 +179,7 @@ Task<Status> list_objects(Call& call) {
   CO_ASSIGN_OR_RETURN(ListingPage page, co_await list_known_keys(call, query));
   drop_keys_without_prefix(query, page);
   CO_RETURN_IF_ERROR(check_key_order(call, query, page));
+  CO_RETURN_IF_ERROR(co_await check_order_of_later_keys(call, query, page));
   co_await call.session->pace_items(page.files.size() + page.common_prefixes.size());
   CO_RETURN_IF_ERROR(co_await record_listed_aliases(call, query, page));
 

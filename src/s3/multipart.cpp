@@ -4,11 +4,13 @@
 #include <set>
 
 #include "io/base64.h"
+#include "s3/implicit_directories.h"
 #include "s3/key_encoding.h"
 #include "s3/object_metadata.h"
 #include "s3/object_transfer.h"
 #include "s3/operations.h"
 #include "s3/upload_drafts.h"
+#include "s3/upload_heartbeat.h"
 #include "topology/datasets.h"
 #include "topology/entry_identity.h"
 
@@ -307,7 +309,8 @@ Task<Status> upload_part(Call& call) {
     CO_ASSIGN_OR_RETURN(part.checksums, co_await call.receive_payload(kMaxFileBytes, append_data));
   }
   writer->set_attributes(make_part_attributes(upload_id, part));
-  CO_ASSIGN_OR_RETURN(const SavedDraft draft, co_await writer->save_draft(pb::DRAFT_KIND_MULTIPART));
+  CO_ASSIGN_OR_RETURN(const SavedDraft draft,
+                      co_await run_with_heartbeat(call, writer->save_draft(pb::DRAFT_KIND_MULTIPART)));
   CO_RETURN_IF_ERROR(co_await confirm_saved_part(call, draft.draft_id));
   if (is_copy) {
     XmlWriter document("CopyPartResult");
@@ -375,6 +378,8 @@ Task<Status> complete_multipart_upload(Call& call) {
 Task<Status> abort_multipart_upload(Call& call) {
   CO_ASSIGN_OR_RETURN(const Upload upload, co_await load_upload(call));
   CO_RETURN_IF_ERROR(co_await abort_upload(call, upload));
+  // The abort has taken effect, and a repetition would get kNoSuchUpload.
+  static_cast<void>(co_await remove_unused_dataset(call));
   co_return co_await call.exchange.send_response({204});
 }
 

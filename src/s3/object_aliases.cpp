@@ -1,11 +1,11 @@
 #include "s3/object_aliases.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/predicate.hpp>
 
 #include "base/first_error.h"
 #include "metadata/state/file_aliases.h"
 #include "s3/md5_cache.h"
+#include "s3/user_agents.h"
 #include "topology/datasets.h"
 
 namespace paldera::s3 {
@@ -28,18 +28,13 @@ bool may_delete_with_aliases(const Call& call, std::string_view path) {
   return supports_aliases(call) && call.session->principal->has_permission(pb::PERMISSION_DELETE, path);
 }
 
-// s5cmd 2.3 has the user agent of version 1 of the AWS SDK for Go.
-bool may_be_s5cmd(const Call& call) {
-  const std::string_view user_agent = call.get_fields().get_value("user-agent");
-  return boost::icontains(user_agent, "aws-sdk-go/") || boost::icontains(user_agent, "s5cmd");
+bool may_move_onto_itself(const Call& call) {
+  return supports_deletion_guards(call) && may_be_s5cmd(call.get_fields());
 }
-
-bool may_move_onto_itself(const Call& call) { return supports_deletion_guards(call) && may_be_s5cmd(call); }
 
 // `sync --delete` of s5cmd and of the aws cli, which names its command, deletes also if a copy has failed.
 bool may_delete_without_copy(const Call& call) {
-  return supports_deletion_guards(call) &&
-         (may_be_s5cmd(call) || boost::contains(call.get_fields().get_value("user-agent"), "s3.sync"));
+  return supports_deletion_guards(call) && (may_be_s5cmd(call.get_fields()) || is_aws_sync(call.get_fields()));
 }
 
 bool is_server_error(const Error& error) { return get_error_kind(error.code).status >= 500; }
@@ -91,10 +86,14 @@ Task<Status> record_listed_alias(const Call& call, const ListingQuery& query, Li
   if (!target.is_ok() && is_server_error(target.get_error())) co_return target.get_error();
   const std::string listed_prefix = fmt::format("{}/{}", query.bucket_path, query.prefix);
   const std::string relative_path = alias_path.substr(listed_prefix.rfind('/'));
+  // A sync cannot replace an immutable link by a copy. s5cmd sends the same listing for its purge.
+  const bool covers_listed_targets =
+      is_aws_sync(call.get_fields()) && trail.ends_with_link && !trail.starts_with_staged_link;
   for (const std::string& path : list_dependencies(call, trail, target)) {
     // Each attempt of a purge lists both keys recursively, which must not cancel the release of the alias. If a move's
     // destination contains its source, both keys end with the same relative path.
-    if (query.delimiter.empty() && path.starts_with(listed_prefix) && !path.ends_with(relative_path)) continue;
+    const bool is_listed = query.delimiter.empty() && path.starts_with(listed_prefix) && !path.ends_with(relative_path);
+    if (is_listed && !covers_listed_targets) continue;
     const std::set<std::string> paths{path};
     const Status status = co_await update_alias(call, alias_path, paths, /*removes_alias=*/false);
     // The object may have been deleted since.

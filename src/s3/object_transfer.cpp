@@ -185,7 +185,7 @@ Task<Result<pb::Entry>> conclude_close(Call& call, Result<pb::Entry> entry, pb::
       load_fields(metadata), [](const http::Fields::Field& field) { return field.first.starts_with("x-amz-meta-"); });
   std::optional<pb::Attributes> change = plan_metadata_change(entry->attributes(), metadata);
   if (!change || !(has_user_metadata || replaces_metadata)) co_return entry;
-  CO_RETURN_IF_ERROR(call.exchange.check_client_connected());
+  CO_RETURN_IF_ERROR(call.check_metadata_change(*entry));
   if (replaces_metadata && entry->has_staged()) {
     co_return co_await set_version_attributes(call, *entry, *std::move(change));
   }

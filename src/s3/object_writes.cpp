@@ -11,6 +11,7 @@
 #include "s3/object_metadata.h"
 #include "s3/object_transfer.h"
 #include "s3/operations.h"
+#include "s3/upload_heartbeat.h"
 #include "topology/datasets.h"
 
 namespace paldera::s3 {
@@ -80,7 +81,7 @@ Task<Result<StoredPayload>> store_payload(Call& call, pb::Attributes attributes)
   }));
   store_fields(checksums, attributes);
   writer->set_attributes(attributes);
-  Result<pb::Entry> entry = co_await writer->close_file();
+  Result<pb::Entry> entry = co_await run_with_heartbeat(call, writer->close_file());
   co_return StoredPayload{std::move(entry), std::move(checksums)};
 }
 
@@ -138,7 +139,7 @@ Task<Result<pb::Entry>> copy_file(Call& call, FileReader& source, pb::Attributes
     }
     std::optional<pb::Attributes> change = plan_metadata_change(entry.attributes(), metadata);
     if (!change) co_return entry;
-    CO_RETURN_IF_ERROR(call.exchange.check_client_connected());
+    CO_RETURN_IF_ERROR(call.check_metadata_change(entry));
     co_return co_await set_version_attributes(call, entry, *std::move(change));
   }
   std::vector<std::pair<std::string, Digest>> digests;
@@ -311,7 +312,8 @@ Task<Status> delete_objects(Call& call) {
   XmlWriter document("DeleteResult");
   for (std::size_t index = 0; index < outcomes.size(); ++index) {
     const Status& status = outcomes[index];
-    if (status.has_error(ErrorCode::kReadOnlySite)) co_return status;
+    // Clients repeat a request that fails as a whole, but not its single keys.
+    if (status.has_error(ErrorCode::kReadOnlySite) || status.has_error(kRequestOutdated)) co_return status;
     if (status.is_ok()) deleted_paths.push_back(resources[index]->path);
     if (status.is_ok() && request.values["Quiet"] == "true") continue;
     document.open_element(status.is_ok() ? "Deleted" : "Error").add_text("Key", request.records[index]["Key"]);

@@ -7,8 +7,10 @@
 #include "base/log.h"
 #include "s3/cors.h"
 #include "s3/key_encoding.h"
+#include "s3/late_requests.h"
 #include "s3/operations.h"
 #include "s3/protocol_extensions.h"
+#include "s3/user_agents.h"
 #include "security/key_ring.h"
 
 namespace paldera::s3 {
@@ -43,6 +45,12 @@ Result<std::string> decode_request_path(const http::Request& request, const http
 bool is_command_line_read(const http::Request& request, const http::Fields& parameters) {
   if (parameters.has_field(kEntryParameter) || parameters.has_field(kDirectoryParameter)) return true;
   return request.method == "GET" && request.fields.has_field(kEntryField) && !has_extension_parameter(parameters);
+}
+
+bool is_s5cmd_listing(const http::Request& request) {
+  if (request.method != "GET" || !may_be_s5cmd(request.fields)) return false;
+  const Result<http::Target> target = http::parse_target(request.target);
+  return target.is_ok() && target->parameters.has_field("prefix") && !target->parameters.has_field("uploads");
 }
 
 }  // namespace
@@ -81,7 +89,8 @@ Task<Status> RequestHandler::run_request(http::Exchange& exchange) {
   add_cors_fields(exchange, cors_origins_);
   if (request.method == "OPTIONS") co_return co_await answer_preflight(exchange, cors_origins_);
   CO_ASSIGN_OR_RETURN(const http::Target target, parse_request_target(request.target));
-  const UnixSeconds now = to_unix_seconds(to_unix_nanoseconds(context_.clock.get_wall_time()));
+  const std::int64_t arrival_unix_ns = to_unix_nanoseconds(context_.clock.get_wall_time());
+  const UnixSeconds now = to_unix_seconds(arrival_unix_ns);
   CO_ASSIGN_OR_RETURN(const Authorization authorization, parse_authorization(request, target, now));
   if (authorization.access_key == kServerAccessKey) {
     co_return make_error(ErrorCode::kUnauthenticated, "access key {} is reserved for servers", kServerAccessKey);
@@ -96,10 +105,11 @@ Task<Status> RequestHandler::run_request(http::Exchange& exchange) {
     co_return make_error(kSignatureDoesNotMatch, "the signature does not match the secret key of access key {}",
                          authorization.access_key);
   }
+  const std::int64_t send_unix_ns = estimate_send_time(authorization, arrival_unix_ns, exchange.get_peer_state());
   CO_ASSIGN_OR_RETURN(auto session, co_await sessions_.open_session(std::move(match->credentials)));
   CO_ASSIGN_OR_RETURN(const std::string path, decode_request_path(request, target));
   CO_ASSIGN_OR_RETURN(Resource resource, parse_resource(path));
-  Call call{context_, exchange, target, authorization, *signer, std::move(session), std::move(resource)};
+  Call call{context_, exchange, target, authorization, *signer, std::move(session), std::move(resource), send_unix_ns};
   call.is_from_command_line = is_command_line_read(request, target.parameters);
   if (call.is_from_command_line) CO_RETURN_IF_ERROR(co_await sessions_.connect_command_line_client(*call.session));
   co_return co_await dispatch_call(call);
@@ -114,7 +124,9 @@ Task<void> send_error(http::Exchange& exchange, Error error) {
                            {std::string(kErrorCodeField), std::to_string(to_integer(error.code))},
                            {std::string(kErrorMessageField), http::encode_percent(message, " /:;,='()")}}};
   XmlWriter document("Error");
-  document.add_text("Code", kind.name).add_text("Message", message);
+  // `s5cmd sync` takes a listing that fails with any other code for an empty one, and deletes its destination's files.
+  const bool must_stop_sync = is_s5cmd_listing(exchange.get_request()) && error.code != kNoSuchBucket;
+  document.add_text("Code", must_stop_sync ? "AccessDenied" : kind.name).add_text("Message", message);
   static_cast<void>(co_await exchange.send_response(std::move(response), document.take_document()));
 }
 

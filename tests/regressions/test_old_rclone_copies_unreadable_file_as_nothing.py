@@ -8,12 +8,11 @@ import os
 from cell_damage import overwrite_data_cells
 from client_scenarios import open_cluster
 from s3_scenarios import run_client
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 PATH = "/mx1/p1/scan/frame"
 
 
-@known_issue
 def test_old_rclone_copies_unreadable_file_as_nothing():
     content = os.urandom(400_000)
     with open_cluster("--sites=1") as (cluster, output_directory):

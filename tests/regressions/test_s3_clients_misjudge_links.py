@@ -44,16 +44,33 @@ def test_rclone_delete_before_deletes_link_target():
         require_entry(cluster, "raw/frame", sync)
 
 
-@known_issue
-def test_sync_deletes_target_of_immutable_link():
-    """The dataset is immutable, so the upload onto the link fails. The aws cli deletes the target nevertheless."""
+def check_sync_onto_immutable_link(*command):
+    """The dataset is immutable, so the upload onto the link fails. The client deletes the target nevertheless."""
     with open_cluster("--sites=1") as (cluster, local_directory):
         if IS_CONTROL:
             cluster.run_command("stage", DATASET)
         put_tree(cluster, {"frame": b"frame", "best": "frame"})
         (local_directory / "best").write_bytes(b"frame")
-        sync = run_client(cluster, "aws", "s3", "sync", "--delete", local_directory, f"s3:/{DATASET}")
+        sync = run_client(cluster, *command, "--delete", f"{local_directory}/", f"s3:/{DATASET}/")
         require_entry(cluster, "best" if IS_CONTROL else "frame", sync)
+
+
+def test_sync_deletes_target_of_immutable_link():
+    check_sync_onto_immutable_link("aws", "s3", "sync")
+
+
+@known_issue
+def test_s5cmd_sync_deletes_target_of_immutable_link():
+    check_sync_onto_immutable_link("s5cmd", "sync")
+
+
+def test_repeated_aws_sync_deletes_link_and_target():
+    with open_cluster("--sites=1") as (cluster, empty_directory):
+        put_tree(cluster, {"frame": b"frame", "latest": "frame"})
+        for _ in range(2):
+            sync = run_client(cluster, "aws", "s3", "sync", "--delete", empty_directory, f"s3:/{DATASET}")
+        assert sync.returncode == 0, sync.stderr
+        cluster.run_command("stat", f"{DATASET}/frame", expected_status=3)
 
 
 @known_issue

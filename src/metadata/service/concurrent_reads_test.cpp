@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "metadata/service/read_scheduler.h"
 #include "support/metadata_harness.h"
 
@@ -53,6 +55,28 @@ TEST_F(ConcurrentReadTest, EventPagesAreShortOnlyWhileOtherScansWait) {
   EXPECT_THAT(run_followers(reader_, 1), testing::ElementsAre(1));
   EXPECT_THAT(run_followers(reader_, kReaderCount), testing::Contains(testing::Gt(1)));
   EXPECT_THAT(run_followers(server_, kReaderCount), testing::Each(1));
+}
+
+TEST_F(ConcurrentReadTest, PollsOfClosedConnectionsReleaseTheShareOfTheirKey) {
+  // Together they exceed a key's share of the default rpc_memory.
+  constexpr int kConnectionCount = 3;
+  constexpr int kPollsPerConnection = 9000;
+  {
+    std::deque<MetadataCaller> callers;
+    TaskGroup polls;
+    for (int index = 0; index < kConnectionCount * kPollsPerConnection; ++index) {
+      if (index % kPollsPerConnection == 0) callers.emplace_back(site_, "READER");
+      polls.spawn_task([&caller = callers.back()]() -> Task<void> {
+        (void)co_await caller.start_event_read(kDataset, kFileCount + 1, 25s);
+      });
+      if (index % 1000 == 0) world_.run_for(50ms);
+    }
+    world_.run_for(50ms);
+  }
+  world_.run_for(11s);
+  const TimePoint start_time = world_.get_clock().get_time();
+  require_value(reader_.read_events(kDataset, kFileCount));
+  EXPECT_LT(world_.get_clock().get_time() - start_time, 1s);
 }
 
 TEST_F(ConcurrentReadTest, ShortEventPageSkipsTrimmedHistory) {

@@ -16,6 +16,7 @@ namespace {
 
 constexpr int kMaxEventLayoutExtentCount = 64;
 constexpr std::size_t kSegmentLocationBytes = 512;  // An estimate.
+constexpr Duration kConnectionCheckInterval = 10s;
 constexpr Duration kMaxWait = 10min;
 constexpr Duration kLeasePollInterval = 100ms;
 
@@ -221,7 +222,10 @@ Task<Status> wait_for_events(ShardSession& session, const CallContext& call, con
       co_await yield_execution();  // The whole page was outside the key's grants.
       continue;
     }
-    if (!co_await session.wait_for_dataset_change(request.dataset_path(), wait_deadline)) break;
+    // A poll holds its key's share of the request memory until it ends, also after its connection has closed.
+    const Deadline check_time = std::min(wait_deadline, session.get_clock().get_deadline(kConnectionCheckInterval));
+    const bool has_changed = co_await session.wait_for_dataset_change(request.dataset_path(), check_time);
+    if (!has_changed && (call.is_caller_disconnected() || !session.check_active().is_ok())) break;
   }
   co_return Status{};
 }

@@ -1,0 +1,39 @@
+#include "s3/late_requests.h"
+
+#include <algorithm>
+
+#include "s3/errors.h"
+
+namespace paldera::s3 {
+namespace {
+
+constexpr Duration kSignatureTimeResolution = 1s;
+constexpr Duration kTimeTolerance = kSignatureTimeResolution + 1s;
+
+}  // namespace
+
+std::int64_t estimate_send_time(const Authorization& authorization, std::int64_t arrival_unix_ns,
+                                http::PeerState& peer_state) {
+  const std::optional<UnixSeconds> signature_time = parse_time(authorization.timestamp, kSignatureTimeFormat);
+  if (authorization.expiry_time || !signature_time) return arrival_unix_ns;
+  const Duration age = Duration(arrival_unix_ns) - signature_time->time_since_epoch();
+  // Never negative: behind a proxy, one client with a fast clock would make the requests of all others look late.
+  const Duration clock_lag =
+      std::max(peer_state.min_request_age.value_or(Duration{}) - kSignatureTimeResolution, Duration{});
+  peer_state.min_request_age = std::min(age, peer_state.min_request_age.value_or(age));
+  return arrival_unix_ns - std::max(age - clock_lag, Duration{}).count();
+}
+
+Status check_entry_precedes_request(const pb::Entry& entry, std::int64_t send_unix_ns, std::int64_t now_unix_ns) {
+  // After a step of a server's clock, the times of an entry can be in the future.
+  const std::int64_t change_unix_ns =
+      std::min(now_unix_ns, std::max({entry.creation_unix_ns(), entry.binding_unix_ns(), entry.change_unix_ns()}));
+  const Duration delay(change_unix_ns - send_unix_ns);
+  if (delay <= kTimeTolerance) return {};
+  return make_error(kRequestOutdated,
+                    "{} was changed {:.0f} s after this request was signed; repeat the request, and check the client's "
+                    "clock if the error persists",
+                    entry.path(), to_seconds(delay));
+}
+
+}  // namespace paldera::s3
