@@ -52,11 +52,11 @@ Task<Status> add_expected_entry(SiteConnection& site, std::string path, pb::Muta
   if (response.has_error(ErrorCode::kNotFound)) co_return Status{};
   CO_RETURN_IF_ERROR(response);
   const pb::Entry& entry = response->entry();
+  // A close replaces only a staged entry.
+  if (!mutation.has_write_file() || entry.has_staged()) destroyed_entries.push_back(entry);
   expected = make_expected_entry(std::move(path), entry);
   // Also of an open file, although its version may change so fast that every attempt fails.
   expected.mutable_identity()->set_staged_version(entry.staged().version());
-  // A close replaces only a staged entry.
-  if (!mutation.has_write_file() || entry.has_staged()) destroyed_entries.push_back(entry);
   co_return Status{};
 }
 

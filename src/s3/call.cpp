@@ -3,8 +3,8 @@
 #include "base/path.h"
 #include "client/row_size.h"
 #include "io/io_loops.h"
+#include "s3/heartbeats.h"
 #include "s3/late_requests.h"
-#include "s3/upload_heartbeat.h"
 #include "topology/datasets.h"
 
 namespace paldera::s3 {
@@ -85,7 +85,7 @@ Task<Result<http::Fields>> Call::receive_payload(std::uint64_t max_bytes, Payloa
     CO_ASSIGN_OR_RETURN(Buffer payload, co_await gateway.io_loops.run_function(work, decode));
     size += payload.size();
     if (size > max_bytes) break;
-    if (!payload.empty()) CO_RETURN_IF_ERROR(co_await run_with_heartbeat(*this, consumer(std::move(payload))));
+    if (!payload.empty()) CO_RETURN_IF_ERROR(co_await run_upload_step(*this, consumer(std::move(payload))));
   }
   co_return make_error(kEntityTooLarge, "the body exceeds the limit of {} bytes for this request", max_bytes);
 }

@@ -145,7 +145,12 @@ Task<Status> dispatch_call(Call& call) {
     co_return make_error(kSlowDown, "access key {} has too many requests in progress at this gateway", access_key);
   }
   call.exchange.prevent_eviction();
-  const Semaphore::Permit permit = co_await (session.*route->limit).acquire_permit();
+  Semaphore::Permit permit = (session.*route->limit).try_acquire_permit();
+  if (!permit) {
+    permit = co_await (session.*route->limit).acquire_permit();
+    // A client that has timed out queues again, so serving its earlier request would only lengthen the queue.
+    CO_RETURN_IF_ERROR(call.exchange.check_client_connected());
+  }
   if (route->method == "GET" || route->method == "HEAD") co_await session.pace_items(KeySession::kItemsPerRequest);
   FairBudget::Permit memory;
   if (route->memory_bytes > 0) {

@@ -3,6 +3,7 @@
 #include "base/path.h"
 #include "s3/feed_format.h"
 #include "s3/feed_tail.h"
+#include "s3/heartbeats.h"
 #include "s3/operations.h"
 #include "s3/protocol_extensions.h"
 #include "s3/remote_safe_wait.h"
@@ -85,7 +86,7 @@ class Follower {
 
   // Returns the dataset's final state.
   Task<Result<std::string>> send_events() {
-    for (TimePoint heartbeat_time;;) {
+    while (true) {
       // The check of previous_event_ is repeated once a replica site has reached its sequence number.
       if (!tail_ || tail_->has_failed() ||
           (!is_history_checked_ && tail_->get_next_sequence() > previous_event_.sequence())) {
@@ -94,10 +95,8 @@ class Follower {
       }
       CO_RETURN_IF_ERROR(co_await call_.gateway.sessions.validate_session(*call_.session));
       const pb::Dataset& dataset = tail_->get_dataset();
-      if (clock_.get_time() >= heartbeat_time) {
-        heartbeat_time = clock_.get_deadline(kHeartbeatInterval);
-        CO_RETURN_IF_ERROR(co_await send_message(
-            call_.exchange, format_heartbeat_message(dataset, next_sequence_, tail_->get_primary_last_sequence())));
+      if (clock_.get_time() >= heartbeat_time_) {
+        CO_RETURN_IF_ERROR(co_await send_heartbeat());
       } else if (next_sequence_ < tail_->get_next_sequence()) {
         CO_RETURN_IF_ERROR(co_await send_next_batch());
       } else if (!newest_message_.empty()) {
@@ -108,12 +107,21 @@ class Follower {
         : dataset.state() == pb::DATASET_STATE_ABORTED          ? "aborted"
                                                                 : "removed";
       } else {
-        co_await clock_.wait_for_notification(tail_->get_change_condition(), heartbeat_time);
+        co_await clock_.wait_for_notification(tail_->get_change_condition(), heartbeat_time_);
       }
     }
   }
 
  private:
+  Task<Status> send_heartbeat() {
+    heartbeat_time_ = clock_.get_deadline(kHeartbeatInterval);
+    CO_RETURN_IF_ERROR(co_await call_.gateway.sessions.validate_session(*call_.session));
+    // A failed tail keeps its last state, which may call events remote-safe that no longer are.
+    if (tail_->has_failed()) co_return co_await send_message(call_.exchange, ":\n\n");
+    co_return co_await send_message(call_.exchange, format_heartbeat_message(tail_->get_dataset(), next_sequence_,
+                                                                             tail_->get_primary_last_sequence()));
+  }
+
   // The shard checks the key's grant in this read, which returns no event.
   Task<Status> open_tail() {
     // Any grant permits a read at kEndOfFeed, so a key without the read grant on the dataset must pass another one.
@@ -148,7 +156,9 @@ class Follower {
     }
     std::shared_ptr<const FeedBatch> batch = tail_->find_batch(next_sequence_);
     if (!batch) {
-      CO_ASSIGN_OR_RETURN(batch, co_await read_past_batch());
+      // A client that hears nothing reconnects at the end of the key's queue, and would never get its turn.
+      CO_ASSIGN_OR_RETURN(batch, co_await run_with_heartbeats(clock_, read_past_batch(), heartbeat_time_,
+                                                              [this] { return send_heartbeat(); }));
     }
     BufferList messages = select_messages(*batch);
     next_sequence_ = batch->next_sequence;
@@ -182,6 +192,7 @@ class Follower {
   pb::EventIdentity previous_event_;
   bool is_history_checked_ = false;  // The history that tail_ reads has previous_event_.
   std::shared_ptr<FeedTail> tail_;
+  TimePoint heartbeat_time_;
   Buffer newest_message_;  // Sent when the follower has reached the end of the tail.
 };
 

@@ -4,13 +4,13 @@
 #include <set>
 
 #include "io/base64.h"
+#include "s3/heartbeats.h"
 #include "s3/implicit_directories.h"
 #include "s3/key_encoding.h"
 #include "s3/object_metadata.h"
 #include "s3/object_transfer.h"
 #include "s3/operations.h"
 #include "s3/upload_drafts.h"
-#include "s3/upload_heartbeat.h"
 #include "topology/datasets.h"
 #include "topology/entry_identity.h"
 
@@ -310,7 +310,7 @@ Task<Status> upload_part(Call& call) {
   }
   writer->set_attributes(make_part_attributes(upload_id, part));
   CO_ASSIGN_OR_RETURN(const SavedDraft draft,
-                      co_await run_with_heartbeat(call, writer->save_draft(pb::DRAFT_KIND_MULTIPART)));
+                      co_await run_upload_step(call, writer->save_draft(pb::DRAFT_KIND_MULTIPART)));
   CO_RETURN_IF_ERROR(co_await confirm_saved_part(call, draft.draft_id));
   if (is_copy) {
     XmlWriter document("CopyPartResult");

@@ -3,6 +3,7 @@
 #include "base/condition.h"
 #include "base/path.h"
 #include "io/base64.h"
+#include "s3/heartbeats.h"
 #include "s3/implicit_directories.h"
 #include "s3/key_encoding.h"
 #include "s3/key_walker.h"
@@ -11,7 +12,6 @@
 #include "s3/object_metadata.h"
 #include "s3/object_transfer.h"
 #include "s3/operations.h"
-#include "s3/upload_heartbeat.h"
 #include "topology/datasets.h"
 
 namespace paldera::s3 {
@@ -81,7 +81,7 @@ Task<Result<StoredPayload>> store_payload(Call& call, pb::Attributes attributes)
   }));
   store_fields(checksums, attributes);
   writer->set_attributes(attributes);
-  Result<pb::Entry> entry = co_await run_with_heartbeat(call, writer->close_file());
+  Result<pb::Entry> entry = co_await run_upload_step(call, writer->close_file());
   co_return StoredPayload{std::move(entry), std::move(checksums)};
 }
 
