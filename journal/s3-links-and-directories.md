@@ -75,6 +75,16 @@ An independent test then found these cases, which `tests/regressions/test_s3_cli
 | A sync deletes a link to a directory whose keys it excludes | Do not list the link itself | A move that has emptied the directory would [omit the linked keys](bug-rclone-move-omits-linked-keys.md) and exit with 0 |
 | rclone lists such a link as one file | 404 for its HEAD | rclone would take the present time, and `move --update` would delete a source of that name |
 
+The requests of rclone 1.73 (`--dump=headers`) show that no answer can separate these cases from legitimate ones. Their header fields are the same too.
+
+| Commands | Requests until the client decides | Needs |
+|---|---|---|
+| `copy --max-age` or `copy --update` from `selected`; `move --update` into it | `HEAD selected`, a listing of `selected/`, `HEAD selected/best` | A recent time for the copy, and an old one for the move, which otherwise deletes its source |
+| `lsf -R dirs/latest`; `move --update` of a file `latest` into `dirs` | `HEAD dirs/latest`, which the move sends after a listing, at any gateway | An error for the listing, and a time for the move |
+| `sync --delete-before deep raw`, with the link in `deep/sub` | Listings of `raw/` and `deep/`, and `DELETE raw/frame`. None names `deep/sub` | A refusal, but success if `deep/sub` has no link, which only a search of the source's tree or an index of links can tell |
+
+Two more remedies were considered and not built. A second, unreadable key with the link's real time would make the filtered copies fail, and a key inside a directory link's prefix could replace the object `latest`. Both list keys that lead to no entry, which syncs and purges then delete, and which name filters treat otherwise than the link. For the link on a later page, the first page of an `aws s3 sync` could search the whole prefix. Every upload with a delete grant would then list its destination twice, and time out above 1.2 million keys.
+
 ## Implicit directories
 
 After s3fs removed a tree, its prefix still existed, so the next `put` went one level deeper.
