@@ -59,6 +59,7 @@ Task<Status> BufferedFileWriter::write_row(std::uint64_t row_index, std::size_t 
   row->buffer.write_data(offset, data);
   context_.dirty_bytes += row->buffer.get_memory_bytes();
   row->fragments.record_write({offset, offset + data.size()});
+  row->is_synced = false;
   schedule_save(row->save_time);
   row->written_bytes += data.size();
   row->is_overwritten = !replaces_row && (row->is_overwritten || offset != old_length);
@@ -142,7 +143,8 @@ Task<Semaphore::Permit> BufferedFileWriter::acquire_row_memory(std::uint64_t row
 Task<Semaphore::Permit> BufferedFileWriter::acquire_encoding_memory(std::uint64_t length) {
   const ErasureCode& code = context_.site.get_code();
   const std::uint64_t cell_size = divide_rounding_up(length, code.get_data_count());
-  return context_.acquire_pending_memory(cell_size * code.get_total_count() + kBookkeepingBytes);
+  return context_.acquire_pending_memory(cell_size * code.get_total_count() + kBookkeepingBytes,
+                                         {std::string(get_beamline_name(committer_.get_dataset_path())), is_staged()});
 }
 
 void BufferedFileWriter::submit_row(std::uint64_t row_index, Semaphore::Permit permit) {
@@ -181,11 +183,11 @@ Task<void> BufferedFileWriter::flush_row(std::uint64_t row_index) {
 
 Task<void> BufferedFileWriter::evict_dirty_rows() {
   const auto& eviction_order = context_.dirty_rows;
-  // Storing a saved row of a staged file again would make a version without a write.
+  // Storing a saved row again would make a version of a staged file without a write, or add a row during a commit.
   const auto drop_oldest_row_if_saved = [&] {
     BufferedFileWriter& writer = *eviction_order.front().writer;
     const auto row = writer.dirty_rows_.find(eviction_order.front().row_index);
-    const bool is_saved = writer.is_staged() && row->second.save_time == kNoDeadline;
+    const bool is_saved = row->second.is_synced || (writer.is_staged() && row->second.save_time == kNoDeadline);
     if (is_saved) writer.drop_saved_row(row);
     return is_saved;
   };
@@ -226,6 +228,7 @@ Task<Status> BufferedFileWriter::truncate_file(std::uint64_t size) {
     row->buffer.truncate_data(kept_size);
     context_.dirty_bytes += row->buffer.get_memory_bytes();
     row->fragments = RowFragments();
+    row->is_synced = false;
     schedule_save(row->save_time);
     committer_.abandon_rows_from(last_row_index * context_.row_bytes);
   }
@@ -265,12 +268,38 @@ Checksum BufferedFileWriter::compute_file_checksum() const {
   return extend_checksum_with_zeros(checksum, size_ - end_offset);
 }
 
+Task<void> BufferedFileWriter::sync_last_row() {
+  const std::uint64_t row_index = size_ / context_.row_bytes;
+  const std::uint64_t row_offset = row_index * context_.row_bytes;
+  auto dirty = dirty_rows_.find(row_index);
+  if (!keeps_draft_current_ || dirty == dirty_rows_.end() || dirty->second.is_synced) co_return;
+  // A file that is saved only once stays in whole rows. A truncation must replace the row in its own commit.
+  if (std::exchange(last_synced_row_index_, row_index) != row_index || dirty->second.fragments.is_empty()) co_return;
+  if (!(co_await committer_.wait_for_fragments(row_offset, row_offset + 1)).is_ok()) co_return;
+  co_await save_fragments(row_index);
+  if (!(co_await committer_.wait_for_fragments(row_offset, row_offset + 1)).is_ok()) co_return;
+  // After a failure the row is due again.
+  dirty = dirty_rows_.find(row_index);
+  if (dirty == dirty_rows_.end() || dirty->second.save_time != kNoDeadline ||
+      committer_.has_pending_change(row_offset)) {
+    co_return;
+  }
+  dirty->second.is_synced = true;
+  summaries_[row_index] = {.length = static_cast<std::uint32_t>(dirty->second.buffer.get_size()),
+                           .checksum = compute_checksum(dirty->second.buffer.get_pieces())};
+}
+
 Task<Result<pb::Entry>> BufferedFileWriter::commit_file(pb::DraftKind kind, bool publishes,
                                                         std::uint64_t identical_file_id,
                                                         std::optional<bool> reserves_path, bool claims_path) {
   if (is_staged()) co_return co_await commit_version(publishes);
   CO_RETURN_IF_ERROR(check_open());
-  while (!dirty_rows_.empty()) co_await flush_row(dirty_rows_.begin()->first);
+  co_await sync_last_row();
+  const auto find_unsynced_row = [this] {
+    return std::ranges::find_if(dirty_rows_, [](const auto& item) { return !item.second.is_synced; });
+  };
+  for (auto row = find_unsynced_row(); row != dirty_rows_.end(); row = find_unsynced_row())
+    co_await flush_row(row->first);
   co_await encoder_.wait_for_rows();
   // The rows have superseded all fragments except tiles.
   CO_RETURN_IF_ERROR(co_await committer_.wait_for_fragments(0, kMaxFileBytes));

@@ -57,6 +57,7 @@ class BufferedFileWriter final : public FileWriter {
   struct DirtyRow {
     RowBuffer buffer;
     bool is_overwritten = false;  // It is likely to change again, so it is not sent as soon as it is full.
+    bool is_synced = false;       // The draft and its summary have all its bytes. See sync_last_row().
     std::uint64_t written_bytes = 0;
     std::list<WriteContext::DirtyRowKey>::iterator eviction_position;
     FairBudget::Permit shared_permit;
@@ -90,7 +91,9 @@ class BufferedFileWriter final : public FileWriter {
   void store_encoded_row(const std::shared_ptr<PendingRow>& row);
   Task<void> flush_row(std::uint64_t row_index);
   Task<void> evict_dirty_rows();
-  // Flushes every dirty row, and commits them with the file's size and attributes.
+  // Commits only the changes of a partial last row that is saved repeatedly, such as that of a log, and keeps it dirty.
+  Task<void> sync_last_row();
+  // Flushes the other dirty rows, and commits them with the file's size and attributes.
   Task<Result<pb::Entry>> commit_file(pb::DraftKind kind, bool publishes, std::uint64_t identical_file_id = 0,
                                       std::optional<bool> reserves_path = std::nullopt, bool claims_path = false);
   Checksum compute_file_checksum() const;
@@ -131,6 +134,7 @@ class BufferedFileWriter final : public FileWriter {
   bool has_failed_save_ = false;
   bool is_reopened_ = false;  // It is a staged file that had bytes.
   bool keeps_draft_current_ = false;
+  std::optional<std::uint64_t> last_synced_row_index_;
   Deadline size_save_time_ = kNoDeadline;  // Set by a truncation.
   // By row index: the `save_time` of its oldest change in the committer. Outdated once the row has none there.
   std::map<std::uint64_t, Deadline> pending_save_times_;

@@ -226,7 +226,14 @@ Task<void> RowCommitter::run_commits() {
       write.set_size(std::max(draft_size_, requested_size_));
       for (const auto& row : rows) write.set_size(std::max(write.size(), row->file_offset + row->encoded.length));
       if (describe_draft_) describe_draft_(write);
-      const auto result = co_await send_commit(std::move(write), std::move(rows));
+      auto result = co_await send_commit(write, rows);
+      // The writer can still overwrite or truncate lost rows, so only its own commits report them. The site does not
+      // check a commit of this kind, which leaves the kind of the draft as it is.
+      if (result && result->has_error(ErrorCode::kDataLoss) && draft_kind_ == pb::DRAFT_KIND_ACKNOWLEDGED &&
+          status_.is_ok()) {
+        write.set_draft_kind(pb::DRAFT_KIND_UPLOAD);
+        result = co_await send_commit(std::move(write), std::move(rows));
+      }
       if (result && !result->is_ok()) fail_file(result->get_error());
     }
     commit_ended_.notify_all();

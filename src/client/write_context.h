@@ -26,10 +26,18 @@ struct WriteContext {
     std::uint64_t row_index;
   };
 
+  // The site can throttle the files of one class and not those of another.
+  struct AdmissionClass {
+    std::string beamline_name;
+    bool is_staged = false;
+
+    auto operator<=>(const AdmissionClass&) const = default;
+  };
+
   explicit WriteContext(SiteConnection& connection);
 
   // Waits for memory for encoded rows.
-  Task<Semaphore::Permit> acquire_pending_memory(std::uint64_t size_bytes);
+  Task<Semaphore::Permit> acquire_pending_memory(std::uint64_t size_bytes, AdmissionClass admission_class);
   // With what they can borrow.
   std::uint64_t get_max_pending_bytes() const;
   bool needs_eviction() const { return dirty_bytes > max_dirty_bytes / 2 + borrowable_memory.get_available_count(); }
@@ -47,6 +55,9 @@ struct WriteContext {
   std::list<DirtyRowKey> dirty_rows;  // Least recently written first.
   Semaphore pending_memory;
   Semaphore borrowable_memory{max_dirty_bytes / 2};
+  // Throttled rows can hold all of pending_memory, so while classes share it, each may use a few rows beyond it.
+  std::set<AdmissionClass> pending_classes;  // Since pending_memory was last unused.
+  std::map<AdmissionClass, Semaphore> class_reserves;
   std::map<std::uint32_t, std::set<std::uint64_t>> leased_drafts;  // By shard.
   std::list<RowCommitter*> open_files;
   ClosedFileCache closed_files{max_dirty_bytes / 16};

@@ -278,6 +278,27 @@ TEST_F(AdmissionTest, SlowWanDelaysAndNeverRefuses) {
   EXPECT_EQ(get_status().admission_cause(), "backlog");
 }
 
+TEST_F(AdmissionTest, ThrottledFilesDoNotSlowAStagedFileOfTheirClient) {
+  SimulatedClusterOptions options = make_backlog_options();
+  options.wan_bytes_per_second = 250'000;
+  start_cluster(options);
+  ClientOptions client_options = cluster_->get_primary().make_client_options();
+  client_options.memory_budget_bytes = 16 * kMiB;
+  client_ = require_value(get_world().run_task(Client::connect(client_->get_runtime(), client_options)));
+  ASSERT_TRUE(is_ok(get_world().run_task(client_->stage_dataset("/greedy/p/staged"))));
+  for (int index = 0; index < 16; ++index) start_writer("/greedy/p/d", 0s, greedy_latencies_);
+  get_world().run_for(10s);
+  ASSERT_EQ(get_status().admission(), pb::ADMISSION_STATE_THROTTLED);
+  const TimePoint start_time = get_world().get_clock().get_time();
+  StagedOpenOptions open_options;
+  open_options.creates_file = true;
+  const auto writer =
+      require_value(get_world().run_task(client_->open_staged_file("/greedy/p/staged/f", open_options)));
+  EXPECT_TRUE(is_ok(get_world().run_task(writer->append_data(Buffer::allocate_zeroed(4 * kMiB)))));
+  EXPECT_TRUE(is_ok(get_world().run_task(writer->close_file())));
+  EXPECT_LT(to_seconds(get_world().get_clock().get_time() - start_time), 1);
+}
+
 TEST_F(AdmissionTest, FullDisksRefuseUntilFilesArePurged) {
   start_cluster({.disk_size_bytes = 32 * kMiB,
                  .adjust_settings = [](pb::SiteSettings& settings) { settings.set_retention_ns(1); }});

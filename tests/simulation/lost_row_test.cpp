@@ -1,4 +1,5 @@
 #include "base/path.h"
+#include "client/row_size.h"
 #include "rpc/conversions.h"
 #include "simulation/replication_fixture.h"
 #include "topology/datasets.h"
@@ -72,6 +73,27 @@ TEST_F(LostRowTest, CloseSucceedsAfterTheLostRowsAreTruncated) {
   ASSERT_TRUE(is_ok(run_task(writer->truncate_file(0))));
   ASSERT_TRUE(is_ok(run_task(writer->append_data(content_))));
   EXPECT_TRUE(is_ok(run_task(writer->close_file())));
+}
+
+TEST_F(LostRowTest, MountsCloseSucceedsOnlyAfterAllLostRowsAreOverwritten) {
+  const Buffer row = Buffer::copy_from(world_.get_random().generate_bytes(get_full_row_size(primary_->get_settings())));
+  const auto writer = require_value(run_task(primary_->create_file(std::string(kPath), {})));
+  writer->keep_draft_current([] {});
+  const auto write_row = [&](std::uint64_t index) {
+    const Status status = run_task(writer->write_data(index * row.size(), row));
+    world_.run_for(2s);
+    return status;
+  };
+  ASSERT_TRUE(is_ok(write_row(0)));
+  ASSERT_TRUE(is_ok(write_row(1)));
+  destroy_rows(cluster_.get_primary());
+  ASSERT_TRUE(is_ok(write_row(0)));
+  EXPECT_TRUE(has_error(run_task(writer->save_draft(pb::DRAFT_KIND_ACKNOWLEDGED)), ErrorCode::kDataLoss));
+  ASSERT_TRUE(is_ok(write_row(1)));
+  EXPECT_TRUE(is_ok(run_task(writer->close_file())));
+  const auto reader = require_value(run_task(primary_->open_file(std::string(kPath), RedirectPolicy::kRefuse)));
+  const Buffer stored = concatenate_buffers(require_value(run_task(reader->read_range(0, kMaxFileBytes))));
+  EXPECT_TRUE(stored.as_string_view() == concatenate_buffers({row, row}).as_string_view());
 }
 
 TEST_F(LostRowTest, MultipartCompletionFails) {

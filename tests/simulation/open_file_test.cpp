@@ -132,6 +132,52 @@ TEST_F(ScatteredOverwrites, AreDurableAfterOneSecond) {
   EXPECT_TRUE(has_contents("/b/p/d/.recovered/f", Buffer::copy_from(expected_)));
 }
 
+TEST_F(OpenFile, SyncedLineOfALogStoresFewBytes) {
+  std::string expected;
+  const std::unique_ptr<FileWriter> writer = create_saved_file("/b/p/d/log");
+  write_random_bytes(*writer, expected, 0, kRowBytes / 2);
+  for (int index = 0; index < 50; ++index) {
+    write_random_bytes(*writer, expected, expected.size(), 100);
+    const SavedDraft draft = require_value(run_task(writer->save_draft(pb::DRAFT_KIND_ACKNOWLEDGED)));
+    ASSERT_EQ(draft.checksum, compute_checksum(as_byte_span(expected)));
+  }
+  ASSERT_TRUE(is_ok(run_task(writer->close_file())));
+  EXPECT_TRUE(has_contents("/b/p/d/log", Buffer::copy_from(expected)));
+  const pb::Layout layout = get_layout("/b/p/d/log");
+  ASSERT_EQ(layout.segments_size(), 1);
+  EXPECT_EQ(layout.extents(0).length(), kRowBytes / 2 + 100);  // From the first save.
+  EXPECT_LT(3 * layout.extents().rbegin()->chunk_offset(), 2 * kRowBytes);
+}
+
+TEST_F(OpenFile, EverySyncIsDurableAmongRandomChangesAndEvictions) {
+  set_memory_budget(4 * kRowBytes);
+  Random& random = world_.get_random();
+  std::map<std::string, std::string> contents;
+  std::map<std::string, std::unique_ptr<FileWriter>> writers;
+  for (const std::string name : {"a", "b", "c", "d", "e", "f"}) writers[name] = create_saved_file("/b/p/d/" + name);
+  for (int step = 0; step < 400; ++step) {
+    const auto& [name, writer] = *std::next(writers.begin(), static_cast<int>(random.generate_below(writers.size())));
+    std::string& expected = contents[name];
+    const std::uint64_t choice = random.generate_below(20);
+    const std::size_t offset = choice < 15 ? expected.size() : random.generate_below(expected.size() + 1);
+    if (choice == 19) {
+      expected.resize(offset);
+      ASSERT_TRUE(is_ok(run_task(writer->truncate_file(offset))));
+    } else {
+      write_random_bytes(*writer, expected, offset, 1 + random.generate_below(choice == 0 ? kRowBytes : 9000));
+    }
+    if (step % 4 == 0) world_.run_for(std::chrono::milliseconds(random.generate_below(900)));
+    if (step % 3 == 0) continue;
+    const SavedDraft draft = require_value(run_task(writer->save_draft(pb::DRAFT_KIND_ACKNOWLEDGED)));
+    ASSERT_EQ(draft.checksum, compute_checksum(as_byte_span(expected)));
+    ASSERT_TRUE(has_contents(*client_->open_draft("/b/p/d/" + name, draft.draft_id), expected, 0, expected.size()));
+  }
+  for (const auto& [name, writer] : writers) {
+    ASSERT_TRUE(is_ok(run_task(writer->close_file())));
+    EXPECT_TRUE(has_contents("/b/p/d/" + name, Buffer::copy_from(contents[name])));
+  }
+}
+
 TEST_F(OpenFile, FinishIsRefusedWhileAFileHasAnAcknowledgedDraft) {
   const std::unique_ptr<FileWriter> writer = create_saved_file("/b/p/d/f");
   ASSERT_TRUE(is_ok(run_task(writer->append_data(generate_data(100)))));
