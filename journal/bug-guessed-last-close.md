@@ -8,6 +8,6 @@
 
 **Fix:** [only RELEASE publishes](last-close.md), requests wait for sealed drafts, and a create claims its name. The searches of descriptor tables, socket peers, io_uring tables and new processes are deleted.
 
-**Changed with it:** a killed child that only inherited its descriptor now always marks the file, which keeps its name, because its creator's `close` has succeeded. A child that has inherited only a mapping is no longer observed at all; the poll had missed some of them.
+**Changed with it:** a killed child that only inherited its descriptor now always marks the file, which keeps its name, because its creator's `close` has succeeded. The poll for [children with only an inherited mapping](bug-killed-child-with-inherited-mapping.md) was deleted too, and later restored.
 
 **Tests:** `tests/simulation/sealed_draft_test.cpp`, `tests/regressions/test_io_uring_writer_publishes_partial_file.py`, `test_io_uring_close_detection_errors.py`, `test_descriptor_sent_over_later_socket_publishes_partial_file.py` and `test_shared_file_is_published_with_zeros.py`.

@@ -1,6 +1,6 @@
 # A killed child with only an inherited mapping was not noticed
 
-This describes 0.6.0. [The exact last close](bug-guessed-last-close.md) has replaced that code.
+[The exact last close](bug-guessed-last-close.md) deleted this fix with the searches of `/proc`, so even a child that had written half of the file went unnoticed again. It is restored in `InheritedMappings`, and decides only the mark, never the time of a publication.
 
 **Found by:** a review of [an earlier fix](bug-killed-writer-passes-as-complete.md), by a model.
 
@@ -16,4 +16,4 @@ The exit of a child with dirty pages waits for their write-back. So before it re
 
 **Cost:** the poll, for each such file, and at each of its write-backs a look at the processes of the last 100 ms. A pool that is terminated with the mapping marks the file.
 
-**Tests:** `tests/regressions/test_killed_child_with_inherited_mapping_is_not_noticed.py` and `test_short_lived_child_with_inherited_mapping_is_not_noticed.py`. `test_child_killed_before_writing_its_mapping_is_not_noticed.py` is expected to fail.
+**Tests:** `tests/regressions/test_child_killed_before_writing_its_mapping_is_not_noticed.py`, whose first test is expected to fail unless a poll happens to meet the child.

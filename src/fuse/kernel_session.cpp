@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
 
@@ -111,6 +112,7 @@ Result<std::unique_ptr<KernelSession>> KernelSession::start(std::unique_ptr<File
   self->file_system_->get_page_invalidator().set_device_descriptor(descriptor);
   const std::optional<FileIdentity> root = read_file_identity(AT_FDCWD, mount_point.c_str());
   if (!root) return make_error(ErrorCode::kIoError, "cannot stat {}: {}", mount_point.string(), std::strerror(errno));
+  self->device_ = root->device;
   self->file_system_->set_device(root->device);
   self->backing_device_path_ = fmt::format("/sys/class/bdi/{}:{}", major(root->device), minor(root->device));
   self->backing_device_ = read_file_identity(AT_FDCWD, self->backing_device_path_.c_str());
@@ -145,18 +147,34 @@ KernelSession::~KernelSession() {
     }
     receiver.thread.join();
   }
-  if (file_system_->get_barrier().is_disconnected() && wait_for_superblock_end()) file_system_->record_unmount();
+  if (file_system_->get_barrier().is_disconnected() && !is_disconnection_forced_ && wait_for_superblock_end()) {
+    file_system_->record_unmount();
+  }
   file_system_.reset();
   if (session_ == nullptr) return;
   fuse_session_unmount(session_);
   fuse_session_destroy(session_);
 }
 
+bool KernelSession::has_backing_device() const {
+  const std::optional<FileIdentity> identity = read_file_identity(AT_FDCWD, backing_device_path_.c_str());
+  return identity ? backing_device_ && identity->inode_number == backing_device_->inode_number : errno != ENOENT;
+}
+
+// An ordinary unmount disconnects while it destroys the superblock, for which ustat() waits, and then fails with
+// EINVAL.
+void KernelSession::check_forced_disconnection() {
+#ifdef SYS_ustat
+  std::array<std::uint64_t, 8> usage{};
+  if (!has_backing_device() || syscall(SYS_ustat, device_, usage.data()) == 0 || errno != ENOTCONN) return;
+  if (!is_disconnection_forced_.exchange(true)) log_warning("the connection was aborted, so no open file is complete");
+#endif
+}
+
 bool KernelSession::wait_for_superblock_end() const {
   const Deadline deadline = get_monotonic_time() + kSuperblockTimeout;
   while (backing_device_ && get_monotonic_time() < deadline) {
-    const std::optional<FileIdentity> identity = read_file_identity(AT_FDCWD, backing_device_path_.c_str());
-    if (identity ? identity->inode_number != backing_device_->inode_number : errno == ENOENT) return true;
+    if (!has_backing_device()) return true;
     std::this_thread::sleep_for(1ms);
   }
   return false;
@@ -168,8 +186,8 @@ void KernelSession::receive_requests() {
     receiver.wait_for_request();
     const int error_number = dispatch_request(receiver);
     if (error_number == 0 || error_number == EINTR || error_number == EAGAIN || error_number == ENOENT) continue;
-    if (error_number != ENODEV) log_error("cannot read from /dev/fuse: {}", std::strerror(error_number));
-    return;
+    if (error_number == ENODEV) return check_forced_disconnection();
+    return log_error("cannot read from /dev/fuse: {}", std::strerror(error_number));
   }
   // The queue may have the RELEASE of a file whose close has returned.
   const Deadline deadline = get_monotonic_time() + kDrainTimeout;

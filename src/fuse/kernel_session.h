@@ -32,6 +32,9 @@ class KernelSession {
   void receive_requests();
   // Returns 0, or the error number of the read.
   int dispatch_request(RequestReceiver& receiver);
+  bool has_backing_device() const;
+  // At the disconnection. Records whether it precedes the end of the superblock, so that files may be open.
+  void check_forced_disconnection();
   // After a disconnection. False if that was an abort, which leaves files open.
   bool wait_for_superblock_end() const;
   void run_eviction(const std::stop_token& stop_token);
@@ -40,6 +43,8 @@ class KernelSession {
   std::unique_ptr<FileSystem> file_system_;
   fuse_session* session_ = nullptr;
   std::atomic<bool> is_stopping_ = false;
+  dev_t device_ = 0;
+  std::atomic<bool> is_disconnection_forced_ = false;
   // The mount's directory in sysfs, which exists for as long as its superblock.
   std::string backing_device_path_;
   std::optional<FileIdentity> backing_device_;

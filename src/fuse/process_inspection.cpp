@@ -13,6 +13,7 @@
 #include <array>
 #include <charconv>
 #include <climits>
+#include <filesystem>
 #include <string>
 #include <thread>
 #include <vector>
@@ -27,6 +28,9 @@ namespace {
 constexpr int kFlagsField = 9;
 constexpr int kExitCodeField = 52;
 constexpr std::int64_t kExitingFlag = 0x4;
+constexpr std::int64_t kForkedWithoutExecFlag = 0x40;
+// Above this number of new ids, reading /proc is faster than probing each.
+constexpr pid_t kMaxProbedIdCount = 8192;
 
 // The first version of struct pidfd_info, which the headers of Debian 12 lack.
 struct ProcessInformation {
@@ -107,10 +111,48 @@ std::optional<ThreadStatus> read_thread_status(pid_t thread_id) {
   if (!status) return std::nullopt;
   const std::int64_t program_size = get_status_value(*status, "\nVmExe:");
   return ThreadStatus{.process_id = static_cast<pid_t>(get_status_value(*status, "\nTgid:")),
+                      .parent_id = static_cast<pid_t>(get_status_value(*status, "\nPPid:")),
+                      .thread_count = get_status_value(*status, "\nThreads:"),
                       .sleep_count = get_status_value(*status, "\nvoluntary_ctxt_switches:"),
                       .has_memory = program_size >= 0,
+                      .is_zombie = status->find("\nState:\tZ") != std::string::npos,
                       .is_in_exec = program_size == 0,
                       .is_ring_worker = status->starts_with("Name:\tiou-")};
+}
+
+std::optional<Duration> read_cpu_time(pid_t thread_id) {
+  const std::int64_t time_ns =
+      parse_leading_integer(read_text(fmt::format("/proc/{}/schedstat", thread_id)).value_or(""));
+  return time_ns > 0 ? std::optional(Duration(time_ns)) : std::nullopt;
+}
+
+// The last field of this file needs no kernel option, unlike ns_last_pid.
+pid_t read_last_process_id() {
+  const std::string text = read_text("/proc/loadavg").value_or("");
+  return static_cast<pid_t>(parse_leading_integer(std::string_view(text).substr(text.rfind(' ') + 1)));
+}
+
+std::vector<pid_t> list_new_processes(pid_t previous_last_id, pid_t last_id) {
+  std::vector<pid_t> ids;
+  if (previous_last_id > 0 && last_id >= previous_last_id && last_id - previous_last_id <= kMaxProbedIdCount) {
+    for (pid_t id = previous_last_id + 1; id <= last_id; ++id) {
+      // Signal 0 is not sent. The call fails with ESRCH for an unused id and for any thread but a process's first.
+      if (syscall(SYS_tgkill, id, id, 0) == 0 || errno != ESRCH) ids.push_back(id);
+    }
+    return ids;
+  }
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
+    const std::int64_t id = parse_leading_integer(entry->path().filename().native());
+    if (id > 0) ids.push_back(static_cast<pid_t>(id));
+  }
+  return ids;
+}
+
+bool is_killed_before_exec(pid_t process_id) {
+  const std::optional<std::string> stat = read_text(fmt::format("/proc/{}/stat", process_id));
+  return stat && (get_stat_field(*stat, kFlagsField) & kForkedWithoutExecFlag) != 0 &&
+         read_exit_state(process_id) == ExitState::kKilled;
 }
 
 ExitState read_exit_state(pid_t thread_id) {

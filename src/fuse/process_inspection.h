@@ -7,29 +7,45 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/units.h"
 
-// Reads the state of the senders of requests from /proc. Only read_thread_status() never blocks: the other functions
-// wait while the inspected process is in execve().
+// Reads the state of the senders of requests from /proc. The functions up to list_new_processes() never block: the
+// others wait while the inspected process is in execve().
 namespace paldera::mount {
 
 struct ThreadStatus {
   pid_t process_id = 0;
+  pid_t parent_id = 0;
+  std::int64_t thread_count = 0;
   std::int64_t sleep_count = 0;  // Its voluntary context switches.
   bool has_memory = false;       // False once it is exiting.
-  bool is_in_exec = false;       // It has a new address space without a program yet.
-  bool is_ring_worker = false;   // It runs the requests of an io_uring.
+  bool is_zombie = false;
+  bool is_in_exec = false;      // It has a new address space without a program yet.
+  bool is_ring_worker = false;  // It runs the requests of an io_uring.
 };
 
 // Unset if the thread does not exist.
 std::optional<ThreadStatus> read_thread_status(pid_t thread_id);
 
+// The time for which the thread has run. Unset if it does not exist, or the kernel does not account it.
+std::optional<Duration> read_cpu_time(pid_t thread_id);
+
+// The id that the kernel has allocated last in this PID namespace, or -1.
+pid_t read_last_process_id();
+// The processes that were created between two results of that function, by ascending id. Further ones if the ids have
+// wrapped around.
+std::vector<pid_t> list_new_processes(pid_t previous_last_id, pid_t last_id);
+
 enum class ExitState { kRunning, kExited, kKilled, kUnknown };
 
 // kUnknown if the thread no longer exists, or is exiting and may not be inspected.
 ExitState read_exit_state(pid_t thread_id);
+
+// Whether a signal is ending a process that has started no program since its fork.
+bool is_killed_before_exec(pid_t process_id);
 
 struct SystemCall {
   std::int64_t number = -1;

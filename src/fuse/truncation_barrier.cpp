@@ -2,28 +2,26 @@
 // short READ with zeros and returns them, so reads wait for that thread.
 
 #include "fuse/file_system.h"
+#include "fuse/thread_progress.h"
 
 namespace paldera::mount {
 namespace {
 
 constexpr Duration kPollInterval = 1ms;
-// For a thread that goes on computing.
-constexpr Duration kResumptionTimeout = 1s;
 
-std::optional<std::int64_t> read_sleep_count(pid_t thread_id) {
+ThreadProgress read_thread_progress(pid_t thread_id) {
   const std::optional<ThreadStatus> status = read_thread_status(thread_id);
-  return status ? std::optional(status->sleep_count) : std::nullopt;
+  return {get_monotonic_time(), status ? std::optional(status->sleep_count) : std::nullopt, read_cpu_time(thread_id)};
 }
 
 }  // namespace
 
 // The thread sleeps next after it has set the size, at the latest on the locked page of a waiting read.
 void FileSystem::reply_to_truncation(Worker& worker, NodeId id, pid_t thread_id, const std::function<void()>& reply) {
-  const std::optional<std::int64_t> sleep_count = read_sleep_count(thread_id);
+  const ThreadProgress before = read_thread_progress(thread_id);
   reply();
   worker.post_task([=, this, &clock = worker.get_clock()]() -> Task<void> {
-    const Deadline deadline = clock.get_deadline(kResumptionTimeout);
-    while (sleep_count && read_sleep_count(thread_id) == sleep_count && clock.get_time() < deadline) {
+    while (!has_applied_reply(before, read_thread_progress(thread_id))) {
       co_await clock.sleep_for(kPollInterval);
     }
     nodes_.end_truncation(id);

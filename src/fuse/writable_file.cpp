@@ -19,6 +19,7 @@ constexpr Duration kExitCodeTimeout = 1s;
 // A process that gets a lock from a FLUSH can run before the closer has queued its RELEASE. This bounds that time.
 constexpr Duration kUnlockingCloseTimeout = 500ms;
 constexpr Duration kReleasePollInterval = 1ms;
+constexpr Duration kMappingPollInterval = 50ms;
 // A close that has no RELEASE after this many ticks was not the last. Unlike a deadline, they stop with the process.
 constexpr int kReleaseTickCount = 10;
 constexpr Duration kReleaseTickInterval = 100ms;
@@ -92,7 +93,7 @@ std::optional<WriteHandle> WritableFile::add_handle(pid_t thread_id, int open_fl
   if (shared_.is_closing) return std::nullopt;
   ++shared_.handle_count;
   const bool can_map = (open_flags & O_ACCMODE) == O_RDWR;
-  shared_.may_be_mapped |= can_map;
+  if (can_map && !std::exchange(shared_.may_be_mapped, true)) shared_.last_id_before_mapping = read_last_process_id();
   const pid_t process_id = add_writer(thread_id);
   shared_.history.record_open(process_id);
   return WriteHandle{.opener_id = process_id, .can_map = can_map};
@@ -232,6 +233,9 @@ void WritableFile::write_data(Request request, WriteHandle& handle, pid_t thread
   } else {
     const pid_t creator_id = shared_.history.get_creator_id().value_or(0);
     shared_.history.record_write_back(shared_.watched_processes.contains(creator_id) && has_process_ended(creator_id));
+    const auto child_id =
+        shared_.inherited_mappings ? shared_.inherited_mappings->find_exiting_descendant() : std::nullopt;
+    if (child_id) shared_.history.record_kill({.process_id = *child_id, .can_map = true});
   }
   handle.is_written_by_opener |= process_id == handle.opener_id;
   ++shared_.pending_write_count;
@@ -409,6 +413,7 @@ Task<void> WritableFile::inspect_closer(Closer closer) {
   lock.lock();
   if (inspection.has_mapping) {
     watch_process(process_id).mapping_serial = ++shared_.last_mapping_serial;
+    watch_descendants(process_id);
   } else if (inspection.state == ExitState::kUnknown && closer.is_writer) {
     watch_process(process_id).exited_holder = closer.holder;
   } else {
@@ -416,6 +421,39 @@ Task<void> WritableFile::inspect_closer(Closer closer) {
   }
   if (inspection.state == ExitState::kKilled) shared_.history.record_kill(closer.holder);
   if (inspection.has_failed || exhaustion.has_failure()) shared_.history.record_failed_inspection();
+}
+
+void WritableFile::watch_descendants(pid_t process_id) {
+  if (!is_open()) return;
+  if (!shared_.inherited_mappings) {
+    shared_.inherited_mappings = std::make_shared<InheritedMappings>(identity_, shared_.last_id_before_mapping);
+    polling_tasks_.spawn_task([this]() -> Task<void> {
+      while (true) {
+        co_await check_inherited_mappings();
+        co_await worker_.get_clock().sleep_for(kMappingPollInterval);
+      }
+    });
+  }
+  shared_.inherited_mappings->add_mapper(process_id);
+}
+
+Task<void> WritableFile::check_inherited_mappings() {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<InheritedMappings> mappings = shared_.inherited_mappings;
+  lock.unlock();
+  if (!mappings) co_return;
+  const auto poll_descendants = [mappings]() -> Result<std::optional<pid_t>> {
+    const ExhaustionCheck exhaustion;
+    const std::optional<pid_t> killed_id = mappings->poll_descendants();
+    if (exhaustion.has_failure()) return Error{ErrorCode::kLimitExceeded, "the mount has no free descriptor"};
+    return killed_id;
+  };
+  Clock& clock = worker_.get_clock();
+  const Result<std::optional<pid_t>> killed_id = co_await run_with_deadline(
+      clock, clock.get_deadline(kInspectionTimeout), worker_.get_loop().run_blocking(poll_descendants));
+  lock.lock();
+  if (killed_id.has_error(ErrorCode::kLimitExceeded)) shared_.history.record_failed_inspection();
+  if (killed_id.is_ok() && *killed_id) shared_.history.record_kill({.process_id = **killed_id, .can_map = true});
 }
 
 void WritableFile::restart_release_timer() {
@@ -484,6 +522,7 @@ Task<void> WritableFile::check_watched_processes() {
 }
 
 Task<Status> WritableFile::close_file() {
+  co_await check_inherited_mappings();
   co_await check_watched_processes();
   const WriterVerdict verdict = get_verdict();
   if (verdict.outcome != WriterOutcome::kComplete) {

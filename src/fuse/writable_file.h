@@ -4,6 +4,7 @@
 
 #include "base/semaphore.h"
 #include "fuse/direct_write_guard.h"
+#include "fuse/inherited_mappings.h"
 #include "fuse/node_table.h"
 #include "fuse/process_inspection.h"
 #include "fuse/request.h"
@@ -146,8 +147,10 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   };
   // Shared with the threads that receive requests.
   struct SharedState {
-    std::map<pid_t, bool> writers;  // By process id: whether it has sent a FLUSH.
-    bool may_be_mapped = false;     // It was opened for reading and writing.
+    std::map<pid_t, bool> writers;                          // By process id: whether it has sent a FLUSH.
+    bool may_be_mapped = false;                             // It was opened for reading and writing.
+    pid_t last_id_before_mapping = 0;                       // See read_last_process_id().
+    std::shared_ptr<InheritedMappings> inherited_mappings;  // Set once a mapping has outlasted a descriptor.
     WriterHistory history;
     std::map<pid_t, WatchedProcess> watched_processes;
     std::uint64_t last_mapping_serial = 0;
@@ -189,6 +192,9 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   Task<void> inspect_closer(Closer closer);
   // Ends the watches of running processes that no longer have the file mapped.
   Task<void> end_unneeded_watches();
+  // Requires mutex_. The process has the file mapped after a close.
+  void watch_descendants(pid_t process_id);
+  Task<void> check_inherited_mappings();
   // See DraftSeal::is_file_open.
   Task<bool> has_handle_after_barrier();
   Task<void> wait_for_publications(std::uint64_t last_serial);

@@ -29,7 +29,7 @@ os.close(descriptor)
 """
 # Python's mmap module would keep a duplicate of the descriptor.
 MAPPER_PROGRAM = """
-import ctypes, os, signal, sys
+import ctypes, os, signal, sys, time
 libc, size = ctypes.CDLL(None), ctypes.c_size_t(8192)
 libc.mmap.restype = ctypes.c_void_p
 descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
@@ -39,6 +39,7 @@ os.close(descriptor)
 if os.fork() == 0:
     if sys.argv[3] == "True":
         ctypes.memmove(address, b"first half", 10)
+    time.sleep(float(sys.argv[4]))
     if sys.argv[2] == "True":
         os.kill(os.getpid(), signal.SIGKILL)
     os._exit(0)
@@ -47,9 +48,9 @@ libc.munmap(ctypes.c_void_p(address), size)
 """
 
 
-def write_with_inherited_mapping(path, is_child_killed, is_written):
+def write_with_inherited_mapping(path, is_child_killed, is_written, child_lifetime_s=0):
     """Let a child write through a mapping, without a descriptor. Return whether the file is marked incomplete."""
-    command = [sys.executable, "-c", MAPPER_PROGRAM, path, str(is_child_killed), str(is_written)]
+    command = [sys.executable, "-c", MAPPER_PROGRAM, path, str(is_child_killed), str(is_written), str(child_lifetime_s)]
     subprocess.run(command, check=True, timeout=60)
     wait_until(lambda: os.getxattr(path, "user.paldera.open") == b"false", "the file is published")
     return os.getxattr(path, "user.paldera.incomplete") == b"true"

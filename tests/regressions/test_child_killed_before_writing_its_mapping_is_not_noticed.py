@@ -1,4 +1,4 @@
-"""A child with only an inherited mapping is killed. It sends no request, so the file passes as complete.
+"""A child with only an inherited mapping is killed. It sends no request of its own, so the file passes as complete.
 
 With --control the child exits normally, and the file must be complete.
 """
@@ -6,21 +6,29 @@ With --control the child exits normally, and the file must be complete.
 from guard_scenarios import open_cluster
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS, write_with_inherited_mapping
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, intermittent_known_issue, require_promise
+
+# Many times the mount's poll interval, for a loaded machine.
+CHILD_LIFETIME_S = 5
 
 
-def check_killed_child_marks_file(is_written):
+def check_killed_child_marks_file(is_written, child_lifetime_s=0):
     with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
-        is_marked = write_with_inherited_mapping(mount.create_dataset() / "frame", not IS_CONTROL, is_written)
+        is_marked = write_with_inherited_mapping(
+            mount.create_dataset() / "frame", not IS_CONTROL, is_written, child_lifetime_s
+        )
         require_promise(is_marked != IS_CONTROL, f"incomplete={not IS_CONTROL}", is_marked)
 
 
-@known_issue
+@intermittent_known_issue
 def test_child_killed_before_writing_its_mapping_is_not_noticed():
     check_killed_child_marks_file(is_written=False)
 
 
-@known_issue
+def test_lasting_child_killed_before_writing_its_mapping_is_not_noticed():
+    check_killed_child_marks_file(is_written=False, child_lifetime_s=CHILD_LIFETIME_S)
+
+
 def test_child_killed_after_writing_half_of_its_mapping_is_not_noticed():
     check_killed_child_marks_file(is_written=True)
 
