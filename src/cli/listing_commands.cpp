@@ -212,18 +212,30 @@ Task<Status> run_ls(Session& session, const ListingOptions& options) {
   CO_ASSIGN_OR_RETURN(const std::optional<pb::DatasetState> state, co_await states.read_state(root));
   if (state == pb::DATASET_STATE_ABORTED) print_aborted_notice(states.get_dataset_path(root));
   if (root.type() != pb::ENTRY_TYPE_DIRECTORY) co_return co_await print_entry(session, states, std::move(root));
-  if (state == pb::DATASET_STATE_OPEN &&
-      get_path_depth(root.path()) == get_dataset_depth(client.get_settings(), root.path())) {
-    CO_RETURN_IF_ERROR(co_await check_not_staged_elsewhere(session, root.path()));
-  }
+  const auto check_not_staged_root = [&](pb::Entry entry) -> Task<Status> {
+    const bool is_dataset_root = entry.type() == pb::ENTRY_TYPE_DIRECTORY &&
+                                 get_path_depth(entry.path()) == get_dataset_depth(client.get_settings(), entry.path());
+    if (!is_dataset_root) co_return Status{};
+    CO_ASSIGN_OR_RETURN(const std::optional<pb::DatasetState> dataset_state, co_await states.read_state(entry));
+    if (dataset_state != pb::DATASET_STATE_OPEN) co_return Status{};
+    co_return co_await check_not_staged_elsewhere(session, entry.path());
+  };
+  CO_RETURN_IF_ERROR(co_await check_not_staged_root(root));
   if (options.is_recursive) {
     const auto report_omission = [&](std::string path) -> Task<Status> {
       session.report_status(make_omission_error(path));
       co_return Status{};
     };
-    co_return co_await client.walk_tree(
-        options.path, [&](pb::Entry entry) { return print_entry(session, states, std::move(entry)); }, true,
-        report_omission);
+    bool is_primary_unreachable = false;
+    const auto visit_entry = [&](pb::Entry entry) -> Task<Status> {
+      CO_RETURN_IF_ERROR(co_await print_entry(session, states, entry));
+      // Without the primary, every open dataset is listed as far as this site has it.
+      const Status status = is_primary_unreachable ? Status{} : co_await check_not_staged_root(std::move(entry));
+      is_primary_unreachable |= status.has_error(ErrorCode::kPrimaryUnreachable);
+      if (status.has_error(ErrorCode::kNotReplicated)) session.report_status(status);
+      co_return Status{};
+    };
+    co_return co_await client.walk_tree(options.path, visit_entry, true, report_omission);
   }
   for (ListRequest request{.path = options.path, .computes_directory_safety = true};;) {
     CO_ASSIGN_OR_RETURN(const pb::ListDirectory::Response page, co_await client.list_directory(request));

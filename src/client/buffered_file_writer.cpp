@@ -59,8 +59,8 @@ Task<Status> BufferedFileWriter::write_row(std::uint64_t row_index, std::size_t 
   row->buffer.write_data(offset, data);
   context_.dirty_bytes += row->buffer.get_memory_bytes();
   row->fragments.record_write({offset, offset + data.size()});
-  row->is_synced = false;
   schedule_save(row->save_time);
+  row->is_synced = false;
   row->written_bytes += data.size();
   row->is_overwritten = !replaces_row && (row->is_overwritten || offset != old_length);
   size_ = std::max(size_, row_index * context_.row_bytes + offset + data.size());

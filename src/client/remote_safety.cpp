@@ -129,6 +129,8 @@ Task<Result<pb::Entry>> RemoteSafety::wait_for_entry(std::string path, Deadline 
   while (true) {
     Result<pb::Entry> entry = co_await run_query(client_.look_up_entry(path), path, deadline);
     if (!entry.has_error(ErrorCode::kNotReplicated)) co_return entry;
+    const Error staging_error = make_staging_error(get_entry_dataset(client_.get_settings(), path));
+    if (entry.get_error().message.ends_with(staging_error.message)) co_return entry;
     if (clock.get_time() >= deadline) co_return make_wait_timeout(path);
     co_await clock.sleep_for(4 * kPollInterval);
   }

@@ -10,10 +10,13 @@ namespace {
 
 // Offsets 0 and 1 are "." and "..". The unpublished files follow, and then the entries of the site.
 constexpr std::uint64_t kDotEntryCount = 2;
+// The bits above this many are the id of the listing. See RecentListings.
+constexpr int kIndexBitCount = 32;
 constexpr Duration kOpenCheckTimeout = 5s;
 
 struct DirectoryHandle {
   DirectoryStream stream;
+  std::uint32_t listing_id = 0;  // 0 unless the mount is exportable.
   std::uint64_t removal_count = 0;  // Of the directory when the listing began.
   TimePoint begin_time;
   // Sorted by name. They are collected first, so that a file which is published meanwhile cannot be missed.
@@ -37,12 +40,23 @@ DirectoryHandle begin_listing(const NodeTable& nodes, const NodeState& directory
   return handle;
 }
 
+// Returns whether `handle` has the listing of `offset` afterwards. A read-only mount has no unpublished files.
+bool resume_listing(RecentListings& listings, std::uint64_t inode_number, std::uint64_t offset, DirectoryHandle& handle) {
+  const auto listing_id = static_cast<std::uint32_t>(offset >> kIndexBitCount);
+  if (listing_id != 0 && listing_id == handle.listing_id) return true;
+  std::optional<DirectoryStream> stream = listings.find_listing(listing_id, inode_number);
+  const std::uint64_t index = offset - (std::uint64_t{listing_id} << kIndexBitCount);
+  if (!stream || !stream->can_resume_at(std::max(index, kDotEntryCount) - kDotEntryCount)) return false;
+  handle = {.stream = *std::move(stream), .listing_id = listing_id};
+  return true;
+}
+
 DirectoryHandle& get_handle(const fuse_file_info& info) { return *reinterpret_cast<DirectoryHandle*>(info.fh); }
 
 class DirectoryReply {
  public:
-  DirectoryReply(Request request, std::size_t capacity, bool includes_attributes)
-      : request_(request), buffer_(capacity), includes_attributes_(includes_attributes) {}
+  DirectoryReply(Request request, std::size_t capacity, bool includes_attributes, std::uint64_t base_offset)
+      : request_(request), buffer_(capacity), includes_attributes_(includes_attributes), base_offset_(base_offset) {}
 
   bool has_room(const std::string& name) const {
     return size_ + encode_entry(nullptr, 0, name, {}, 0) <= buffer_.size();
@@ -57,7 +71,7 @@ class DirectoryReply {
  private:
   std::size_t encode_entry(char* target, std::size_t capacity, const std::string& name, const fuse_entry_param& entry,
                            std::uint64_t next_offset) const {
-    const auto offset = static_cast<off_t>(next_offset);
+    const auto offset = static_cast<off_t>(base_offset_ + next_offset);
     return includes_attributes_
                ? fuse_add_direntry_plus(request_.get_handle(), target, capacity, name.c_str(), &entry, offset)
                : fuse_add_direntry(request_.get_handle(), target, capacity, name.c_str(), &entry.attr, offset);
@@ -67,6 +81,7 @@ class DirectoryReply {
   std::vector<char> buffer_;
   std::size_t size_ = 0;
   bool includes_attributes_;
+  std::uint64_t base_offset_;
 };
 
 }  // namespace
@@ -99,7 +114,13 @@ void FileSystem::read_directory(Request request, NodeId id, const fuse_file_info
       const Result<std::shared_ptr<MoveSource>> source = movers_.find_source(request.get_caller().pid, node.path);
       if (!source.is_ok()) co_return request.reply_status(source.get_error(), node.path);
       handle = begin_listing(nodes_, node, *source);
+      if (is_exportable_) handle.listing_id = recent_listings_.allocate_listing_id();
+    } else if (is_exportable_ &&
+               !resume_listing(recent_listings_, node.attributes.inode_number, offset, handle)) {
+      co_return request.refuse_operation(ESTALE, node.path, fmt::format("offset {} is in no recent listing", offset));
     }
+    const std::uint64_t base_offset = std::uint64_t{handle.listing_id} << kIndexBitCount;
+    if (offset != 0) offset -= base_offset;
     const std::uint64_t site_offset = kDotEntryCount + handle.unpublished_files.size();
     const std::uint64_t first_index = std::max(offset, site_offset) - site_offset;
     Status status = co_await handle.stream.seek_entry(worker.get_client(), node, first_index);
@@ -113,9 +134,11 @@ void FileSystem::read_directory(Request request, NodeId id, const fuse_file_info
     if (is_stale_path(status)) co_return request.refuse_operation(ESTALE, node.path, status.get_error().message);
     if (!status.is_ok()) co_return request.reply_status(status, node.path);
 
+    if (is_exportable_) recent_listings_.store_listing(handle.listing_id, node.attributes.inode_number, handle.stream);
+
     // The attributes are as old as the listing.
     const Duration lifetime = handle.begin_time + kAttributeLifetime - get_monotonic_time();
-    DirectoryReply reply(request, size, includes_attributes);
+    DirectoryReply reply(request, size, includes_attributes, base_offset);
     for (; offset < kDotEntryCount; ++offset) {
       reply.add_entry(offset == 0 ? "." : "..", {.attr = to_file_status(node.attributes)}, offset + 1);
     }
@@ -144,7 +167,7 @@ void FileSystem::read_directory(Request request, NodeId id, const fuse_file_info
     }
     // An empty reply would end the listing.
     if (reply.is_empty() && offset > site_offset + first_index)
-      co_return read_directory(request, id, info, offset, size, includes_attributes);
+      co_return read_directory(request, id, info, base_offset + offset, size, includes_attributes);
     reply.send_reply();
   });
 }

@@ -16,6 +16,7 @@ Task<Status> DirectoryStream::seek_entry(Client& client, NodeState directory, st
     if (!has_snapshot_) CO_RETURN_IF_ERROR(co_await check_directory(client, directory));
     first_index_ += page_.entries_size();
     page_ = std::move(page);
+    page_start_after_ = next_request_.start_after;
     has_more_ = page_.has_more();
     if (!page_.entries().empty()) {
       has_snapshot_ = !page_.entries(0).has_staged();
@@ -24,6 +25,16 @@ Task<Status> DirectoryStream::seek_entry(Client& client, NodeState directory, st
     }
   }
   co_return Status{};
+}
+
+DirectoryStream DirectoryStream::make_checkpoint() const {
+  if (!has_snapshot_) return *this;
+  DirectoryStream checkpoint;
+  checkpoint.next_request_ = next_request_;
+  checkpoint.next_request_.start_after = page_start_after_;
+  checkpoint.first_index_ = first_index_;
+  checkpoint.has_snapshot_ = true;
+  return checkpoint;
 }
 
 const pb::Entry* DirectoryStream::find_entry(std::uint64_t index) const {

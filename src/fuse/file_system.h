@@ -11,6 +11,7 @@
 #include "fuse/mover_table.h"
 #include "fuse/page_invalidator.h"
 #include "fuse/path_locks.h"
+#include "fuse/recent_listings.h"
 #include "fuse/repeated_opens.h"
 #include "io/monotonic_time.h"
 
@@ -307,6 +308,7 @@ class FileSystem {
   LeafLookups leaf_lookups_;
   FailedRenames failed_renames_;
   MoverTable movers_;
+  RecentListings recent_listings_;
 
   std::mutex mutex_;
   std::array<FreeName, 1024> free_names_;  // By the hash of the path.

@@ -13,6 +13,7 @@
 #include <array>
 #include <charconv>
 #include <climits>
+#include <csignal>
 #include <filesystem>
 #include <string>
 #include <thread>
@@ -29,6 +30,7 @@ constexpr int kFlagsField = 9;
 constexpr int kExitCodeField = 52;
 constexpr std::int64_t kExitingFlag = 0x4;
 constexpr std::int64_t kForkedWithoutExecFlag = 0x40;
+constexpr std::int64_t kSignaledFlag = 0x400;
 // Above this number of new ids, reading /proc is faster than probing each.
 constexpr pid_t kMaxProbedIdCount = 8192;
 
@@ -73,6 +75,14 @@ std::int64_t parse_leading_integer(std::string_view text) {
 std::int64_t get_status_value(std::string_view status, std::string_view label) {
   const std::size_t position = status.find(label);
   return position == std::string_view::npos ? -1 : parse_leading_integer(status.substr(position + label.size()));
+}
+
+// Bit 0 is signal 1.
+std::uint64_t get_signal_mask(std::string_view status, std::string_view label) {
+  const std::size_t position = status.find(label);
+  std::uint64_t mask = 0;
+  if (position != std::string_view::npos) std::from_chars(status.begin() + position + label.size(), status.end(), mask, 16);
+  return mask;
 }
 
 // The second field, the command name, may contain spaces and parentheses.
@@ -164,6 +174,21 @@ ExitState read_exit_state(pid_t thread_id) {
   const std::string link_path = fmt::format("/proc/{}/ns/user", thread_id);
   if (readlink(link_path.c_str(), target.data(), target.size()) < 0 && errno == EACCES) return ExitState::kUnknown;
   return classify_exit_code(static_cast<int>(get_stat_field(*stat, kExitCodeField)));
+}
+
+// Anybody may read these fields. The kernel flags a thread that a signal ends, but also those that exit() ends in their
+// process. It leaves a fatal signal for the whole process pending, and queues none once the exit has begun.
+ExitState read_closer_exit_state(pid_t thread_id) {
+  const ExitState state = read_exit_state(thread_id);
+  if (state != ExitState::kUnknown) return state;
+  const std::optional<std::string> stat = read_text(fmt::format("/proc/{}/stat", thread_id));
+  const std::optional<std::string> status = read_text(fmt::format("/proc/{}/status", thread_id));
+  if (!stat || !status) return ExitState::kUnknown;
+  if ((get_stat_field(*stat, kFlagsField) & kSignaledFlag) == 0) return ExitState::kExited;
+  std::uint64_t fatal_mask = 0;
+  for (const int number : {SIGHUP, SIGINT, SIGKILL, SIGTERM}) fatal_mask |= std::uint64_t{1} << (number - 1);
+  for (const char* label : {"\nSigBlk:\t", "\nSigIgn:\t", "\nSigCgt:\t"}) fatal_mask &= ~get_signal_mask(*status, label);
+  return (get_signal_mask(*status, "\nShdPnd:\t") & fatal_mask) != 0 ? ExitState::kKilled : ExitState::kUnknown;
 }
 
 // The file has "running", or "NUMBER 0xARGUMENT 0xARGUMENT ...".

@@ -358,7 +358,12 @@ Task<Status> WritableFile::handle_flush(Closer closer, std::uint64_t preceding_p
   const bool is_interrupted = verdict.outcome == WriterOutcome::kInterrupted;
   // A child that only drops an inherited descriptor causes no commit unless the file has changed.
   if (!closer.may_be_last && !has_content()) co_return Status{};
-  if (!closer.may_be_last || (!closer.is_writer && is_sealed())) co_return co_await save_changes();
+  if (!closer.may_be_last) co_return co_await save_changes();
+  if (!closer.is_writer && is_sealed()) {
+    CO_RETURN_IF_ERROR(co_await save_changes());
+    restart_release_timer();
+    co_return Status{};
+  }
   const auto is_file_open = [file = weak_from_this()]() -> Task<bool> {
     const std::shared_ptr<WritableFile> self = file.lock();
     if (!self) co_return false;
@@ -399,7 +404,7 @@ Task<void> WritableFile::inspect_closer(Closer closer) {
   if (is_exiting || may_have_mapping) {
     const auto inspect = [is_exiting, thread_id = closer.thread_id, file = identity_]() -> Result<Inspection> {
       const ExhaustionCheck exhaustion;
-      return Inspection{.state = is_exiting ? read_exit_state(thread_id) : ExitState::kRunning,
+      return Inspection{.state = is_exiting ? read_closer_exit_state(thread_id) : ExitState::kRunning,
                         .has_mapping = !is_exiting && find_shared_mapping(thread_id, file) != Reference::kAbsent,
                         .has_failed = exhaustion.has_failure()};
     };

@@ -201,7 +201,7 @@ def test_server_and_disk_failures_are_invisible_to_an_open_file(single_site_clus
             servers[2].send_signal(signal.SIGCONT)
 
 
-def unmount_after_close(cluster):
+def unmount_after_close(cluster, is_closed_by_child):
     """Stop the mount from the end of a close until the unmount has dropped its RELEASE.
 
     Return whether the file is marked incomplete, and the seconds from the start of the close to the stop.
@@ -213,8 +213,13 @@ def unmount_after_close(cluster):
         libc = ctypes.CDLL(None)
         libc.mmap.restype = ctypes.c_void_p
         address = libc.mmap(None, ctypes.c_size_t(5), mmap.PROT_READ, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+        child = subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[descriptor]) if is_closed_by_child else None
         close_time = time.monotonic()
         os.close(descriptor)
+        if child:
+            time.sleep(1.5)  # Until the mount no longer expects a RELEASE after that close.
+            close_time = time.monotonic()
+            child.communicate(timeout=60)
         mount.process.send_signal(signal.SIGSTOP)
         try:
             os.waitid(os.P_PID, mount.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
@@ -230,11 +235,12 @@ def unmount_after_close(cluster):
 
 @requires_root
 @pytest.mark.skipif(not os.path.isdir("/sys/class/bdi"), reason="the mount cannot see the end of its superblock")
-def test_unmount_right_after_a_close_leaves_a_complete_file(shared_cluster):
+@pytest.mark.parametrize("is_closed_by_child", [False, True])
+def test_unmount_right_after_a_close_leaves_a_complete_file(shared_cluster, is_closed_by_child):
     """A mount that runs for 1 s without the RELEASE rightly marks the file, so only such an attempt is repeated."""
 
     def is_file_complete():
-        is_marked, stop_delay_s = unmount_after_close(shared_cluster)
+        is_marked, stop_delay_s = unmount_after_close(shared_cluster, is_closed_by_child)
         assert not is_marked or stop_delay_s > MAX_STOP_DELAY_S
         return not is_marked
 
