@@ -13,6 +13,8 @@
 #include <array>
 #include <charconv>
 #include <climits>
+#include <csignal>
+#include <filesystem>
 #include <string>
 #include <thread>
 #include <vector>
@@ -27,6 +29,10 @@ namespace {
 constexpr int kFlagsField = 9;
 constexpr int kExitCodeField = 52;
 constexpr std::int64_t kExitingFlag = 0x4;
+constexpr std::int64_t kForkedWithoutExecFlag = 0x40;
+constexpr std::int64_t kSignaledFlag = 0x400;
+// Above this number of new ids, reading /proc is faster than probing each.
+constexpr pid_t kMaxProbedIdCount = 8192;
 
 // The first version of struct pidfd_info, which the headers of Debian 12 lack.
 struct ProcessInformation {
@@ -71,6 +77,14 @@ std::int64_t get_status_value(std::string_view status, std::string_view label) {
   return position == std::string_view::npos ? -1 : parse_leading_integer(status.substr(position + label.size()));
 }
 
+// Bit 0 is signal 1.
+std::uint64_t get_signal_mask(std::string_view status, std::string_view label) {
+  const std::size_t position = status.find(label);
+  std::uint64_t mask = 0;
+  if (position != std::string_view::npos) std::from_chars(status.begin() + position + label.size(), status.end(), mask, 16);
+  return mask;
+}
+
 // The second field, the command name, may contain spaces and parentheses.
 std::int64_t get_stat_field(std::string_view stat, int field_number) {
   std::size_t position = stat.rfind(')');
@@ -107,10 +121,48 @@ std::optional<ThreadStatus> read_thread_status(pid_t thread_id) {
   if (!status) return std::nullopt;
   const std::int64_t program_size = get_status_value(*status, "\nVmExe:");
   return ThreadStatus{.process_id = static_cast<pid_t>(get_status_value(*status, "\nTgid:")),
+                      .parent_id = static_cast<pid_t>(get_status_value(*status, "\nPPid:")),
+                      .thread_count = get_status_value(*status, "\nThreads:"),
                       .sleep_count = get_status_value(*status, "\nvoluntary_ctxt_switches:"),
                       .has_memory = program_size >= 0,
+                      .is_zombie = status->find("\nState:\tZ") != std::string::npos,
                       .is_in_exec = program_size == 0,
                       .is_ring_worker = status->starts_with("Name:\tiou-")};
+}
+
+std::optional<Duration> read_cpu_time(pid_t thread_id) {
+  const std::int64_t time_ns =
+      parse_leading_integer(read_text(fmt::format("/proc/{}/schedstat", thread_id)).value_or(""));
+  return time_ns > 0 ? std::optional(Duration(time_ns)) : std::nullopt;
+}
+
+// The last field of this file needs no kernel option, unlike ns_last_pid.
+pid_t read_last_process_id() {
+  const std::string text = read_text("/proc/loadavg").value_or("");
+  return static_cast<pid_t>(parse_leading_integer(std::string_view(text).substr(text.rfind(' ') + 1)));
+}
+
+std::vector<pid_t> list_new_processes(pid_t previous_last_id, pid_t last_id) {
+  std::vector<pid_t> ids;
+  if (previous_last_id > 0 && last_id >= previous_last_id && last_id - previous_last_id <= kMaxProbedIdCount) {
+    for (pid_t id = previous_last_id + 1; id <= last_id; ++id) {
+      // Signal 0 is not sent. The call fails with ESRCH for an unused id and for any thread but a process's first.
+      if (syscall(SYS_tgkill, id, id, 0) == 0 || errno != ESRCH) ids.push_back(id);
+    }
+    return ids;
+  }
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
+    const std::int64_t id = parse_leading_integer(entry->path().filename().native());
+    if (id > 0) ids.push_back(static_cast<pid_t>(id));
+  }
+  return ids;
+}
+
+bool is_killed_before_exec(pid_t process_id) {
+  const std::optional<std::string> stat = read_text(fmt::format("/proc/{}/stat", process_id));
+  return stat && (get_stat_field(*stat, kFlagsField) & kForkedWithoutExecFlag) != 0 &&
+         read_exit_state(process_id) == ExitState::kKilled;
 }
 
 ExitState read_exit_state(pid_t thread_id) {
@@ -122,6 +174,21 @@ ExitState read_exit_state(pid_t thread_id) {
   const std::string link_path = fmt::format("/proc/{}/ns/user", thread_id);
   if (readlink(link_path.c_str(), target.data(), target.size()) < 0 && errno == EACCES) return ExitState::kUnknown;
   return classify_exit_code(static_cast<int>(get_stat_field(*stat, kExitCodeField)));
+}
+
+// Anybody may read these fields. The kernel flags a thread that a signal ends, but also those that exit() ends in their
+// process. It leaves a fatal signal for the whole process pending, and queues none once the exit has begun.
+ExitState read_closer_exit_state(pid_t thread_id) {
+  const ExitState state = read_exit_state(thread_id);
+  if (state != ExitState::kUnknown) return state;
+  const std::optional<std::string> stat = read_text(fmt::format("/proc/{}/stat", thread_id));
+  const std::optional<std::string> status = read_text(fmt::format("/proc/{}/status", thread_id));
+  if (!stat || !status) return ExitState::kUnknown;
+  if ((get_stat_field(*stat, kFlagsField) & kSignaledFlag) == 0) return ExitState::kExited;
+  std::uint64_t fatal_mask = 0;
+  for (const int number : {SIGHUP, SIGINT, SIGKILL, SIGTERM}) fatal_mask |= std::uint64_t{1} << (number - 1);
+  for (const char* label : {"\nSigBlk:\t", "\nSigIgn:\t", "\nSigCgt:\t"}) fatal_mask &= ~get_signal_mask(*status, label);
+  return (get_signal_mask(*status, "\nShdPnd:\t") & fatal_mask) != 0 ? ExitState::kKilled : ExitState::kUnknown;
 }
 
 // The file has "running", or "NUMBER 0xARGUMENT 0xARGUMENT ...".
