@@ -16,7 +16,7 @@ constexpr Duration kOpenCheckTimeout = 5s;
 
 struct DirectoryHandle {
   DirectoryStream stream;
-  std::uint32_t listing_id = 0;  // 0 unless the mount is exportable.
+  std::uint32_t listing_id = 0;     // 0 unless the mount is exportable.
   std::uint64_t removal_count = 0;  // Of the directory when the listing began.
   TimePoint begin_time;
   // Sorted by name. They are collected first, so that a file which is published meanwhile cannot be missed.
@@ -41,7 +41,8 @@ DirectoryHandle begin_listing(const NodeTable& nodes, const NodeState& directory
 }
 
 // Returns whether `handle` has the listing of `offset` afterwards. A read-only mount has no unpublished files.
-bool resume_listing(RecentListings& listings, std::uint64_t inode_number, std::uint64_t offset, DirectoryHandle& handle) {
+bool resume_listing(RecentListings& listings, std::uint64_t inode_number, std::uint64_t offset,
+                    DirectoryHandle& handle) {
   const auto listing_id = static_cast<std::uint32_t>(offset >> kIndexBitCount);
   if (listing_id != 0 && listing_id == handle.listing_id) return true;
   std::optional<DirectoryStream> stream = listings.find_listing(listing_id, inode_number);
@@ -115,8 +116,7 @@ void FileSystem::read_directory(Request request, NodeId id, const fuse_file_info
       if (!source.is_ok()) co_return request.reply_status(source.get_error(), node.path);
       handle = begin_listing(nodes_, node, *source);
       if (is_exportable_) handle.listing_id = recent_listings_.allocate_listing_id();
-    } else if (is_exportable_ &&
-               !resume_listing(recent_listings_, node.attributes.inode_number, offset, handle)) {
+    } else if (is_exportable_ && !resume_listing(recent_listings_, node.attributes.inode_number, offset, handle)) {
       co_return request.refuse_operation(ESTALE, node.path, fmt::format("offset {} is in no recent listing", offset));
     }
     const std::uint64_t base_offset = std::uint64_t{handle.listing_id} << kIndexBitCount;

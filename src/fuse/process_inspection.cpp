@@ -81,7 +81,8 @@ std::int64_t get_status_value(std::string_view status, std::string_view label) {
 std::uint64_t get_signal_mask(std::string_view status, std::string_view label) {
   const std::size_t position = status.find(label);
   std::uint64_t mask = 0;
-  if (position != std::string_view::npos) std::from_chars(status.begin() + position + label.size(), status.end(), mask, 16);
+  if (position != std::string_view::npos)
+    std::from_chars(status.begin() + position + label.size(), status.end(), mask, 16);
   return mask;
 }
 
@@ -187,7 +188,8 @@ ExitState read_closer_exit_state(pid_t thread_id) {
   if ((get_stat_field(*stat, kFlagsField) & kSignaledFlag) == 0) return ExitState::kExited;
   std::uint64_t fatal_mask = 0;
   for (const int number : {SIGHUP, SIGINT, SIGKILL, SIGTERM}) fatal_mask |= std::uint64_t{1} << (number - 1);
-  for (const char* label : {"\nSigBlk:\t", "\nSigIgn:\t", "\nSigCgt:\t"}) fatal_mask &= ~get_signal_mask(*status, label);
+  for (const char* label : {"\nSigBlk:\t", "\nSigIgn:\t", "\nSigCgt:\t"})
+    fatal_mask &= ~get_signal_mask(*status, label);
   return (get_signal_mask(*status, "\nShdPnd:\t") & fatal_mask) != 0 ? ExitState::kKilled : ExitState::kUnknown;
 }
 

@@ -44,8 +44,8 @@ enum class ExitState { kRunning, kExited, kKilled, kUnknown };
 // kUnknown if the thread no longer exists, or is exiting and may not be inspected.
 ExitState read_exit_state(pid_t thread_id);
 
-// The same for a thread that is closing the descriptors of its process. If it may not be inspected, this is kUnknown only
-// after a signal that was sent to one thread or that dumps core, or if another thread has called exit().
+// The same for a thread that is closing the descriptors of its process. If it may not be inspected, this is kUnknown
+// only after a signal that was sent to one thread or that dumps core, or if another thread has called exit().
 ExitState read_closer_exit_state(pid_t thread_id);
 // Whether a signal is ending a process that has started no program since its fork.
 bool is_killed_before_exec(pid_t process_id);

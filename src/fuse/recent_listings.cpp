@@ -24,7 +24,8 @@ void RecentListings::erase_listing(std::list<Listing>::iterator listing) {
   listings_.erase(listing);
 }
 
-void RecentListings::store_listing(std::uint32_t listing_id, std::uint64_t inode_number, const DirectoryStream& stream) {
+void RecentListings::store_listing(std::uint32_t listing_id, std::uint64_t inode_number,
+                                   const DirectoryStream& stream) {
   Listing listing{listing_id, inode_number, stream.make_checkpoint()};
   const std::lock_guard lock(mutex_);
   if (const auto previous = positions_.find(listing_id); previous != positions_.end()) erase_listing(previous->second);
