@@ -25,4 +25,16 @@ constexpr bool has_ancestor_dependencies(std::uint32_t format_version) { return 
 // Discarding a dataset's history keeps the dataset's state.
 constexpr bool has_retained_dataset_state(std::uint32_t format_version) { return format_version >= 7; }
 
+// A dataset that a merge marks as exposed keeps the mode and owner of its root directory.
+constexpr bool has_exposed_access(std::uint32_t format_version) { return format_version >= 7; }
+
+// Discarding a dataset's history at a fenced site keeps its staged entries, and a history that the peer lacks.
+constexpr bool has_retained_staged_entries(std::uint32_t format_version) { return format_version >= 7; }
+
+// The mode, the owner and the times of an entry do not count towards the limit of its attributes.
+constexpr bool limits_only_extended_attributes(std::uint32_t format_version) { return format_version >= 7; }
+
+// A quota can refuse the restore of a deleted file.
+constexpr bool has_restore_refusals(std::uint32_t format_version) { return format_version >= 7; }
+
 }  // namespace paldera

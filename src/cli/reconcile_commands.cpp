@@ -12,6 +12,7 @@ namespace {
 
 struct ReconcileOptions {
   std::string path;
+  std::vector<std::string> lost_paths;
   bool is_confirmed = false;
 };
 
@@ -23,10 +24,11 @@ Task<Status> print_diverged_datasets(Session& session) {
   co_return Status{};
 }
 
-Task<Status> reconcile_dataset(Session& session, std::string dataset_path) {
-  const auto outcome = co_await run_reconciliation(session.get_client(), dataset_path, [&](const auto& progress) {
+Task<Status> reconcile_dataset(Session& session, const ReconcileOptions& options, std::string dataset_path) {
+  const auto show_counts = [&](const auto& progress) {
     session.show_progress(format_reconciliation_counts(dataset_path, progress));
-  });
+  };
+  const auto outcome = co_await run_reconciliation(session.get_client(), dataset_path, show_counts, options.lost_paths);
   session.show_progress("");
   CO_RETURN_IF_ERROR(outcome);
   co_await print_reconciliation(session, dataset_path, *outcome);
@@ -55,7 +57,7 @@ Task<Status> reconcile_datasets(Session& session, const ReconcileOptions& option
           ErrorCode::kConflict, "dataset {} is skipped until its ancestor {} is reconciled", path, *failed_ancestor));
       continue;
     }
-    const Status status = co_await reconcile_dataset(session, path);
+    const Status status = co_await reconcile_dataset(session, options, path);
     if (!status.is_ok()) failed_paths.push_back(path);
     session.report_status(status);
   }
@@ -73,6 +75,11 @@ void add_reconcile_commands(Command admin) {
   Command reconcile =
       admin.add_command("reconcile", "At the replica: merge the diverged datasets at, below and above PATH");
   reconcile.add_argument("PATH", "Store path", store_parsed(options.path, normalize_path));
+  reconcile.add_option("--lost", "FILE", "Give this file up if this site cannot read it; may be repeated",
+                       [&options](const std::string& text) -> Status {
+                         ASSIGN_OR_RETURN(options.lost_paths.emplace_back(), normalize_path(text));
+                         return {};
+                       });
   reconcile.add_flag("-y,--yes", "Do not ask for confirmation", options.is_confirmed);
   reconcile.set_client_action([&options](Session& session) { return reconcile_datasets(session, options); });
 }

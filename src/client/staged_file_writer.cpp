@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/buffered_file_writer.h"
+#include "topology/attribute_size.h"
 #include "topology/entry_identity.h"
 
 namespace paldera {
@@ -92,7 +93,9 @@ class PublishingWriter final : public StagedFileWriter {
         std::remove_if(result.mutable_extended()->begin(), result.mutable_extended()->end(),
                        [](const pb::ExtendedAttribute& attribute) { return !attribute.has_value(); }),
         result.mutable_extended()->end());
-    const std::size_t size_bytes = std::max(result.ByteSizeLong(), merged_change.ByteSizeLong());
+    const std::uint32_t format_version = context_.site.get_view().get_format_version();
+    const std::size_t size_bytes =
+        std::max(count_attribute_bytes(result, format_version), count_attribute_bytes(merged_change, format_version));
     if (size_bytes > kMaxAttributeBytes) {
       return make_error(ErrorCode::kLimitExceeded, "the attributes of {} could have {} bytes; the limit is {}",
                         entry_.path(), size_bytes, kMaxAttributeBytes);

@@ -33,7 +33,7 @@ Status apply_change(const pb::ChangeProposals::Request& request, std::int64_t no
     if (get_proposal_bucket_index(path) != bucket.index()) continue;
     pb::ProposalRule& rule = rules[path];
     rule.set_path(path);
-    if (records_change_time) rule.set_change_unix_ns(std::max(now_unix_ns, rule.change_unix_ns() + 1));
+    if (records_change_time) start_rule_version(rule, now_unix_ns);
     if (request.has_quota_bytes()) rule.set_quota_bytes(request.quota_bytes());
     if (request.has_is_closed() && request.is_closed() != (rule.close_unix_ns() != 0)) {
       rule.set_close_unix_ns(request.is_closed() ? now_unix_ns : 0);

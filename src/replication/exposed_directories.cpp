@@ -28,6 +28,7 @@ Task<Result<std::optional<pb::Attributes>>> InheritedAccessReader::read_local_ac
     CO_RETURN_IF_ERROR(entry);
     co_return get_access_attributes(entry->attributes());
   }
+  if (exposed_access_ && path == dataset_path_) co_return exposed_access_;
   // A fenced site retains a discarded history, whereas a replica replaces it with the primary's.
   if (local_.get_view().get_map().role() != pb::SITE_ROLE_FENCED ||
       !has_ancestor_ids(local_.get_view().get_format_version())) {
@@ -83,7 +84,8 @@ Task<Result<bool>> has_exposed_ancestor(Client& local_client, Client& peer_clien
   co_return false;
 }
 
-Task<Status> mark_exposed_datasets(Client& local_client, std::set<std::string> directory_paths) {
+Task<Status> mark_exposed_datasets(Client& local_client, InheritedAccessReader& access_reader,
+                                   std::set<std::string> directory_paths) {
   if (directory_paths.empty() || local_client.get_view().get_format_version() < 6) co_return Status{};
   co_return co_await visit_site_datasets(local_client, {}, [&](const pb::Dataset& dataset) -> Task<Status> {
     const auto contains_dataset = [&](const std::string& path) { return is_path_within(dataset.path(), path); };
@@ -94,6 +96,8 @@ Task<Status> mark_exposed_datasets(Client& local_client, std::set<std::string> d
     }
     pb::Mutation::MarkHistory mark;
     mark.set_marks_exposed(true);
+    CO_ASSIGN_OR_RETURN(const InheritedAccess access, co_await access_reader.read_access(dataset.path(), false));
+    *mark.mutable_exposed_access() = access.local;
     co_return co_await mark_history(local_client, dataset.path(), std::move(mark));
   });
 }

@@ -24,8 +24,12 @@ class InheritedAccessReader {
   InheritedAccessReader(Client& local_client, Client& peer_client, std::string dataset_path)
       : local_(local_client), peer_(peer_client), dataset_path_(std::move(dataset_path)) {}
 
+  // See Dataset.exposed_access.
+  void set_exposed_access(pb::Attributes access) { exposed_access_ = std::move(access); }
+
   // The merge of a higher dataset discards the entries of its directories. If `is_marked_exposed`, one that this
-  // site no longer has counts as unknown. Otherwise that merge has found its access equal to the peer's.
+  // site no longer has counts as unknown, unless the mark has its access. Otherwise that merge has found its access
+  // equal to the peer's.
   Task<Result<InheritedAccess>> read_access(std::string path, bool is_marked_exposed);
 
  private:
@@ -34,14 +38,16 @@ class InheritedAccessReader {
   Client& local_;
   Client& peer_;
   std::string dataset_path_;
+  std::optional<pb::Attributes> exposed_access_;
   std::map<std::pair<std::string, bool>, InheritedAccess> access_by_request_;
 };
 
 Task<Result<bool>> is_directory_exposed(Client& peer_client, pb::Entry directory);
 // Checks the directory `path` and its ancestors, except those whose entries were in a history that is discarded.
 Task<Result<bool>> has_exposed_ancestor(Client& local_client, Client& peer_client, std::string path);
-// In format 6, sets Dataset.exposed_sequence of this site's datasets at and below `directory_paths`. It must precede
-// the discard of the history that has the entries of those directories.
-Task<Status> mark_exposed_datasets(Client& local_client, std::set<std::string> directory_paths);
+// In format 6, sets exposed_sequence and exposed_access of this site's datasets at and below `directory_paths`. It must
+// precede the discard of the history that has the entries of those directories.
+Task<Status> mark_exposed_datasets(Client& local_client, InheritedAccessReader& access_reader,
+                                   std::set<std::string> directory_paths);
 
 }  // namespace paldera

@@ -1,5 +1,6 @@
 #include "replication/history_comparer.h"
 
+#include "base/format_version.h"
 #include "base/log.h"
 #include "replication/dataset_positions.h"
 #include "replication/permanent_losses.h"
@@ -24,6 +25,12 @@ bool is_in_agreement(const DatasetPair& pair) {
   if (!local.missing_file_ids().empty()) return false;
   if (local.last_sequence() == 0) return primary.remote_safe_sequence() == 0 && primary.released_name_sequence() == 0;
   return local.last_sequence() == primary.last_sequence() && local.last_digest() == primary.last_digest();
+}
+
+// A rejoin retains every history for the fenced site. The primary's first event releases it, if there is one.
+bool may_have_orphaned_history(const DatasetPair& pair) {
+  return pair.local.state() == pb::DATASET_STATE_REMOVED && pair.local.last_sequence() == 0 &&
+         pair.peer.last_sequence() == 0;
 }
 
 // The primary trims only events that have been acknowledged.
@@ -120,6 +127,11 @@ Task<Result<std::string>> HistoryComparer::compare_page(std::string start_after)
   std::vector<Task<Status>> comparisons;
   for (const auto& [path, pair] : page.pairs) {
     if (!is_in_agreement(pair)) comparisons.push_back(compare_dataset(path));
+    if (may_have_orphaned_history(pair) && has_retained_staged_entries(local_client_.get_view().get_format_version())) {
+      pb::Mutation::MarkHistory release;
+      release.set_releases_unreusable_history(true);
+      comparisons.push_back(mark_history(local_client_, path, std::move(release)));
+    }
   }
   for (const Status& status : co_await wait_for_all(std::move(comparisons))) CO_RETURN_IF_ERROR(status);
   co_return page.next_start_after;

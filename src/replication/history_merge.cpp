@@ -4,12 +4,14 @@
 #include <functional>
 #include <set>
 
+#include "base/format_version.h"
 #include "base/log.h"
 #include "base/path.h"
 #include "base/text_format.h"
 #include "replication/dataset_positions.h"
 #include "replication/depth_replication.h"
 #include "replication/exposed_directories.h"
+#include "replication/lost_restrictions.h"
 #include "replication/merge_order.h"
 #include "replication/merge_target.h"
 #include "replication/peer_restore.h"
@@ -25,11 +27,13 @@ constexpr int kMaxNoteCount = 256;
 class HistoryMerge {
  public:
   HistoryMerge(Client& local_client, Client& primary_client, std::string dataset_path, bool are_users_refused,
-               pb::ReconcileDataset::Response& progress, std::optional<SecondCopy> second_copy = std::nullopt)
+               pb::ReconcileDataset::Response& progress, LostPaths lost_paths = {},
+               std::optional<SecondCopy> second_copy = std::nullopt)
       : local_(local_client),
         primary_(primary_client),
         dataset_path_(std::move(dataset_path)),
         progress_(progress),
+        lost_paths_(std::move(lost_paths)),
         second_copy_(std::move(second_copy)),
         target_(primary_client, dataset_path_, are_users_refused, std::bind_front(&HistoryMerge::add_note, this),
                 std::bind_front(&MergeOrder::wait_for_earlier_merges, &order_)) {}
@@ -41,14 +45,16 @@ class HistoryMerge {
     common_sequence_ = sets_all_aside() ? 0 : std::max(common_sequence_, min_common_sequence);
     CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(local_, dataset_path_));
     exposed_sequence_ = dataset.exposed_sequence();
+    if (dataset.has_exposed_access()) inherited_access_.set_exposed_access(dataset.exposed_access());
     CO_ASSIGN_OR_RETURN(primary_dataset_, co_await read_dataset(primary_, dataset_path_));
     CO_RETURN_IF_ERROR(co_await visit_event_pages(&HistoryMerge::record_deletion_outcomes));
+    if (!second_copy_) CO_RETURN_IF_ERROR(co_await repeat_lost_restrictions());
     if (dataset.state() != pb::DATASET_STATE_REMOVED) CO_RETURN_IF_ERROR(co_await merge_directory(dataset_path_));
-    CO_RETURN_IF_ERROR(co_await mark_exposed_datasets(local_, exposed_child_paths_));
+    CO_RETURN_IF_ERROR(co_await mark_exposed_datasets(local_, inherited_access_, exposed_child_paths_));
     CO_RETURN_IF_ERROR(co_await visit_event_pages(&HistoryMerge::merge_events));
     // An open history can be a prefix of the files that a finish has published.
     CO_RETURN_IF_ERROR(co_await target_.finish_staging(dataset.state() != pb::DATASET_STATE_FINISHED));
-    co_return MergeOutcome{common_sequence_, std::move(set_aside_datasets_)};
+    co_return MergeOutcome{common_sequence_, std::move(set_aside_datasets_), lost_paths_};
   }
 
  private:
@@ -56,8 +62,8 @@ class HistoryMerge {
 
   bool sets_all_aside() const { return second_copy_ && second_copy_->sets_all_aside; }
 
-  Task<Status> visit_event_pages(Task<Status> (HistoryMerge::*visitor)(const EventPage&)) {
-    for (std::uint64_t sequence = 1;;) {
+  Task<Status> visit_event_pages(Task<Status> (HistoryMerge::*visitor)(const EventPage&), std::uint64_t sequence = 1) {
+    while (true) {
       CO_ASSIGN_OR_RETURN(const auto events, co_await read_event_page(local_, dataset_path_, sequence, kEventsPerPage));
       if (events.empty()) co_return Status{};
       CO_RETURN_IF_ERROR(co_await (this->*visitor)(events));
@@ -76,10 +82,29 @@ class HistoryMerge {
     co_return Status{};
   }
 
+  Task<Status> record_lost_restrictions(const EventPage& events) {
+    for (const pb::Event& event : events) {
+      if (is_unrepeated_change(event)) lost_restrictions_.add_event(event);
+    }
+    co_return Status{};
+  }
+
+  // It precedes the comparison of directories, so the later files of one that it restricts keep their modes.
+  Task<Status> repeat_lost_restrictions() {
+    if (common_sequence_ == 0 || primary_dataset_.state() == pb::DATASET_STATE_REMOVED) co_return Status{};
+    CO_RETURN_IF_ERROR(co_await visit_event_pages(&HistoryMerge::record_lost_restrictions, common_sequence_ + 1));
+    CO_ASSIGN_OR_RETURN(const InheritedAccess root, co_await inherited_access_.read_access(dataset_path_, false));
+    CO_RETURN_IF_ERROR(co_await lost_restrictions_.restrict_peer_entries(root.peer));
+    for (const std::string& path : lost_restrictions_.get_moved_paths()) {
+      add_unrepeated_note(path, "group_and_other_permissions");
+    }
+    co_return Status{};
+  }
+
   Task<Status> merge_events(const EventPage& events) {
     std::vector<Task<Status>> merges;
     for (const pb::Event& event : events) {
-      if (is_unrepeated_change(event)) {
+      if (is_unrepeated_change(event) && !lost_restrictions_.is_repeated(event)) {
         add_unrepeated_note(event.path(), format_enum_name(pb::EventType_Name(event.type()), "EVENT_TYPE_"));
       }
       if (purged_ids_.contains(event.file_id())) continue;
@@ -176,6 +201,17 @@ class HistoryMerge {
     co_return health.margin < 0;
   }
 
+  // Only the operator knows whether unreadable chunks will return. A readable file is merged whatever `lost_paths_`
+  // has.
+  Task<bool> is_declared_lost(FileReader& reader) {
+    if (!lost_paths_.contains(reader.get_entry().path())) co_return false;
+    const Result<VerifyReport> report = co_await reader.verify_file();
+    if (report.is_ok()) co_return false;
+    if (report.has_error(ErrorCode::kDataLoss) || report.has_error(ErrorCode::kChecksumMismatch)) co_return true;
+    const Result<FileHealth> health = co_await reader.get_health();
+    co_return health.is_ok() && health->margin < 0;
+  }
+
   Task<Status> merge_file(pb::Event event) {
     const bool is_common = event.sequence() <= common_sequence_;
     // The event that created the file has the same effect.
@@ -189,6 +225,10 @@ class HistoryMerge {
       co_return Status{};
     }
     CO_RETURN_IF_ERROR(reader);
+    if (co_await is_declared_lost(**reader)) {
+      if (!is_common) add_unrepeated_note((*reader)->get_entry().path(), "lost_file");
+      co_return Status{};
+    }
     if (is_common && std::ranges::binary_search(primary_dataset_.missing_file_ids(), event.file_id())) {
       CO_RETURN_IF_ERROR(co_await restore_file_from_peer(primary_, local_, dataset_path_, event.file_id()));
       progress_.set_merged_count(progress_.merged_count() + 1);
@@ -232,12 +272,26 @@ class HistoryMerge {
     add_note(std::move(note));
   }
 
+  // The primary may have removed the dataset's root directory, whose entry both histories of the parent had.
+  Task<Status> make_missing_root() {
+    if (!has_exposed_access(local_.get_view().get_format_version())) co_return Status{};
+    const Result<pb::Entry> existing = co_await primary_.look_up_local_entry(dataset_path_);
+    if (!existing.has_error(ErrorCode::kNotFound)) co_return Status{};
+    CO_ASSIGN_OR_RETURN(const InheritedAccess access,
+                        co_await inherited_access_.read_access(dataset_path_, exposed_sequence_ > common_sequence_));
+    if (is_same_access(access.local, access.peer)) co_return Status{};
+    const Status status = to_status(co_await primary_.make_directory(dataset_path_, true, access.local));
+    // After a conflict of names, the entries are set aside.
+    co_return status.is_ok() || is_transient(status.get_error().code) ? status : Status{};
+  }
+
   // Either site can have renamed, removed or changed a common directory. Makes `path` and its ancestors in the dataset
   // with their attributes where the primary lacks them. False if `path` or any ancestor is exposed.
   Task<Result<bool>> prepare_directory(std::string path) {
     if (keeps_restrictions_by_directory_.contains(path)) co_return keeps_restrictions_by_directory_.at(path);
     if (path == dataset_path_) {
       CO_ASSIGN_OR_RETURN(const bool is_exposed, co_await has_exposed_ancestor(local_, primary_, path));
+      CO_RETURN_IF_ERROR(co_await make_missing_root());
       keeps_restrictions_by_directory_.emplace(std::move(path), !is_exposed);
       co_return !is_exposed;
     }
@@ -298,9 +352,11 @@ class HistoryMerge {
   Client& primary_;
   std::string dataset_path_;
   pb::ReconcileDataset::Response& progress_;
+  LostPaths lost_paths_;
   std::optional<SecondCopy> second_copy_;
   MergeTarget target_;
   InheritedAccessReader inherited_access_{local_, primary_, dataset_path_};
+  LostRestrictions lost_restrictions_{local_, primary_, dataset_path_};
   std::uint64_t common_sequence_ = 0;
   std::uint64_t exposed_sequence_ = 0;
   std::set<std::string> exposed_child_paths_;  // The exposed root directories of child datasets.
@@ -317,15 +373,17 @@ class HistoryMerge {
 }  // namespace
 
 Task<Result<MergeOutcome>> merge_history_into_primary(Client& local_client, Client& primary_client,
-                                                      std::string dataset_path,
+                                                      std::string dataset_path, LostPaths lost_paths,
                                                       pb::ReconcileDataset::Response& progress) {
-  HistoryMerge merge(local_client, primary_client, std::move(dataset_path), true, progress);
+  HistoryMerge merge(local_client, primary_client, std::move(dataset_path), true, progress, std::move(lost_paths));
   co_return co_await merge.run_merge(0);
 }
 
 Task<Result<MergeOutcome>> store_second_copies(Client& local_client, Client& primary_client, std::string dataset_path,
-                                               SecondCopy second_copy, pb::ReconcileDataset::Response& progress) {
-  HistoryMerge merge(local_client, primary_client, std::move(dataset_path), true, progress, second_copy);
+                                               LostPaths lost_paths, SecondCopy second_copy,
+                                               pb::ReconcileDataset::Response& progress) {
+  HistoryMerge merge(local_client, primary_client, std::move(dataset_path), true, progress, std::move(lost_paths),
+                     second_copy);
   co_return co_await merge.run_merge(0);
 }
 
@@ -341,7 +399,9 @@ Task<Status> return_fenced_dataset(Client& local_client, Client& peer_client, st
   pb::Mutation::MarkHistory mark;
   mark.set_discarded_digest(local.last_digest());
   mark.set_reusable_sequence(outcome.common_sequence);
-  if (outcome.common_sequence == 0 && local_client.get_view().get_format_version() >= 6) {
+  if (has_retained_staged_entries(local_client.get_view().get_format_version())) {
+    mark.set_starts_replacement(true);
+  } else if (outcome.common_sequence == 0 && local_client.get_view().get_format_version() >= 6) {
     // The history may have the target of a move, or the entries of unmerged datasets. Only a peer's event releases it.
     CO_ASSIGN_OR_RETURN(const pb::Dataset merged, co_await read_dataset(peer_client, dataset_path));
     mark.set_starts_replacement(merged.last_sequence() != 0);

@@ -8,9 +8,13 @@
 
 namespace paldera {
 
+// The files that an operator gives up if this site cannot read them.
+using LostPaths = std::set<std::string>;
+
 struct MergeOutcome {
   std::uint64_t common_sequence = 0;         // The last event that both sites have.
   std::set<std::string> set_aside_datasets;  // They hold the entries that went below /reconciled.
+  LostPaths lost_paths;
 };
 
 // Writes to the primary, as new entries, everything of a diverged dataset that only this replica has: the files
@@ -18,7 +22,7 @@ struct MergeOutcome {
 // cannot read. An entry keeps its path if the primary accepts it there, and otherwise goes below /reconciled. Nothing
 // is replaced, and a repetition writes nothing twice. Reports in `progress`.
 Task<Result<MergeOutcome>> merge_history_into_primary(Client& local_client, Client& primary_client,
-                                                      std::string dataset_path,
+                                                      std::string dataset_path, LostPaths lost_paths,
                                                       pb::ReconcileDataset::Response& progress);
 
 struct SecondCopy {
@@ -29,7 +33,8 @@ struct SecondCopy {
 // Follows merge_history_into_primary(), for entries whose first copy cannot replicate before this site discards its
 // history. Adds a note for each copy to `progress`.
 Task<Result<MergeOutcome>> store_second_copies(Client& local_client, Client& primary_client, std::string dataset_path,
-                                               SecondCopy second_copy, pb::ReconcileDataset::Response& progress);
+                                               LostPaths lost_paths, SecondCopy second_copy,
+                                               pb::ReconcileDataset::Response& progress);
 
 // At a fenced site: merges the dataset into the peer's, and then discards this site's history. The peer's users
 // are not refused meanwhile, so nothing is stored in its staging datasets.

@@ -42,11 +42,13 @@ Task<Result<std::vector<std::string>>> plan_reconciliation(Client& client, std::
 }
 
 Task<Result<pb::ReconcileDataset::Response>> run_reconciliation(
-    Client& client, std::string dataset_path, std::function<void(const pb::ReconcileDataset::Response&)> on_progress) {
+    Client& client, std::string dataset_path, std::function<void(const pb::ReconcileDataset::Response&)> on_progress,
+    std::vector<std::string> lost_paths) {
   Clock& clock = client.get_runtime().clock;
   pb::ReconcileDataset::Request request;
   request.set_shard_id(to_integer(get_dataset_shard(client.get_settings(), dataset_path)));
   request.set_dataset_path(std::move(dataset_path));
+  request.mutable_lost_paths()->Assign(lost_paths.begin(), lost_paths.end());
   for (Duration interval = kMinPollInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
     CO_ASSIGN_OR_RETURN(const auto progress, co_await client.get_router().call_leader<pb::ReconcileDataset>(
                                                  request, clock.get_deadline(kRequestTimeout)));

@@ -18,8 +18,9 @@ Task<Result<std::set<std::string>>> list_diverged_datasets(Client& client);
 // were set aside come first, because the others add to them.
 Task<Result<std::vector<std::string>>> plan_reconciliation(Client& client, std::string path);
 
-// At the replica. Returns when the dataset replicates again.
+// At the replica. Returns when the dataset replicates again. See pb::ReconcileDataset for `lost_paths`.
 Task<Result<pb::ReconcileDataset::Response>> run_reconciliation(
-    Client& client, std::string dataset_path, std::function<void(const pb::ReconcileDataset::Response&)> on_progress);
+    Client& client, std::string dataset_path, std::function<void(const pb::ReconcileDataset::Response&)> on_progress,
+    std::vector<std::string> lost_paths = {});
 
 }  // namespace paldera

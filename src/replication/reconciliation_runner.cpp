@@ -2,16 +2,17 @@
 
 namespace paldera {
 
-Result<ReconciliationRunner::Progress> ReconciliationRunner::poll_reconciliation(const std::string& dataset_path) {
-  if (reconciliation_ && reconciliation_->dataset_path != dataset_path) {
+Result<ReconciliationRunner::Progress> ReconciliationRunner::poll_reconciliation(const Request& request) {
+  if (reconciliation_ && reconciliation_->request.dataset_path() != request.dataset_path()) {
     if (!reconciliation_->progress.is_done()) {
-      return make_error(ErrorCode::kUnavailable, "dataset {} is being reconciled", reconciliation_->dataset_path);
+      return make_error(ErrorCode::kUnavailable, "dataset {} is being reconciled",
+                        reconciliation_->request.dataset_path());
     }
     reconciliation_.reset();
   }
   if (!reconciliation_) {
-    tasks_.spawn_task([this, &reconciliation = reconciliation_.emplace(dataset_path)]() -> Task<void> {
-      reconciliation.status = co_await reconcile_dataset_(reconciliation.dataset_path, reconciliation.progress);
+    tasks_.spawn_task([this, &reconciliation = reconciliation_.emplace(request)]() -> Task<void> {
+      reconciliation.status = co_await reconcile_dataset_(reconciliation.request, reconciliation.progress);
       reconciliation.progress.set_is_done(true);
     });
   }

@@ -13,18 +13,19 @@ namespace paldera {
 // Runs the reconciliations of one shard in the background, one at a time, for callers that poll.
 class ReconciliationRunner {
  public:
+  using Request = pb::ReconcileDataset::Request;
   using Progress = pb::ReconcileDataset::Response;
-  using Function = std::function<Task<Status>(std::string dataset_path, Progress& progress)>;
+  using Function = std::function<Task<Status>(Request request, Progress& progress)>;
 
   explicit ReconciliationRunner(Function reconcile_dataset) : reconcile_dataset_(std::move(reconcile_dataset)) {}
 
   // Starts the reconciliation of the dataset unless it is running, and returns its progress or, once, its outcome.
   // kUnavailable while another dataset is being reconciled.
-  Result<Progress> poll_reconciliation(const std::string& dataset_path);
+  Result<Progress> poll_reconciliation(const Request& request);
 
  private:
   struct Reconciliation {
-    std::string dataset_path;
+    Request request;
     Progress progress;
     Status status;
   };

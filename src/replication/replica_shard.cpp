@@ -36,9 +36,10 @@ Task<Error> ReplicaShard::run_replication() {
 
 // The caller's router repeats a request that fails with kUnavailable, which starts the next attempt. kTimeout ends
 // that.
-Task<Status> ReplicaShard::attempt_reconciliation(std::string dataset_path, pb::ReconcileDataset::Response& progress) {
+Task<Status> ReplicaShard::attempt_reconciliation(pb::ReconcileDataset::Request request,
+                                                  pb::ReconcileDataset::Response& progress) {
   if (resources_.clock.get_time() - last_failure_time_ >= kReconciliationRetryTimeout) first_failure_time_.reset();
-  const Status status = co_await reconcile_dataset(dataset_path, progress);
+  const Status status = co_await reconcile_dataset(request, progress);
   last_failure_time_ = resources_.clock.get_time();
   const std::uint64_t stored_count = progress.merged_count() + progress.set_aside_count();
   // Each attempt counts from 0, so a lower count shows a new outage. A persistent failure repeats its count, or has 0.
@@ -46,8 +47,8 @@ Task<Status> ReplicaShard::attempt_reconciliation(std::string dataset_path, pb::
   const TimePoint first_failure_time = std::exchange(first_failure_time_, std::nullopt).value_or(last_failure_time_);
   if (!status.has_error(ErrorCode::kUnavailable)) co_return status;
   if (last_failure_time_ - first_failure_time >= kReconciliationRetryTimeout) {
-    co_return make_error(ErrorCode::kTimeout, "repeated attempts to reconcile dataset {} have failed: {}", dataset_path,
-                         status.get_error().message);
+    co_return make_error(ErrorCode::kTimeout, "repeated attempts to reconcile dataset {} have failed: {}",
+                         request.dataset_path(), status.get_error().message);
   }
   first_failure_time_ = first_failure_time;
   co_return status;
@@ -55,14 +56,22 @@ Task<Status> ReplicaShard::attempt_reconciliation(std::string dataset_path, pb::
 
 // This site discards its history only after the primary has saved everything of it, and, in format 4, after it has
 // replicated that again.
-Task<Status> ReplicaShard::reconcile_dataset(std::string dataset_path, pb::ReconcileDataset::Response& progress) {
+Task<Status> ReplicaShard::reconcile_dataset(pb::ReconcileDataset::Request request,
+                                             pb::ReconcileDataset::Response& progress) {
   Client& local_client = resources_.local_client;
+  const std::string& dataset_path = request.dataset_path();
+  const LostPaths lost_paths(request.lost_paths().begin(), request.lost_paths().end());
   CO_ASSIGN_OR_RETURN(const pb::Dataset local, co_await read_dataset(local_client, dataset_path));
   if (!local.is_diverged()) co_return Status{};
   Result<MergeOutcome> outcome =
-      co_await merge_history_into_primary(local_client, resources_.peer_client, dataset_path, progress);
+      co_await merge_history_into_primary(local_client, resources_.peer_client, dataset_path, lost_paths, progress);
   // During a WAN cut, a request fails with either code, depending on where its deadline falls.
   if (outcome.has_error(ErrorCode::kTimeout)) co_return Error{ErrorCode::kUnavailable, outcome.get_error().message};
+  if (outcome.has_error(ErrorCode::kDataLoss) || outcome.has_error(ErrorCode::kChecksumMismatch)) {
+    co_return make_error(outcome.get_error().code,
+                         "{}; if the file cannot become readable again, repeat the command with --lost PATH",
+                         outcome.get_error().message);
+  }
   CO_ASSIGN_OR_RETURN(const MergeOutcome merge, std::move(outcome));
   std::optional<std::uint64_t> replacement_sequence;
   // With another depth, the primary's events apply here only after all of the beamline's histories are discarded.

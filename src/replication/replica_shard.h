@@ -28,8 +28,8 @@ class ReplicaShard {
   Task<Error> run_replication();
 
  private:
-  Task<Status> attempt_reconciliation(std::string dataset_path, pb::ReconcileDataset::Response& progress);
-  Task<Status> reconcile_dataset(std::string dataset_path, pb::ReconcileDataset::Response& progress);
+  Task<Status> attempt_reconciliation(pb::ReconcileDataset::Request request, pb::ReconcileDataset::Response& progress);
+  Task<Status> reconcile_dataset(pb::ReconcileDataset::Request request, pb::ReconcileDataset::Response& progress);
 
   ReplicationResources resources_;
   ShardId shard_id_;

@@ -76,10 +76,10 @@ void ReplicationService::register_shard_methods() {
                            pb::ReconcileDataset::Request request) -> Task<Result<pb::ReconcileDataset::Response>> {
     const ShardId shard_id{request.shard_id()};
     if (const auto fenced = fenced_shards_.find(shard_id); fenced != fenced_shards_.end()) {
-      co_return fenced->second->poll_reconciliation(request.dataset_path());
+      co_return fenced->second->poll_reconciliation(request);
     }
     CO_ASSIGN_OR_RETURN(ReplicaShard* const shard, find_replica_shard(shard_id));
-    co_return shard->get_reconciliation_runner().poll_reconciliation(request.dataset_path());
+    co_return shard->get_reconciliation_runner().poll_reconciliation(request);
   };
   dependencies_.rpc_server.register_method<pb::ReconcileDataset>(
       Access::kAdmin, [poll, audited = make_audited_handler<pb::ReconcileDataset>(poll)](
@@ -234,7 +234,8 @@ Task<Status> ReplicationService::prepare_and_replicate_shard(ShardId shard_id) {
 
 Task<void> ReplicationService::serve_fenced_shard(ShardId shard_id) {
   ReconciliationRunner runner(
-      [this](std::string dataset_path, pb::ReconcileDataset::Response& progress) -> Task<Status> {
+      [this](pb::ReconcileDataset::Request request, pb::ReconcileDataset::Response& progress) -> Task<Status> {
+        const std::string& dataset_path = request.dataset_path();
         if (dependencies_.view.get_map().role_state().handover_id() == 0) {
           co_return Error{ErrorCode::kUnavailable,
                           "this site was declared lost, and `paldera admin rejoin` has not started"};
@@ -242,7 +243,7 @@ Task<void> ReplicationService::serve_fenced_shard(ShardId shard_id) {
         CO_ASSIGN_OR_RETURN(Client* const local_client, co_await clients_.get_local_client());
         CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
         CO_RETURN_IF_ERROR(co_await restore_missing_files_at_peer(*local_client, *peer_client, dataset_path));
-        co_return co_await return_fenced_dataset(*local_client, *peer_client, std::move(dataset_path), progress);
+        co_return co_await return_fenced_dataset(*local_client, *peer_client, dataset_path, progress);
       });
   fenced_shards_[shard_id] = &runner;
   const ScopeExit unregister([&] { fenced_shards_.erase(shard_id); });

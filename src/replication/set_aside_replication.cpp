@@ -79,7 +79,7 @@ Task<Status> replicate_set_aside_entries(ReplicationResources resources, std::st
     merge.set_aside_datasets.erase(dataset_path);
   } else {
     CO_ASSIGN_OR_RETURN(merge, co_await store_second_copies(resources.local_client, resources.peer_client, dataset_path,
-                                                            {.sets_all_aside = true}, progress));
+                                                            merge.lost_paths, {.sets_all_aside = true}, progress));
   }
   CO_ASSIGN_OR_RETURN(const bool is_acknowledged,
                       co_await wait_for_acknowledgements(resources, merge.set_aside_datasets));
@@ -89,7 +89,7 @@ Task<Status> replicate_set_aside_entries(ReplicationResources resources, std::st
   if (has_primary_depth && primary.state() != pb::DATASET_STATE_FINISHED &&
       primary.state() != pb::DATASET_STATE_ABORTED) {
     co_return to_status(co_await store_second_copies(resources.local_client, resources.peer_client, dataset_path,
-                                                     {.directory = dataset_path}, progress));
+                                                     merge.lost_paths, {.directory = dataset_path}, progress));
   }
   if (resources.view.get_format_version() < kDependencyWaiverFormatVersion) {
     log_warning("the entries of dataset {} below {} replicate only after this site has discarded its own copies",
@@ -104,7 +104,7 @@ Task<Status> replicate_set_aside_entries(ReplicationResources resources, std::st
     const SecondCopy second_copy{.sets_all_aside = !has_primary_depth,
                                  .directory = fmt::format("{}-{:016x}", kSetAsideRoot, local.last_digest())};
     CO_RETURN_IF_ERROR(co_await store_second_copies(resources.local_client, resources.peer_client, dataset_path,
-                                                    second_copy, progress));
+                                                    merge.lost_paths, second_copy, progress));
     merge.set_aside_datasets = {second_copy.directory};
   }
   for (const std::string& path : merge.set_aside_datasets)

@@ -23,4 +23,11 @@ Status check_refusals(std::span<const pb::WriteRefusal> refusals, std::string_vi
   return {};
 }
 
+Status check_beamline_quota(std::span<const pb::WriteRefusal> refusals, std::string_view path) {
+  for (const pb::WriteRefusal& refusal : refusals) {
+    if (!refusal.beamline_name().empty()) RETURN_IF_ERROR(check_refusals({&refusal, 1}, path, /*is_staged=*/true));
+  }
+  return {};
+}
+
 }  // namespace paldera

@@ -20,5 +20,7 @@ std::uint64_t count_quota_bytes(std::uint64_t size_bytes, std::uint64_t draft_by
 
 // kFull if one of `refusals` covers a new file at `path`.
 Status check_refusals(std::span<const pb::WriteRefusal> refusals, std::string_view path, bool is_staged);
+// The same for only the quota of its beamline.
+Status check_beamline_quota(std::span<const pb::WriteRefusal> refusals, std::string_view path);
 
 }  // namespace paldera

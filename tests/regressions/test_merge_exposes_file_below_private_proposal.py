@@ -41,11 +41,11 @@ def write_private_files(cluster):
 
 
 def check_file_modes(cluster, site, report):
-    modes = [cluster.run_json_command("stat", f"{proposal}/scan/result", site=site)["mode"] for proposal in PROPOSALS]
-    expected_modes = ["0644" if IS_CONTROL else "0600", "0644"]
+    paths = [*PROPOSALS, *(f"{proposal}/scan/result" for proposal in PROPOSALS)]
+    modes = [cluster.run_json_command("stat", path, site=site)["mode"] for path in paths]
+    expected_modes = ["0700", "0700", "0644", "0644"]
     require_promise(modes == expected_modes, f"{expected_modes=}", f"{modes=}, {report=}")
-    note = f"{CHANGED_PROPOSAL}/scan: not repeated: group_and_other_permissions_of_files"
-    assert IS_CONTROL or note in report, report
+    assert "not repeated: " not in report, report
 
 
 def test_rejoin_exposes_file_below_private_proposal():

@@ -8,10 +8,9 @@ import os
 
 from local_mount import open_mount
 from two_site_scenarios import lose_primary, open_cluster, snapshot_site, wait_until_remote_safe
-from verdict import IS_CONTROL, known_issue, require_promise
+from verdict import IS_CONTROL, require_promise
 
 
-@known_issue
 def test_promotion_during_reconcile_exposes_file():
     with open_cluster() as (cluster, scratch_directory):
         cluster.put_bytes("/b/p/scan/first", b"public")

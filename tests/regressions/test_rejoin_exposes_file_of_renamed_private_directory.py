@@ -64,8 +64,9 @@ def check_file_after_chmod_during_cut(directory):
         report = cluster.run_command("admin", "rejoin", "--not-restored", "--yes").stdout.decode()
         with open_mount(cluster, site="north") as mount:
             contents = [run_as_user(user_id, "cat", mount.get_path(path)).stdout for user_id in (OWNER_ID, OTHER_ID)]
+            mode = os.stat(mount.get_path(directory)).st_mode & 0o777
         require_promise(contents[0] and not contents[1], "only the owner reads the file", contents)
-        assert IS_CONTROL or f"{directory}: not repeated: group_and_other_permissions_of_files" in report, report
+        require_promise(mode == 0o700, "the directory is private again", f"{mode=:o}, {report=}")
 
 
 def test_rejoin_exposes_file_of_directory_made_private_during_cut():

@@ -1,6 +1,6 @@
 """The promoted site is lost while an unreadable file has stopped a rejoin. The runbook's `get -r --replicated-prefix /`
-at the fenced site must save the targets of moves, and the datasets below a merged proposal. If the rejoin has
-discarded a target, `admin export-unreplicated` must save the source.
+at the fenced site must save the targets of moves, and the datasets below a merged proposal. That includes a
+staged target, and one that was set aside. `admin export-unreplicated` must save the source.
 
 With --control the file is not moved, and the new dataset is in a replicated proposal.
 """
@@ -65,8 +65,11 @@ def check_common_file_is_saved(cluster, output_directory, *commands):
 
 
 def check_move_source_is_exported(cluster, output_directory):
-    assert try_command(cluster, "stat", f"{TARGET_DATASET}/frame").returncode == 4, "the target was not discarded"
     check_common_file_is_saved(cluster, output_directory, ("admin", "export-unreplicated", output_directory / "export"))
+    if not IS_CONTROL:
+        assert COMMON_CONTENT in list_contents(output_directory / "export" / ".moved"), "the source was not exported"
+    target_path = output_directory / "tree" / TARGET_DATASET.lstrip("/") / "frame"
+    require_promise(target_path.is_file() and target_path.read_bytes() == COMMON_CONTENT, "get -r saves the target", "")
 
 
 def test_site_loss_during_rejoin_loses_moved_file():

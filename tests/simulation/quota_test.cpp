@@ -109,6 +109,29 @@ TEST_F(QuotaTest, RefusalBeginsAndEndsWithoutEtcdAndIsStoredAfterwards) {
   }
 }
 
+TEST_F(QuotaTest, OnlyAnAdminKeyRestoresAFileAtAQuota) {
+  pb::CreateKey::Request request;
+  for (const pb::Permission permission : {pb::PERMISSION_WRITE, pb::PERMISSION_DELETE}) {
+    pb::Grant& grant = *request.mutable_key()->add_grants();
+    grant.set_permission(permission);
+    grant.set_path_prefix("/");
+  }
+  const std::string access_key = require_value(run_task(client_->call_site<pb::CreateKey>(request))).key().access_key();
+  world_.run_for(2s);
+  const auto user = require_value(connect_client(cluster_.get_primary().make_client_options(access_key)));
+  for (const std::string dataset_path : {"/b/p/d", "/limited/p/d"}) {
+    pb::Mutation restore;
+    restore.mutable_restore_file()->set_path(dataset_path + "/first");
+    ASSERT_TRUE(is_ok(run_task(client_->delete_file(dataset_path + "/first"))));
+    ASSERT_TRUE(is_ok(run_task(user->apply_mutation(restore))));
+    ASSERT_TRUE(is_ok(run_task(client_->delete_file(dataset_path + "/first"))));
+    put_random_file(dataset_path + "/large", kMiB);
+    world_.run_for(20s);
+    EXPECT_TRUE(has_error(run_task(user->apply_mutation(restore)), ErrorCode::kFull)) << dataset_path;
+    EXPECT_TRUE(is_ok(run_task(client_->apply_mutation(restore)))) << dataset_path;
+  }
+}
+
 TEST_F(QuotaTest, MultipartPartsCountUntilTheyAreDiscardedAlsoAtANewLeader) {
   for (const std::string dataset_path : {"/b/p/d", "/limited/p/d"}) {
     save_draft(dataset_path, 1, pb::DRAFT_KIND_MULTIPART, 2);

@@ -103,14 +103,12 @@ TEST_P(InheritedOwnerTest, ReconciliationDoesNotGiveTheFileToTheOwnerAtThePrimar
   const pb::Entry entry = require_value(run_task(primary_->look_up_local_entry("/b/p/d/s/late")));
   EXPECT_EQ(entry.attributes().mode(), 0600U);
   ASSERT_TRUE(entry.attributes().has_user_id());
-  // The entry of a dataset's root is replaced before the merge of that dataset.
-  EXPECT_EQ(entry.attributes().user_id(), std::string_view(GetParam()) == "/b/p/d/s" ? 7U : 0U);
+  EXPECT_EQ(entry.attributes().user_id(), 7U);
 }
 
 INSTANTIATE_TEST_SUITE_P(AtEachDepth, InheritedOwnerTest, testing::Values("/b/p/d/s", "/b/p/d", "/b/p"));
 
-// A known issue: see journal/bug-ownerless-file-changes-owner.md.
-TEST_F(RejoinTest, ReconciliationStoresRootIfOnlyTheModeDiffers) {
+TEST_F(RejoinTest, ReconciliationKeepsTheOwnerIfOnlyTheModeDiffers) {
   ASSERT_TRUE(is_ok(run_task(primary_->make_directory("/b/p/d", true))));
   pb::Attributes access;
   access.set_user_id(7);
@@ -127,9 +125,60 @@ TEST_F(RejoinTest, ReconciliationStoresRootIfOnlyTheModeDiffers) {
     ASSERT_TRUE(is_ok(run_task(run_reconciliation(*north_, path, [](const auto&) {})))) << path;
   }
   const pb::Attributes attributes = require_value(run_task(primary_->look_up_local_entry("/b/p/d/late"))).attributes();
-  EXPECT_EQ(attributes.mode(), 0600U);
-  const bool keeps_owner = !attributes.has_user_id() || attributes.user_id() == 7;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_owner), "keeps_owner");
+  EXPECT_EQ(attributes.ByteSizeLong(), 0U);
+  EXPECT_EQ(require_value(run_task(primary_->look_up_local_entry("/b/p/d"))).attributes().mode(), 0750U);
+}
+
+TEST_F(RejoinTest, UnreadableFileStopsAReconciliationUntilItIsDeclaredLost) {
+  ASSERT_TRUE(is_ok(run_task(primary_->make_directory("/b/p/d", true))));
+  wait_until_remote_safe("/");
+  const std::function<void()> roll_back_primary = take_snapshot(cluster_.get_primary());
+  put_file("/b/p/d/lost", 100'000);
+  put_file("/b/p/d/empty", 0);
+  wait_until_remote_safe("/");
+  roll_back_primary();
+  destroy_stored_data(cluster_.get_north());
+  world_.run_for(30s);
+  const auto reconcile = [&](std::vector<std::string> lost_paths) {
+    return run_task(run_reconciliation(*north_, "/b/p/d", [](const auto&) {}, std::move(lost_paths)));
+  };
+  const auto refusal = reconcile({"/b/p/d/empty"});
+  ASSERT_TRUE(has_error(refusal, ErrorCode::kDataLoss));
+  EXPECT_THAT(refusal.get_error().message,
+              testing::AllOf(testing::HasSubstr("/b/p/d/lost"), testing::HasSubstr("--lost")));
+  const auto outcome = require_value(reconcile({"/b/p/d/empty", "/b/p/d/lost"}));
+  ASSERT_EQ(outcome.notes_size(), 1);
+  EXPECT_EQ(format_reconciliation_note(outcome.notes(0)), "/b/p/d/lost: not repeated: lost_file");
+  for (Client* client : {primary_.get(), north_.get()}) EXPECT_TRUE(is_ok(check_file(*client, "/b/p/d/empty")));
+}
+
+TEST_F(RejoinTest, FencedSiteKeepsStagedAndSetAsideFilesUntilItIsTheReplica) {
+  ASSERT_TRUE(is_ok(run_task(primary_->make_directory("/b/p", true))));
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  ASSERT_TRUE(is_ok(run_task(primary_->stage_dataset("/b/p/staged"))));
+  const std::vector<std::string> paths = {"/b/p/staged/s/file", "/b/p/taken/file"};
+  for (const std::string& path : paths) put_file(path, 100'000);
+  promote_north();
+  ASSERT_TRUE(is_ok(run_task(north_->stage_dataset("/b/p/taken"))));
+  cluster_.set_wan_cut(false);
+  world_.run_for(20s);
+  ASSERT_NE(require_value(run_task(HandoverClient(*primary_, true, /*is_not_restored=*/true).advance_handover())), "");
+  cluster_.set_wan_cut(true);
+  world_.run_for(3min);
+  for (const std::string& path : paths) EXPECT_TRUE(is_ok(check_file(*primary_, path))) << path;
+  EXPECT_EQ(require_value(run_task(primary_->list_directory({.path = "/b/p/staged"}))).entries_size(), 1);
+
+  ASSERT_TRUE(is_ok(rejoin_primary()));
+  world_.run_for(10min);
+  std::uint64_t stored_bytes = 0;
+  for (std::size_t index = 0; index < cluster_.get_primary().get_server_count(); ++index) {
+    const ChunkStore& store = cluster_.get_primary().get_server(index).get_node()->get_chunk_store();
+    for (const LocalChunk& chunk : store.list_chunks({}, SIZE_MAX)) {
+      if (!is_log_segment(chunk.chunk_id.segment_id)) stored_bytes += chunk.length;
+    }
+  }
+  EXPECT_LT(stored_bytes, 500'000U) << "expected only the two copies below /reconciled, in a 3+3 code";
 }
 
 // North is promoted after /b/p was reconciled, and before /b/p/d was.

@@ -6,7 +6,7 @@
 namespace paldera::metadata {
 namespace {
 
-// Only the dataset id of a discarded history is stored.
+// Only the dataset id and the staged tree of a discarded history are stored.
 pb::DatasetRecord make_discarded_record(const pb::DatasetRecord& current) {
   pb::DatasetRecord discarded;
   discarded.set_dataset_id(current.reusable_dataset_id());
@@ -14,6 +14,7 @@ pb::DatasetRecord make_discarded_record(const pb::DatasetRecord& current) {
   discarded.set_oldest_snapshot_sequence(kLatestSequence);
   discarded.mutable_dataset()->set_path(current.dataset().path());
   discarded.mutable_dataset()->set_last_sequence(kLatestSequence);
+  if (current.has_discarded_staging()) *discarded.mutable_dataset()->mutable_staging() = current.discarded_staging();
   return discarded;
 }
 
@@ -59,9 +60,9 @@ std::optional<pb::DatasetRecord> read_visible_history(const ShardSession& sessio
   const auto has_discarded_keys = [&](Table table) {
     return has_key_with_prefix(session.get_state(), make_key(table, record->reusable_dataset_id()));
   };
-  const bool reads_discarded_history =
-      record && may_read_discarded_history(session, principal, *record) &&
-      (has_discarded_keys(Table::kEntry) || (includes_deleted_files && has_discarded_keys(Table::kDeletedFile)));
+  const bool reads_discarded_history = record && may_read_discarded_history(session, principal, *record) &&
+                                       (record->has_discarded_staging() || has_discarded_keys(Table::kEntry) ||
+                                        (includes_deleted_files && has_discarded_keys(Table::kDeletedFile)));
   if (reads_discarded_history) return make_discarded_record(*record);
   return record;
 }
@@ -80,7 +81,7 @@ Task<Result<pb::GetDiscardedState::Response>> serve_get_discarded_state(ShardSes
   pb::GetDiscardedState::Response response;
   if (record && record->has_discarded_state() && record->discarded_state() != pb::DATASET_STATE_REMOVED &&
       may_read_discarded_history(session, *call.principal, *record)) {
-    response.set_state(record->discarded_state());
+    response.set_state(record->has_discarded_staging() ? pb::DATASET_STATE_STAGING : record->discarded_state());
   }
   co_return response;
 }

@@ -39,6 +39,12 @@ bool starts_file(const pb::Mutation& mutation) {
 // A finish makes each hard link a file.
 bool adds_file(const pb::Mutation& mutation) { return starts_file(mutation) || mutation.has_make_hard_link(); }
 
+// A restore needs no space, but counts towards quotas. An admin key restores the sources of lost moves at any quota.
+bool is_restore_with_quota(const ShardSession& session, const Principal& principal, const pb::Mutation& mutation) {
+  return mutation.has_restore_file() && has_restore_refusals(session.get_format_version()) &&
+         !principal.has_permission(pb::PERMISSION_ADMIN, get_target_path(mutation));
+}
+
 bool creates_dataset_entry(const pb::Mutation& mutation) {
   if (mutation.has_write_file()) return mutation.write_file().creates_parents() || !mutation.write_file().publishes();
   return mutation.has_restore_file() || mutation.make_directory().creates_parents() ||
@@ -281,13 +287,17 @@ class MutateCall {
         const bool is_staged = mutation.has_make_hard_link() || is_new_file_staged(session_, mutation.dataset_path());
         *operation.mutable_refusal() = to_proto(check_refusals(refusals_, get_target_path(mutation), is_staged));
       }
+      const bool is_restore = is_restore_with_quota(session_, principal_, mutation);
+      if (is_restore)
+        *operation.mutable_refusal() = to_proto(check_beamline_quota(refusals_, get_target_path(mutation)));
       // As a refusal, so that the repetition of a committed write still gets its first outcome (I9).
       if (mutation.has_write_file() && needs_lost_row_check(session_, mutation)) {
         const Status status = co_await check_lost_rows(session_, call_, mutation);
         if (!status.has_error(ErrorCode::kDataLoss)) CO_RETURN_IF_ERROR(status);
         if (!status.is_ok()) *operation.mutable_refusal() = to_proto(status);
       }
-      if (const Status status = check_proposal_accepts_mutation(session_, principal_, mutation, adds_file(mutation));
+      if (const Status status =
+              check_proposal_accepts_mutation(session_, principal_, mutation, adds_file(mutation) || is_restore);
           !status.is_ok()) {
         *operation.mutable_refusal() = to_proto(status);
       }
@@ -423,7 +433,10 @@ Task<Result<std::string>> serve_mutate(ShardSession& session, DatasetLifecycle& 
   }
   // Replication and relocation continue at a full site (I12).
   std::vector<pb::WriteRefusal> refusals;
-  if (!call.principal->is_server() && std::ranges::any_of(request.mutations(), adds_file)) {
+  const auto may_be_refused = [](const pb::Mutation& mutation) {
+    return adds_file(mutation) || mutation.has_restore_file();
+  };
+  if (!call.principal->is_server() && std::ranges::any_of(request.mutations(), may_be_refused)) {
     refusals =
         co_await admission_gate.list_refusals(kRefusalNoticeFactor * session.get_failure_timeout(), call.deadline);
   }

@@ -10,6 +10,7 @@
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
 #include "metadata/state/mutations.h"
+#include "topology/attribute_size.h"
 #include "topology/datasets.h"
 
 namespace paldera::metadata {
@@ -38,7 +39,7 @@ Status normalize_attributes(pb::Attributes& attributes) {
     }
     RETURN_IF_ERROR(check_limit("the length of an extended attribute's name", attribute.name().size(), kMaxNameBytes));
   }
-  return check_limit("the size of the attributes", attributes.ByteSizeLong(), kMaxAttributeBytes);
+  return check_limit("the size of the attributes", count_attribute_bytes(attributes), kMaxAttributeBytes);
 }
 
 template <typename Request>

@@ -42,6 +42,7 @@ Status dispatch_mutation(const MutationContext& context, const Mutation& mutatio
       return {};
     }
     case Mutation::kRestoreFile:
+      RETURN_IF_ERROR(from_proto(context.get_operation().refusal()));
       return restore_file(context, mutation.restore_file().path());
     case Mutation::kPurgeFiles:
       return purge_files(context, mutation.purge_files());

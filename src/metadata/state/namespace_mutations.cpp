@@ -10,6 +10,7 @@
 #include "metadata/state/staged_mutations.h"
 #include "metadata/state/staging_lifecycle.h"
 #include "rpc/conversions.h"
+#include "topology/attribute_size.h"
 
 namespace paldera::metadata {
 namespace {
@@ -93,7 +94,8 @@ Status rename_entry(const MutationContext& context, DatasetWriter& writer, const
   ASSIGN_OR_RETURN(PathLocation source, writer.find_entry(request.old_path()));
   const pb::Entry& entry = source.record->entry();
   const bool changes_attributes = request.has_attributes() && context.get_update().get_format_version() >= 3;
-  if (changes_attributes) RETURN_IF_ERROR(check_attribute_change(entry, request.attributes(), request.old_path()));
+  if (changes_attributes)
+    RETURN_IF_ERROR(check_attribute_change(context.get_update(), entry, request.attributes(), request.old_path()));
   if (entry.type() == pb::ENTRY_TYPE_DIRECTORY) {
     RETURN_IF_ERROR(check_directory_rename(context, writer, entry.sequence(), request));
   }
@@ -120,7 +122,8 @@ Status rename_entry(const MutationContext& context, DatasetWriter& writer, const
 
 Status set_attributes(const MutationContext& context, DatasetWriter& writer, const Mutation::SetAttributes& request) {
   ASSIGN_OR_RETURN(const PathLocation location, writer.find_entry(request.path()));
-  RETURN_IF_ERROR(check_attribute_change(location.record->entry(), request.attributes(), request.path()));
+  RETURN_IF_ERROR(
+      check_attribute_change(context.get_update(), location.record->entry(), request.attributes(), request.path()));
   pb::Event event = make_event(pb::EVENT_TYPE_SET_ATTRIBUTES, request.path());
   *event.mutable_attributes() = request.attributes();
   if (context.get_update().get_format_version() >= 4 && location.record->entry().type() == pb::ENTRY_TYPE_DIRECTORY) {
@@ -259,12 +262,14 @@ Status check_directory_removal(const DatasetReader& names, std::uint64_t directo
   return names.is_directory_empty(directory_id) ? Status{} : make_not_empty_error(path);
 }
 
-Status check_attribute_change(const pb::Entry& entry, const pb::Attributes& change, std::string_view path) {
+Status check_attribute_change(const ShardUpdate& update, const pb::Entry& entry, const pb::Attributes& change,
+                              std::string_view path) {
   pb::Attributes merged = entry.attributes();
   merge_attributes(merged, change);
-  if (merged.ByteSizeLong() <= kMaxAttributeBytes) return {};
+  const std::size_t size_bytes = count_attribute_bytes(merged, update.get_format_version());
+  if (size_bytes <= kMaxAttributeBytes) return {};
   return make_error(ErrorCode::kLimitExceeded, "the attributes of '{}' would have {} bytes; the limit is {}", path,
-                    merged.ByteSizeLong(), kMaxAttributeBytes);
+                    size_bytes, kMaxAttributeBytes);
 }
 
 Status change_live_dataset(const MutationContext& context, const Mutation& mutation) {

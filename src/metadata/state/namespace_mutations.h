@@ -20,6 +20,7 @@ Status check_directory_move(const pb::Mutation::Rename& request, std::size_t sub
                             std::size_t subtree_depth);
 Status check_directory_removal(const DatasetReader& names, std::uint64_t directory_id, const pb::Entry& entry,
                                std::string_view path, bool requires_implicit);
-Status check_attribute_change(const pb::Entry& entry, const pb::Attributes& change, std::string_view path);
+Status check_attribute_change(const ShardUpdate& update, const pb::Entry& entry, const pb::Attributes& change,
+                              std::string_view path);
 
 }  // namespace paldera::metadata

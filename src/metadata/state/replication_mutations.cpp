@@ -228,11 +228,16 @@ Status discard_history(ShardUpdate& update, pb::DatasetRecord& record, const pb:
   }
   if (dataset.last_sequence() == 0 && record.reusable_dataset_id() != 0) return {};  // A repetition.
   retire_reusable_files(update, record);
-  end_staging(update, record);
   pb::DatasetRecord empty = make_next_history(update, record, request.reusable_sequence());
+  if (update.get_role() == pb::SITE_ROLE_FENCED && dataset.has_staging() &&
+      has_retained_staged_entries(update.get_format_version())) {
+    *empty.mutable_discarded_staging() = dataset.staging();
+  } else {
+    end_staging(update, record);
+  }
   empty.set_reusable_dataset_id(record.dataset_id());
   if (has_retained_dataset_state(update.get_format_version())) empty.set_discarded_state(dataset.state());
-  // At a fenced site, starts_replacement retains a history without common events until the peer's first event arrives.
+  // At a fenced site, starts_replacement retains a history without common events until the site is the replica.
   const bool retains_history =
       update.get_format_version() >= 6 && update.get_role() == pb::SITE_ROLE_FENCED && request.starts_replacement();
   if (request.reusable_sequence() == 0 && !retains_history) retire_reusable_files(update, empty);
@@ -250,6 +255,10 @@ Status amend_history(const MutationContext& context, const pb::Mutation::MarkHis
   ASSIGN_OR_RETURN(pb::DatasetRecord* const record, context.find_dataset());
   pb::Dataset& dataset = *record->mutable_dataset();
   if (request.marks_exposed()) dataset.set_exposed_sequence(dataset.last_sequence());
+  if (request.marks_exposed() && has_exposed_access(update.get_format_version())) {
+    dataset.clear_exposed_access();
+    if (request.has_exposed_access()) *dataset.mutable_exposed_access() = request.exposed_access();
+  }
   // Only a fenced site reads a discarded history without common events.
   if (request.releases_unreusable_history() && update.get_role() == pb::SITE_ROLE_REPLICA &&
       dataset.reusable_sequence() == 0) {

@@ -40,6 +40,10 @@ Result<pb::FileContent> take_reusable_content(ShardUpdate& update, const pb::Dat
 void retire_reusable_files(ShardUpdate& update, pb::DatasetRecord& record) {
   if (record.reusable_dataset_id() == 0) return;
   update.put_marker(make_key(Table::kRetiredDataset, record.reusable_dataset_id()));
+  if (record.has_discarded_staging()) {
+    update.put_marker(make_key(Table::kRetiredDataset, record.discarded_staging().tree_id()));
+    record.clear_discarded_staging();
+  }
   record.clear_reusable_dataset_id();
   record.clear_discarded_state();
   record.mutable_dataset()->clear_reusable_sequence();

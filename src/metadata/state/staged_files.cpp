@@ -293,7 +293,7 @@ Status advance_staged_version(const MutationContext& context, const pb::WriteFil
   ShardUpdate& update = context.get_update();
   ASSIGN_OR_RETURN(pb::StagedNode node,
                    find_staged_file(update.get_store(), context.get_dataset_path(), draft.staged_id()));
-  RETURN_IF_ERROR(check_attribute_change(node.entry(), write.attributes(), write.path()));
+  RETURN_IF_ERROR(check_attribute_change(update, node.entry(), write.attributes(), write.path()));
   std::vector<pb::Extent> draft_extents;
   scan_extent_list(update.get_store(), draft.list_id(), 0, [&](pb::Extent extent) {
     draft_extents.push_back(std::move(extent));

@@ -65,7 +65,7 @@ class StagedMutation {
   template <typename Request>
   Status change_attached_attributes(pb::StagedNode& node, const Request& request) const {
     if (!request.has_attributes() || update_.get_format_version() < 3) return {};
-    RETURN_IF_ERROR(check_attribute_change(node.entry(), request.attributes(), request.old_path()));
+    RETURN_IF_ERROR(check_attribute_change(update_, node.entry(), request.attributes(), request.old_path()));
     change_staged_attributes(update_, node, request.attributes());
     return {};
   }
@@ -142,7 +142,7 @@ class StagedMutation {
   Status set_attributes(const Mutation::SetAttributes& request) {
     ASSIGN_OR_RETURN(const PathLocation location, names_.find_entry(request.path()));
     pb::StagedNode node = writer_.read_node(location);
-    RETURN_IF_ERROR(check_attribute_change(node.entry(), request.attributes(), request.path()));
+    RETURN_IF_ERROR(check_attribute_change(update_, node.entry(), request.attributes(), request.path()));
     change_staged_attributes(update_, node, request.attributes());
     store_staged_node(update_, node);
     return return_entry(node, request.path());
