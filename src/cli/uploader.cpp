@@ -10,6 +10,7 @@
 
 #include "base/path.h"
 #include "cli/file_attributes.h"
+#include "topology/datasets.h"
 #include "topology/map_entries.h"
 
 namespace paldera {
@@ -44,7 +45,8 @@ Result<std::vector<std::string>> read_sorted_names(const std::string& directory)
 Result<UploadItem> examine_child(const UploadItem& parent, const std::string& name) {
   UploadItem child{.local_path = std::filesystem::path(parent.local_path) / name,
                    .may_exist = parent.may_exist,
-                   .creates_parents = parent.creates_parents};
+                   .creates_parents = parent.creates_parents,
+                   .dataset_root_id = parent.dataset_root_id};
   ASSIGN_OR_RETURN(child.store_path, normalize_path(join_path(parent.store_path, name)));
   if (lstat(child.local_path.c_str(), &child.status) != 0) return make_system_error(errno, child.local_path);
   const mode_t mode = child.status.st_mode;
@@ -200,20 +202,34 @@ Task<std::optional<pb::Entry>> Uploader::find_existing_entry(const UploadItem& i
 Task<void> Uploader::upload_directory(UploadItem item, Semaphore::Permit /*permit*/) {
   const std::optional<pb::Entry> entry = co_await find_existing_entry(item);
   item.may_exist = entry && entry->type() == pb::ENTRY_TYPE_DIRECTORY;
-  Status status;
-  if (!item.may_exist) status = co_await make_directory(item);
+  const Result<pb::Entry> directory = item.may_exist ? Result<pb::Entry>(*entry) : co_await make_directory(item);
+  if (!directory.is_ok()) co_return session_.report_status(directory.get_error());
   item.creates_parents &= item.may_exist && entry->is_implicit() && !entry->has_attributes();
-  session_.report_status(status.is_ok() ? co_await upload_children(item) : status);
+  if (!item.creates_parents && get_directory_dataset(client_.get_settings(), item.store_path) == item.store_path) {
+    item.dataset_root_id = directory->sequence();
+  }
+  session_.report_status(co_await upload_children(item));
 }
 
-Task<Status> Uploader::make_directory(const UploadItem& item) {
-  CO_ASSIGN_OR_RETURN(pb::Attributes attributes,
+Task<Result<pb::Entry>> Uploader::make_directory(const UploadItem& item) {
+  pb::Mutation mutation;
+  pb::Mutation::MakeDirectory& creation = *mutation.mutable_make_directory();
+  CO_ASSIGN_OR_RETURN(*creation.mutable_attributes(),
                       co_await session_.get_loop().run_blocking([item] { return read_item_attributes(item); }));
-  Status status = to_status(co_await client_.make_directory(item.store_path, item.creates_parents, attributes));
-  if (!item.creates_parents && status.has_error(ErrorCode::kAlreadyExists)) {  // This call accepts a directory.
-    status = to_status(co_await client_.make_directory(item.store_path, true, std::move(attributes)));
+  creation.set_path(item.store_path);
+  creation.set_creates_parents(item.creates_parents);
+  if (item.dataset_root_id != 0) {
+    pb::ExpectedEntry& root = *mutation.add_expected_entries();
+    root.set_path(std::string(get_entry_dataset(client_.get_settings(), item.store_path)));
+    root.mutable_identity()->set_sequence(item.dataset_root_id);
   }
-  co_return add_path_context(status, item.store_path);
+  Result<pb::MutationResult> result = co_await client_.apply_mutation(mutation);
+  if (!item.creates_parents && result.has_error(ErrorCode::kAlreadyExists)) {
+    creation.set_creates_parents(true);  // It then accepts a directory.
+    result = co_await client_.apply_mutation(std::move(mutation));
+  }
+  CO_RETURN_IF_ERROR(add_path_context(to_status(result), item.store_path));
+  co_return result->entry();
 }
 
 Task<Status> Uploader::upload_children(const UploadItem& item) {
@@ -291,6 +307,10 @@ Task<Status> Uploader::write_file(const UploadItem& item, const std::optional<Cl
   BlockReader reader(loop, std::move(source));
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<FileWriter> writer,
                       co_await client_.create_file(item.store_path, std::move(options)));
+  if (item.dataset_root_id != 0 &&
+      get_parent_path(item.store_path) == get_entry_dataset(client_.get_settings(), item.store_path)) {
+    writer->set_ancestor_ids({item.dataset_root_id}, nullptr);
+  }
   while (true) {
     CO_ASSIGN_OR_RETURN(Buffer block, co_await reader.read_block());
     if (block.empty()) break;

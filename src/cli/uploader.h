@@ -19,6 +19,9 @@ struct UploadItem {
   bool may_exist = false;
   // False below an explicit directory of the upload, which would return without its mode and owner.
   bool creates_parents = true;
+  // The id of the root directory of the item's dataset, if that is such a directory, or 0. Storing the rows of a file
+  // makes a removed dataset again, whatever `creates_parents` is.
+  std::uint64_t dataset_root_id = 0;
 };
 
 // Copies local files and trees into the store. Errors are reported to the session and do not stop other items.
@@ -42,7 +45,7 @@ class Uploader {
   Task<Status> skip_duplicate(UploadItem item, UploadItem first);
   Task<std::optional<pb::Entry>> find_existing_entry(const UploadItem& item);
   Task<void> upload_directory(UploadItem item, Semaphore::Permit permit);
-  Task<Status> make_directory(const UploadItem& item);
+  Task<Result<pb::Entry>> make_directory(const UploadItem& item);
   Task<Status> upload_children(const UploadItem& item);
   Task<Status> upload_symlink(UploadItem item);
   Task<Status> upload_file(UploadItem item, std::optional<CloseOrder> order);

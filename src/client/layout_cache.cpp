@@ -26,6 +26,17 @@ Status validate_extents(const LayoutPage& page, const ErasureCode& code) {
   return {};
 }
 
+// Readers take kNotFound for a purge, which keeps the file's event. A rollback or a rejoin removes that too.
+Task<Status> check_creation_event(SiteConnection& site, pb::GetLayout::Request file, std::int64_t creation_unix_ns) {
+  pb::ReadEvents::Request request;
+  request.set_dataset_path(file.dataset_path());
+  *request.mutable_expected_event() = make_event_identity(file.file_id(), creation_unix_ns);
+  const auto response = co_await site.call_dataset<pb::ReadEvents>(file.dataset_path(), request);
+  if (response.has_error(ErrorCode::kNotFound)) co_return make_replaced_history_error(file.dataset_path());
+  CO_RETURN_IF_ERROR(response);
+  co_return check_ended_history(response->dataset(), request.expected_event());
+}
+
 }  // namespace
 
 std::span<const pb::Extent* const> LayoutPage::find_extents(std::uint64_t offset) const {
@@ -78,7 +89,13 @@ Task<Result<std::shared_ptr<const LayoutPage>>> LayoutCache::get_page(std::uint6
   const Semaphore::Permit lock = co_await fetch_mutex_.acquire_permit();
   if (auto page = find_page(offset)) co_return page;
   request_.set_offset(offset);
-  CO_ASSIGN_OR_RETURN(auto response, co_await site_.call_dataset<pb::GetLayout>(request_.dataset_path(), request_));
+  auto layout = co_await site_.call_dataset<pb::GetLayout>(request_.dataset_path(), request_);
+  if (layout.has_error(ErrorCode::kNotFound) && request_.file_id() != 0) {
+    CO_RETURN_IF_ERROR(co_await check_creation_event(site_, request_, creation_unix_ns_));
+    // The event may have been replicated again since the first request.
+    layout = co_await site_.call_dataset<pb::GetLayout>(request_.dataset_path(), request_);
+  }
+  CO_ASSIGN_OR_RETURN(auto response, std::move(layout));
   if (!is_draft() && !is_same_file(response.entry())) co_return make_replaced_history_error(request_.dataset_path());
   if (response.entry().is_lost()) co_return Error{ErrorCode::kDataLoss, "the file is recorded as lost"};
   co_return add_page(offset, std::move(*response.mutable_layout()));

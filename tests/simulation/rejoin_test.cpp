@@ -152,6 +152,42 @@ TEST_F(RejoinTest, UnreadableFileStopsAReconciliationUntilItIsDeclaredLost) {
   for (Client* client : {primary_.get(), north_.get()}) EXPECT_TRUE(is_ok(check_file(*client, "/b/p/d/empty")));
 }
 
+TEST_F(RejoinTest, SealedFileGetsItsNameAtAFencedSite) {
+  put_file("/b/p/d/common", 1000);
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  promote_north();
+  const auto writer = require_value(run_task(primary_->create_file("/b/p/d/closed", {})));
+  ASSERT_TRUE(is_ok(run_task(writer->set_path_claim(true, pb::DRAFT_KIND_UPLOAD))));
+  ASSERT_TRUE(is_ok(run_task(writer->append_data(Buffer::copy_from("bytes")))));
+  writer->begin_seal({1, []() -> Task<bool> { co_return true; }});
+  ASSERT_TRUE(is_ok(run_task(writer->set_path_reservation(true))));
+  cluster_.set_wan_cut(false);
+  while (!run_task(primary_->make_directory("/b/p/d", true)).has_error(ErrorCode::kReadOnlySite)) world_.run_for(10ms);
+  EXPECT_TRUE(is_ok(run_task(writer->close_file())));
+  ASSERT_TRUE(is_ok(rejoin_primary()));
+  EXPECT_FALSE(require_value(run_task(north_->look_up_local_entry("/b/p/d/closed"))).is_incomplete());
+}
+
+TEST_F(RejoinTest, OpenFileIsNotCalledAbsentAfterARollbackOfNorth) {
+  put_file("/b/p/d/common", 1000);
+  wait_until_remote_safe("/");
+  const std::function<void()> roll_back_north = take_snapshot(cluster_.get_north());
+  const std::unique_ptr<Client> client = cluster_.connect_client(cluster_.get_north());
+  std::vector<std::unique_ptr<FileReader>> readers;
+  for (const char* path : {"/b/p/d/file", "/b/p/new/file"}) {
+    put_file(path, 100'000);
+    wait_until_remote_safe("/");
+    readers.push_back(require_value(run_task(client->open_file(path, RedirectPolicy::kRefuse))));
+  }
+  cluster_.set_wan_cut(true);
+  roll_back_north();
+  wait_for_earlier_lease(*north_);
+  ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::ConfirmHistory>({}))));
+  for (const auto& reader : readers)
+    EXPECT_TRUE(has_error(run_task(reader->read_range(0, 1000)), ErrorCode::kConflict));
+}
+
 TEST_F(RejoinTest, FencedSiteKeepsStagedAndSetAsideFilesUntilItIsTheReplica) {
   ASSERT_TRUE(is_ok(run_task(primary_->make_directory("/b/p", true))));
   wait_until_remote_safe("/");

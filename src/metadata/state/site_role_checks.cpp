@@ -100,7 +100,8 @@ Status check_site_role(const MutationContext& context, const Mutation& mutation)
       return check_site_accepts_data(role, dataset, true);
     case Mutation::kWriteFile: {
       const pb::WriteFile& write = mutation.write_file();
-      if (role == pb::SITE_ROLE_SWITCHING && publishes_sealed_draft(context, write)) return {};
+      const bool was_primary = role == pb::SITE_ROLE_SWITCHING || role == pb::SITE_ROLE_FENCED;
+      if (was_primary && publishes_sealed_draft(context, write)) return {};
       const bool binds_name =
           write.publishes() ? write.relocated_file_id() == 0 : write.draft_kind() == pb::DRAFT_KIND_ACKNOWLEDGED;
       return check_site_accepts_data(role, dataset, context.get_operation().is_server() && !binds_name);
