@@ -13,3 +13,5 @@
 **Cost:** one local lookup for each ancestor, and one over the WAN for each private ancestor and private child dataset. If a child differs, also a listing of the site's datasets, and one mutation for each below it.
 
 **Tests:** `test_rejoin_exposes_file_of_dataset_made_private_during_cut`, and `tests/regressions/test_merge_exposes_file_below_private_proposal.py`.
+
+A lost `chmod` [is now repeated](bug-merge-drops-lost-chmod.md), and these tests require that. The mark remains for a lost `chown`, and for a directory that the peer has widened or removed.

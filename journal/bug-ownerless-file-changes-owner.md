@@ -12,8 +12,14 @@
 
 **Cost:** a merge looks each directory up at both sites. If the owner of a dataset's root or of a directory above it differs, all merged files below are restricted and reported, also those with their own owner.
 
-## Open: root also if only the mode differed
+## Root also if only the mode differed
 
 An independent test lost a `chmod 750` of a dataset's root. `reconcile` stored its files without an owner as 0600 root:root, although both sites had the same owner; 0.6.0 kept that owner. `Dataset.exposed_sequence` does not record whether the mode or the owner differed, and the merge of the parent has replaced the root's entry by then.
 
-`RejoinTest.ReconciliationStoresRootIfOnlyTheModeDiffers` shows it. No fix was built. Using the primary's owner, or not marking a difference in mode, would expose files again. The exact fix stores the former owner in `MarkHistory` and `Dataset`, in format 7. Until then `chown` repairs the files, whose directories `reconcile` reports.
+Using the primary's owner, or not marking a difference in mode, would expose files again.
+
+**Fix:** in format 7 the mark stores the effective mode and owner of the dataset's root (`Dataset.exposed_access`), so a reconciliation stores the former owner instead of root. The [repeated `chmod`](bug-merge-drops-lost-chmod.md) also removes the reported case, but not one in which the primary has widened the root.
+
+**Cost:** one lookup over the WAN for each marked dataset.
+
+**Tests:** `InheritedOwnerTest`, which expected root for these cases, `RejoinTest.ReconciliationKeepsTheOwnerIfOnlyTheModeDiffers` and `MergedAttributesTest.FileKeepsItsOwnerIfTheSurvivorHasWidenedItsDataset`.

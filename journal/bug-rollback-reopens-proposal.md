@@ -9,3 +9,5 @@ Found by an independent test of the two sites, by a model that wrote none of the
 **Cost.** Format 3 at both sites. Rules from before it have no time, and the primary's count. If both sites change one rule while they are apart, their clocks decide. Each of the 64 buckets remembers 128 removals.
 
 **Tests.** `tests/regressions/test_rollback_reopens_closed_proposal.py`, and `ProposalMerge.*`.
+
+The clocks [no longer decide](bug-clocks-decide-proposal-rule.md) between concurrent changes.
