@@ -23,3 +23,7 @@ Using the primary's owner, or not marking a difference in mode, would expose fil
 **Cost:** one lookup over the WAN for each marked dataset.
 
 **Tests:** `InheritedOwnerTest`, which expected root for these cases, `RejoinTest.ReconciliationKeepsTheOwnerIfOnlyTheModeDiffers` and `MergedAttributesTest.FileKeepsItsOwnerIfTheSurvivorHasWidenedItsDataset`.
+
+## Root also below `/reconciled`
+
+A file that was set aside inherited root from its new directories, with mode 0600. It now stores the owner and group that it had inherited. A deleted or incomplete one still does not, because another owner's directory may have its path. No mark covers a staged file, so its directories are read from the discarded histories. Tests: `MergedAttributesTest.FileThatIsSetAsideKeepsItsInheritedOwner`, `RejoinTest.StagedFileDoesNotPassToTheOwnerOfItsDatasetAtThePeer`.

@@ -320,6 +320,14 @@ Task<Result<std::unique_ptr<FileReader>>> SiteClient::open_file(std::string path
     primary_round_trip_time_ = clock.get_time() - start_time;
     reader = co_await open_at_primary(path);
     if (reader.is_ok()) co_return *std::move(reader);
+    // The local refusal may be of outdated names, or precede a handover. Only resolve_miss() knows if this miss is
+    // final.
+    if (reader.has_error(ErrorCode::kNotFound)) {
+      if (get_role() != pb::SITE_ROLE_REPLICA) co_await site_->refresh_map();
+      if (get_role() != pb::SITE_ROLE_REPLICA) co_return error;
+      const Error miss = co_await resolve_miss(path, reader.get_error());
+      if (miss.code == ErrorCode::kNotFound) co_return miss;
+    }
     error.message += "; opening it there failed: " + reader.get_error().message;
     if (is_last_attempt || primary_client_ || !is_transient(reader.get_error().code)) co_return error;
   }

@@ -45,7 +45,9 @@ class HistoryMerge {
     common_sequence_ = sets_all_aside() ? 0 : std::max(common_sequence_, min_common_sequence);
     CO_ASSIGN_OR_RETURN(const pb::Dataset dataset, co_await read_dataset(local_, dataset_path_));
     exposed_sequence_ = dataset.exposed_sequence();
-    if (dataset.has_exposed_access()) inherited_access_.set_exposed_access(dataset.exposed_access());
+    if (dataset.has_exposed_access() && exposed_sequence_ > common_sequence_) {
+      inherited_access_.set_exposed_access(dataset.exposed_access());
+    }
     CO_ASSIGN_OR_RETURN(primary_dataset_, co_await read_dataset(primary_, dataset_path_));
     CO_RETURN_IF_ERROR(co_await visit_event_pages(&HistoryMerge::record_deletion_outcomes));
     if (!second_copy_) CO_RETURN_IF_ERROR(co_await repeat_lost_restrictions());
@@ -328,13 +330,25 @@ class HistoryMerge {
 
   Task<Status> store_entry(pb::Entry entry, FileReader* reader, bool tries_own_path) {
     if (second_copy_ && entry.type() == pb::ENTRY_TYPE_DIRECTORY) co_return Status{};
+    const bool is_bound = tries_own_path;
     tries_own_path &= !sets_all_aside();
     if (tries_own_path) {
       CO_ASSIGN_OR_RETURN(const bool keeps_restrictions,
                           co_await prepare_directory(std::string(get_parent_path(entry.path()))));
       if (entry.type() == pb::ENTRY_TYPE_FILE) CO_RETURN_IF_ERROR(co_await protect_file(entry, keeps_restrictions));
     }
-    CO_ASSIGN_OR_RETURN(std::string path, co_await target_.store_entry(entry, reader, tries_own_path));
+    // Another owner's directory may have the path of a deleted file's.
+    pb::Attributes directory_access;
+    if (entry.type() == pb::ENTRY_TYPE_FILE && (is_bound || entry.has_staged())) {
+      // No mark covers a staged file, which has no event.
+      const bool may_be_exposed = entry.has_staged() || entry.sequence() <= exposed_sequence_;
+      CO_ASSIGN_OR_RETURN(
+          const InheritedAccess access,
+          co_await inherited_access_.read_access(std::string(get_parent_path(entry.path())), may_be_exposed));
+      if (access.local.user_id() != 0 || access.local.group_id() != 0) directory_access = access.local;
+    }
+    CO_ASSIGN_OR_RETURN(std::string path,
+                        co_await target_.store_entry(entry, reader, tries_own_path, directory_access));
     if (path == entry.path()) {
       if (!second_copy_) progress_.set_merged_count(progress_.merged_count() + 1);
       co_return Status{};

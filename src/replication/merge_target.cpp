@@ -6,7 +6,7 @@
 #include "client/sparse_copy.h"
 #include "replication/dataset_positions.h"
 #include "topology/datasets.h"
-#include "topology/private_mode.h"
+#include "topology/inherited_access.h"
 #include "topology/staging_prefixes.h"
 
 namespace paldera {
@@ -209,12 +209,14 @@ Task<Status> MergeTarget::store_at_path(pb::Entry entry, FileReader* reader, std
   co_return make_staging_conflict_error(path);
 }
 
-Task<Result<std::string>> MergeTarget::store_entry(pb::Entry entry, FileReader* reader, bool tries_own_path) {
+Task<Result<std::string>> MergeTarget::store_entry(pb::Entry entry, FileReader* reader, bool tries_own_path,
+                                                   pb::Attributes directory_access) {
   std::vector<std::string> paths = list_set_aside_paths(entry, dataset_path_);
   if (tries_own_path) paths.insert(paths.begin(), entry.path());
   Status status;
   for (const std::string& path : paths) {
     if (!validate_path(path).is_ok()) continue;
+    if (path != entry.path()) store_inherited_owner(*entry.mutable_attributes(), directory_access);
     status = co_await store_at_path(entry, reader, path);
     if (status.is_ok()) {
       has_used_own_path_ |= path == entry.path();

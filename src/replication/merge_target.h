@@ -31,7 +31,9 @@ class MergeTarget {
         before_publication_(std::move(before_publication)) {}
 
   // Returns the path that the entry has at the primary: its own, or one below /reconciled. `reader` is for a file.
-  Task<Result<std::string>> store_entry(pb::Entry entry, FileReader* reader, bool tries_own_path);
+  // A file that is set aside gets the owner and group of `directory_access` unless it has its own.
+  Task<Result<std::string>> store_entry(pb::Entry entry, FileReader* reader, bool tries_own_path,
+                                        pb::Attributes directory_access = {});
   // Makes the entries immutable that were stored as staged ones. `on_displacement` also reports the other staged
   // entries.
   Task<Status> finish_staging(bool is_aborted);

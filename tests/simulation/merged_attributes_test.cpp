@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "proto/site_loss.pb.h"
 #include "replication/handover_client.h"
@@ -135,6 +136,30 @@ TEST_P(MergedAttributesTest, RemovedDatasetReturnsWithItsModeAndOwner) {
   EXPECT_TRUE(is_ok(check_file(*survivor, "/b/p/d/late")));
   EXPECT_EQ(read_attributes(*survivor, "/b/p/d").mode(), 0700U);
   EXPECT_EQ(read_attributes(*survivor, "/b/p/d").user_id(), 7U);
+}
+
+TEST_P(MergedAttributesTest, FileThatIsSetAsideKeepsItsInheritedOwner) {
+  ASSERT_TRUE(is_ok(run_task(primary_->make_directory("/b/p/d", true))));
+  set_access(*primary_, "/b/p/d", 0750, 7);
+  begin_lost_changes();
+  put_file("/b/p/d/late", 10);
+  const auto survivor = end_lost_changes();
+  put_file("/b/p/d/late", 20, survivor.get());
+  ASSERT_TRUE(is_ok(merge_histories()));
+  EXPECT_EQ(read_attributes(*survivor, "/reconciled/b/p/d/late").mode(), 0600U);
+  EXPECT_EQ(read_attributes(*survivor, "/reconciled/b/p/d/late").user_id(), 7U);
+}
+
+// A known issue: see journal/bug-merge-drops-lost-chmod.md.
+TEST_P(MergedAttributesTest, FormerOwnerKeepsAFileAfterALostChown) {
+  put_file("/b/p/d/file", 10);
+  set_access(*primary_, "/b/p/d/file", 0600, 8);
+  begin_lost_changes();
+  set_access(*primary_, "/b/p/d/file", std::nullopt, 7);
+  const auto survivor = end_lost_changes();
+  ASSERT_TRUE(is_ok(merge_histories()));
+  const bool has_new_owner = read_attributes(*survivor, "/b/p/d/file").user_id() == 7;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_new_owner), "has_new_owner");
 }
 
 TEST_P(MergedAttributesTest, FileWithExtendedAttributesOfTheMaximumSizeIsMerged) {

@@ -188,6 +188,38 @@ TEST_F(RejoinTest, OpenFileIsNotCalledAbsentAfterARollbackOfNorth) {
     EXPECT_TRUE(has_error(run_task(reader->read_range(0, 1000)), ErrorCode::kConflict));
 }
 
+TEST_F(RejoinTest, StagedFileDoesNotPassToTheOwnerOfItsDatasetAtThePeer) {
+  ASSERT_TRUE(is_ok(run_task(primary_->make_directory("/b/p/d", true))));
+  pb::Attributes access;
+  access.set_user_id(8);
+  ASSERT_TRUE(is_ok(run_task(primary_->set_attributes("/b/p/d", access))));
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  access.set_user_id(7);
+  ASSERT_TRUE(is_ok(run_task(primary_->set_attributes("/b/p/d", access))));
+  ASSERT_TRUE(is_ok(run_task(primary_->stage_dataset("/b/p/d"))));
+  put_file("/b/p/d/file", 1000);
+  promote_north();
+  ASSERT_TRUE(is_ok(rejoin_primary()));
+  EXPECT_EQ(require_value(run_task(north_->look_up_local_entry("/reconciled/b/p/d/file"))).attributes().user_id(), 7U);
+}
+
+TEST_F(RejoinTest, RedirectedReadFindsAnAbsentNameAbsentWhileTheReplicaCatchesUp) {
+  put_file("/b/p/d/common", 1000);
+  wait_until_remote_safe("/");
+  const std::function<void()> roll_back_north = take_snapshot(cluster_.get_north());
+  put_file("/b/p/d/unreadable", 100'000);
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/d/common"))));
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  roll_back_north();
+  destroy_stored_data(cluster_.get_primary());
+  cluster_.set_wan_cut(false);
+  world_.run_for(20s);
+  ASSERT_TRUE(has_error(run_task(north_->look_up_local_entry("/b/p/d/absent")), ErrorCode::kNotReplicated));
+  EXPECT_TRUE(has_error(run_task(north_->open_file("/b/p/d/absent", RedirectPolicy::kFollow)), ErrorCode::kNotFound));
+}
+
 TEST_F(RejoinTest, FencedSiteKeepsStagedAndSetAsideFilesUntilItIsTheReplica) {
   ASSERT_TRUE(is_ok(run_task(primary_->make_directory("/b/p", true))));
   wait_until_remote_safe("/");
@@ -658,6 +690,51 @@ TEST_F(RejoinTest, DeletedLinkIsSetAsideAndPurgedEmptyFileIsNot) {
 
   ASSERT_TRUE(is_ok(rejoin_primary()));
   EXPECT_THAT(notes_, testing::ElementsAre("/b/p/d/link is stored as /reconciled/b/p/d/link"));
+}
+
+// A known issue, like the next three: see journal/bug-site-loss-before-merged-files-return.md.
+TEST_F(InterruptedRejoinTest, PromotionLosesMergedFileThatHasNotReplicatedBack) {
+  ASSERT_NO_FATAL_FAILURE(discard_histories());
+  ASSERT_NO_FATAL_FAILURE(cut_wan_at_commit(HandoverClient(*primary_, true, /*is_not_restored=*/true)));
+  ASSERT_TRUE(is_ok(run_task(primary_->call_site<pb::DeclarePrimaryLost>({}))));
+  ASSERT_TRUE(is_ok(run_task(primary_->finish_dataset("/b/p/d", false))));
+  const bool has_merged_file = check_file(*primary_, "/b/p/d/late").is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_merged_file), "has_merged_file");
+}
+
+TEST_F(RejoinTest, FencedSiteCannotBePromotedAfterTheLossOfItsPeer) {
+  promote_north();
+  world_.run_for(20s);
+  cluster_.get_north().kill_processes();
+  wait_for_earlier_lease(*primary_);
+  const bool is_promoted = run_task(primary_->call_site<pb::DeclarePrimaryLost>({})).is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_promoted), "is_promoted");
+}
+
+TEST_F(RejoinTest, EmptyFileThatIsMovedToAnotherNameCountsAsDeleted) {
+  ASSERT_TRUE(is_ok(run_task(primary_->stage_dataset("/b/p/archive"))));
+  for (const char* path : {"/b/p/d/source", "/b/p/archive/target"}) put_file(path, 0);
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/d/source"))));
+  wait_until_remote_safe("/b/p/d");
+  bool is_move_source = false;
+  ASSERT_TRUE(is_ok(run_task(visit_deleted_files(*north_, "/", [&](pb::DeletedFile file) -> Task<Status> {
+    is_move_source = file.has_move_target();
+    co_return Status{};
+  }))));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_move_source), "is_move_source");
+}
+
+TEST_F(RejoinTest, BareFileIdOpensAnotherFileAfterARollback) {
+  put_file("/b/p/d/common", 1000);
+  const std::function<void()> roll_back_primary = take_snapshot(cluster_.get_primary());
+  cluster_.set_wan_cut(true);
+  const std::uint64_t file_id = put_file("/b/p/d/lost", 1000).sequence();
+  cluster_.get_primary().kill_processes();
+  cluster_.set_wan_cut(false);
+  roll_back_primary();
+  put_file("/b/p/d/other", 1000);
+  const bool is_refused = !run_task(primary_->open_file_by_id("/b/p/d", file_id)).is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 
 }  // namespace
