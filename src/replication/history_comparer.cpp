@@ -127,7 +127,8 @@ Task<Result<std::string>> HistoryComparer::compare_page(std::string start_after)
   std::vector<Task<Status>> comparisons;
   for (const auto& [path, pair] : page.pairs) {
     if (!is_in_agreement(pair)) comparisons.push_back(compare_dataset(path));
-    if (may_have_orphaned_history(pair) && has_retained_staged_entries(local_client_.get_view().get_format_version())) {
+    if (may_have_orphaned_history(pair) && is_dataset_path(local_client_.get_settings(), path) &&
+        has_retained_staged_entries(local_client_.get_view().get_format_version())) {
       pb::Mutation::MarkHistory release;
       release.set_releases_unreusable_history(true);
       comparisons.push_back(mark_history(local_client_, path, std::move(release)));

@@ -413,7 +413,9 @@ Task<Status> return_fenced_dataset(Client& local_client, Client& peer_client, st
   pb::Mutation::MarkHistory mark;
   mark.set_discarded_digest(local.last_digest());
   mark.set_reusable_sequence(outcome.common_sequence);
-  if (has_retained_staged_entries(local_client.get_view().get_format_version())) {
+  // The replica adopts the peer's depth, and cannot release the history of a path that is no dataset then.
+  if (has_retained_staged_entries(local_client.get_view().get_format_version()) &&
+      is_dataset_path(peer_client.get_settings(), dataset_path)) {
     mark.set_starts_replacement(true);
   } else if (outcome.common_sequence == 0 && local_client.get_view().get_format_version() >= 6) {
     // The history may have the target of a move, or the entries of unmerged datasets. Only a peer's event releases it.
