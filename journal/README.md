@@ -118,6 +118,7 @@ Each file records one design decision: the problem, the options with their numbe
 | [Random overwrites in a large open file](random-overwrites.md) | The write amplification of small overwrites |
 | [Listing millions of files through the mount](mount-listings.md) | The cost of `ls -l` |
 | [The speed of one program on the mount](mount-speed.md) | One stream, and `tar x` of small files |
+| [An exclusive flock claims a name](flock-by-claim.md) | Exclusion between hosts without a lock service |
 
 ## S3, the command line and the libraries
 
@@ -132,6 +133,7 @@ Each file records one design decision: the problem, the options with their numbe
 | [Throughput of the S3 gateway](s3-throughput.md) | The CPU time of uploads and downloads |
 | [Resuming put, get and follow](resumable-transfers.md) | What a repeated command may skip |
 | [A C library](c-library.md) | An interface for programs that are not built with clang |
+| [S3 requests that arrive late, without their disconnection](s3-late-requests.md) | Refusing a delayed deletion or replacement |
 
 ## Security
 
