@@ -12,10 +12,10 @@ Only the chosen one was built.
 |---|---|
 | `ENOLCK` unless the descriptor writes, as on NFS | Exact, but it breaks every second run of `flock FILE COMMAND` |
 | The write lease of a staged file, and `ENOLCK` for an immutable one | An advisory lock would refuse other hosts' writes and `finish`, and a writer without a lock would refuse the lock |
-| A new field that names the locked file to the shard | It would also serve finished datasets and keys for a part of a dataset, but is the start of a lock service |
+| A new field that names the locked file to the shard | It would also serve keys for a part of a dataset, but is the start of a lock service |
 | **The claim that a create makes, of a name with the inode number** | Chosen. The lease, its renewal and the conflict exist, and the number survives renames, links and the publication |
 
-The shard changed in one place: a claim in the root of a staging dataset was ignored, and now counts.
+The shard changed in one place: it accepts the claim of such a name also in a staging or finished dataset. The first version failed with `ENOLCK` in finished datasets, which hold most files.
 
 ## Rules
 

@@ -182,7 +182,10 @@ Task<Status> FileSystem::change_attributes(Worker& worker, const NodeState& node
     inherited.MergeFrom(change);
     change = std::move(inherited);
   }
-  if (node.file) co_return node.file->change_attributes(change);
+  if (node.file) {
+    CO_RETURN_IF_ERROR(node.file->change_attributes(change));
+    co_return node.is_unpublished() ? co_await node.file->save_sealed_attributes(change) : Status{};
+  }
   if (change.ByteSizeLong() == 0) co_return Status{};
   if (node.id == kRootNodeId) co_return Error{ErrorCode::kPermissionDenied, "the root has no stored attributes"};
   const PathLocks::Lock lock = co_await lock_path(worker, node.id);

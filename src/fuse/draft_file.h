@@ -11,7 +11,7 @@ class DraftFile final : public WritableFile {
   DraftFile(const Dependencies& dependencies, NodeId node_id, FileIdentity identity,
             std::unique_ptr<FileWriter> writer);
 
-  bool change_basic_attributes(const pb::Attributes& change) override { return change_node_attributes(change); }
+  bool change_basic_attributes(const pb::Attributes& change) override { return change_unsealed_attributes(change); }
   bool is_open() const override { return writer_ != nullptr; }
   Task<Status> save_changes() override;
   Task<Status> reserve_name() override { return save_for_publication(true); }

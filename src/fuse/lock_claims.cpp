@@ -3,6 +3,7 @@
 #include "base/path.h"
 #include "base/scope_exit.h"
 #include "fuse/file_system.h"
+#include "topology/lock_claim_names.h"
 
 namespace paldera::mount {
 namespace {
@@ -11,7 +12,7 @@ pb::Mutation make_claim(const LockedFileId& file, std::uint64_t draft_id) {
   pb::Mutation mutation;
   mutation.set_dataset_path(file.dataset_path);
   pb::WriteFile& write = *mutation.mutable_write_file();
-  write.set_path(join_path(file.dataset_path, fmt::format(".paldera-flock-{:016x}", file.inode_number)));
+  write.set_path(join_path(file.dataset_path, fmt::format("{}{:016x}", kLockClaimPrefix, file.inode_number)));
   write.set_draft_id(draft_id);
   write.set_creates_draft(true);
   write.set_claims_path(true);

@@ -93,6 +93,7 @@ bool LockTable::causes_deadlock(const LockedFileId& file, const FileLock& lock) 
 void LockTable::erase_range(const LockedFileId& file, const FileLock& range) {
   Owner* owner = find_owner(file, range);
   if (owner == nullptr || !owner->ranges.erase_range(get_range(range))) return;
+  for (auto& [handle_id, ranges] : owner->handle_ranges) ranges.erase_range(get_range(range));
   owners_.at(file).remove_if([](const Owner& candidate) { return candidate.ranges.get_ranges().empty(); });
 }
 
@@ -101,7 +102,8 @@ void LockTable::insert_lock(const LockedFileId& file, const FileLock& lock) {
   if (owner == nullptr) owner = &owners_[file].emplace_back();
   // The request shows that its handle is open, whatever has been flushed before.
   owner->last_lock = lock;
-  owner->handle_ids.insert(lock.handle_id);
+  for (auto& [handle_id, ranges] : owner->handle_ranges) ranges.erase_range(get_range(lock));
+  owner->handle_ranges[lock.handle_id].insert_range(get_range(lock));
   owner->ranges.insert_range(get_range(lock));
 }
 
@@ -188,7 +190,7 @@ void LockTable::record_close(const LockedFileId& file, std::uint64_t handle_id, 
   const auto found = owners_.find(file);
   if (found == owners_.end()) return;
   for (Owner& owner : found->second) {
-    if (!owner.handle_ids.contains(handle_id)) continue;
+    if (!owner.handle_ranges.contains(handle_id)) continue;
     FileLock& held = owner.last_lock;
     held.is_handle_flushed |= process_id == 0 || held.process_id == 0 || held.process_id == process_id;
   }
@@ -200,7 +202,16 @@ void LockTable::release_handle(const LockedFileId& file, std::uint64_t handle_id
   const std::lock_guard guard(mutex_);
   const auto found = owners_.find(file);
   if (found == owners_.end()) return;
-  found->second.remove_if([&](const Owner& owner) { return owner.handle_ids.contains(handle_id); });
+  for (Owner& owner : found->second) {
+    const auto released = owner.handle_ranges.extract(handle_id);
+    if (!released) continue;
+    for (const auto& [offset, range] : released.mapped().get_ranges()) owner.ranges.erase_range(range);
+    // visit_flushed_handles() must not pass a handle that no longer exists.
+    if (owner.last_lock.handle_id == handle_id && !owner.handle_ranges.empty()) {
+      owner.last_lock.handle_id = owner.handle_ranges.begin()->first;
+    }
+  }
+  found->second.remove_if([](const Owner& owner) { return owner.ranges.get_ranges().empty(); });
   grant_waiters(file);
 }
 

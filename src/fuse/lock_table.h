@@ -74,8 +74,10 @@ class LockTable {
   // The locks of one kind that one owner has of one file.
   struct Owner {
     FileLock last_lock;  // Its fields other than the range apply to all of them.
-    std::set<std::uint64_t> handle_ids;
     LockRanges ranges;
+    // The same, by the handle through which each byte was locked last. The id of an open file description is its
+    // address, which a new one can get before the RELEASE of the old one arrives.
+    std::map<std::uint64_t, LockRanges> handle_ranges;
   };
   struct Waiter {
     WaiterId id = 0;

@@ -36,6 +36,20 @@ class LockTableTest : public testing::Test {
   LockTable::WaiterId last_waiter_id_ = 0;
 };
 
+TEST_F(LockTableTest, LateReleaseKeepsTheLockOfANewDescriptionWithTheSameId) {
+  for (FileLock lock : {make_flock(1, true), make_record_lock(1, 0, 9)}) {
+    EXPECT_EQ(request_lock(lock), 0);
+    lock.handle_id = 2;
+    lock.first_offset = lock.is_flock ? 0 : 5;
+    EXPECT_EQ(request_lock(lock), 0);
+    table_.release_handle(kFile, 1);
+    EXPECT_EQ(request_lock(lock.is_flock ? make_flock(3, true) : make_record_lock(3, 5, 5)), EAGAIN);
+    EXPECT_FALSE(table_.find_conflict(kFile, make_record_lock(3, 0, 4)));
+    table_.release_handle(kFile, 2);
+    EXPECT_FALSE(table_.has_locks(kFile));
+  }
+}
+
 TEST_F(LockTableTest, OnlyLocksOfOneFileAndKindConflict) {
   EXPECT_EQ(request_lock(make_flock(1, true)), 0);
   EXPECT_EQ(request_lock(make_flock(2, false)), EAGAIN);

@@ -40,6 +40,10 @@ std::string describe_verdict(const WriterVerdict& verdict) {
   return fmt::format("its writer, process {}, did not exit normally", verdict.process_id);
 }
 
+bool changes_more_than_times(const pb::Attributes& change) {
+  return change.has_mode() || change.has_user_id() || change.has_group_id() || change.extended_size() > 0;
+}
+
 bool has_process_ended(pid_t process_id) {
   const std::optional<ThreadStatus> status = read_thread_status(process_id);
   return !status || !status->has_memory;
@@ -376,6 +380,7 @@ Task<Status> WritableFile::handle_flush(Closer closer, std::uint64_t preceding_p
   const std::optional<std::uint64_t> change_count =
       shared_.pending_write_count == 0 ? std::optional(shared_.change_count) : std::nullopt;
   shared_.preceding_publication.reset();
+  shared_.has_begun_seal = true;
   lock.unlock();
   DraftSeal seal{mount_id_, is_file_open};
   CO_RETURN_IF_ERROR(co_await seal_file(std::move(seal), is_interrupted));
@@ -633,6 +638,19 @@ bool WritableFile::change_node_attributes(const pb::Attributes& change) {
   const std::lock_guard lock(mutex_);
   if (!shared_.is_closing) record_attribute_change(change);
   return !shared_.is_closing;
+}
+
+bool WritableFile::change_unsealed_attributes(const pb::Attributes& change) {
+  const std::lock_guard lock(mutex_);
+  if (shared_.is_closing || (shared_.has_begun_seal && changes_more_than_times(change))) return false;
+  record_attribute_change(change);
+  return true;
+}
+
+Task<Status> WritableFile::save_sealed_attributes(const pb::Attributes& change) {
+  if (const std::lock_guard lock(mutex_); !shared_.has_begun_seal || !changes_more_than_times(change))
+    co_return Status{};
+  co_return co_await save_changes();
 }
 
 void WritableFile::record_attribute_change(const pb::Attributes& change) {

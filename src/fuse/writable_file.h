@@ -79,6 +79,9 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   // Reports what would fail the publication, and keeps other clients from causing that later.
   virtual Task<Status> reserve_name() { return save_changes(); }
   Status change_attributes(const pb::Attributes& change);
+  // After `change`. A sealed draft gets its name with its stored attributes if the mount fails, so it must not keep
+  // permissions that a call has removed.
+  Task<Status> save_sealed_attributes(const pb::Attributes& change);
   const pb::Attributes& get_extended_attributes() const { return extended_attributes_; }
   // After a rename or an unlink of an unpublished file on this mount. The path must be locked.
   virtual Task<Status> update_name_reservation() { co_return Status{}; }
@@ -124,6 +127,8 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   void replace_removed_parent(NodeId parent_id, const pb::Entry& directory);
   // Returns false, and changes nothing, if the file no longer accepts writes.
   bool change_node_attributes(const pb::Attributes& change);
+  // The same, and also if the change needs save_sealed_attributes().
+  bool change_unsealed_attributes(const pb::Attributes& change);
   bool take_unsaved_attributes_flag();
   void complete_file(const std::optional<pb::Entry>& published);
 
@@ -167,6 +172,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
     std::uint64_t change_count = 0;     // Of writes and truncations.
     Deadline unlocking_close_deadline;  // Until then a close that has ended locks may be about to queue a RELEASE.
     bool has_unsaved_attributes = false;
+    bool has_begun_seal = false;
     bool is_closing = false;
     bool has_failed = false;
     bool queues_writes = true;

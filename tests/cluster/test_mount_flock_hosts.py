@@ -96,12 +96,22 @@ def test_stopped_mount_releases_its_flock(cluster, mounts):
         assert try_lock(file)
 
 
-def test_exclusive_flock_is_refused_in_finished_dataset(cluster, mounts):
-    path = create_lock_file(cluster, is_staged=False)
+@pytest.mark.parametrize("is_staged", [False, True])
+def test_flock_has_one_holder_across_a_finish(cluster, mounts, is_staged):
+    path = create_lock_file(cluster, is_staged)
     with open(mounts[0].get_path(path), "rb") as holder:
         assert try_lock(holder)
         cluster.run_command("finish", path.removesuffix("/directory/lock"))
-    with open(mounts[0].get_path(path), "rb") as file:
+        with open(mounts[1].get_path(path), "rb") as file:
+            assert not try_lock(file)
+            fcntl.flock(holder, fcntl.LOCK_UN)
+            assert try_lock(file)
+
+
+def test_exclusive_flock_is_refused_at_north(cluster):
+    path = create_lock_file(cluster, is_staged=False)
+    cluster.run_command("wait", "--remote-safe", path)
+    with open_mount(cluster, *MOUNT_ARGUMENTS, site="north") as mount, open(mount.get_path(path), "rb") as file:
+        with expect_error(errno.ENOLCK):
+            fcntl.flock(file, fcntl.LOCK_EX)
         assert try_lock(file, fcntl.LOCK_SH)
-    with open(mounts[1].get_path(path), "rb") as file, expect_error(errno.ENOLCK):
-        fcntl.flock(file, fcntl.LOCK_EX)

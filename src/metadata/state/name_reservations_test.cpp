@@ -31,6 +31,22 @@ TEST_F(NameReservationTest, ClaimExcludesOnlyTheClaimsAndReservationsOfOtherDraf
   EXPECT_TRUE(has_error(claim_path("/b/p/d/missing/f", 3), ErrorCode::kExpired));
 }
 
+TEST_F(NameReservationTest, ClaimOfAFileAndStagingExcludeEachOther) {
+  pb::Mutation staging;
+  staging.set_dataset_path("/b/p/d");
+  staging.mutable_stage_dataset();
+  pb::Mutation discard;
+  discard.set_dataset_path("/b/p/d");
+  discard.mutable_discard_draft()->set_draft_id(1);
+  ASSERT_TRUE(is_ok(claim_path(kFilePath, 1)));
+  EXPECT_TRUE(has_error(apply_mutation(staging), ErrorCode::kNotEmpty));
+  ASSERT_TRUE(is_ok(apply_mutation(discard)));
+  ASSERT_TRUE(is_ok(apply_mutation(staging)));
+  EXPECT_TRUE(has_error(claim_path(kFilePath, 2), ErrorCode::kExpired));
+  EXPECT_TRUE(is_ok(claim_path("/b/p/d/.paldera-flock-1", 3)));
+  EXPECT_TRUE(has_error(claim_path("/b/p/d/.paldera-flock-1", 4), ErrorCode::kConflict));
+}
+
 TEST_F(NameReservationTest, ExcludesEveryOtherBindingUntilThePublication) {
   ASSERT_TRUE(is_ok(apply_mutation(make_close("/b/p/d/other"))));
   ASSERT_TRUE(is_ok(save_draft(kFilePath, true)));

@@ -165,7 +165,8 @@ Status stage_dataset(ShardUpdate& update, pb::DatasetRecord& record) {
                       dataset.path());
   }
   if (!DatasetReader(update.get_store(), record).is_directory_empty(kRootDirectoryId) ||
-      record.acknowledged_draft_count() > 0) {
+      record.acknowledged_draft_count() > 0 ||
+      has_key_with_prefix(update.get_store(), make_key(Table::kClaimedName, record.dataset_id()))) {
     return make_error(ErrorCode::kNotEmpty, "dataset '{}' has immutable entries or open files; stage a new dataset",
                       dataset.path());
   }

@@ -15,6 +15,7 @@
 #include "metadata/state/staged_files.h"
 #include "metadata/state/staged_mutations.h"
 #include "topology/datasets.h"
+#include "topology/lock_claim_names.h"
 
 namespace paldera::metadata {
 namespace {
@@ -178,10 +179,11 @@ class FileWrite {
 
   Status save_draft_with_claim() {
     ASSIGN_OR_RETURN(pb::DatasetRecord* const dataset, context_.find_live_dataset());
-    RETURN_IF_ERROR(check_dataset_open(*dataset));
-    // The root is the only directory of a staging dataset that is not staged. The mount claims its names for locks.
-    if (dataset->dataset().has_staging() && get_parent_path(write_.path()) != context_.get_dataset_path()) {
-      return save_draft();
+    const bool is_lock = write_.path().starts_with(join_path(context_.get_dataset_path(), kLockClaimPrefix));
+    if (!is_lock) RETURN_IF_ERROR(check_dataset_open(*dataset));
+    if (!is_lock && dataset->dataset().has_staging()) {
+      if (has_stored_draft()) return save_draft();
+      return make_error(ErrorCode::kExpired, "the dataset of '{}' has become a staging dataset", write_.path());
     }
     const DatasetWriter writer(update_, *dataset);
     ASSIGN_OR_RETURN(const PathLocation location, writer.resolve_path(write_.path()));
