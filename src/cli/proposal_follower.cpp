@@ -3,6 +3,7 @@
 #include "base/path.h"
 #include "base/scope_exit.h"
 #include "cli/descriptions.h"
+#include "client/dataset_end.h"
 #include "topology/datasets.h"
 #include "topology/event_identity.h"
 
@@ -79,11 +80,18 @@ Task<Result<pb::DatasetState>> ProposalFollower::follow_feed(Feed& feed) {
     }
     if (is_last_poll) co_return pb::DATASET_STATE_REMOVED;
     const pb::DatasetState state = page.dataset().state();
-    if (state == pb::DATASET_STATE_REMOVED && &feed == root_.get()) {
+    const bool has_ended = state == pb::DATASET_STATE_FINISHED || state == pb::DATASET_STATE_ABORTED;
+    const bool is_removed_root = state == pb::DATASET_STATE_REMOVED && &feed == root_.get();
+    if ((has_ended || is_removed_root) &&
+        co_await may_gain_events(session_.get_reader(), std::bind_front(&Session::check_dataset_copy, &session_),
+                                 page.dataset(), feed.last_event)) {
+      co_await clock.wait_for_notification(feed.changed, clock.get_deadline(kEndCheckInterval));
+      continue;
+    }
+    if (is_removed_root) {
       co_return make_error(ErrorCode::kNotFound, "{} {} was removed", feed.has_children ? "proposal" : "dataset",
                            feed.path);
     }
-    const bool has_ended = state == pb::DATASET_STATE_FINISHED || state == pb::DATASET_STATE_ABORTED;
     if (has_ended && page.dataset().parent_sequence() <= feed.entry_sequence && feed.running_child_count == 0) {
       CO_RETURN_IF_ERROR(check_ended_history(page.dataset(), feed.last_event));
       // A finished parent can gain datasets, and a finished dataset deletions and restores.

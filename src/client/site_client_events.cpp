@@ -1,5 +1,6 @@
 #include "base/path.h"
 #include "client/dataset_copy.h"
+#include "client/dataset_end.h"
 #include "client/site_client.h"
 #include "topology/datasets.h"
 #include "topology/event_identity.h"
@@ -77,6 +78,13 @@ Task<Result<pb::DatasetState>> SiteClient::resume_dataset(std::string dataset_pa
     advance_expected_event(*request.mutable_expected_event(), response->previous_event());
     const pb::Dataset& dataset = response->dataset();
     if (dataset.state() != pb::DATASET_STATE_OPEN && request.from_sequence() > dataset.last_sequence()) {
+      if (get_role() == pb::SITE_ROLE_REPLICA &&
+          co_await may_gain_events(*this, std::bind_front(check_dataset_copy, std::ref(*this)), dataset,
+                                   request.expected_event())) {
+        request.set_wait_ns(kEndCheckInterval.count());
+        co_await clock.sleep_for(kEndCheckInterval);
+        continue;
+      }
       CO_RETURN_IF_ERROR(check_ended_history(dataset, request.expected_event()));
       if (dataset.state() != pb::DATASET_STATE_REMOVED) co_return dataset.state();
       co_return make_error(ErrorCode::kNotFound, "dataset {} was removed", dataset_path);

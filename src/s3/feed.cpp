@@ -1,6 +1,8 @@
 #include <algorithm>
 
 #include "base/path.h"
+#include "client/dataset_copy.h"
+#include "client/dataset_end.h"
 #include "s3/feed_format.h"
 #include "s3/feed_tail.h"
 #include "s3/heartbeats.h"
@@ -102,10 +104,10 @@ class Follower {
       } else if (!newest_message_.empty()) {
         CO_RETURN_IF_ERROR(co_await call_.exchange.write_body({std::exchange(newest_message_, {})}));
       } else if (dataset.state() != pb::DATASET_STATE_OPEN && next_sequence_ > dataset.last_sequence()) {
-        CO_RETURN_IF_ERROR(check_ended_history(dataset, previous_event_));
-        co_return dataset.state() == pb::DATASET_STATE_FINISHED ? "finished"
-        : dataset.state() == pb::DATASET_STATE_ABORTED          ? "aborted"
-                                                                : "removed";
+        CO_ASSIGN_OR_RETURN(const std::optional<std::string> state,
+                            co_await run_with_heartbeats(clock_, confirm_end(dataset), heartbeat_time_,
+                                                         [this] { return send_heartbeat(); }));
+        if (state) co_return *state;
       } else {
         co_await clock_.wait_for_notification(tail_->get_change_condition(), heartbeat_time_);
       }
@@ -120,6 +122,21 @@ class Follower {
     if (tail_->has_failed()) co_return co_await send_message(call_.exchange, ":\n\n");
     co_return co_await send_message(call_.exchange, format_heartbeat_message(tail_->get_dataset(), next_sequence_,
                                                                              tail_->get_primary_last_sequence()));
+  }
+
+  // Returns the state for the end message, or nothing if the feed must continue.
+  Task<Result<std::optional<std::string>>> confirm_end(pb::Dataset dataset) {
+    Client& client = call_.get_client();
+    if (call_.get_site_role() == pb::SITE_ROLE_REPLICA &&
+        co_await may_gain_events(client, std::bind_front(check_dataset_copy, std::ref(client)), dataset,
+                                 previous_event_)) {
+      co_await clock_.sleep_for(kEndCheckInterval);
+      co_return std::nullopt;
+    }
+    CO_RETURN_IF_ERROR(check_ended_history(dataset, previous_event_));
+    co_return std::optional<std::string>(dataset.state() == pb::DATASET_STATE_FINISHED  ? "finished"
+                                         : dataset.state() == pb::DATASET_STATE_ABORTED ? "aborted"
+                                                                                        : "removed");
   }
 
   // The shard checks the key's grant in this read, which returns no event.

@@ -197,8 +197,17 @@ class KeyWalker {
           if (object) add_item(std::move(key), &*object, sequences);
         }
       }
+      skip_common_prefix(directory, request);
     }
     co_return co_await visit_pending_directories(pending, std::nullopt, sequences);
+  }
+
+  // If `request` would continue among the names that the last item groups, it continues after them.
+  void skip_common_prefix(const Directory& directory, ListRequest& request) const {
+    const std::optional<std::string> prefix = query_.find_common_prefix(directory.key + request.start_after);
+    if (prefix != position_.key || position_.key.size() <= directory.key.size()) return;
+    request.start_after = position_.key.substr(directory.key.size());
+    request.start_after.resize(kMaxNameBytes + 2, '\xff');
   }
 
   // Adds the subdirectories that the shard lists up to request.start_after, and that have keys after it.

@@ -1,3 +1,4 @@
+#include "client/dataset_copy.h"
 #include "io/base64.h"
 #include "s3/md5_cache.h"
 #include "s3/object_aliases.h"
@@ -6,6 +7,8 @@
 #include "s3/opaque_objects.h"
 #include "s3/operations.h"
 #include "s3/protocol_extensions.h"
+#include "s3/user_agents.h"
+#include "topology/datasets.h"
 
 namespace paldera::s3 {
 namespace {
@@ -31,7 +34,7 @@ Task<Status> redirect_to_primary(Call& call, Error cause) {
   if (call.session->principal->get_key().proxies_reads()) co_return cause;
   const Result<http::Url> endpoint = co_await choose_primary_endpoint(call);
   if (!endpoint.is_ok()) co_return Error{cause.code, cause.message + "; " + endpoint.get_error().message};
-  http::Target target{.path = call.target.path};
+  http::Target target{call.target.path, {{kSignedHostParameter, endpoint->authority}}};
   for (const auto& [name, value] : call.get_parameters()) {
     if (name.starts_with(kOverridePrefix)) target.parameters.add_field(name, value);
   }
@@ -205,6 +208,23 @@ Task<Status> check_name_exists(Call& call) {
                                                                                                      : Status{};
 }
 
+// After a successful HEAD, `rclone cat` and others look for the file in its directory's listing, and succeed without
+// output if that omits it. The listing of a staging dataset fails instead.
+Task<Status> check_rclone_can_list(Call& call, const Result<OpenObject>& object) {
+  const bool is_unreplicated = object.is_ok() ? object->reader->is_redirected() || object->trail.has_unreplicated_entry
+                                              : object.has_error(ErrorCode::kNotReplicated);
+  if (!is_unreplicated || call.get_site_role() != pb::SITE_ROLE_REPLICA ||
+      call.exchange.get_request().method != "HEAD" || !names_rclone(call.get_fields())) {
+    co_return Status{};
+  }
+  Client& client = call.get_client();
+  const Status staging = co_await check_not_staged_at_primary(
+      client, std::string(get_entry_dataset(client.get_settings(), call.get_path())));
+  if (staging.has_error(ErrorCode::kNotReplicated)) co_return Status{};
+  co_return make_error(ErrorCode::kNotReplicated,
+                       "{} is not yet replicated, and rclone needs it in this site's listing", call.get_path());
+}
+
 }  // namespace
 
 Task<Status> get_object(Call& call) {
@@ -218,6 +238,7 @@ Task<Status> get_object(Call& call) {
     CO_RETURN_IF_ERROR(co_await check_name_exists(call));
   }
   Result<OpenObject> object = co_await open_object(call, call.get_path());
+  CO_RETURN_IF_ERROR(co_await check_rclone_can_list(call, object));
   if (object.has_error(ErrorCode::kNotReplicated)) co_return co_await redirect_to_primary(call, object.get_error());
   if (is_opaque_error(to_status(object)) && call.exchange.get_request().method == "HEAD" &&
       !call.get_fields().has_field(kEntryField)) {

@@ -16,6 +16,8 @@ inline constexpr char kExpectedTimeParameter[] = "expected-time-ns";
 inline constexpr char kAnyHistoryParameter[] = "any-history";
 // With kRemoteSafeParameter: send an "awaited" message for the events that the wait depends on.
 inline constexpr char kAwaitedEventsParameter[] = "awaited-events";
+// In the target of a redirect: the value of Host that was signed. s3fs repeats that of its first request.
+inline constexpr char kSignedHostParameter[] = "signed-host";
 // The responses to these five are serialized Protocol Buffers messages.
 inline constexpr char kSettingsParameter[] = "paldera-settings";
 inline constexpr char kEntryParameter[] = "paldera-entry";

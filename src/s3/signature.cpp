@@ -9,6 +9,7 @@
 
 #include "s3/digest.h"
 #include "s3/errors.h"
+#include "s3/protocol_extensions.h"
 
 namespace paldera::s3 {
 namespace {
@@ -36,9 +37,11 @@ std::string format_canonical_query(const http::Fields& parameters) {
   return query;
 }
 
-std::string format_canonical_fields(const http::Fields& fields, const std::vector<std::string>& signed_names) {
+std::string format_canonical_fields(const http::Fields& fields, const http::Fields& parameters,
+                                    const std::vector<std::string>& signed_names) {
   std::map<std::string_view, std::vector<std::string>> values;
   for (const auto& [name, value] : fields) values[name].push_back(boost::trim_all_copy(value));
+  if (const auto host = parameters.find_value(kSignedHostParameter)) values["host"] = {std::string(*host)};
   std::string text;
   for (const std::string& name : signed_names) {
     text += fmt::format("{}:{}\n", name, fmt::join(std::exchange(values[name], {}), ","));
@@ -46,10 +49,15 @@ std::string format_canonical_fields(const http::Fields& fields, const std::vecto
   return text;
 }
 
+// Go repeats the Authorization field of its first request after a redirect to another port of the same host.
+bool is_presigned_url(const http::Target& target) {
+  return target.parameters.get_value("X-Amz-Algorithm") == kAlgorithm;
+}
+
 // Returns the values under the names that a presigned URL has for them.
 Result<http::Fields> read_signature_fields(const http::Request& request, const http::Target& target) {
   const std::string_view header = request.fields.get_value("authorization");
-  if (header.empty() && target.parameters.get_value("X-Amz-Algorithm") == kAlgorithm) return target.parameters;
+  if (is_presigned_url(target)) return target.parameters;
   if (header.empty() && !target.parameters.has_field("X-Amz-Algorithm") && !target.parameters.has_field("Signature")) {
     return Error{ErrorCode::kPermissionDenied, "the request is not signed"};
   }
@@ -95,7 +103,7 @@ Authorization make_authorization(const Credentials& credentials, UnixSeconds now
 
 Result<Authorization> parse_authorization(const http::Request& request, const http::Target& target, UnixSeconds now) {
   ASSIGN_OR_RETURN(const http::Fields fields, read_signature_fields(request, target));
-  const bool is_presigned = request.fields.get_value("authorization").empty();
+  const bool is_presigned = is_presigned_url(target);
   const std::string_view credential = fields.get_value("X-Amz-Credential");
   const std::size_t slash = credential.find('/');
   Authorization authorization{.access_key = std::string(credential.substr(0, slash)),
@@ -135,11 +143,11 @@ std::string Signer::sign_lines(std::string_view algorithm, std::string_view line
 
 std::string Signer::compute_request_signature(const http::Request& request, const http::Target& target) const {
   const std::vector<std::string>& names = authorization_.signed_field_names;
-  return sign_lines(kAlgorithm,
-                    compute_hex_hash(fmt::format(
-                        "{}\n{}\n{}\n{}\n{}\n{}", request.method, http::encode_percent(target.path, "/"),
-                        format_canonical_query(target.parameters), format_canonical_fields(request.fields, names),
-                        fmt::join(names, ";"), authorization_.payload_hash)));
+  return sign_lines(kAlgorithm, compute_hex_hash(fmt::format(
+                                    "{}\n{}\n{}\n{}\n{}\n{}", request.method, http::encode_percent(target.path, "/"),
+                                    format_canonical_query(target.parameters),
+                                    format_canonical_fields(request.fields, target.parameters, names),
+                                    fmt::join(names, ";"), authorization_.payload_hash)));
 }
 
 std::string Signer::compute_chunk_signature(std::string_view previous_signature, std::string_view data_hash) const {
