@@ -16,6 +16,7 @@ namespace {
 constexpr int kRefusalTimeoutFactor = 20;
 // Without --timeout: how long one server may take.
 constexpr Duration kDefaultServerTimeout = 15min;
+constexpr Duration kReloadTimeout = 2min;
 
 struct RestartOptions {
   std::vector<std::string> server_names;
@@ -41,11 +42,41 @@ Task<void> print_process(Session& session, std::string server_name, pb::ServerPr
                                 text);
 }
 
+// The manager applies a configuration once a majority of the site's servers reports it.
+Task<Result<std::string>> describe_pending_configuration(SiteOperator& site,
+                                                         std::map<std::uint64_t, int> server_counts) {
+  CO_ASSIGN_OR_RETURN(const pb::SiteStatus status, co_await site.fetch_status());
+  const auto majority =
+      std::ranges::find_if(server_counts, [&](const auto& entry) { return 2 * entry.second > status.servers_size(); });
+  if (majority == server_counts.end()) {
+    co_return Error{ErrorCode::kConflict,
+                    "the site keeps its settings, because no majority of its servers has the same ones in site.toml"};
+  }
+  for (const pb::ServerStatus& server : status.servers()) {
+    if (server.state() == pb::SERVER_STATE_DOWN) continue;
+    CO_ASSIGN_OR_RETURN(const auto response, co_await site.call_for_server<pb::GetServerProcess>(server));
+    if (response.process().map_configuration_digest() != majority->first) {
+      co_return fmt::format("{} has the earlier settings", server.name());
+    }
+  }
+  co_return std::string();
+}
+
 Task<Status> reload_site(Session& session) {
   SiteOperator site(session);
   CO_ASSIGN_OR_RETURN(const auto processes, co_await site.reload_servers());
   for (const auto& [name, process] : processes) co_await print_process(session, name, process, "reloaded");
-  co_return Status{};
+  std::map<std::uint64_t, int> server_counts;  // By configuration_digest.
+  bool is_applied = true;
+  for (const auto& [name, process] : processes) {
+    if (process.configuration_digest() == 0) co_return Status{};  // Version 0.6.0 reports none.
+    ++server_counts[process.configuration_digest()];
+    is_applied &= process.configuration_digest() == process.map_configuration_digest();
+  }
+  if (is_applied) co_return Status{};
+  co_return co_await site.wait_until(
+      "every server applies the settings", [&] { return describe_pending_configuration(site, server_counts); },
+      kReloadTimeout);
 }
 
 Task<Status> list_processes(Session& session) {

@@ -23,6 +23,7 @@ constexpr Duration kLeasePollInterval = 1s;
 
 struct SiteLossOptions {
   bool is_confirmed = false;
+  bool accepts_shorter_retention = false;
   bool finishes_directories = false;
 };
 
@@ -170,7 +171,9 @@ Task<Status> resume_purges(Session& session, const SiteLossOptions& options) {
   CO_RETURN_IF_ERROR(co_await session.confirm_action(
       "Resume purges? Deleted files whose retention period has ended are purged at once, and cannot be restored.",
       options.is_confirmed));
-  co_return to_status(co_await session.get_client().call_site<pb::ResumePurges>({}));
+  pb::ResumePurges::Request request;
+  request.set_accepts_shorter_retention(options.accepts_shorter_retention);
+  co_return to_status(co_await session.get_client().call_site<pb::ResumePurges>(request));
 }
 
 }  // namespace
@@ -194,7 +197,9 @@ void add_site_loss_commands(Command admin) {
   declare.set_footer(
       "Prints every replicated dataset and every deleted file, and copies the sources of moves whose targets "
       "were lost to /reconciled. Repeat it to print them again.");
-  add_command("resume-purges", "At a promoted site: let deleted files be purged again", resume_purges);
+  Command resume = add_command("resume-purges", "At a promoted site: let deleted files be purged again", resume_purges);
+  resume.add_flag("--shorten-retention", "Also if this site's retention is shorter than that of the lost primary",
+                  options.accepts_shorter_retention);
   add_role_commands(admin);
 }
 

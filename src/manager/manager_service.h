@@ -32,6 +32,8 @@ class ActiveManager {
   virtual void record_peer_contact(const pb::PeerContact& contact) = 0;
   // Replaces the previous sizes. See SiteUsage::unreadable_backlog_bytes.
   virtual void record_unreadable_backlogs(std::map<std::string, std::uint64_t> sizes) = 0;
+  // The reads of a full replica free no backlog, so they count as no progress.
+  virtual void record_replica_full(bool is_full) = 0;
   // `function` fills in its part of every status reply while this manager is active.
   virtual void add_status_source(std::function<void(pb::SiteStatus&)> function) = 0;
   // The same for `fill_status(*source, status)`, for as long as `source` lives.

@@ -31,6 +31,7 @@ class SiteManager final : public ActiveManager {
   void record_unreadable_backlogs(std::map<std::string, std::uint64_t> sizes) override {
     state_.record_unreadable_backlogs(std::move(sizes));
   }
+  void record_replica_full(bool is_full) override { state_.record_replica_full(is_full); }
   void add_status_source(std::function<void(pb::SiteStatus&)> function) override;
 
   std::int64_t get_term() const { return term_; }

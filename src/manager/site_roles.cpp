@@ -25,6 +25,7 @@ void change_role(pb::ClusterMap& map, pb::SiteRole role) {
   } else if (old_configurable_role != get_configurable_role(role)) {
     state.set_outdated_configured_role(old_configurable_role);
   }
+  if (!is_primary_site(map.role()) || !is_primary_site(role)) state.clear_unreachable_primary_server_ids();
   state.clear_handover_id();
   state.clear_peer_takeover_token();
   map.set_role(role);

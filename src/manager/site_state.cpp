@@ -106,8 +106,10 @@ Status SiteState::record_heartbeat(const pb::SendHeartbeat::Request& request, Ti
     const double drained_bytes =
         compute_increase(report.drained_bytes, request.drained_bytes()) * get_code_efficiency(view_.get_settings());
     admission_.record_drained_bytes(drained_bytes, drained_bytes * compute_flash_allocation_ratio(report.load), now);
-    admission_.record_replication_reads(
-        compute_increase(report.replication_read_bytes, request.replication_read_bytes()), now);
+    if (!is_replica_full_) {
+      admission_.record_replication_reads(
+          compute_increase(report.replication_read_bytes, request.replication_read_bytes()), now);
+    }
   }
   report.incarnation = request.incarnation();
   report.serial = request.serial();

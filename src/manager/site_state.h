@@ -22,6 +22,7 @@ class SiteState {
   // kUnavailable if the map does not list the server yet, or if the request does not build on the previous one.
   Status record_heartbeat(const pb::SendHeartbeat::Request& request, TimePoint now);
   void record_shard_summary(const pb::ShardSummary& summary, TimePoint now);
+  void record_replica_full(bool is_full) { is_replica_full_ = is_full; }
   void record_unreadable_backlogs(std::map<std::string, std::uint64_t> sizes) {
     unreadable_backlog_bytes_ = std::move(sizes);
   }
@@ -110,6 +111,7 @@ class SiteState {
   std::uint64_t load_serial_ = 0;
   std::map<ShardId, pb::ShardSummary> shard_summaries_;
   std::map<std::string, std::uint64_t> unreadable_backlog_bytes_;
+  bool is_replica_full_ = false;
   std::map<DeviceId, DeviceStatistics> device_statistics_;
   std::map<ServerId, MapEntry> map_entries_;
   std::uint64_t tracked_map_version_ = 0;

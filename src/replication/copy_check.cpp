@@ -52,8 +52,7 @@ Task<Result<Response>> check_copy(Clock& clock, ClusterView& view, SiteClients& 
   Result<pb::Dataset> primary_dataset = Error{ErrorCode::kPrimaryUnreachable, "the primary was not asked"};
   if (is_replica && !request.skips_primary()) {
     const Duration timeout = kTimeoutInFailureTimeouts * view.get_failure_timeout();
-    primary_dataset =
-        co_await run_with_deadline(clock, clock.get_deadline(timeout), read_primary_dataset(clients, path));
+    primary_dataset = co_await clients.get_primary_contact().run_call(read_primary_dataset(clients, path), timeout);
   }
   const Duration wait(std::min<std::uint64_t>(request.wait_ns(), kMaxWait.count()));
   const Deadline wait_deadline = clock.get_deadline(std::min(wait, (deadline - clock.get_time()) / 2));

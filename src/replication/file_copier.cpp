@@ -43,21 +43,49 @@ FileCopier::FileCopier(ReplicationResources resources, std::string dataset_path)
 
 void FileCopier::add_copy(const pb::Event& event, pb::Layout layout, std::shared_ptr<const SegmentLocations> segments,
                           Completion on_completion) {
-  const std::uint64_t segment_id = layout.extents().empty() ? 0 : layout.extents(0).segment_id();
   const auto copy = std::make_shared<Copy>(SourceFile{make_file_entry(event), std::move(layout), std::move(segments)},
                                            std::move(on_completion));
-  const std::uint64_t hole_bytes = count_known_hole_bytes(copy->source);
-  copy->is_mostly_holes = hole_bytes > event.size() / 2;
-  const std::uint64_t size =
-      copy->is_mostly_holes ? std::max<std::uint64_t>(event.size() - hole_bytes, 1) : event.size();
+  copy->is_mostly_holes = count_known_hole_bytes(copy->source) > event.size() / 2;
+  if (copy->is_mostly_holes) return tasks_.spawn_task(schedule_sparse_copy(copy));
+  schedule_copy(copy, event.size());
+}
+
+void FileCopier::schedule_copy(const std::shared_ptr<Copy>& copy, std::uint64_t size) {
+  const pb::Layout& layout = copy->source.layout;
+  const std::uint64_t segment_id = layout.extents().empty() ? 0 : layout.extents(0).segment_id();
   scheduler_.add_file(segment_id, size, std::bind_front(&FileCopier::start_local_transfer, this, copy),
                       std::bind_front(&FileCopier::delegate_transfer, this, copy));
 }
 
+Task<void> FileCopier::schedule_sparse_copy(std::shared_ptr<Copy> copy) {
+  const Semaphore::Permit lock = co_await layout_mutex_.acquire_permit();
+  open_reader(*copy);
+  const Result<std::vector<DataRange>> ranges = co_await copy->reader->list_data_ranges(0, copy->source.entry.size());
+  if (!ranges.is_ok()) co_return fail_copy(*copy, ranges.get_error());
+  std::uint64_t data_bytes = 0;
+  for (const DataRange& range : *ranges) {
+    copy->file_offsets.emplace(data_bytes, range.offset);
+    data_bytes += range.size;
+  }
+  data_bytes = std::max<std::uint64_t>(data_bytes, 1);
+  copy->file_offsets.emplace(data_bytes, copy->source.entry.size());
+  schedule_copy(copy, data_bytes);
+}
+
+void FileCopier::open_reader(Copy& copy) {
+  pb::Layout layout = copy.source.layout;
+  attach_segment_locations(*copy.source.segments, layout);
+  copy.reader = resources_.peer_client.open_file_with_layout(dataset_path_, copy.source.entry, std::move(layout));
+}
+
 DataRange FileCopier::get_file_range(const Copy& copy, const Transfer& transfer) {
   if (!copy.is_mostly_holes) return {transfer.file_offset, transfer.size};
-  const std::uint64_t offset = transfer.file_offset == 0 ? 0 : find_file_offset(copy.source, transfer.file_offset);
-  return {offset, find_file_offset(copy.source, transfer.file_offset + transfer.size) - offset};
+  const auto find_file_offset = [&](std::uint64_t data_offset) {
+    const auto& [range_data_offset, range_file_offset] = *std::prev(copy.file_offsets.upper_bound(data_offset));
+    return range_file_offset + (data_offset - range_data_offset);
+  };
+  const std::uint64_t offset = transfer.file_offset == 0 ? 0 : find_file_offset(transfer.file_offset);
+  return {offset, find_file_offset(transfer.file_offset + transfer.size) - offset};
 }
 
 bool FileCopier::can_end_part(const Copy& copy, const Transfer& transfer) const {
@@ -114,11 +142,7 @@ Task<void> FileCopier::repeat_transfer(std::shared_ptr<Copy> copy, Transfer tran
 
 FilePiece FileCopier::start_piece(const std::shared_ptr<Copy>& copy, const Transfer& transfer,
                                   Semaphore::Permit memory) {
-  if (!copy->reader) {
-    pb::Layout layout = copy->source.layout;
-    attach_segment_locations(*copy->source.segments, layout);
-    copy->reader = resources_.peer_client.open_file_with_layout(dataset_path_, copy->source.entry, std::move(layout));
-  }
+  if (!copy->reader) open_reader(*copy);
   FilePiece piece{.memory = std::move(memory), .load = loads_.add_load(std::nullopt, transfer.size)};
   tasks_.spawn_task(read_piece(copy, transfer, piece.data));
   return piece;

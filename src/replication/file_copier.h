@@ -56,10 +56,15 @@ class FileCopier {
     std::uint64_t copied_bytes = 0;
     CopiedFile copied;
     bool has_failed = false;
-    // Its transfers count only the bytes outside the known holes. This server copies it, as one part.
+    // Its transfers count only the bytes outside the holes. This server copies it, as one part.
     bool is_mostly_holes = false;
+    // Then the file offset of each range of data, by the number of data bytes before it. The last entry is the end.
+    std::map<std::uint64_t, std::uint64_t> file_offsets;
   };
 
+  void schedule_copy(const std::shared_ptr<Copy>& copy, std::uint64_t size);
+  Task<void> schedule_sparse_copy(std::shared_ptr<Copy> copy);
+  void open_reader(Copy& copy);
   static DataRange get_file_range(const Copy& copy, const Transfer& transfer);
   // Whether a part of the file may end with this piece, or consist of it.
   bool can_end_part(const Copy& copy, const Transfer& transfer) const;
@@ -79,6 +84,7 @@ class FileCopier {
   WorkerLoads loads_;
   TransferScheduler scheduler_;
   CopyDelegator delegator_;
+  Semaphore layout_mutex_{1};  // The layouts of sparse files cross the WAN one at a time, in the order of their events.
   TaskGroup tasks_;
 };
 

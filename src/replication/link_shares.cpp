@@ -70,6 +70,7 @@ bool LinkShares::record_failure(const std::string& dataset_path, std::uint64_t n
   failure.dataset.set_path(dataset_path);
   failure.dataset.set_next_sequence(next_sequence);
   failure.dataset.set_cause(error.message);
+  failure.dataset.set_is_replica_full(error.code == ErrorCode::kFull);
   if (get_path_depth(dataset_path) < get_dataset_depth(view_.get_settings(), dataset_path)) {
     *failure.dataset.mutable_cause() += "; the datasets that were made below it since then wait too";
   }

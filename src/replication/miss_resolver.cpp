@@ -1,7 +1,6 @@
 #include "replication/miss_resolver.h"
 
 #include "base/path.h"
-#include "base/scope_exit.h"
 #include "client/dataset_copy.h"
 #include "client/remote_safety.h"
 #include "metadata/service/authorization.h"
@@ -19,7 +18,6 @@ namespace {
 
 constexpr int kTimeoutInFailureTimeouts = 6;
 constexpr Duration kRolePollInterval = 50ms;
-constexpr Duration kContactInterval = 500ms;
 
 Task<Result<bool>> has_reached_target(Client& client, const pb::PendingEvents::Target& target) {
   pb::ReadEvents::Request request;
@@ -76,50 +74,12 @@ MissResolver::MissResolver(Clock& clock, ClusterView& view, RpcServer& rpc_serve
 // Only the primary's own "not found" is passed on.
 template <typename T>
 Task<Result<T>> MissResolver::ask_primary(Task<Result<T>> call, std::string unknown_fact) {
-  if (is_primary_silent_ && waiting_request_count_ > 0) {
-    co_return make_error(ErrorCode::kPrimaryUnreachable,
-                         "{}, and the primary site is unreachable (none of its servers answers)", unknown_fact);
-  }
-  ++waiting_request_count_;
-  const ScopeExit end_request([this] { --waiting_request_count_; });
-  const Duration timeout = get_call_timeout(co_await clients_.get_link_latency());
-  Result<T> answer = co_await run_with_deadline(clock_, clock_.get_deadline(timeout), std::move(call));
-  if (answer.is_ok() || is_miss(to_status(answer)) || answer.has_error(ErrorCode::kPrimaryUnreachable)) {
-    is_primary_silent_ = false;
+  const Duration timeout = co_await clients_.get_primary_contact().get_call_timeout();
+  Result<T> answer = co_await clients_.get_primary_contact().run_call(std::move(call), timeout);
+  if (answer.is_ok() || is_miss(to_status(answer)) || answer.has_error(ErrorCode::kPrimaryUnreachable))
     co_return answer;
-  }
-  if (contact_task_.get_task_count() == 0) contact_task_.spawn_task(wait_for_primary_contact());
   co_return make_error(ErrorCode::kPrimaryUnreachable, "{}, and the primary site is unreachable ({})", unknown_fact,
                        answer.get_error().message);
-}
-
-// A call may need a new connection over links that replication keeps full.
-Duration MissResolver::get_call_timeout(Duration link_latency) const {
-  return kTimeoutInFailureTimeouts * view_.get_failure_timeout() + kFirstCallRoundTripCount * link_latency;
-}
-
-// A failed request alone does not show a silent site, because it needs the leader of one shard.
-Task<void> MissResolver::wait_for_primary_contact() {
-  bool has_contact = false;
-  // Attempts overlap, so that the end of a cut shows within kContactInterval.
-  TaskGroup attempts;
-  while (!has_contact && view_.get_map().role() == pb::SITE_ROLE_REPLICA) {
-    attempts.spawn_task([&]() -> Task<void> {
-      const Duration timeout = get_call_timeout(co_await clients_.get_link_latency());
-      const Status status = co_await run_with_deadline(clock_, clock_.get_deadline(timeout), contact_primary());
-      has_contact |= status.is_ok();
-      is_primary_silent_ = !has_contact;
-    });
-    co_await clock_.sleep_for(kContactInterval);
-  }
-  is_primary_silent_ = false;
-}
-
-Task<Status> MissResolver::contact_primary() {
-  CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients_.get_peer_client());
-  pb::GetClusterMap::Request request;
-  request.set_known_version(peer_client->get_view().get_map().version());
-  co_return to_status(co_await peer_client->call_site<pb::GetClusterMap>(request));
 }
 
 // The shard repeats the caller's lookup, because the name and the seal may both have arrived since.

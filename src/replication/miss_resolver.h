@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/task_group.h"
 #include "client/remote_safety.h"
 #include "io/clock.h"
 #include "proto/remote_safety.pb.h"
@@ -20,10 +19,6 @@ class MissResolver {
   // kPrimaryUnreachable, with a message that begins with `unknown_fact`, unless the primary answers `call` in time.
   template <typename T>
   Task<Result<T>> ask_primary(Task<Result<T>> call, std::string unknown_fact);
-  Duration get_call_timeout(Duration link_latency) const;
-  // Returns when any server of the primary has answered, or this site is no replica.
-  Task<void> wait_for_primary_contact();
-  Task<Status> contact_primary();
   Task<bool> is_name_excluded(std::string path);
   Task<Result<pb::GetPendingEventsAtPrimary::Response>> serve_pending_events(
       CallContext& call, pb::GetPendingEventsAtPrimary::Request request);
@@ -37,10 +32,6 @@ class MissResolver {
   Clock& clock_;
   ClusterView& view_;
   SiteClients& clients_;
-  // While no server of the primary answers, at most one request waits for it: callers hold permits of their gateways.
-  bool is_primary_silent_ = false;
-  std::size_t waiting_request_count_ = 0;
-  TaskGroup contact_task_;
 };
 
 }  // namespace paldera

@@ -44,6 +44,7 @@ Task<void> monitor_peer_site(Clock& clock, ClusterView& view, SiteClients& clien
     if (!has_peer_site(view.get_map())) return;
     pb::PeerStatus& peer = *status.mutable_peer();
     peer.set_name(view.get_map().peer().site_name());
+    *peer.mutable_unreachable_primary_server_ids() = view.get_map().role_state().unreachable_primary_server_ids();
     const Duration silence = clock.get_time() - probe.answer_time;
     // The roles of a handover change at one site after the other, so a mismatch too must last that long.
     if (silence <= kProbeTimeout + (probe.has_answer ? kProbeInterval : 0s)) return;

@@ -5,6 +5,7 @@
 #include "replication/depth_replication.h"
 #include "replication/link_shares.h"
 #include "replication/peer_site_monitor.h"
+#include "replication/primary_server_prober.h"
 #include "rpc/conversions.h"
 
 namespace paldera {
@@ -48,6 +49,11 @@ PeerSiteService::PeerSiteService(Runtime runtime, ServerId server_id, ClusterVie
     return run_in_role(view_, pb::SITE_ROLE_REPLICA,
                        [this] { return replicate_dataset_depths(runtime_.clock, view_, clients_, manager_service_); });
   });
+  manager_service.add_manager_task([this, &key_ring](ActiveManager& /*manager*/) {
+    return run_in_role(view_, pb::SITE_ROLE_REPLICA, [this, &key_ring] {
+      return probe_primary_servers(runtime_, view_, key_ring, clients_, manager_service_);
+    });
+  });
   manager_service.add_manager_task(std::bind_front(&PeerSiteService::report_held_back_datasets, this));
 }
 
@@ -74,6 +80,8 @@ Task<void> PeerSiteService::report_held_back_datasets(ActiveManager& manager) {
       unreadable_sizes[backlog.beamline_name()] += backlog.size_bytes();
     }
     manager.record_unreadable_backlogs(std::move(unreadable_sizes));
+    manager.record_replica_full(
+        std::ranges::any_of(replication->held_back_datasets(), &pb::HeldBackDataset::is_replica_full));
     alerts->clear();
     for (const pb::HeldBackDataset& dataset : replication->held_back_datasets()) {
       if (dataset.seconds() >= kMinAlertSeconds && alerts->size() < kMaxAlertCount) alerts->push_back(dataset);

@@ -6,6 +6,7 @@
 #include "client/client.h"
 #include "io/runtime.h"
 #include "proto/replication.pb.h"
+#include "replication/primary_contact.h"
 #include "security/key_ring.h"
 #include "topology/cluster_view.h"
 
@@ -25,6 +26,7 @@ class SiteClients {
   // The returned clients live as long as this object.
   Task<Result<Client*>> get_local_client();
   Task<Result<Client*>> get_peer_client();
+  PrimaryContact& get_primary_contact() { return primary_contact_; }
   // At a replica site: the round-trip time of the links with replication's queue, or zero without a backlog.
   Task<Duration> get_link_latency();
   // While `has_transfers` returns true, replies show the peer client which links work, so it keeps its short timeouts.
@@ -56,6 +58,7 @@ class SiteClients {
   bool has_link_latency_ = false;
   std::function<bool()> has_transfers_;
   TaskGroup latency_task_;
+  PrimaryContact primary_contact_{runtime_.clock, view_, *this};
 };
 
 }  // namespace paldera

@@ -20,6 +20,11 @@ void merge_peer_identity(pb::ClusterMap& map, const pb::ClusterMap& peer_map) {
     state.set_peer_instance_id(peer_map.role_state().instance_id());
   }
   if (peer_map.peer().site_name() != map.settings().site_name()) return;
+  if (peer_map.role() != pb::SITE_ROLE_REPLICA) {
+    state.set_peer_retention_ns(peer_map.settings().retention_ns());
+  } else if (is_primary_site(map.role())) {
+    *state.mutable_unreachable_primary_server_ids() = peer_map.role_state().unreachable_primary_server_ids();
+  }
   repeat_lost_takeover(map, peer_map);
 }
 
@@ -44,7 +49,10 @@ Task<Status> exchange_identities(Runtime runtime, const ClusterView& view, SiteC
     return Status{};
   };
   CO_RETURN_IF_ERROR(co_await manager_service.change_map(merge, clock.get_deadline(kExchangeTimeout)));
-  log_info("this site has peer_instance_id={:016x}", view.get_map().role_state().peer_instance_id());
+  if (const std::uint64_t peer_id = view.get_map().role_state().peer_instance_id();
+      peer_id != old_state.peer_instance_id()) {
+    log_info("this site has peer_instance_id={:016x}", peer_id);
+  }
   co_return Status{};
 }
 

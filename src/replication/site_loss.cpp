@@ -18,10 +18,18 @@ namespace {
 constexpr Duration kFenceInterval = 1s;
 constexpr Duration kFenceTimeout = 5s;
 
-Status resume_purges(pb::ClusterMap& map) {
+Status resume_purges(bool accepts_shorter_retention, pb::ClusterMap& map) {
   if (!map.has_lost_primary()) {
     return make_error(ErrorCode::kConflict, "site {} was not promoted, so its purges are not suspended",
                       map.settings().site_name());
+  }
+  const Duration retention(map.settings().retention_ns());
+  const Duration peer_retention(map.role_state().peer_retention_ns());
+  if (retention < peer_retention && !accepts_shorter_retention && !map.has_resumed_purges()) {
+    return make_error(ErrorCode::kConflict,
+                      "site {} has retention={}s, but the lost primary had {}s; raise it and run `paldera admin "
+                      "reload`, or pass --shorten-retention",
+                      map.settings().site_name(), to_seconds(retention), to_seconds(peer_retention));
   }
   map.set_has_resumed_purges(true);
   return {};
@@ -146,8 +154,10 @@ void register_site_loss_methods(Clock& clock, ClusterView& view, RpcServer& rpc_
       });
   register_audited_method<pb::ResumePurges>(
       rpc_server,
-      [&manager_service, site_barrier](CallContext& call, auto) -> Task<Result<pb::ResumePurges::Response>> {
-        CO_RETURN_IF_ERROR(co_await manager_service.change_map(resume_purges, call.deadline));
+      [&manager_service, site_barrier](CallContext& call,
+                                       pb::ResumePurges::Request request) -> Task<Result<pb::ResumePurges::Response>> {
+        CO_RETURN_IF_ERROR(co_await manager_service.change_map(
+            std::bind_front(resume_purges, request.accepts_shorter_retention()), call.deadline));
         co_await site_barrier();
         co_return pb::ResumePurges::Response{};
       });

@@ -26,15 +26,7 @@ void attach_segment_locations(const SegmentLocations& segments, pb::Layout& layo
 std::uint64_t count_known_hole_bytes(const SourceFile& file) {
   std::uint64_t hole_bytes = file.layout.end_offset();
   for (const pb::Extent& extent : file.layout.extents()) hole_bytes -= extent.length();
-  return hole_bytes;
-}
-
-std::uint64_t find_file_offset(const SourceFile& file, std::uint64_t data_offset) {
-  for (const pb::Extent& extent : file.layout.extents()) {
-    if (data_offset < extent.length()) return extent.file_offset() + data_offset;
-    data_offset -= extent.length();
-  }
-  return std::min(file.layout.end_offset() + data_offset, file.entry.size());
+  return std::max(hole_bytes, file.layout.hole_bytes());
 }
 
 }  // namespace paldera

@@ -24,9 +24,7 @@ struct SourceFile {
   std::shared_ptr<const SegmentLocations> segments;
 };
 
-// The size of the holes in the first page of the file's layout.
+// A primary of version 0.6.0 reports only the holes in the first page of the file's layout.
 std::uint64_t count_known_hole_bytes(const SourceFile& file);
-// The file offset of the byte that has `data_offset` if those holes are left out.
-std::uint64_t find_file_offset(const SourceFile& file, std::uint64_t data_offset);
 
 }  // namespace paldera

@@ -118,6 +118,9 @@ pb::ServerProcess ProcessService::describe_process(const ServerInputs& loaded) c
   process.set_secret_fingerprint(compute_secret_fingerprint(inputs_.secrets));
   process.set_certificate_fingerprint(compute_certificate_fingerprint(inputs_.secrets));
   for (const ServerConfig& server : inputs_.site.servers) process.add_configured_server_ids(to_integer(server.id));
+  process.set_configuration_digest(
+      extract_shared_configuration(make_node_options(inputs_).configured_map).configuration_digest());
+  process.set_map_configuration_digest(node_.get_view().get_map().configuration_digest());
   return process;
 }
 

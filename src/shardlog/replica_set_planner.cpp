@@ -4,6 +4,7 @@
 
 #include "shardlog/shard_record.h"
 #include "topology/placement.h"
+#include "topology/wan_reachability.h"
 
 namespace paldera::shardlog {
 
@@ -196,13 +197,19 @@ std::vector<ServerId> ReplicaSetPlanner::plan_replicas(const pb::ShardLogRecord&
 
 std::optional<ServerId> ReplicaSetPlanner::find_preferred_leader(const pb::ShardLogRecord& record) const {
   const ClusterView& view = host_.view;
-  if (!view.is_server_preferred(host_.server_id)) {
+  const auto compute_rank = [&](ServerId server_id) {
+    if (!view.is_server_preferred(server_id)) return 2;
+    return is_reachable_from_replica(view.get_map(), server_id) ? 0 : 1;
+  };
+  const int own_rank = compute_rank(host_.server_id);
+  for (int rank = 0; rank < own_rank; ++rank) {
     for (const ServerId server_id : get_replicas(record)) {
-      if (view.is_server_preferred(server_id) && is_ready(server_id, record)) return server_id;
+      if (compute_rank(server_id) == rank && is_ready(server_id, record)) return server_id;
     }
   }
   for (const ServerId server_id : home_servers_) {
     if (server_id == host_.server_id) break;
+    if (compute_rank(server_id) > own_rank) continue;
     if (has_replica(record, server_id) && is_stable(server_id) && is_ready(server_id, record)) return server_id;
   }
   return std::nullopt;

@@ -180,6 +180,15 @@ Lines describe_certificates(const SiteStatus& status, std::int64_t min_days, std
   });
 }
 
+Lines describe_unreachable_primary_servers(const SiteStatus& status) {
+  return describe_each(status.peer().unreachable_primary_server_ids(), [&](std::uint32_t server_id) {
+    const auto server = std::ranges::find(status.servers(), server_id, &pb::ServerStatus::server_id);
+    const bool has_name = status.role() != pb::SITE_ROLE_REPLICA && server != status.servers().end();
+    return "The replica cannot reach the WAN addresses of " +
+           (has_name ? server->name() : fmt::format("the primary's server with id={}", server_id));
+  });
+}
+
 constexpr HealthCondition kConditions[] = {
     {"writes_refused", Severity::kCritical,
      [](const SiteStatus& status) {
@@ -253,6 +262,7 @@ constexpr HealthCondition kConditions[] = {
      [](const SiteStatus& status) {
        return describe_if(status.peer().is_unreachable(), describe_peer_outage(status));
      }},
+    {"wan_address_unreachable", Severity::kWarning, describe_unreachable_primary_servers},
     {"ingest_throttled", Severity::kWarning, describe_throttling},
     {"throttling_soon", Severity::kWarning,
      [](const SiteStatus& status) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "proto/handover.pb.h"
+#include "proto/site_loss.pb.h"
 #include "simulation/replication_fixture.h"
 #include "status/health.h"
 
@@ -80,6 +81,36 @@ TEST_F(PeerMismatchTest, LongerRetentionPermitsASwitch) {
   restart_north([](auto& map) { map.mutable_settings()->set_retention_ns(2 * map.settings().retention_ns()); }, false);
   EXPECT_TRUE(is_ok(run_task(primary_->call_site<pb::StartHandover>({}))));
 }
+
+class ShorterRetentionTest : public PeerMismatchTest {
+ protected:
+  void SetUp() override {
+    put_file(kPath, 1000);
+    wait_until_remote_safe(kPath);
+    restart_north([](auto& map) { map.mutable_settings()->set_retention_ns(Duration(1s).count()); }, false);
+    world_.run_for(5s);
+    cluster_.set_wan_cut(true);
+    ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::DeclarePrimaryLost>({}))));
+  }
+
+  Status resume_purges(bool accepts_shorter_retention) {
+    pb::ResumePurges::Request request;
+    request.set_accepts_shorter_retention(accepts_shorter_retention);
+    return to_status(run_task(north_->call_site<pb::ResumePurges>(request)));
+  }
+};
+
+TEST_F(ShorterRetentionTest, PurgesResumeOnlyWithTheRetentionOfTheLostPrimary) {
+  const Status status = resume_purges(false);
+  ASSERT_TRUE(has_error(status, ErrorCode::kConflict));
+  EXPECT_THAT(status.get_error().message, HasSubstr("site north has retention=1s"));
+  const std::uint64_t retention_ns = primary_->get_settings().retention_ns();
+  restart_north([&](auto& map) { map.mutable_settings()->set_retention_ns(retention_ns); }, false);
+  world_.run_for(5s);
+  EXPECT_TRUE(is_ok(resume_purges(false)));
+}
+
+TEST_F(ShorterRetentionTest, OperatorCanAcceptIt) { EXPECT_TRUE(is_ok(resume_purges(true))); }
 
 }  // namespace
 }  // namespace paldera

@@ -56,6 +56,18 @@ TEST_F(SparseFileTest, BacklogAndReplicaHoldOnlyTheStoredBytes) {
     EXPECT_EQ(count_data_bytes(*north_, path), count_data_bytes(*primary_, path)) << path;
 }
 
+TEST_F(SparseFileTest, TrafficFollowsTheStoredBytesOfAFileWithManyExtents) {
+  constexpr std::uint64_t kExtentCount = 1000;
+  constexpr std::uint64_t kDistanceBytes = 768 * kMiB;
+  std::vector<std::uint64_t> offsets;
+  for (std::uint64_t index = 0; index < kExtentCount; ++index) offsets.push_back(index * kDistanceBytes);
+  put_sparse_file("/b/p/d/f", offsets, kExtentCount * kDistanceBytes);
+  wait_until_remote_safe("/b/p/d");
+  EXPECT_LT(cluster_.get_link_to_north(0).transferred_bytes + cluster_.get_link_to_north(1).transferred_bytes,
+            2 * kMiB);
+  EXPECT_EQ(count_data_bytes(*north_, "/b/p/d/f"), kExtentCount);
+}
+
 TEST_F(SparseFileTest, FinishedStagedFileAddsOnlyItsStoredBytesToTheBacklog) {
   ASSERT_TRUE(is_ok(run_task(primary_->stage_dataset("/b/p/d"))));
   cluster_.set_wan_cut(true);
