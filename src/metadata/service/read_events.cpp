@@ -104,6 +104,7 @@ pb::Layout build_shared_layout(const ShardSession& session, LayoutBuilder& build
   scan_file_content(session.get_state(), record.inode().content(), 0, [&](pb::Extent extent) {
     if (layout.extents_size() == kMaxEventLayoutExtentCount) {
       layout.set_end_offset(extent.file_offset());
+      layout.set_hole_bytes(record.event().size() - count_stored_bytes(record.inode().content()));
       return false;
     }
     if (segment_ids.insert(extent.segment_id()).second)
