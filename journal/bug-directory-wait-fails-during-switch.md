@@ -2,7 +2,7 @@
 
 **Found by** an independent test of role switches, by a model that wrote none of the code.
 
-**Symptom:** `wait --remote-safe` for a remote-safe directory exited with 4 if the client took its site for the replica.
+**Symptom:** `wait --remote-safe` for a remote-safe directory exited with 4 if the client took its site for the replica: 189 of 915 waits during 16 switches.
 
 **Cause:** a replica asks the primary what it lacks below a directory. During a switch both sites are replicas for a moment, and afterwards the client's site is the primary. Both cases were reported as an unreachable primary. Two replicas also forwarded the request to each other.
 

@@ -8,6 +8,8 @@
 
 **Fix:** after a failed request, a server calls any server of the primary every 500 ms until one answers. While those calls fail, it lets one request at a time wait, and fails the others at once with the same error. A failed request alone is no evidence, because it needs the leader of one shard.
 
+**First attempt:** it covered lookups only. The simulator's test passed, and the first reproduction still failed, because a listing also asks the primary whether its dataset is a staging dataset. Both now go through `PrimaryContact`.
+
 **Rejected:** failing every miss at once. A single client's first request after the end of a cut would then fail although the primary answers.
 
 **Cost:** for up to 500 ms after a cut, concurrent misses still fail.

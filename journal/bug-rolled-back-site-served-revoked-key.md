@@ -31,4 +31,4 @@
 
 **Tests.** `KeyCopyTest.RolledBack*` in `tests/simulation`.
 
-**Open, from a second independent test.** A peer without an etcd quorum cannot list its revocations, so a restarted site then needs `admin confirm-history` although the peer answers. Answering from memory is not exact, because a server other than the manager holds only the records of its last reload. [Admin commands](bug-rolled-back-site-obeyed-revoked-admin-key.md) have a gate of their own.
+**From a second independent test.** [A peer without an etcd quorum](bug-restart-beside-peer-without-quorum.md) now lists its revocations from memory. [Admin commands](bug-rolled-back-site-obeyed-revoked-admin-key.md) have a gate of their own.

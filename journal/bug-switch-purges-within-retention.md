@@ -6,6 +6,6 @@
 
 **Cause:** each site has its own settings, and the switch compared none.
 
-**Fix:** the switch does not start while the replica's `retention` or `history_retention` is shorter, and the error names both values. Equal values are not required, because a longer one destroys nothing. Quotas, weights and staging prefixes are not compared: a smaller site may need other values, and a difference gives errors but no loss. A promotion and a rejoin suspend purges until `admin resume-purges`.
+**Fix:** the switch does not start while the replica's `retention` or `history_retention` is shorter, and the error names both values. Equal values are not required, because a longer one destroys nothing. Quotas, weights and staging prefixes are not compared: a smaller site may need other values, and a difference gives errors but no loss. A promotion and a rejoin suspend purges until `admin resume-purges`, which [compares `retention` too](bug-promoted-site-purges-within-retention.md).
 
 **Tests:** `PeerMismatchTest.ShorterRetentionRefusesASwitch` and the two tests after it.

@@ -147,6 +147,13 @@ groups:
         annotations:
           summary: "{{ $labels.site }} does not reach its peer site"
           runbook: docs/runbooks.md#wan-outage
+      - alert: PalderaWanAddressUnreachable
+        expr: max by (site) (paldera_health_condition{condition="wan_address_unreachable"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The replica cannot reach a server of the primary, as {{ $labels.site }} reports"
+          runbook: docs/runbooks.md#unreachable-wan-address
       - alert: PalderaIngestThrottled
         expr: >-
           max by (site, cause) (paldera_admission_throttled) == 1
