@@ -10,6 +10,6 @@
 
 With real processes, 600 datasets and links of 500 kB/s, ingest then waited for 1.6 s instead of over 240 s.
 
-**Open:** the test first used simulated links of 200 kB/s. There the pages and copies of 64 datasets queue for 20 to 30 s, requests time out, and the comparison took under a minute with one build and longer with the next. That is the collapse of replication on very slow links, which another independent test saw with 200 datasets at 500 kB/s, and which is not traced. That case stays as the expected failure `CongestedRestartTest`. The binding test uses 1 MB/s, and fails without the fix.
+The test first used simulated links of 200 kB/s. There the pages and copies of 64 datasets queue for 20 to 30 s, requests time out, and the comparison took under a minute with one build and longer with the next. That is the collapse of replication on very slow links, which [has a fix of its own](bug-many-datasets-collapse-slow-links.md) and the test `CongestedRestartTest`. The other test uses 1 MB/s, and fails without the fix.
 
 **Test:** `BackloggedRestartTest.PrimaryIsComparedWhileDatasetsWaitForASlot`.

@@ -24,12 +24,19 @@ constexpr std::uint64_t kMaxPieceBytes = 32 * kMiB;
 constexpr std::uint64_t kSegmentWindowBytes = 24 * kMiB;
 // A dataset with a smaller share of the permits pays for delegated reads from disk with the memory of its own server.
 constexpr std::size_t kMinUnchargedPermitCount = 10;
+// A dataset with less of the site's allowance takes part in TransferLimits::link_window.
+constexpr double kSmallShare = 1.0 / 8;
 
 }  // namespace
 
 TransferScheduler::TransferScheduler(Clock& clock, Random& random, TransferLimits& limits, Options options)
     : clock_(clock), limits_(limits), options_(std::move(options)), window_(random) {
   tasks_.spawn_task(run_transfers());
+}
+
+TransferScheduler::~TransferScheduler() {
+  tasks_.cancel_tasks();
+  release_link_window(link_window_bytes_, kLinkWindowLatency);
 }
 
 void TransferScheduler::add_file(std::uint64_t segment_id, std::uint64_t size, StartFunction start_function,
@@ -81,6 +88,7 @@ Task<void> TransferScheduler::update_permits() {
 
 void TransferScheduler::update_share() {
   const double allowance_bytes = options_.claim_allowance_bytes();
+  has_small_share_ = allowance_bytes < kSmallShare * kSiteAllowanceBytes;
   max_allowance_bytes_ = std::clamp(allowance_bytes, options_.initial_allowance_bytes, max_allowance_bytes_);
   window_.set_allowance(std::min(allowance_bytes, max_allowance_bytes_));
   const auto site_permit_count = static_cast<double>(kDiskPermitCount * options_.peer_server_count);
@@ -134,15 +142,35 @@ Task<void> TransferScheduler::run_transfers() {
   }
 }
 
+Task<void> TransferScheduler::acquire_link_window(std::uint64_t size) {
+  // The other datasets' shares would grow if this one's claim expired.
+  TaskGroup claims;
+  claims.spawn_task([this]() -> Task<void> {
+    while (true) {
+      co_await clock_.sleep_for(kClaimInterval);
+      options_.claim_allowance_bytes();
+    }
+  });
+  co_await limits_.link_window.acquire_bytes(size);
+  link_window_bytes_ += size;
+}
+
+void TransferScheduler::release_link_window(std::uint64_t size, Duration latency) {
+  link_window_bytes_ -= size;
+  limits_.link_window.release_bytes(size, latency);
+}
+
 Task<void> TransferScheduler::start_transfer(Segment& segment, std::uint64_t size) {
   File& file = segment.files.front();
+  const bool uses_link_window = has_small_share_;
+  if (uses_link_window) co_await acquire_link_window(size);
   Semaphore::Permit memory;
   // Bytes in flight occupy read-ahead blocks at the peer. A dataset's share of them may exceed this server's memory,
   // but many datasets with small shares would together overflow the peer's caches.
   if (window_.is_reading_from_disk() && max_permit_count_ < kMinUnchargedPermitCount) {
     memory = co_await limits_.memory.acquire_permit(size);
   }
-  Transfer transfer{segment.segment_id, file.started_bytes, size, clock_.get_time()};
+  Transfer transfer{segment.segment_id, file.started_bytes, size, clock_.get_time(), uses_link_window};
   bool is_started = file.delegate_function && file.delegate_function(transfer, memory);
   if (!is_started) {
     if (!memory) memory = co_await limits_.memory.acquire_permit(size);
@@ -154,6 +182,7 @@ Task<void> TransferScheduler::start_transfer(Segment& segment, std::uint64_t siz
     segment.in_flight_bytes += size;
     permit_bytes_ += size;
   } else {
+    if (uses_link_window) release_link_window(size, kLinkWindowLatency);
     size = file.size - file.started_bytes;
   }
   queued_bytes_ -= size;
@@ -171,6 +200,7 @@ Task<void> TransferScheduler::start_transfer(Segment& segment, std::uint64_t siz
 
 void TransferScheduler::end_transfer(const Transfer& transfer, std::optional<Duration> disk_wait) {
   window_.end_transfer(transfer.size, transfer.start_time, disk_wait, clock_.get_time());
+  if (transfer.uses_link_window) release_link_window(transfer.size, window_.get_last_latency());
   if (options_.record_latency) options_.record_latency(window_.get_last_latency());
   Segment& segment = segments_.at(transfer.segment_id);
   segment.in_flight_bytes -= transfer.size;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/semaphore.h"
+#include "client/wan_window.h"
 #include "io/clock.h"
 #include "replication/transfer_window.h"
 
@@ -26,12 +27,18 @@ inline constexpr std::uint64_t kDiskPermitCount = 10;
 // For the further segments of a dataset. Its share of the links bounds them, and so their sum over the site.
 inline constexpr std::uint64_t kExtraDiskPermitCount = 100;
 
+// Far above the latency at which the datasets' own windows settle on links of a few MB/s, and far below any timeout.
+inline constexpr Duration kLinkWindowLatency = 4s;
+
 // What the TransferSchedulers of one server share.
 struct TransferLimits {
   Semaphore memory{kTransferBudgetBytes};  // Bytes that are requested from the peer and not yet durable here.
   Semaphore disk_permits{kDiskPermitCount};
   Semaphore extra_disk_permits{kExtraDiskPermitCount};
   std::size_t waiting_dataset_count = 0;  // For their first permit.
+  // For datasets with a small share. Each may have one piece in flight, which together can exceed what slow links
+  // carry.
+  WanWindow link_window{kLinkWindowLatency, std::numeric_limits<std::uint64_t>::max() / 4};
 };
 
 // Decides which piece of which file of one dataset crosses the WAN next, and when.
@@ -57,6 +64,7 @@ class TransferScheduler {
     std::uint64_t file_offset = 0;
     std::uint64_t size = 0;
     TimePoint start_time;
+    bool uses_link_window = false;
   };
   // Starts the transfer, whose end must be reported, or returns false to drop it and the rest of its file.
   using StartFunction = std::function<bool(Transfer, Semaphore::Permit memory)>;
@@ -65,6 +73,7 @@ class TransferScheduler {
   using DelegateFunction = std::function<bool(const Transfer&, Semaphore::Permit& memory)>;
 
   TransferScheduler(Clock& clock, Random& random, TransferLimits& limits, Options options);
+  ~TransferScheduler();
 
   // Call it in event order, with the file's first segment. `size` must not be 0.
   void add_file(std::uint64_t segment_id, std::uint64_t size, StartFunction start_function,
@@ -101,6 +110,8 @@ class TransferScheduler {
   Segment* activate_segment();
   Task<void> run_transfers();
   void deactivate_segments();
+  Task<void> acquire_link_window(std::uint64_t size);
+  void release_link_window(std::uint64_t size, Duration latency);
   Task<void> start_transfer(Segment& segment, std::uint64_t size);
   void erase_if_unused(const Segment& segment);
 
@@ -117,6 +128,8 @@ class TransferScheduler {
   std::vector<Semaphore::Permit> permits_;
   std::uint64_t permit_bytes_ = 0;  // Started since the first of permits_ was acquired.
   std::size_t max_permit_count_ = 1;
+  bool has_small_share_ = false;
+  std::uint64_t link_window_bytes_ = 0;
   Condition work_changed_;
   Condition demand_changed_;
   TaskGroup tasks_;
