@@ -9,6 +9,7 @@
 #include "cli/exit_status.h"
 #include "cli/mirror_changes.h"
 #include "cli/renamed_entries.h"
+#include "client/dataset_end.h"
 #include "rpc/conversions.h"
 #include "topology/event_identity.h"
 
@@ -70,7 +71,7 @@ std::string make_mode_key(const std::string& path) { return path + "/."; }
 Task<Result<pb::ReadEvents::Response>> read_events_with_retry(Session& session, pb::ReadEvents::Request request) {
   while (true) {
     auto page = co_await session.get_reader().read_events(request);
-    if (page.is_ok() || !is_transient(page.get_error().code)) co_return page;
+    if (page.is_ok() || !is_outage(page.get_error(), /*may_be_at_primary=*/true)) co_return page;
     co_await session.get_clock().sleep_for(kRetryDelay);
   }
 }
@@ -289,7 +290,7 @@ Task<Status> DatasetMirror::fetch_renamed_entries(pb::Event rename) {
     const Status status = co_await visit_renamed_entries(session_.get_reader(), rename, fetch_entry);
     if (status.has_error(ErrorCode::kExpired)) session_.report_status(status);
     if (status.is_ok() || status.has_error(ErrorCode::kExpired) || status.has_error(ErrorCode::kNotFound)) break;
-    if (!is_transient(status.get_error().code)) co_return status;
+    if (!is_outage(status.get_error(), /*may_be_at_primary=*/true)) co_return status;
     co_await session_.get_clock().sleep_for(kRetryDelay);
   }
   for (const Promise<Status>& outcome : outcomes) CO_RETURN_IF_ERROR(co_await outcome.take_value());
@@ -348,7 +349,7 @@ Task<Result<pb::Event>> DatasetMirror::find_creation_event(pb::Event event) {
 Task<void> DatasetMirror::download_event_file(DownloadItem item, Promise<Status> outcome,
                                               Semaphore::Permit /*budget*/) {
   Status status = co_await download_missing_file(session_, pool_, directory_, item);
-  while (!status.is_ok() && is_transient(status.get_error().code)) {
+  while (!status.is_ok() && is_outage(status.get_error(), /*may_be_at_primary=*/true)) {
     co_await session_.get_clock().sleep_for(kRetryDelay);
     status = co_await download_missing_file(session_, pool_, directory_, item);
   }
@@ -380,7 +381,7 @@ Task<bool> DatasetMirror::wait_for_purge(DownloadItem item) {
   for (std::uint64_t last_sequence = item.file_id;; co_await clock.sleep_for(kRetryDelay)) {
     const auto reader =
         co_await session_.get_reader().open_listed_file(item.store_path, item.file_id, item.creation_unix_ns);
-    if (!reader.is_ok() && is_transient(reader.get_error().code)) continue;
+    if (!reader.is_ok() && is_outage(reader.get_error(), /*may_be_at_primary=*/true)) continue;
     if (!reader.has_error(ErrorCode::kDataLoss) || item.file_id <= purge_wait_sequence_) {
       co_return reader.has_error(ErrorCode::kNotFound);
     }

@@ -1,5 +1,8 @@
 #include "cli/root_mode_follower.h"
 
+#include "client/dataset_end.h"
+#include "topology/datasets.h"
+
 namespace paldera {
 namespace {
 
@@ -12,7 +15,14 @@ Task<pb::Attributes> fetch_directory_attributes(Session& session, std::string pa
   while (true) {
     const Result<pb::Entry> entry = co_await session.get_reader().look_up_entry(path);
     if (entry.is_ok() && entry->type() == pb::ENTRY_TYPE_DIRECTORY) co_return entry->attributes();
-    if (entry.is_ok() || !is_transient(entry.get_error().code)) co_return pb::Attributes{};
+    Status status = to_status(entry);
+    // A replica site gives that code also for a name that it lacks, and a restarted primary for every read.
+    if (status.has_error(ErrorCode::kPrimaryUnreachable)) {
+      pb::ReadEvents::Request request;
+      request.set_dataset_path(std::string(get_entry_dataset(session.get_reader().get_settings(), path)));
+      status = to_status(co_await session.get_reader().read_events(std::move(request)));
+    }
+    if (status.is_ok() || !is_outage(status.get_error(), /*may_be_at_primary=*/true)) co_return pb::Attributes{};
     co_await session.get_clock().sleep_for(kRetryDelay);
   }
 }

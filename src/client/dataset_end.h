@@ -9,6 +9,12 @@ namespace paldera {
 
 using CopyCheck = std::function<Task<Result<pb::CheckDatasetCopy::Response>>(pb::CheckDatasetCopy::Request)>;
 
+// Whether a follower waits after `error`. A primary whose servers have all restarted refuses reads with
+// kPrimaryUnreachable until its replica answers. A replica site gives that code for states that need an operator.
+inline bool is_outage(const Error& error, bool may_be_at_primary) {
+  return is_transient(error.code) || (may_be_at_primary && error.code == ErrorCode::kPrimaryUnreachable);
+}
+
 // How long a follower waits before it calls may_gain_events() again.
 inline constexpr Duration kEndCheckInterval = 1s;
 

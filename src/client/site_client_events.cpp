@@ -65,7 +65,7 @@ Task<Result<pb::DatasetState>> SiteClient::resume_dataset(std::string dataset_pa
     const bool has_waited = request.wait_ns() > 0;
     request.set_wait_ns(kLongPollDuration.count());
     if (!response.is_ok()) {
-      if (!response.has_error(ErrorCode::kNotFound) && !is_transient(response.get_error().code)) {
+      if (!response.has_error(ErrorCode::kNotFound) && !is_outage(response.get_error(), is_primary_site(get_role()))) {
         co_return response.get_error();
       }
       co_await clock.sleep_until(next_poll_time);

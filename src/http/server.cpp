@@ -151,7 +151,9 @@ Task<Status> Exchange::finish_response() {
 
 Task<Status> Exchange::write_buffers(BufferList buffers) {
   if (!std::exchange(has_sent_header_, true)) buffers.insert(buffers.begin(), std::exchange(unsent_header_, {}));
-  return connection_.write_buffers(std::move(buffers));
+  const Status status = co_await connection_.write_buffers(std::move(buffers));
+  if (!status.is_ok()) has_failed_write_ = true;
+  co_return status;
 }
 
 Result<std::unique_ptr<Server>> Server::start(EventLoop& loop, ServerOptions options) {

@@ -55,6 +55,7 @@ class Exchange {
   Task<Status> finish_response();
 
   bool has_sent_header() const { return has_sent_header_; }
+  bool is_response_open() const { return !is_finished_ && !has_failed_write_; }
   bool is_connection_reusable() const { return is_finished_ && keeps_connection_; }
 
  private:
@@ -69,6 +70,7 @@ class Exchange {
   std::optional<std::uint64_t> remaining_body_bytes_;
   bool has_read_body_ = false;
   bool has_sent_header_ = false;
+  bool has_failed_write_ = false;
   bool is_finished_ = false;
   bool keeps_connection_ = false;
 };

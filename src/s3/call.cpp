@@ -104,6 +104,11 @@ Task<Result<XmlRequest>> Call::receive_document(std::string root_name, std::stri
 }
 
 Task<Status> Call::send_document(XmlWriter& document, http::Fields fields) {
+  if (has_started_document) {
+    const Buffer rest = Buffer::copy_from(document.take_document().substr(kXmlDeclaration.size()));
+    CO_RETURN_IF_ERROR(co_await exchange.write_body(BufferList(1, rest)));
+    co_return co_await exchange.finish_response();
+  }
   fields.add_field("Content-Type", "application/xml");
   co_return co_await exchange.send_response({200, std::move(fields)}, document.take_document());
 }

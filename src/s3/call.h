@@ -46,7 +46,8 @@ struct Call {
   Resource resource;
   std::int64_t send_unix_ns = 0;  // See late_requests.h.
   bool is_from_command_line = false;
-  std::optional<TimePoint> next_continue_time;  // See heartbeats.h.
+  std::optional<TimePoint> heartbeat_time;  // For these two, see heartbeats.h.
+  bool has_started_document = false;
 
   Client& get_client() const { return is_from_command_line ? *session->command_line_client : *session->client; }
   const http::Fields& get_fields() const { return exchange.get_request().fields; }

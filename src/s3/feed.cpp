@@ -11,6 +11,7 @@
 #include "s3/remote_safe_wait.h"
 #include "topology/datasets.h"
 #include "topology/event_identity.h"
+#include "topology/map_entries.h"
 
 namespace paldera::s3 {
 namespace {
@@ -219,7 +220,12 @@ Task<Status> stream_feed(Call& call) {
   CO_ASSIGN_OR_RETURN(const FeedOptions options, parse_feed_options(call));
   start_event_stream(call.exchange);
   Follower follower(call, options);
-  co_return co_await end_event_stream(call.exchange, co_await follower.send_events());
+  Result<std::string> state = co_await follower.send_events();
+  // The command line does not know the site's role.
+  if (state.has_error(ErrorCode::kPrimaryUnreachable) && is_primary_site(call.get_site_role())) {
+    state = Error{ErrorCode::kUnavailable, state.get_error().message};
+  }
+  co_return co_await end_event_stream(call.exchange, std::move(state));
 }
 
 Task<Status> wait_until_remote_safe(Call& call) {

@@ -35,10 +35,26 @@ template <typename Value>
 Task<Result<Value>> run_upload_step(Call& call, Task<Result<Value>> step) {
   if (!call.get_fields().has_field("expect") || !uses_botocore(call.get_fields())) return step;
   Clock& clock = call.gateway.clock;
-  if (!call.next_continue_time) call.next_continue_time = clock.get_deadline(kUploadHeartbeatInterval);
-  return run_with_heartbeats(clock, std::move(step), *call.next_continue_time, [&call, &clock] {
-    call.next_continue_time = clock.get_deadline(kUploadHeartbeatInterval);
+  if (!call.heartbeat_time) call.heartbeat_time = clock.get_deadline(kUploadHeartbeatInterval);
+  return run_with_heartbeats(clock, std::move(step), *call.heartbeat_time, [&call, &clock] {
+    call.heartbeat_time = clock.get_deadline(kUploadHeartbeatInterval);
     return call.exchange.send_continue();
+  });
+}
+
+// As S3 does for a copy or a completion: if `step` is slow, starts a response with the status 200, and sends spaces
+// until Call::send_document() adds the result or an error. Only for botocore, because some clients would miss such an
+// error.
+template <typename Value>
+Task<Result<Value>> run_document_step(Call& call, Task<Result<Value>> step) {
+  if (!uses_botocore(call.get_fields())) return step;
+  Clock& clock = call.gateway.clock;
+  if (!call.heartbeat_time) call.heartbeat_time = clock.get_deadline(kUploadHeartbeatInterval);
+  return run_with_heartbeats(clock, std::move(step), *call.heartbeat_time, [&call, &clock] {
+    call.heartbeat_time = clock.get_deadline(kUploadHeartbeatInterval);
+    const bool is_first = !std::exchange(call.has_started_document, true);
+    if (is_first) call.exchange.start_response({200, {{"Content-Type", "application/xml"}}}, std::nullopt);
+    return call.exchange.write_body({Buffer::copy_from(is_first ? kXmlDeclaration : " ")});
   });
 }
 

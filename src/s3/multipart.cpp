@@ -304,13 +304,13 @@ Task<Status> upload_part(Call& call) {
   };
   const bool is_copy = call.get_fields().has_field("x-amz-copy-source");
   if (is_copy) {
-    CO_RETURN_IF_ERROR(co_await copy_part(call, part, *writer));
+    CO_RETURN_IF_ERROR(co_await run_document_step(call, copy_part(call, part, *writer)));
   } else {
     CO_ASSIGN_OR_RETURN(part.checksums, co_await call.receive_payload(kMaxFileBytes, append_data));
   }
   writer->set_attributes(make_part_attributes(upload_id, part));
-  CO_ASSIGN_OR_RETURN(const SavedDraft draft,
-                      co_await run_upload_step(call, writer->save_draft(pb::DRAFT_KIND_MULTIPART)));
+  const auto run_step = is_copy ? run_document_step<SavedDraft> : run_upload_step<SavedDraft>;
+  CO_ASSIGN_OR_RETURN(const SavedDraft draft, co_await run_step(call, writer->save_draft(pb::DRAFT_KIND_MULTIPART)));
   CO_RETURN_IF_ERROR(co_await confirm_saved_part(call, draft.draft_id));
   if (is_copy) {
     XmlWriter document("CopyPartResult");
@@ -354,7 +354,7 @@ Task<Status> complete_multipart_upload(Call& call) {
   CO_ASSIGN_OR_RETURN(XmlRequest request,
                       co_await call.receive_document("CompleteMultipartUpload", "Part", kMaxPartNumber, false));
   CO_ASSIGN_OR_RETURN(const std::vector<Part> parts, parse_requested_parts(std::move(request.records)));
-  Result<pb::Entry> entry = co_await publish_parts(call, parts);
+  Result<pb::Entry> entry = co_await run_document_step(call, publish_parts(call, parts));
   // An earlier attempt of this request may have consumed the drafts.
   if (entry.has_error(kNoSuchUpload) || entry.has_error(kInvalidPart)) {
     Result<pb::Entry> existing = co_await call.get_client().look_up_local_entry(call.get_path());

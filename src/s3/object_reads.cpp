@@ -188,12 +188,21 @@ Task<Status> send_directory_marker(Call& call) {
     CO_RETURN_IF_ERROR(call.session->principal->check_permission(pb::PERMISSION_READ, target.path()));
     entry = co_await call.get_client().look_up_entry(target.path());
   }
-  if (entry.has_error(ErrorCode::kNotReplicated)) co_return co_await redirect_to_primary(call, entry.get_error());
+  const bool is_proxied = entry.has_error(ErrorCode::kNotReplicated);
+  if (is_proxied) {
+    if (!call.session->principal->get_key().proxies_reads())
+      co_return co_await redirect_to_primary(call, entry.get_error());
+    LinkResolver resolver(call.get_client());
+    trail = {};
+    entry = co_await resolver.resolve_path(call.get_path(), trail);
+    if (entry.is_ok())
+      CO_RETURN_IF_ERROR(call.session->principal->check_permission(pb::PERMISSION_READ, entry->path()));
+  }
   if (entry.has_error(ErrorCode::kNotDirectory) || (entry.is_ok() && entry->type() != pb::ENTRY_TYPE_DIRECTORY)) {
     co_return make_error(ErrorCode::kNotFound, "{} is not a directory", call.get_path());
   }
   CO_RETURN_IF_ERROR(entry);
-  co_return co_await call.exchange.send_response({200, make_object_fields(call, *entry, trail, false, false)});
+  co_return co_await call.exchange.send_response({200, make_object_fields(call, *entry, trail, is_proxied, false)});
 }
 
 // Uploading clients send a HEAD first. Opening the file would wait while a restarted primary is not compared with its

@@ -203,7 +203,8 @@ Task<Status> copy_object(Call& call) {
     co_return Error{ErrorCode::kInvalidArgument, "x-amz-metadata-directive must be COPY or REPLACE"};
   }
   const auto copy_source = call.resource.names_directory ? copy_directory_marker : copy_source_file;
-  CO_ASSIGN_OR_RETURN(const pb::Entry entry, co_await copy_source(call, directive == "REPLACE"));
+  CO_ASSIGN_OR_RETURN(const pb::Entry entry,
+                      co_await run_document_step(call, copy_source(call, directive == "REPLACE")));
   XmlWriter document("CopyObjectResult");
   document.add_text("ETag", format_entity_tag(get_entity_tag(entry)));
   document.add_text("LastModified", format_time(get_last_modified(entry), kXmlTimeFormat));

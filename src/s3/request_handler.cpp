@@ -112,7 +112,15 @@ Task<Status> RequestHandler::run_request(http::Exchange& exchange) {
   Call call{context_, exchange, target, authorization, *signer, std::move(session), std::move(resource), send_unix_ns};
   call.is_from_command_line = is_command_line_read(request, target.parameters);
   if (call.is_from_command_line) CO_RETURN_IF_ERROR(co_await sessions_.connect_command_line_client(*call.session));
-  co_return co_await dispatch_call(call);
+  const Status status = co_await dispatch_call(call);
+  // After a failed write, the response must stay incomplete.
+  if (!status.is_ok() && call.has_started_document && exchange.is_response_open()) {
+    XmlWriter document("Error");
+    document.add_text("Code", get_error_kind(status.get_error().code).name);
+    static_cast<void>(co_await call.send_document(
+        document.add_text("Message", status.get_error().message.substr(0, kMaxMessageBytes))));
+  }
+  co_return status;
 }
 
 Task<void> send_error(http::Exchange& exchange, Error error) {

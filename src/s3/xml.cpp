@@ -65,7 +65,7 @@ Result<XmlRecord> read_record(pugi::xml_node element, std::string_view omitted_n
 
 XmlWriter::XmlWriter(std::string_view root_name) : open_names_{std::string(root_name)} {
   // Clients expect no namespace on an error.
-  document_ = fmt::format("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<{}{}>", root_name,
+  document_ = fmt::format("{}<{}{}>", kXmlDeclaration, root_name,
                           root_name == "Error" ? "" : " xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"");
 }
 

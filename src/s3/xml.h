@@ -9,6 +9,9 @@
 
 namespace paldera::s3 {
 
+// Starts every document.
+inline constexpr std::string_view kXmlDeclaration = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
+
 // Writes a well-formed document whatever the text: a byte that XML 1.0 cannot represent becomes U+FFFD.
 class XmlWriter {
  public:

@@ -1,14 +1,15 @@
-"""boto3 times out if the gateway has read a whole body, and sends nothing while it stores the rows of a throttled PUT.
+"""boto3 times out if the gateway sends nothing while it stores the rows of a throttled PUT, or of a slow copy.
 
 Paused servers stand for admission control, because they delay the rows for as long as the test needs.
 """
 
 import socket
 import urllib.parse
+from xml.etree import ElementTree
 
 from client_scenarios import open_cluster
 from local_cluster import pause_servers
-from s3_scenarios import get_admin_key, get_endpoint, sign_request
+from s3_scenarios import get_admin_key, get_endpoint, open_response, send_request, sign_request
 from verdict import require_promise
 
 CONTINUE_RESPONSE = b"HTTP/1.1 100 Continue\r\n\r\n"
@@ -29,3 +30,16 @@ def test_throttled_put_gets_no_response():
                 peer.sendall(BODY)
                 response = stream.read(len(CONTINUE_RESPONSE))
             require_promise(response == CONTINUE_RESPONSE, "another interim response", response)
+
+
+def test_slow_copy_gets_no_response():
+    with open_cluster("--sites=1") as (cluster, _):
+        cluster.put_bytes("/mx1/p1/scan/frame", BODY)
+        request = (get_endpoint(cluster), get_admin_key(cluster))
+        assert send_request(*request, "HEAD", "/mx1/p1/scan/frame")[0] == 200
+        headers = {"user-agent": "Botocore/1.43", "x-amz-copy-source": "/mx1/p1/scan/frame"}
+        with pause_servers(cluster.get_servers()[1:]):
+            response = open_response(*request, "PUT", "/mx1/p1/scan/copy", headers=headers, timeout_s=120)
+        require_promise(response.status == 200, "the start of a response during the copy", response.status)
+        # The copy can time out while the site recovers.
+        assert ElementTree.fromstring(response.read()).tag.rpartition("}")[2] in ("CopyObjectResult", "Error")

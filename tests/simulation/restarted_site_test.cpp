@@ -189,6 +189,29 @@ TEST_F(RestartedSiteTest, ConfirmationOfAPrimaryGivesNoLeaseAndLastsUntilAllServ
   EXPECT_FALSE(put_text("/b/p/e/first", "other").is_ok());
 }
 
+TEST_F(RestartedSiteTest, FollowerWaitsUntilARestartedPrimaryIsCompared) {
+  put_file(kPath, 10);
+  wait_until_remote_safe("/");
+  const auto roll_back_primary = take_snapshot(cluster_.get_primary(), /*establishes_history=*/false);
+  cluster_.set_wan_cut(true);
+  roll_back_primary();
+  std::optional<Status> outcome;
+  std::uint64_t event_count = 0;
+  TaskGroup tasks;
+  tasks.spawn_task([&]() -> Task<void> {
+    outcome = to_status(co_await primary_->follow_dataset("/b/p/d", 1, [&](pb::Event) -> Task<Status> {
+      ++event_count;
+      co_return Status{};
+    }));
+  });
+  world_.run_for(45s);
+  EXPECT_EQ(event_count, 0U);
+  cluster_.set_wan_cut(false);
+  world_.run_for(30s);
+  EXPECT_GT(event_count, 0U);
+  EXPECT_FALSE(outcome);
+}
+
 class BackloggedRestartTest : public ReplicationFixture {
  protected:
   explicit BackloggedRestartTest(std::uint64_t link_rate = 1'000'000)
