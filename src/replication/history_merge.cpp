@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/path.h"
 #include "base/text_format.h"
+#include "metadata/state/missing_files.h"
 #include "replication/dataset_positions.h"
 #include "replication/depth_replication.h"
 #include "replication/exposed_directories.h"
@@ -22,6 +23,7 @@ namespace paldera {
 namespace {
 
 constexpr std::uint32_t kEventsPerPage = 256;
+constexpr Duration kRequestTimeout = 30s;
 constexpr int kMaxNoteCount = 256;
 
 class HistoryMerge {
@@ -50,6 +52,7 @@ class HistoryMerge {
     }
     CO_ASSIGN_OR_RETURN(primary_dataset_, co_await read_dataset(primary_, dataset_path_));
     CO_RETURN_IF_ERROR(co_await visit_event_pages(&HistoryMerge::record_deletion_outcomes));
+    CO_RETURN_IF_ERROR(co_await find_losses_at_primary());
     if (!second_copy_) CO_RETURN_IF_ERROR(co_await repeat_lost_restrictions());
     if (dataset.state() != pb::DATASET_STATE_REMOVED) CO_RETURN_IF_ERROR(co_await merge_directory(dataset_path_));
     CO_RETURN_IF_ERROR(co_await mark_exposed_datasets(local_, inherited_access_, exposed_child_paths_));
@@ -77,11 +80,41 @@ class HistoryMerge {
   Task<Status> record_deletion_outcomes(const EventPage& events) {
     for (const pb::Event& event : events) {
       if (event.type() == pb::EVENT_TYPE_PURGE) purged_ids_.insert(event.file_id());
+      if (event.type() == pb::EVENT_TYPE_LOST) lost_ids_.insert(event.file_id());
       if (event.type() == pb::EVENT_TYPE_RESTORE && event.sequence() > common_sequence_) {
         restored_ids_.insert(event.file_id());
       }
     }
     co_return Status{};
+  }
+
+  // Asking the primary about every common file takes round trips, which a healthy shard makes unnecessary.
+  Task<Status> find_losses_at_primary() {
+    if (common_sequence_ == 0) co_return Status{};
+    pb::GetShardSummary::Request request;
+    request.set_shard_id(to_integer(get_dataset_shard(primary_.get_settings(), dataset_path_)));
+    CO_ASSIGN_OR_RETURN(const auto shard, co_await primary_.get_router().call_leader<pb::GetShardSummary>(
+                                              request, primary_.get_runtime().clock.get_deadline(kRequestTimeout)));
+    const auto down_count =
+        std::ranges::count(primary_.get_view().get_map().servers(), pb::SERVER_STATE_DOWN, &pb::ServerInfo::state);
+    may_lack_any_common_file_ = shard.summary().damaged_segment_count() > 0 ||
+                                std::cmp_greater(down_count, primary_.get_settings().parity_chunk_count()) ||
+                                metadata::may_have_unreplicated_loss(primary_dataset_);
+    for (std::uint64_t sequence = common_sequence_ + 1;
+         !may_lack_any_common_file_ && sequence <= primary_dataset_.last_sequence();) {
+      CO_ASSIGN_OR_RETURN(const auto events,
+                          co_await read_event_page(primary_, dataset_path_, sequence, kEventsPerPage));
+      if (events.empty()) break;
+      for (const pb::Event& event : events) {
+        if (event.type() == pb::EVENT_TYPE_LOST) lost_ids_.insert(event.file_id());
+      }
+      sequence = events.back().sequence() + 1;
+    }
+    co_return Status{};
+  }
+
+  bool is_intact_at_primary(const pb::Event& event) const {
+    return event.sequence() <= common_sequence_ && !may_lack_any_common_file_ && !lost_ids_.contains(event.file_id());
   }
 
   Task<Status> record_lost_restrictions(const EventPage& events) {
@@ -109,7 +142,7 @@ class HistoryMerge {
       if (is_unrepeated_change(event) && !lost_restrictions_.is_repeated(event)) {
         add_unrepeated_note(event.path(), format_enum_name(pb::EventType_Name(event.type()), "EVENT_TYPE_"));
       }
-      if (purged_ids_.contains(event.file_id())) continue;
+      if (purged_ids_.contains(event.file_id()) || is_intact_at_primary(event)) continue;
       if (is_file_event(event)) merges.push_back(order_.run_merge(event.sequence(), merge_file(event)));
       if (event.type() == pb::EVENT_TYPE_SYMLINK && event.sequence() > common_sequence_ &&
           !merged_link_ids_.contains(event.sequence())) {
@@ -375,6 +408,8 @@ class HistoryMerge {
   std::uint64_t exposed_sequence_ = 0;
   std::set<std::string> exposed_child_paths_;  // The exposed root directories of child datasets.
   pb::Dataset primary_dataset_;                // Its missing_file_ids are from the primary's time as the replica.
+  bool may_lack_any_common_file_ = false;      // Otherwise the primary can read all but those in lost_ids_.
+  std::set<std::uint64_t> lost_ids_;           // Of the files that either history records as lost.
   std::set<std::uint64_t> purged_ids_;
   std::set<std::uint64_t> restored_ids_;  // After the last common event.
   std::set<std::uint64_t> merged_link_ids_;

@@ -220,6 +220,51 @@ TEST_F(RejoinTest, RedirectedReadFindsAnAbsentNameAbsentWhileTheReplicaCatchesUp
   EXPECT_TRUE(has_error(run_task(north_->open_file("/b/p/d/absent", RedirectPolicy::kFollow)), ErrorCode::kNotFound));
 }
 
+TEST_F(RejoinTest, SealedDraftOfAnOlderCopyDoesNotTakeTheNameOfItsClosedFile) {
+  put_file("/b/p/d/common", 1000);
+  auto writer = require_value(run_task(primary_->create_file("/b/p/d/file", {})));
+  ASSERT_TRUE(is_ok(run_task(writer->set_path_claim(true, pb::DRAFT_KIND_UPLOAD))));
+  writer->begin_seal({1, []() -> Task<bool> { co_return true; }});
+  ASSERT_TRUE(is_ok(run_task(writer->set_path_reservation(true))));
+  const std::function<void()> roll_back_primary = take_snapshot(cluster_.get_primary(), false);
+  ASSERT_TRUE(is_ok(run_task(writer->append_data(Buffer::copy_from("bytes")))));
+  ASSERT_TRUE(is_ok(run_task(writer->close_file())));
+  writer.reset();
+  wait_until_remote_safe("/");
+  // The lease ends before the comparison.
+  cluster_.set_wan_cut(true);
+  roll_back_primary();
+  world_.run_for(90s);
+  cluster_.set_wan_cut(false);
+  world_.run_for(30s);
+  ASSERT_TRUE(is_ok(run_task(run_reconciliation(*north_, "/b/p/d", [](const auto&) {}))));
+  EXPECT_EQ(require_value(run_task(primary_->look_up_local_entry("/b/p/d/file"))).size(), 5U);
+}
+
+TEST_F(RejoinTest, MergeAsksAHealthyPrimaryAboutNoCommonFile) {
+  for (int index = 0; index < 600; ++index) put_file(fmt::format("/b/p/large/{}", index), 0);
+  put_file("/b/p/small/0", 0);
+  wait_until_remote_safe("/");
+  const std::function<void()> roll_back_primary = take_snapshot(cluster_.get_primary());
+  for (const char* path : {"/b/p/large/late", "/b/p/small/late"}) put_file(path, 1000);
+  wait_until_remote_safe("/");
+  roll_back_primary();
+  world_.run_for(30s);
+  const auto local_client = connect_as_server(cluster_.get_north());
+  const auto primary_client = connect_as_server(cluster_.get_primary());
+  const auto measure_merge = [&](const std::string& path) {
+    const TimePoint start_time = world_.get_clock().get_time();
+    pb::ReconcileDataset::Response progress;
+    EXPECT_TRUE(is_ok(run_task(merge_history_into_primary(*local_client, *primary_client, path, {}, progress))));
+    EXPECT_EQ(progress.merged_count(), 1U);
+    return to_seconds(world_.get_clock().get_time() - start_time);
+  };
+  const double small_seconds = measure_merge("/b/p/small");
+  const double large_seconds = measure_merge("/b/p/large");
+  std::cout << small_seconds << " " << large_seconds << std::endl;
+  EXPECT_LT(large_seconds, 3 * small_seconds);
+}
+
 TEST_F(RejoinTest, FencedSiteKeepsStagedAndSetAsideFilesUntilItIsTheReplica) {
   ASSERT_TRUE(is_ok(run_task(primary_->make_directory("/b/p", true))));
   wait_until_remote_safe("/");

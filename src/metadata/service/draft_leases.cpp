@@ -7,6 +7,7 @@
 #include "metadata/service/staging_maintenance.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
+#include "metadata/state/site_role_checks.h"
 
 namespace paldera::metadata {
 namespace {
@@ -50,6 +51,11 @@ bool is_handing_over(const ShardSession& session) {
   return session.get_view().get_map().role_state().handover_id() != 0;
 }
 
+bool is_dataset_diverged(const ShardSession& session, std::string_view dataset_path) {
+  const std::optional<pb::DatasetRecord> record = session.read_dataset(dataset_path);
+  return record && is_diverged(session.get_role(), &*record);
+}
+
 void end_open_file_leases(ShardSession& session) {
   for (auto& [draft_id, renewal_time] : session.draft_renewal_times) {
     const auto draft = read_record<pb::DraftRecord>(session.get_state(), make_key(Table::kDraft, draft_id));
@@ -79,8 +85,12 @@ Task<std::optional<pb::Operation>> DraftLeases::prepare_expiry(std::uint64_t dra
     renewal->second = clock.get_time();
     co_return std::nullopt;
   }
+  // If this site was rolled back, the replica may have the complete file, which a reconciliation returns to its name.
+  const bool may_keep_name = keeps_names_ && draft->has_seal();
+  if (may_keep_name && session_.get_history_gate().get_history_wait(session_.get_shard_id())) co_return std::nullopt;
   pb::Operation operation = make_expiry(draft_id, *draft);
-  operation.mutable_expire_draft()->set_keeps_name(keeps_names_ && draft->has_seal());
+  operation.mutable_expire_draft()->set_keeps_name(may_keep_name &&
+                                                   !is_dataset_diverged(session_, draft->dataset_path()));
   if (draft->kind() == pb::DRAFT_KIND_ACKNOWLEDGED)
     operation.mutable_expire_draft()->set_checksum(co_await compute_draft_checksum(session_, *draft));
   co_return operation;
