@@ -114,8 +114,16 @@ HandoverService::Outcome<Method> HandoverService::call_peer(typename Method::Req
                         fmt::format("site {} does not answer", view_.get_map().peer().site_name()));
 }
 
+// A server that has not read etcd since its start answers with the role of its site.toml.
+HandoverService::Outcome<pb::GetClusterMap> HandoverService::fetch_stored_peer_map(std::optional<Duration> timeout) {
+  CO_ASSIGN_OR_RETURN(auto peer, co_await call_peer<pb::GetClusterMap>({}, timeout));
+  if (peer.map().version() != 0) co_return peer;
+  co_return make_error(ErrorCode::kUnavailable, "a server of site {} is starting, and does not know its role yet",
+                       view_.get_map().peer().site_name());
+}
+
 Task<Result<pb::ClusterMap>> HandoverService::read_peer_map(std::optional<Duration> timeout) {
-  CO_ASSIGN_OR_RETURN(const auto peer, co_await call_peer<pb::GetClusterMap>({}, timeout));
+  CO_ASSIGN_OR_RETURN(const auto peer, co_await fetch_stored_peer_map(timeout));
   if (peer.map().peer().site_name() != view_.get_settings().site_name()) {
     co_return make_error(ErrorCode::kConflict, "the peer of site {} is '{}', not site {}",
                          peer.map().settings().site_name(), peer.map().peer().site_name(),
@@ -224,7 +232,7 @@ HandoverService::Outcome<pb::AdvanceHandover> HandoverService::serve_advance(Cal
 }
 
 Task<Status> HandoverService::check_peer_is_primary() {
-  CO_ASSIGN_OR_RETURN(const auto peer, co_await call_peer<pb::GetClusterMap>({}));
+  CO_ASSIGN_OR_RETURN(const auto peer, co_await fetch_stored_peer_map());
   const std::string& site_name = view_.get_settings().site_name();
   if (is_primary_site(peer.map().role()) && peer.map().peer().site_name() == site_name) co_return Status{};
   co_return make_error(ErrorCode::kConflict,
@@ -284,7 +292,7 @@ HandoverService::Outcome<pb::AcceptHandover> HandoverService::serve_accept(CallC
   CO_RETURN_IF_ERROR(check_format_version());
   if (request.is_rejoin()) {
     // A new replica may have the name of the former primary, whose acknowledgements would count as that replica's.
-    CO_ASSIGN_OR_RETURN(const auto peer, co_await call_peer<pb::GetClusterMap>({}));
+    CO_ASSIGN_OR_RETURN(const auto peer, co_await fetch_stored_peer_map());
     if (peer.map().role() == pb::SITE_ROLE_REPLICA) {
       co_return make_error(ErrorCode::kConflict, "site {} already has the replica {}, so no other site can rejoin it",
                            view_.get_settings().site_name(), peer.map().settings().site_name());

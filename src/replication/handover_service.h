@@ -48,6 +48,7 @@ class HandoverService {
   Task<Status> check_readiness(pb::ClusterMap map, bool is_rejoin, Deadline deadline);
   template <typename Method>
   Outcome<Method> call_peer(typename Method::Request request, std::optional<Duration> timeout = std::nullopt);
+  Outcome<pb::GetClusterMap> fetch_stored_peer_map(std::optional<Duration> timeout = std::nullopt);
   Task<Result<pb::ClusterMap>> read_peer_map(std::optional<Duration> timeout = std::nullopt);
   Task<Result<std::uint64_t>> request_takeover_token(bool is_rejoin);
   Task<Status> check_peer_is_primary();

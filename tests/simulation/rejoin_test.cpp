@@ -265,6 +265,23 @@ TEST_F(RejoinTest, MergeAsksAHealthyPrimaryAboutNoCommonFile) {
   EXPECT_LT(large_seconds, 3 * small_seconds);
 }
 
+TEST_F(RejoinTest, RejoinWaitsForAPeerThatHasOnlyItsConfiguredRole) {
+  put_file("/b/p/d/common", 1000);
+  wait_until_remote_safe("/");
+  promote_north();
+  ASSERT_TRUE(is_ok(rejoin_primary()));
+  SimulatedSite& north = cluster_.get_north();
+  north.kill_processes();
+  world_.run_for(1s);
+  for (std::size_t index = 0; index < north.get_server_count(); ++index) {
+    world_.get_network().set_blocked(north.get_server(index).get_host().get_name(), north.get_etcd_host_name(), true);
+    north.get_server(index).start_process();
+  }
+  world_.run_for(10s);
+  const auto blocker = run_task(HandoverClient(*primary_, true, /*is_not_restored=*/true).advance_handover());
+  EXPECT_THAT(require_value(blocker), testing::HasSubstr("does not know its role"));
+}
+
 TEST_F(RejoinTest, FencedSiteKeepsStagedAndSetAsideFilesUntilItIsTheReplica) {
   ASSERT_TRUE(is_ok(run_task(primary_->make_directory("/b/p", true))));
   wait_until_remote_safe("/");
