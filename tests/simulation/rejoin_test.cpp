@@ -261,7 +261,6 @@ TEST_F(RejoinTest, MergeAsksAHealthyPrimaryAboutNoCommonFile) {
   };
   const double small_seconds = measure_merge("/b/p/small");
   const double large_seconds = measure_merge("/b/p/large");
-  std::cout << small_seconds << " " << large_seconds << std::endl;
   EXPECT_LT(large_seconds, 3 * small_seconds);
 }
 
