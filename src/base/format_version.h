@@ -16,6 +16,9 @@ constexpr bool has_ancestor_ids(std::uint32_t format_version) { return format_ve
 // A deletion can require that a staged file is closed and has a given version.
 constexpr bool has_conditional_deletion(std::uint32_t format_version) { return format_version >= 7; }
 
+// The move of a directory is refused for its depth only after a walk of its subtree.
+constexpr bool has_measured_subtrees(std::uint32_t format_version) { return format_version >= 7; }
+
 // A mount's flush seals a draft, and the release of its last handle publishes it.
 constexpr bool has_sealed_drafts(std::uint32_t format_version) { return format_version >= 7; }
 

@@ -138,6 +138,11 @@ void WritableFile::release_handle(Request request) {
   if (--shared_.handle_count > 0 && shared_.last_mapping_serial != 0) {
     worker_.post_task([self = shared_from_this()] { return self->end_unneeded_watches(); });
   }
+  // The kernel has failed the open after its reply, as when a signal ends the caller before the SETATTR of O_TRUNC.
+  if (shared_.handle_count == 0 && shared_.is_unused_node) {
+    shared_.history.forget_failed_open();
+    return request.reply_error_number(0);
+  }
   if (shared_.handle_count > 0 || std::exchange(shared_.is_closing, true)) return request.reply_error_number(0);
   // No reference remains, so a signal that arrives from now on does not concern the file.
   std::erase_if(shared_.watched_processes,
@@ -196,6 +201,7 @@ bool WritableFile::is_awaiting_first_open() {
 void WritableFile::start_first_open_timeout(pid_t creator_thread_id) {
   const std::optional<ThreadStatus> status = read_thread_status(creator_thread_id);
   creator_watch_ = std::make_shared<ProcessWatch>(status ? status->process_id : 0);
+  if (const std::lock_guard lock(mutex_); !shared_.history.get_creator_id()) shared_.is_unused_node = true;
   polling_tasks_.spawn_task([this]() -> Task<void> {
     co_await worker_.get_clock().sleep_for(kFirstOpenTimeout);
     // The close cancels polling_tasks_, so it must not be one of them.
@@ -213,6 +219,7 @@ Task<void> WritableFile::close_unopened_file() {
   const ExitState state = co_await worker_.get_loop().run_blocking(wait_for_exit);
   {
     const std::lock_guard lock(mutex_);
+    shared_.is_unused_node = false;
     if (shared_.history.get_creator_id() || std::exchange(shared_.is_closing, true)) co_return;
     if (state != ExitState::kExited) {
       shared_.history.record_missing_open(watch->get_process_id(), state == ExitState::kKilled);
@@ -242,6 +249,7 @@ void WritableFile::write_data(Request request, WriteHandle& handle, pid_t thread
     if (child_id) shared_.history.record_kill({.process_id = *child_id, .can_map = true});
   }
   handle.is_written_by_opener |= process_id == handle.opener_id;
+  shared_.is_unused_node = false;
   ++shared_.pending_write_count;
   shared_.record_content_change();
   const bool is_sequential = std::exchange(shared_.last_write_end_offset, offset + data.size()) == offset;
@@ -323,6 +331,7 @@ void WritableFile::flush_file(Request request, WriteHandle& handle, bool ends_re
   {
     const std::lock_guard lock(mutex_);
     if (exhaustion.has_failure()) shared_.history.record_failed_inspection();
+    shared_.is_unused_node = false;
     const auto writer = shared_.writers.find(process_id);
     if (writer != shared_.writers.end()) writer->second = true;
     handle.is_closed_by_opener |= process_id == handle.opener_id;

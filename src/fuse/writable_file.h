@@ -173,6 +173,7 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
     Deadline unlocking_close_deadline;  // Until then a close that has ended locks may be about to queue a RELEASE.
     bool has_unsaved_attributes = false;
     bool has_begun_seal = false;
+    bool is_unused_node = false;  // A file of mknod() without a write or a FLUSH, until close_unopened_file().
     bool is_closing = false;
     bool has_failed = false;
     bool queues_writes = true;

@@ -37,6 +37,7 @@ class WriterHistory {
  public:
   // The first process is the creator.
   void record_open(pid_t process_id) { creator_id_ = creator_id_.value_or(process_id); }
+  void forget_failed_open() { creator_id_.reset(); }
   std::optional<pid_t> get_creator_id() const { return creator_id_; }
   void record_write(pid_t process_id);
   // Of mapped pages, whose writer is unknown.

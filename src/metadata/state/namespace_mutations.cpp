@@ -67,7 +67,8 @@ Status check_directory_rename(const MutationContext& context, const DatasetWrite
                       old_path);
   }
   const pb::Inode inode = writer.read_event(directory_id).value_or(pb::EventRecord{}).inode();
-  return check_directory_move(request, inode.subtree_path_bytes(), inode.subtree_depth());
+  return check_directory_move(context, writer, directory_id, request,
+                              {inode.subtree_path_bytes(), inode.subtree_depth()});
 }
 
 // The replica site must stop calling the new name absent before the rename binds it. The event that tells it changes
@@ -232,21 +233,53 @@ Result<pb::EntryRecord> bind_deleted_file(const MutationContext& context, Datase
   return writer.set_attributes(std::move(event), location);
 }
 
+// Every entry must keep a valid path. The bounds cover directories only, so they allow for one more name.
+bool keeps_valid_paths(const Mutation::Rename& request, SubtreeBounds bounds) {
+  const std::string& old_path = request.old_path();
+  const std::string& new_path = request.new_path();
+  const std::size_t new_depth = get_path_depth(new_path);
+  const bool is_too_long =
+      new_path.size() > old_path.size() && new_path.size() + bounds.path_bytes + 1 + kMaxNameBytes > kMaxPathBytes;
+  const bool is_too_deep = new_depth > get_path_depth(old_path) && new_depth + bounds.depth >= kMaxPathDepth;
+  return !is_too_long && !is_too_deep;
+}
+
+// Unset if the subtree has too many entries for one command.
+std::optional<SubtreeBounds> measure_subtree(const DatasetReader& names, std::uint64_t root_id) {
+  std::size_t remaining_count = 16 * kMaxStepItemCount;
+  SubtreeBounds bounds;
+  std::vector<std::pair<std::uint64_t, SubtreeBounds>> directories{{root_id, {}}};
+  while (!directories.empty()) {
+    const auto [directory_id, position] = directories.back();
+    directories.pop_back();
+    bounds = {std::max(bounds.path_bytes, position.path_bytes), std::max(bounds.depth, position.depth)};
+    const DirectoryPage page = names.read_directory_page(directory_id, "", "", kLatestSequence, remaining_count);
+    if (page.resume_after || page.records.size() >= remaining_count) return std::nullopt;
+    remaining_count -= page.records.size();
+    for (const auto& [sort_key, record] : page.records) {
+      if (record.entry().type() != pb::ENTRY_TYPE_DIRECTORY) continue;
+      // The sort key of a directory has a slash.
+      directories.push_back({record.entry().sequence(), {position.path_bytes + sort_key.size(), position.depth + 1}});
+    }
+  }
+  return bounds;
+}
+
 }  // namespace
 
-Status check_directory_move(const Mutation::Rename& request, std::size_t subtree_path_bytes,
-                            std::size_t subtree_depth) {
+Status check_directory_move(const MutationContext& context, const DatasetReader& names, std::uint64_t directory_id,
+                            const Mutation::Rename& request, SubtreeBounds stored_bounds) {
   const std::string& old_path = request.old_path();
   const std::string& new_path = request.new_path();
   if (new_path != old_path && is_path_within(new_path, old_path)) {
     return make_error(ErrorCode::kInvalidArgument, "cannot move '{}' into itself ('{}')", old_path, new_path);
   }
-  // Every entry must keep a valid path. The bounds cover directories only, so they allow for one more name.
-  const std::size_t new_depth = get_path_depth(new_path);
-  const bool is_too_long =
-      new_path.size() > old_path.size() && new_path.size() + subtree_path_bytes + 1 + kMaxNameBytes > kMaxPathBytes;
-  const bool is_too_deep = new_depth > get_path_depth(old_path) && new_depth + subtree_depth >= kMaxPathDepth;
-  if (!is_too_long && !is_too_deep) return {};
+  if (keeps_valid_paths(request, stored_bounds)) return {};
+  // The stored bounds also cover the directories that have left the subtree.
+  if (has_measured_subtrees(context.get_update().get_format_version())) {
+    const std::optional<SubtreeBounds> bounds = measure_subtree(names, directory_id);
+    if (bounds && keeps_valid_paths(request, *bounds)) return {};
+  }
   return make_error(ErrorCode::kLimitExceeded, "paths below '{}' could exceed {} bytes or depth {}", new_path,
                     kMaxPathBytes, kMaxPathDepth);
 }

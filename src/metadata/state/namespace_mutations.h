@@ -16,8 +16,12 @@ Status record_md5(const MutationContext& context, const pb::Mutation::RecordMd5&
 Status record_lost_file(const MutationContext& context, std::uint64_t file_id);
 
 // These checks also apply in a staging dataset.
-Status check_directory_move(const pb::Mutation::Rename& request, std::size_t subtree_path_bytes,
-                            std::size_t subtree_depth);
+struct SubtreeBounds {  // Of the directories below a directory, relative to it.
+  std::size_t path_bytes = 0;
+  std::size_t depth = 0;
+};
+Status check_directory_move(const MutationContext& context, const DatasetReader& names, std::uint64_t directory_id,
+                            const pb::Mutation::Rename& request, SubtreeBounds stored_bounds);
 Status check_directory_removal(const DatasetReader& names, std::uint64_t directory_id, const pb::Entry& entry,
                                std::string_view path, bool requires_implicit);
 Status check_attribute_change(const ShardUpdate& update, const pb::Entry& entry, const pb::Attributes& change,

@@ -124,7 +124,10 @@ class StagedMutation {
     ASSIGN_OR_RETURN(const PathLocation source, names_.find_entry(request.old_path()));
     pb::StagedNode node = writer_.read_node(source);
     const bool is_directory = node.entry().type() == pb::ENTRY_TYPE_DIRECTORY;
-    if (is_directory) RETURN_IF_ERROR(check_directory_move(request, node.subtree_path_bytes(), node.subtree_depth()));
+    if (is_directory) {
+      RETURN_IF_ERROR(check_directory_move(context_, names_, get_staged_id(node), request,
+                                           {node.subtree_path_bytes(), node.subtree_depth()}));
+    }
     ASSIGN_OR_RETURN(const PathLocation target, names_.resolve_path(request.new_path()));
     if (target.record && target.record->entry().sequence() == get_staged_id(node) && !request.keeps_target()) {
       return return_entry(node, request.new_path());
