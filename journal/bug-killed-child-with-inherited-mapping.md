@@ -12,6 +12,8 @@
 
 The exit of a child with dirty pages waits for their write-back. So before it replies to one, the mount also looks for a recent child of a mapper that a signal is ending. Its mappings have left `/proc` by then, so it counts if it has started no program since its fork.
 
+**A false mark:** the restored poll also watched a child between its fork and its `execve`, and an independent test by a model got 9 of 10 complete files marked by subprocesses that ended with `SIGPIPE`. A killed child now counts if `/proc` still shows that it has started no program, or, once it is reaped, if it was seen with the mapping for 1 s since its last FLUSH. So a reaped child without dirty pages is missed for up to 1 s.
+
 **Not fixed:** a child that is killed before the next poll and has no dirty pages or several threads, and before Linux 6.15 one that is reaped before it. Without dirty pages, neither its fork nor its exit sends a request. Only the kernel's process connector reports every exit; it needs root in the initial namespaces, and was not built.
 
 **Cost:** the poll, for each such file, and at each of its write-backs a look at the processes of the last 100 ms. A pool that is terminated with the mapping marks the file.

@@ -15,7 +15,7 @@ Only the chosen one was built.
 | A new field that names the locked file to the shard | It would also serve keys for a part of a dataset, but is the start of a lock service |
 | **The claim that a create makes, of a name with the inode number** | Chosen. The lease, its renewal and the conflict exist, and the number survives renames, links and the publication |
 
-The shard changed in one place: it accepts the claim of such a name also in a staging or finished dataset. The first version failed with `ENOLCK` in finished datasets, which hold most files.
+The shard changed in one place: it accepts the claim of such a name also in a staging or finished dataset. The first version failed with `ENOLCK` in finished datasets, which hold most files. It also made a removed dataset again, as any draft does; an independent test by a model found that.
 
 ## Rules
 

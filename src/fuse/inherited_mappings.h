@@ -16,13 +16,23 @@ class InheritedMappings {
   InheritedMappings(FileIdentity file, pid_t last_process_id) : file_(file), polled_last_id_(last_process_id) {}
 
   void add_mapper(pid_t process_id);
+  // After a FLUSH, for which a child may have waited on its way to execve().
+  void record_close(pid_t process_id);
   // Watches the new descendants that have the mapping, and checks those of earlier calls. Blocks.
   std::optional<pid_t> poll_descendants();
   // For a write-back, before its reply: the exit of a process with dirty pages waits for that. Does not block.
   std::optional<pid_t> find_exiting_descendant();
 
  private:
+  // The first and the last poll that have found a descendant's mapping since its last FLUSH.
+  struct Observation {
+    TimePoint first_time;
+    TimePoint last_time;
+  };
+
   bool is_mapper(pid_t process_id);
+  // For a descendant that a signal has ended.
+  bool has_died_with_mapping(pid_t process_id);
 
   const FileIdentity file_;
 
@@ -33,6 +43,7 @@ class InheritedMappings {
 
   std::mutex mutex_;  // Never held by a call that blocks.
   std::set<pid_t> mapper_ids_;
+  std::map<pid_t, Observation> observations_;
   // Of the poll before the last one, which may have met a process that was exiting already.
   pid_t settled_last_id_ = polled_last_id_;
 };

@@ -345,6 +345,9 @@ void WritableFile::flush_file(Request request, WriteHandle& handle, bool ends_re
     self->worker_.post_task([=, last_serial = self->publications_.get_last_serial()]() -> Task<void> {
       Status status = co_await self->handle_flush(closer, last_serial);
       if (status.is_ok()) status = self->check_inspections();
+      if (const std::lock_guard lock(self->mutex_); self->shared_.inherited_mappings) {
+        self->shared_.inherited_mappings->record_close(process_id);
+      }
       if (ends_record_lock) {
         const std::lock_guard lock(self->mutex_);
         self->shared_.unlocking_close_deadline = self->worker_.get_clock().get_deadline(kUnlockingCloseTimeout);

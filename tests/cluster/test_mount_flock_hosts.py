@@ -4,6 +4,7 @@ import contextlib
 import errno
 import fcntl
 import os
+import shutil
 import signal
 import subprocess
 import uuid
@@ -115,3 +116,13 @@ def test_exclusive_flock_is_refused_at_north(cluster):
         with expect_error(errno.ENOLCK):
             fcntl.flock(file, fcntl.LOCK_EX)
         assert try_lock(file, fcntl.LOCK_SH)
+
+
+def test_flock_does_not_create_a_removed_dataset(cluster, mounts):
+    path = create_lock_file(cluster, is_staged=False)
+    dataset = path.removesuffix("/directory/lock")
+    with open(mounts[0].get_path(path), "rb") as file:
+        shutil.rmtree(mounts[1].get_path(dataset))
+        with expect_error(errno.ENOLCK):
+            fcntl.flock(file, fcntl.LOCK_EX)
+        cluster.run_command("stat", dataset, expected_status=3)

@@ -3,13 +3,35 @@
 With --control the child exits normally, and the file must be complete.
 """
 
+import subprocess
+import sys
+
 from guard_scenarios import open_cluster
+from io_uring_scenarios import wait_for_files
 from local_mount import open_mount
 from mount_scenarios import MOUNT_ARGUMENTS, write_with_inherited_mapping
 from verdict import IS_CONTROL, intermittent_known_issue, require_promise
 
 # Many times the mount's poll interval, for a loaded machine.
-CHILD_LIFETIME_S = 5
+CHILD_LIFETIME_S = 8
+# The child is not reaped before the file is published.
+PROGRAM_STARTER = """
+import mmap, os, sys, time
+with open(sys.argv[1], "w+b") as file:
+    file.truncate(4096)
+    mapping = mmap.mmap(file.fileno(), 0)
+mapping[:5] = b"whole"
+mapping.flush()
+for _ in range(3):
+    if (child_id := os.fork()) == 0:
+        os.closerange(3, 100)
+        time.sleep(0.3)
+        os.execvp("sh", ["sh", "-c", "kill -9 $$"])
+    os.waitid(os.P_PID, child_id, os.WEXITED | os.WNOWAIT)
+mapping.close()
+print(flush=True)
+sys.stdin.read()
+"""
 
 
 def check_killed_child_marks_file(is_written, child_lifetime_s=0):
@@ -39,3 +61,13 @@ def test_file_stays_open_for_child_with_inherited_mapping():
         is_marked = write_with_inherited_mapping(path, is_child_killed=False, is_written=True)
         outcome = (is_marked, cluster.get_bytes(mount.get_store_path(path)).rstrip(b"\0"))
         require_promise(outcome == (False, b"first half"), "a complete file with the child's bytes", outcome)
+
+
+def test_killed_program_of_a_mapper_marks_complete_file():
+    with open_cluster("--sites=1") as cluster, open_mount(cluster, *MOUNT_ARGUMENTS) as mount:
+        path = mount.create_dataset() / "frame"
+        command = [sys.executable, "-c", PROGRAM_STARTER, path]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
+            assert writer.stdout.readline() == b"\n"
+            (entry,) = wait_for_files(cluster, mount.get_store_path(path.parent), 1)
+        require_promise(not entry.get("incomplete"), "a complete file", entry)

@@ -22,6 +22,7 @@
 #include "rpc/conversions.h"
 #include "security/audit_log.h"
 #include "topology/datasets.h"
+#include "topology/lock_claim_names.h"
 #include "topology/name_deadline.h"
 
 namespace paldera::metadata {
@@ -46,7 +47,9 @@ bool is_restore_with_quota(const ShardSession& session, const Principal& princip
 }
 
 bool creates_dataset_entry(const pb::Mutation& mutation) {
-  if (mutation.has_write_file()) return mutation.write_file().creates_parents() || !mutation.write_file().publishes();
+  const pb::WriteFile& write = mutation.write_file();
+  if (write.claims_path() && is_lock_claim_path(mutation.dataset_path(), write.path())) return false;
+  if (mutation.has_write_file()) return write.creates_parents() || !write.publishes();
   return mutation.has_restore_file() || mutation.make_directory().creates_parents() ||
          mutation.open_staged_file().creates_parents();
 }

@@ -179,7 +179,7 @@ class FileWrite {
 
   Status save_draft_with_claim() {
     ASSIGN_OR_RETURN(pb::DatasetRecord* const dataset, context_.find_live_dataset());
-    const bool is_lock = write_.path().starts_with(join_path(context_.get_dataset_path(), kLockClaimPrefix));
+    const bool is_lock = is_lock_claim_path(context_.get_dataset_path(), write_.path());
     if (!is_lock) RETURN_IF_ERROR(check_dataset_open(*dataset));
     if (!is_lock && dataset->dataset().has_staging()) {
       if (has_stored_draft()) return save_draft();
