@@ -6,7 +6,7 @@
 namespace paldera {
 namespace {
 
-// Fewer differing bytes in a block's prefix are corruption of that block, which checksums handle.
+// Fewer differing bytes in a write's sample are corruption of that block, which checksums handle.
 constexpr int kMinRollbackByteCount = 4;
 constexpr std::size_t kMaxConcurrentCheckCount = 8;
 constexpr Duration kProbeInterval = 1s;
@@ -58,11 +58,12 @@ Task<Status> MonitoredDevice::inspect_blocks(std::uint64_t offset, std::size_t s
 Task<Status> MonitoredDevice::write_blocks(std::uint64_t offset, BufferList buffers) {
   const std::uint64_t size = get_total_size(buffers);
   forget_written_blocks(offset, size);
-  const BlockPrefix prefix = get_block_prefix(buffers.front());
+  WriteSample sample;
+  for (const Buffer& blocks : buffers) sample.add_blocks(blocks);
   const Status status = co_await run_operation<void>([&] { return device_->write_blocks(offset, std::move(buffers)); },
                                                      OperationKind::kWrite);
   if (!status.is_ok()) co_return co_await handle_write_error(status.get_error(), {offset, size});
-  remember_written_block(offset, prefix);
+  remember_written_block(offset, sample);
   co_return Status{};
 }
 
@@ -73,16 +74,16 @@ Task<Result<BlockSource>> MonitoredDevice::open_blocks(std::uint64_t offset, std
 Task<Status> MonitoredDevice::write_generated_blocks(std::uint64_t offset, std::size_t max_size,
                                                      BlockGenerator generate_blocks) {
   forget_written_blocks(offset, max_size);
-  const auto prefix = std::make_shared<std::optional<BlockPrefix>>();
-  BlockGenerator observer = [prefix, owned = std::move(generate_blocks)] {
+  const auto sample = std::make_shared<WriteSample>();
+  BlockGenerator observer = [sample, owned = std::move(generate_blocks)] {
     Buffer blocks = owned();
-    if (!*prefix && !blocks.empty()) *prefix = get_block_prefix(blocks);
+    sample->add_blocks(blocks);
     return blocks;
   };
   const Status status = co_await run_operation<void>(
       [&] { return device_->write_generated_blocks(offset, max_size, std::move(observer)); }, OperationKind::kWrite);
   if (!status.is_ok()) co_return co_await handle_write_error(status.get_error(), {offset, max_size});
-  if (*prefix) remember_written_block(offset, **prefix);
+  remember_written_block(offset, *sample);
   co_return Status{};
 }
 
@@ -122,10 +123,12 @@ Task<Status> MonitoredDevice::check_presence() {
 Task<Status> MonitoredDevice::check_medium() {
   CO_RETURN_IF_ERROR(co_await check_presence());
   std::vector<std::uint64_t> offsets;
+  const std::uint64_t last_checked_serial = last_write_serial_;
   std::uint64_t newest_serial = 0;
   for (const auto& [offset, block] : written_blocks_) {
     offsets.push_back(offset);
-    newest_serial = std::max(newest_serial, block.serial);
+    // Zeros do not tell a written block from one that was never written.
+    if (!block.sample.is_zero()) newest_serial = std::max(newest_serial, block.serial);
   }
   std::size_t next_index = 0;
   TaskGroup readers;
@@ -144,7 +147,9 @@ Task<Status> MonitoredDevice::check_medium() {
   });
   co_await readers.join_tasks();
   // A later rollback that undoes any of these writes also undoes the newest.
-  std::erase_if(written_blocks_, [&](const auto& entry) { return entry.second.serial < newest_serial; });
+  std::erase_if(written_blocks_, [&](const auto& entry) {
+    return entry.second.serial <= last_checked_serial && entry.second.serial != newest_serial;
+  });
   co_return status_;
 }
 
@@ -160,23 +165,29 @@ Task<void> MonitoredDevice::verify_written_block(std::uint64_t offset) {
     written_blocks_.erase(expected);
     co_return;
   }
-  const BlockPrefix actual = get_block_prefix(*block);
-  if (std::inner_product(actual.begin(), actual.end(), expected->second.prefix.begin(), 0, std::plus{},
-                         std::not_equal_to{}) >= kMinRollbackByteCount) {
+  const WriteSample& sample = expected->second.sample;
+  SampleBytes actual{};
+  std::copy_n(block->data() + sample.position % kBlockSize, actual.size(), actual.begin());
+  const int difference_count =
+      std::inner_product(actual.begin(), actual.end(), sample.bytes.begin(), 0, std::plus{}, std::not_equal_to{});
+  if (difference_count >= (actual == SampleBytes{} ? 1 : kMinRollbackByteCount)) {
     mark_failed(
         make_error(ErrorCode::kIoError, "the block written at offset={} was overwritten or rolled back", offset));
   }
 }
 
-MonitoredDevice::BlockPrefix MonitoredDevice::get_block_prefix(const Buffer& blocks) {
-  BlockPrefix prefix{};
-  std::copy_n(blocks.data(), prefix.size(), prefix.begin());
-  return prefix;
+// Frames and pages have checksums, so the scan ends within one of them.
+void MonitoredDevice::WriteSample::add_blocks(const Buffer& blocks) {
+  for (std::size_t offset = 0; is_zero() && offset + bytes.size() <= blocks.size(); offset += bytes.size()) {
+    std::copy_n(blocks.data() + offset, bytes.size(), bytes.begin());
+    if (!is_zero()) position = scanned_size + offset;
+  }
+  scanned_size += blocks.size();
 }
 
-// Zeros would not tell a written block from one that was never written.
-void MonitoredDevice::remember_written_block(std::uint64_t offset, const BlockPrefix& prefix) {
-  if (prefix != BlockPrefix{}) written_blocks_[offset] = {++last_write_serial_, prefix};
+void MonitoredDevice::remember_written_block(std::uint64_t write_offset, const WriteSample& sample) {
+  if (sample.scanned_size == 0) return;
+  written_blocks_[write_offset + round_down(sample.position, kBlockSize)] = {++last_write_serial_, sample};
 }
 
 void MonitoredDevice::forget_written_blocks(std::uint64_t offset, std::uint64_t size) {

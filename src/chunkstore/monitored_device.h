@@ -31,8 +31,8 @@ class MonitoredDevice final : public Device {
   // As of the last check_presence(). Also true for two samples after a write that returned kFull.
   bool is_backing_full() const override { return is_backing_full_ || sample_index_ < full_end_sample_index_; }
   bool is_block_device() const override { return is_block_device_; }
-  // Also detects a rollback: it reads back the first block of every write since the previous call, and of the newest
-  // one before it.
+  // Also detects a rollback: it reads back one block of every write since the previous call, and of the newest one
+  // before it.
   Task<Status> check_medium() override;
   // The part of check_medium() that reads no block.
   Task<Status> check_presence();
@@ -62,10 +62,19 @@ class MonitoredDevice final : public Device {
     TaskGroup group;
   };
   // As long as the header of a frame, which begins with a checksum.
-  using BlockPrefix = std::array<unsigned char, 32>;
+  using SampleBytes = std::array<unsigned char, 32>;
+  // The first aligned range of a write that is not all zeros, or its first range if there is none.
+  struct WriteSample {
+    void add_blocks(const Buffer& blocks);
+    bool is_zero() const { return bytes == SampleBytes{}; }
+
+    std::uint64_t position = 0;  // In the write.
+    SampleBytes bytes{};
+    std::uint64_t scanned_size = 0;
+  };
   struct WrittenBlock {
     std::uint64_t serial = 0;  // In the order of completion.
-    BlockPrefix prefix{};
+    WriteSample sample;
   };
 
   // `start_function` returns the Task<Result<T>> of the underlying device.
@@ -75,8 +84,7 @@ class MonitoredDevice final : public Device {
   Task<Status> handle_write_error(Error error, DeviceRange range);
   void record_transfer(TimePoint start_time);
   bool has_timed_out(std::uint64_t timeout_sample_count) const;
-  static BlockPrefix get_block_prefix(const Buffer& blocks);
-  void remember_written_block(std::uint64_t offset, const BlockPrefix& prefix);
+  void remember_written_block(std::uint64_t write_offset, const WriteSample& sample);
   void forget_written_blocks(std::uint64_t offset, std::uint64_t size);
   Task<void> verify_written_block(std::uint64_t offset);
 
