@@ -34,7 +34,12 @@ DatasetAppender::DatasetAppender(RowStore& store, std::string dataset_path)
     : store_(store),
       site_(store.site_),
       dataset_path_(std::move(dataset_path)),
-      beamline_progress_time_(store.progress_times_[std::string(get_beamline_name(dataset_path_))]) {}
+      beamline_progress_time_(store.progress_times_[std::string(get_beamline_name(dataset_path_))]) {
+  window_sender_.send_appends = [this] {
+    send_appends();
+    wake_up();
+  };
+}
 
 void DatasetAppender::enqueue_row(const std::shared_ptr<PendingRow>& row) {
   last_activity_time_ = site_.get_clock().get_time();
@@ -64,7 +69,11 @@ bool DatasetAppender::record_failure(PendingRow& row, const Error& error, TimePo
     timeout = std::min(timeout, row.continues_file ? kMidFileFullTimeout : kFullTimeout);
   // The time between two failures may have been spent in throttling, so a few failures never end a row.
   constexpr std::uint32_t kMinFailureCount = 5;
-  const TimePoint start_time = row.failure_count < kMinFailureCount ? attempt_time : row.first_failure_time;
+  TimePoint start_time = row.failure_count < kMinFailureCount ? attempt_time : row.first_failure_time;
+  // While the dataset's other rows are stored, these errors come from the wait behind them.
+  if (error.code == ErrorCode::kTimeout || error.code == ErrorCode::kSealed) {
+    start_time = std::max(start_time, last_store_time_);
+  }
   if (now - start_time < timeout) return true;
   row.status = error;
   row.on_change(row);
@@ -73,7 +82,7 @@ bool DatasetAppender::record_failure(PendingRow& row, const Error& error, TimePo
 
 void DatasetAppender::handle_append_end(bool is_acknowledged) {
   if (is_acknowledged) {
-    beamline_progress_time_ = site_.get_clock().get_time();
+    last_store_time_ = beamline_progress_time_ = site_.get_clock().get_time();
     store_.log_stall(dataset_path_, "were", stall_log_.end_wait(beamline_progress_time_, true));
   }
   wake_up();
@@ -158,6 +167,7 @@ void DatasetAppender::send_appends() {
     if (is_small && current_segment_->get_small_append_count() >= kMaxSmallAppendCount) return;
 
     const std::uint64_t limit = std::min(current_segment_->get_granted_bytes(), kMaxCellBytes);
+    if (cell_size > limit || !try_take_turn()) return;
     RowList rows;
     std::uint64_t length = 0;
     for (; row && length + row->encoded.get_cell_size() <= limit; row = find_first_row()) {
@@ -166,7 +176,6 @@ void DatasetAppender::send_appends() {
       rows.push_back(std::move(row));
       pop_row();
     }
-    if (rows.empty()) return;
     current_segment_->append_rows(rows, is_small);
     const TimePoint now = site_.get_clock().get_time();
     recent_bytes_ *=
@@ -176,7 +185,7 @@ void DatasetAppender::send_appends() {
 }
 
 bool DatasetAppender::send_row_part(const std::shared_ptr<PendingRow>& row) {
-  if (current_segment_->get_granted_bytes() == 0 || current_segment_->get_in_flight_bytes() > 0 ||
+  if (current_segment_->get_granted_bytes() == 0 || current_segment_->get_in_flight_bytes() > 0 || !try_take_turn() ||
       !current_segment_->append_row_part(row)) {
     return false;
   }

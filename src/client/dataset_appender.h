@@ -18,6 +18,7 @@ class DatasetAppender {
   void wake_up() { changed_.notify_all(); }
   void handle_append_end(bool is_acknowledged);
   void retire_segments();
+  bool is_waiting_for_window() const { return window_sender_.is_linked(); }
   // Returns when the dataset is idle and holds no segment.
   Task<void> run_until_idle();
 
@@ -31,6 +32,7 @@ class DatasetAppender {
   void pop_row();
   void select_segment(const PendingRow* next_row);
   void send_appends();
+  bool try_take_turn() { return store_.append_window_.try_take_turn(window_sender_); }
   // Returns whether the row has left the queue.
   bool send_row_part(const std::shared_ptr<PendingRow>& row);
   std::uint64_t get_lookahead_bytes() const;
@@ -59,6 +61,8 @@ class DatasetAppender {
   std::uint64_t last_cell_size_ = 0;
   TimePoint last_append_time_;
   TimePoint last_activity_time_;
+  TimePoint last_store_time_;
+  AppendWindow::Sender window_sender_;
   StallLog stall_log_;
   Condition changed_;
   TaskGroup requests_;

@@ -14,7 +14,10 @@ RowStore::RowStore(SiteConnection& site)
     : site_(site),
       health_(10 * site.get_view().get_failure_timeout()),
       rewrite_policy_(site.get_view()),
-      wan_window_(site.get_view().get_failure_timeout(), site.get_options().memory_budget_bytes) {}
+      wan_window_(site.get_view().get_failure_timeout(), site.get_options().memory_budget_bytes),
+      append_window_(site.get_view().get_failure_timeout(), kMaxCellBytes * site.get_code().get_total_count()) {
+  window_tasks_.spawn_task(append_window_.run_turns());
+}
 
 RowStore::~RowStore() = default;
 
@@ -92,10 +95,14 @@ Task<Result<std::shared_ptr<SegmentWriter>>> RowStore::open_segment(pb::OpenSegm
                                      },
                                      [this, dataset_path](const std::shared_ptr<PendingRow>& row, const Error& error) {
                                        get_dataset_appender(dataset_path).retry_row(row, error);
+                                     },
+                                     [this, dataset_path] {
+                                       const auto found = datasets_.find(dataset_path);
+                                       return found != datasets_.end() && found->second->is_waiting_for_window();
                                      }};
   auto segment =
-      std::make_shared<SegmentWriter>(site_, health_, rewrite_policy_, request, std::move(*response.mutable_location()),
-                                      request_time, std::move(callbacks));
+      std::make_shared<SegmentWriter>(site_, health_, rewrite_policy_, append_window_, request,
+                                      std::move(*response.mutable_location()), request_time, std::move(callbacks));
   segment_tasks_.spawn_task([segment] { return segment->run_until_released(); });
   co_return segment;
 }

@@ -38,6 +38,7 @@ class RowStore {
   ChunkServerHealth health_;
   RewritePolicy rewrite_policy_;
   WanWindow wan_window_;
+  AppendWindow append_window_;
   TimePoint next_stall_log_time_{};
   std::map<std::string, TimePoint> progress_times_;  // By beamline.
   std::map<std::string, std::unique_ptr<DatasetAppender>> datasets_;

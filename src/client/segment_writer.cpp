@@ -20,10 +20,22 @@ struct SegmentWriter::Append {
     BufferList payload;
     Checksum checksum = 0;
     bool is_acknowledged = false;
+    bool is_in_window = false;
   };
 
+  explicit Append(AppendWindow& append_window) : window(append_window) {}
+  ~Append() { leave_window(); }
+
+  void leave_window(Chunk& chunk) {
+    if (std::exchange(chunk.is_in_window, false)) window.release_bytes(length);
+  }
+  void leave_window() {
+    for (Chunk& chunk : chunks) leave_window(chunk);
+  }
   bool is_finished() const { return acknowledged_count == chunks.size() || error.has_value(); }
 
+  AppendWindow& window;
+  std::uint64_t window_bytes = 0;  // In use when it was sent, including its own.
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
   bool is_small = false;
@@ -40,11 +52,12 @@ struct SegmentWriter::Append {
 };
 
 SegmentWriter::SegmentWriter(SiteConnection& site, ChunkServerHealth& health, RewritePolicy& rewrite_policy,
-                             const pb::OpenSegment::Request& request, pb::SegmentLocation location,
-                             TimePoint request_time, Callbacks callbacks)
+                             AppendWindow& window, const pb::OpenSegment::Request& request,
+                             pb::SegmentLocation location, TimePoint request_time, Callbacks callbacks)
     : site_(site),
       health_(health),
       rewrite_policy_(rewrite_policy),
+      window_(window),
       location_(std::move(location)),
       request_time_(request_time),
       callbacks_(std::move(callbacks)),
@@ -81,7 +94,7 @@ bool SegmentWriter::is_usable() const {
 
 void SegmentWriter::append_rows(const RowList& rows, bool is_small) {
   partial_row_.reset();
-  auto append = std::make_unique<Append>();
+  auto append = std::make_unique<Append>(window_);
   append->offset = next_offset_;
   append->is_small = is_small;
   append->chunks.resize(site_.get_code().get_total_count());
@@ -109,7 +122,7 @@ void SegmentWriter::append_rows(const RowList& rows, bool is_small) {
   }
   row_count_ += rows.size();
   small_append_count_ += is_small ? 1 : 0;
-  appends_.spawn_task(run_append(std::move(append)));
+  start_append(std::move(append));
 }
 
 bool SegmentWriter::append_row_part(const std::shared_ptr<PendingRow>& row) {
@@ -120,7 +133,7 @@ bool SegmentWriter::append_row_part(const std::shared_ptr<PendingRow>& row) {
     row->attempted_segments.push_back(shared_from_this());
     ++row_count_;
   }
-  auto append = std::make_unique<Append>();
+  auto append = std::make_unique<Append>(window_);
   append->offset = next_offset_;
   append->length = std::min(get_unsent_bytes(*row), get_granted_bytes());
   append->ends_inside_row = append->length < get_unsent_bytes(*row);
@@ -133,8 +146,18 @@ bool SegmentWriter::append_row_part(const std::shared_ptr<PendingRow>& row) {
   next_offset_ += append->length;
   const bool is_last_part = !append->ends_inside_row;
   if (is_last_part) partial_row_.reset();
-  appends_.spawn_task(run_append(std::move(append)));
+  start_append(std::move(append));
   return is_last_part;
+}
+
+void SegmentWriter::start_append(std::unique_ptr<Append> append) {
+  // Rows for another site have passed a WanWindow.
+  if (!site_.get_options().remote_site) {
+    for (Append::Chunk& chunk : append->chunks) chunk.is_in_window = true;
+    window_.acquire_bytes(append->length * append->chunks.size());
+    append->window_bytes = window_.get_used_bytes();
+  }
+  appends_.spawn_task(run_append(std::move(append)));
 }
 
 Task<void> SegmentWriter::run_append(std::unique_ptr<Append> append) {
@@ -144,6 +167,7 @@ Task<void> SegmentWriter::run_append(std::unique_ptr<Append> append) {
     calls.spawn_task(send_chunk_append(*append, index));
   }
   co_await wait_for_acknowledgements(*append);
+  append->leave_window();
   if (append->error) {
     fail_append(*append, *append->error);
   } else {
@@ -179,12 +203,18 @@ Task<void> SegmentWriter::send_chunk_append(Append& append, std::uint32_t chunk_
     if (is_transient(code) || code == ErrorCode::kFull || code == ErrorCode::kIoError) {
       health_.suspect_server(server_id, now);
     }
-    if (!append.error) append.error = add_context(reply.get_error(), "append to " + site_.get_server_name(server_id));
+    if (!append.error) {
+      append.error = add_context(reply.get_error(), "append to " + site_.get_server_name(server_id));
+      // The shard has sealed and removed the segment. Callers would take kNotFound for a missing path.
+      if (code == ErrorCode::kNotFound) append.error->code = ErrorCode::kSealed;
+    }
   }
   if (!append.median_time && 2 * append.acknowledged_count >= append.chunks.size()) {
     append.median_time = now;
+    window_.record_latency(append.length * append.chunks.size(), append.window_bytes, now - append.send_time);
     append.changed.notify_all();
   }
+  append.leave_window(chunk);
   if (append.is_finished()) append.changed.notify_all();
 }
 
@@ -193,14 +223,16 @@ Deadline SegmentWriter::get_straggler_deadline(const Append& append) const {
   if (!append.median_time && site_.get_options().remote_site) return kNoDeadline;
   const Duration failure_timeout = site_.get_view().get_failure_timeout();
   const int backoff_factor = 1 << std::min(append.failure_count / 2, 4U);
+  // Even one append can take that long, if the uplink is very slow or shared with other clients.
+  const Duration max_timeout = std::max(10 * failure_timeout, 3 * window_.get_last_latency());
   if (append.acknowledged_count == 0) {
-    return std::max(append.send_time, last_acknowledgement_time_) + 10 * backoff_factor * failure_timeout;
+    return std::max(append.send_time, last_acknowledgement_time_) + backoff_factor * max_timeout;
   }
   if (!append.median_time) {
     // A minority that has answered quickly, while the others answer nothing, shows a partition and not an overload.
     const Duration latency = append.acknowledgement_time - append.send_time;
     return get_silence_start(append, append.acknowledgement_time) +
-           backoff_factor * std::clamp(10 * latency, failure_timeout, 10 * failure_timeout);
+           backoff_factor * std::clamp(10 * latency, failure_timeout, max_timeout);
   }
   const TimePoint now = site_.get_clock().get_time();
   if (const Deadline earliest = *append.median_time + rewrite_policy_.get_min_timeout(); now < earliest)
@@ -250,6 +282,9 @@ Task<void> SegmentWriter::wait_for_acknowledgements(Append& append) {
     if (append.median_time) rewrite_policy_.record_lag(get_server_id(index), now - *append.median_time, now);
     server_names += " " + site_.get_server_name(get_server_id(index));
   }
+  // A dead server must not keep the window full.
+  if (!append.median_time) window_.reset_limit();
+  append.leave_window();
   rewrite_policy_.record_timeout(append.length, clock.get_time());
   fail_append(append, make_error(ErrorCode::kTimeout, "append not acknowledged after {:.3f} s by{}",
                                  to_seconds(clock.get_time() - append.send_time), server_names));
@@ -270,6 +305,7 @@ void SegmentWriter::fail_append(const Append& append, const Error& error) {
 
 void SegmentWriter::complete_append(const Append& append) {
   acknowledged_length_ = std::max(acknowledged_length_, append.offset + append.length);
+  last_store_time_ = site_.get_clock().get_time();
   rewrite_policy_.record_acknowledgement(append.length);
   if (is_sealed_) return fail_append(append, {ErrorCode::kSealed, "the segment was sealed before the commit"});
   for (const auto& [weak_row, chunk_offset] : append.rows) {
@@ -302,23 +338,34 @@ void SegmentWriter::remove_row() {
   if (--row_count_ == 0 && is_retired_) became_releasable_.notify_all();
 }
 
-// A row can take longer to cross a WAN than the leader keeps a segment without commits open.
+// A row can take longer to cross a WAN or a slow uplink than the leader keeps a segment without commits open.
+bool SegmentWriter::needs_keepalive() const {
+  if (site_.get_options().remote_site) return row_count_ > 0;
+  if (is_sealed_ || site_.get_clock().get_time() - last_store_time_ < kKeepaliveInterval) return false;
+  return (row_count_ > 0 && get_in_flight_bytes() > 0) || (!is_retired_ && callbacks_.has_waiting_rows());
+}
+
 Task<void> SegmentWriter::send_keepalives() {
   Clock& clock = site_.get_clock();
   pb::ExtendSegment::Request request;
   request.set_shard_id(release_request_.shard_id());
   while (true) {
     co_await clock.sleep_for(kKeepaliveInterval);
-    if (row_count_ == 0) continue;
+    if (!needs_keepalive()) continue;
     *request.mutable_capability() = get_capability();
-    (void)co_await site_.get_router().call_leader<pb::ExtendSegment>(request, site_.get_operation_deadline());
+    const auto response =
+        co_await site_.get_router().call_leader<pb::ExtendSegment>(request, site_.get_operation_deadline());
+    // Waiting rows would otherwise cross the link only to be refused.
+    if (!response.has_error(ErrorCode::kSealed) || is_retired_) continue;
+    retire_segment(true);
+    callbacks_.on_append_end(false);
   }
 }
 
 Task<void> SegmentWriter::run_until_released() {
   {
     TaskGroup keepalive_task;
-    if (site_.get_options().remote_site) keepalive_task.spawn_task(send_keepalives());
+    keepalive_task.spawn_task(send_keepalives());
     const ScopeExit cancel_appends([this] { appends_.cancel_tasks(); });
     while (!is_retired_ || row_count_ > 0) co_await became_releasable_.wait();
   }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/semaphore.h"
+#include "client/append_window.h"
 #include "client/chunk_server_health.h"
 #include "client/rewrite_policy.h"
 #include "client/site_connection.h"
@@ -55,9 +56,11 @@ class SegmentWriter : public std::enable_shared_from_this<SegmentWriter> {
     std::function<void(bool is_acknowledged)> on_append_end;
     // The row must be written to another segment.
     std::function<void(const std::shared_ptr<PendingRow>&, const Error&)> on_row_failure;
+    // Whether rows of the dataset wait for the AppendWindow.
+    std::function<bool()> has_waiting_rows;
   };
 
-  SegmentWriter(SiteConnection& site, ChunkServerHealth& health, RewritePolicy& rewrite_policy,
+  SegmentWriter(SiteConnection& site, ChunkServerHealth& health, RewritePolicy& rewrite_policy, AppendWindow& window,
                 const pb::OpenSegment::Request& request, pb::SegmentLocation location, TimePoint request_time,
                 Callbacks callbacks);
 
@@ -95,6 +98,8 @@ class SegmentWriter : public std::enable_shared_from_this<SegmentWriter> {
   struct Append;
 
   Task<void> send_keepalives();
+  bool needs_keepalive() const;
+  void start_append(std::unique_ptr<Append> append);
   Task<void> run_append(std::unique_ptr<Append> append);
   Task<void> send_chunk_append(Append& append, std::uint32_t chunk_index);
   Deadline get_straggler_deadline(const Append& append) const;
@@ -108,6 +113,7 @@ class SegmentWriter : public std::enable_shared_from_this<SegmentWriter> {
   SiteConnection& site_;
   ChunkServerHealth& health_;
   RewritePolicy& rewrite_policy_;
+  AppendWindow& window_;
   pb::ReleaseSegment::Request release_request_;
   pb::SegmentLocation location_;
   TimePoint request_time_;
@@ -115,6 +121,7 @@ class SegmentWriter : public std::enable_shared_from_this<SegmentWriter> {
   std::uint64_t next_offset_;
   std::uint64_t acknowledged_length_;
   TimePoint last_acknowledgement_time_;
+  TimePoint last_store_time_;  // Of an append that all chunks have acknowledged.
   std::weak_ptr<PendingRow> partial_row_;
   std::uint64_t partial_row_offset_ = 0;
   int small_append_count_ = 0;

@@ -228,6 +228,51 @@ TEST_F(ClientSlowWrite, UniformlySlowServersCauseNoRewrite) {
   EXPECT_LT(forward.transferred_bytes, 2 * data.size() * 11 / 10);
 }
 
+struct UplinkLoad {
+  std::uint64_t bytes_per_second;
+  int client_count;  // As the threads of a mount.
+  int dataset_count;
+  int row_count;  // Of each of the 8 files.
+};
+
+class ClientSlowUplink : protected SlowUplink, public ClientFixture, public testing::WithParamInterface<UplinkLoad> {
+ protected:
+  ClientSlowUplink()
+      : ClientFixture({.flash_size_bytes = 256 * kMiB, .adjust_settings = [](pb::SiteSettings& settings) {
+                         settings.set_chunk_size_bytes(16 * kMiB);
+                       }}) {}
+};
+
+TEST_P(ClientSlowUplink, ConcurrentFilesAreSavedAtTheRateOfTheLink) {
+  constexpr int kFileCount = 8;
+  const UplinkLoad load = GetParam();
+  forward.bytes_per_second = load.bytes_per_second;
+  for (const pb::ServerInfo& server : client_->get_view().get_map().servers()) {
+    world_.get_network().route_address(server.address(), forward, backward, "detector");
+  }
+  std::vector<std::unique_ptr<Client>> clients;
+  while (std::ssize(clients) < load.client_count) {
+    clients.push_back(cluster_.connect_client(cluster_.get_primary(), "detector"));
+  }
+  const Buffer data = generate_data(load.row_count * kRowBytes);
+  const auto get_path = [&](int index) { return fmt::format("/b/p/d{}/{}", index % load.dataset_count, index); };
+  std::vector<Task<Result<pb::Entry>>> writes;
+  for (int index = 0; index < kFileCount; ++index) {
+    writes.push_back(clients[index % load.client_count]->put_file(get_path(index), data));
+  }
+  const TimePoint start_time = get_time();
+  for (const Result<pb::Entry>& entry : run_task(wait_for_all(std::move(writes)))) ASSERT_TRUE(is_ok(entry));
+  const std::uint64_t cell_bytes = 2 * kFileCount * data.size();
+  EXPECT_LT(forward.transferred_bytes, cell_bytes * 12 / 10);
+  EXPECT_LT(to_seconds(get_time() - start_time), 1.2 * static_cast<double>(cell_bytes / load.bytes_per_second));
+  EXPECT_TRUE(has_contents(get_path(kFileCount - 1), data));
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, ClientSlowUplink,
+                         testing::Values(UplinkLoad{3'200'000, 1, 1, 8}, UplinkLoad{3'200'000, 4, 1, 8},
+                                         UplinkLoad{1'000'000, 1, 8, 4}, UplinkLoad{1'600'000, 8, 8, 6},
+                                         UplinkLoad{200'000, 1, 8, 3}));
+
 class ClientWriteModel : public ClientFixture, public testing::WithParamInterface<std::uint64_t> {
  protected:
   static constexpr std::uint64_t kMaxSize = 600'000;
