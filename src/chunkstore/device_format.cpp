@@ -7,6 +7,8 @@ namespace paldera {
 namespace {
 
 constexpr std::array<char, 8> kMagic = {'P', 'A', 'L', 'D', 'E', 'R', 'A', '\0'};
+constexpr std::uint64_t kDiskUnitsPerChunk = 64;
+constexpr std::uint64_t kMinDiskUnitSize = 8 * kKiB;
 constexpr std::uint64_t kMaxUnitSize = 4 * kMiB;
 constexpr std::uint64_t kMaxUnitCount = 1U << 22;
 // A snapshot has at most two journal records of 48 bytes for each unit.
@@ -46,15 +48,21 @@ bool has_valid_leading_checksum(ByteSpan bytes, Checksum seed) {
 void choose_geometry(pb::DeviceSuperblock& superblock, std::uint64_t size_bytes, std::uint64_t chunk_size_bytes) {
   // Flash has larger units, because every allocation adds a journal write to an append.
   const bool is_flash = superblock.tier() == pb::TIER_FLASH;
-  const std::uint64_t scaled_size = std::bit_floor(std::min(chunk_size_bytes / (is_flash ? 4 : 64), size_bytes / 2048));
-  const std::uint64_t unit_size = std::max(std::clamp(scaled_size, (is_flash ? 16 : 8) * kKiB, kMaxUnitSize),
-                                           std::bit_ceil(divide_rounding_up(size_bytes, kMaxUnitCount)));
+  const std::uint64_t scaled_size =
+      std::bit_floor(std::min(chunk_size_bytes / (is_flash ? 4 : kDiskUnitsPerChunk), size_bytes / 2048));
+  const std::uint64_t unit_size =
+      std::max(std::clamp(scaled_size, is_flash ? 16 * kKiB : kMinDiskUnitSize, kMaxUnitSize),
+               std::bit_ceil(divide_rounding_up(size_bytes, kMaxUnitCount)));
   superblock.set_size_bytes(size_bytes);
   superblock.set_unit_size(unit_size);
   superblock.set_journal_block_count(
       divide_rounding_up(size_bytes / unit_size * kJournalBytesPerUnit + kJournalExtraBytes, kBlockSize));
   // The last block is never written, so no write can restore the size of a truncated file.
   superblock.set_unit_count((size_bytes - kBlockSize - get_unit_offset(superblock, 0)) / unit_size);
+}
+
+std::uint64_t get_nominal_disk_unit_size(std::uint64_t chunk_size_bytes) {
+  return std::clamp(std::bit_floor(chunk_size_bytes / kDiskUnitsPerChunk), kMinDiskUnitSize, kMaxUnitSize);
 }
 
 Result<Buffer> encode_superblock(const pb::DeviceSuperblock& superblock) {

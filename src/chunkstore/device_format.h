@@ -46,6 +46,8 @@ bool has_valid_leading_checksum(ByteSpan bytes, Checksum seed);
 
 // Sets the size and geometry fields of `superblock`, whose tier must be set. Requires size_bytes >= kMinDeviceBytes.
 void choose_geometry(pb::DeviceSuperblock& superblock, std::uint64_t size_bytes, std::uint64_t chunk_size_bytes);
+// The allocation unit of a disk that is neither very small nor larger than 16 TiB.
+std::uint64_t get_nominal_disk_unit_size(std::uint64_t chunk_size_bytes);
 // Returns one block.
 Result<Buffer> encode_superblock(const pb::DeviceSuperblock& superblock);
 // Decodes the first intact copy in the first blocks of a device. kChecksumMismatch if there is none.

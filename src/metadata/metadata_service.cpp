@@ -55,6 +55,13 @@ class MetadataServiceImpl final : public MetadataService {
     return summaries;
   }
 
+  std::vector<std::vector<std::uint64_t>> take_segment_merges(ShardId shard_id, std::uint64_t max_surplus_count,
+                                                              std::size_t max_count) override {
+    const auto session = sessions_.find(shard_id);
+    if (session == sessions_.end()) return {};
+    return session->second->short_segments.take_merges(max_surplus_count, max_count);
+  }
+
   void set_read_observer(ReadObserver observer) override { read_observer_ = std::move(observer); }
   void set_history_gate(HistoryGate& gate) override { history_gate_ = &gate; }
 
@@ -203,6 +210,7 @@ class MetadataServiceImpl final : public MetadataService {
     tasks.spawn_task(session->sealed_drafts.load_drafts(session->get_state(), session->get_failure_timeout()));
     tasks.spawn_task(session->move_index.run_indexer(move_item_count_));
     tasks.spawn_task(session->lost_segments.run_scans(session->get_state()));
+    tasks.spawn_task(session->short_segments.load_segments(session->get_state()));
     tasks.spawn_task(count_crowded_segments(*session));
     co_await run_shard_maintenance(*session, allocator_, lifecycle_);
   }

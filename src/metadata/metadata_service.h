@@ -44,6 +44,9 @@ class MetadataService {
   virtual ShardHost& get_shard_host() = 0;
   // Of the shards that this server leads, without a read check.
   virtual std::vector<pb::ShardSummary> get_shard_summaries() = 0;
+  // See ShortSegments::take_merges(). Empty unless this server leads the shard.
+  virtual std::vector<std::vector<std::uint64_t>> take_segment_merges(ShardId shard_id, std::uint64_t max_surplus_count,
+                                                                      std::size_t max_count) = 0;
   // `observer` is called for each authorized lookup, listing, and read of a layout or of events, except by servers.
   virtual void set_read_observer(std::function<void(std::string_view dataset_path)> observer) = 0;
   // `gate` must stay valid until the replicas are stopped. Call it before they start.

@@ -19,6 +19,7 @@ RelocationService::RelocationService(Dependencies dependencies, MetadataService&
   register_file_confirmation_method(dependencies.runtime.clock, dependencies.view, dependencies.rpc_server,
                                     dependencies.rpc_client, clients_);
   tasks_.spawn_task(compactor_.run_compaction());
+  tasks_.spawn_task(compactor_.run_merges());
 }
 
 }  // namespace paldera

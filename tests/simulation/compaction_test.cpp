@@ -131,6 +131,54 @@ TEST_F(CompactionTest, PowerLossDuringCompactionLeaksAndLosesNothing) {
   }
 }
 
+// The disks have units of 512 KiB, so one short segment takes 3 MiB of the site's 16 GiB.
+class ShortSegmentTest : public CompactionTest {
+ protected:
+  static constexpr std::uint64_t kSmallFileBytes = 2100;
+
+  ShortSegmentTest()
+      : CompactionTest({.disk_size_bytes = kGiB, .adjust_settings = [](pb::SiteSettings& settings) {
+                          settings.set_chunk_size_bytes(32 * kMiB);
+                        }}) {}
+
+  static std::uint64_t count_segments(SimulatedSite& site) {
+    std::set<SegmentId> segment_ids;
+    for (std::size_t index = 0; index < site.get_server_count(); ++index) {
+      for (const LocalChunk& chunk : site.get_server(index).get_node()->get_chunk_store().list_chunks({}, SIZE_MAX)) {
+        if (!is_log_segment(chunk.chunk_id.segment_id)) segment_ids.insert(chunk.chunk_id.segment_id);
+      }
+    }
+    return segment_ids.size();
+  }
+
+  static std::string get_file_path(int dataset_index, int round) {
+    return fmt::format("/a/p/d{}/{}", dataset_index, round);
+  }
+
+  void put_occasional_files(int dataset_count, int round_count) {
+    for (int round = 0; round < round_count; ++round) {
+      for (int index = 0; index < dataset_count; ++index) put_file(get_file_path(index, round), kSmallFileBytes);
+      world_.run_for(8s);
+    }
+  }
+};
+
+TEST_F(ShortSegmentTest, SpaceFollowsTheNumberOfDatasetsAtBothSites) {
+  constexpr int kDatasetCount = 24;
+  constexpr int kRoundCount = 6;
+  // 0.5% of the capacity.
+  constexpr int kMaxSurplusCount = 27;
+  put_occasional_files(kDatasetCount, kRoundCount);
+  world_.run_for(20s);
+  for (const auto& site : cluster_.get_sites()) EXPECT_LE(count_segments(*site), kDatasetCount + kMaxSurplusCount);
+  for (int round = 0; round < kRoundCount; ++round) {
+    for (int index = 0; index < kDatasetCount; ++index) expect_intact_file(get_file_path(index, round));
+  }
+  const std::uint64_t relocated_bytes = require_value(cluster_.get_status(cluster_.get_primary())).relocated_bytes();
+  world_.run_for(40s);
+  EXPECT_EQ(require_value(cluster_.get_status(cluster_.get_primary())).relocated_bytes(), relocated_bytes);
+}
+
 class TrimmingTest : public CompactionTest {
  protected:
   static constexpr Duration kHistoryRetention = 100s;

@@ -27,6 +27,7 @@ ShardSession::ShardSession(Runtime runtime, ServerId server_id, ClusterView& vie
     : sealed_drafts(runtime.clock),
       move_index(*this, read_scheduler),
       lost_segments(view, read_scheduler),
+      short_segments(runtime.clock, read_scheduler),
       runtime_(runtime),
       server_id_(server_id),
       view_(view),
@@ -207,6 +208,7 @@ void ShardSession::record_effects(const CommandEffects& effects) {
   sealed_drafts.record_effects(effects);
   move_index.record_effects(effects);
   lost_segments.record_effects(effects);
+  short_segments.record_effects(effects);
   for (const auto& [draft_id, exists] : effects.changed_drafts) {
     draft_usage.record_draft_change(draft_id);
     if (exists) {

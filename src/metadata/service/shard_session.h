@@ -20,6 +20,7 @@
 #include "metadata/service/proposal_usage.h"
 #include "metadata/service/read_scheduler.h"
 #include "metadata/service/sealed_drafts.h"
+#include "metadata/service/short_segments.h"
 #include "metadata/state/shard_update.h"
 #include "rpc/rpc_server.h"
 #include "security/key_ring.h"
@@ -141,6 +142,7 @@ class ShardSession {
   SealedDrafts sealed_drafts;
   MoveIndex move_index;
   LostSegments lost_segments;
+  ShortSegments short_segments;
   DivergedBacklogCache diverged_backlog;
   pb::CrowdingSummary crowding;
   std::uint64_t crowded_placement_count = 0;  // Of new segments and moved chunks, in this leadership.

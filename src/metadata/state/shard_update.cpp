@@ -313,6 +313,11 @@ void ShardUpdate::update_indexes(const pb::SegmentRecord& before, const pb::Segm
   }
   update_marker(make_key(Table::kDeadSegment, segment_id), is_dead(before), is_dead(after));
   if (segment.is_sealed() && !old_segment.is_sealed()) effects_.sealed_segments.push_back(segment);
+  if (segment.is_sealed() && (!old_segment.is_sealed() || after.extent_count() != before.extent_count())) {
+    effects_.sealed_segment_usages.push_back(describe_sealed_segment(after));
+  } else if (!after.has_segment() && before.extent_count() > 0) {
+    effects_.sealed_segment_usages.emplace_back(describe_sealed_segment(before)).extent_count = 0;
+  }
   const bool is_used = after.extent_count() > before.extent_count() || segment.length() > old_segment.length() ||
                        after.writer_client_id() != before.writer_client_id();
   if (is_open(segment) && is_used) {

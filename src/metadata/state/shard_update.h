@@ -23,6 +23,21 @@ struct OpenSegmentChange {
   bool has_writer;
 };
 
+// Lengths are in bytes of one chunk.
+struct SealedSegmentUsage {
+  std::uint64_t segment_id;
+  std::string dataset_path;
+  std::uint64_t chunk_size_bytes;
+  std::uint64_t length;
+  std::uint64_t live_length;
+  std::uint64_t extent_count;
+};
+
+inline SealedSegmentUsage describe_sealed_segment(const pb::SegmentRecord& record) {
+  return {record.segment().segment_id(), record.dataset_path(), record.chunk_size_bytes(),
+          record.segment().length(),     record.live_length(),  record.extent_count()};
+}
+
 // What a leader reacts to after a command is applied.
 struct CommandEffects {
   std::vector<std::string> changed_datasets;
@@ -31,6 +46,8 @@ struct CommandEffects {
   std::map<std::uint64_t, bool> changed_drafts;            // Whether each still exists.
   std::map<std::uint64_t, pb::DraftRecord> sealed_drafts;  // Those of changed_drafts that have a seal.
   std::vector<pb::Segment> sealed_segments;
+  // The sealed segments that were open before, or have gained or lost extents.
+  std::vector<SealedSegmentUsage> sealed_segment_usages;
   // The changed segments that have or had a damaged chunk. A removed one has no chunks.
   std::vector<pb::SegmentRecord> damaged_segments;
   // The dataset path and file id of each stored entry for which may_lack_remote_copy() holds.
