@@ -44,7 +44,7 @@ Not flat: a dataset that lives for ever, and one record and three events for eac
 
 ## Compaction as built
 
-A segment without live bytes is removed within seconds. A partly dead one is compacted:
+A segment without live bytes is removed within seconds, and [short ones are merged](merging-short-segments.md). A partly dead one is compacted:
 
 | Capacity used | Compacted if dead by at least | Rewritten for each freed byte, at most |
 |---|---|---|

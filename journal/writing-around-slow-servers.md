@@ -55,7 +55,7 @@ Timeouts are for the default `failure_timeout` of 500 ms; those marked † scale
 |---|---|---|
 | Buffer | `BufferedFileWriter` | Writes of 32 KiB or more are referenced, smaller ones copied. A row is encoded when it is full, evicted, saved or closed |
 | Batch | `DatasetAppender` | The rows of all of a dataset's open files share one segment. Small rows that arrive while two small appends are in flight share the next append; nothing waits on a timer |
-| Append | `SegmentWriter` | k+m calls, pipelined up to 4 MiB per chunk, or 8 MiB with I/O loops. A row is stored when all have succeeded |
+| Append | `SegmentWriter` | k+m calls, pipelined up to 4 MiB per chunk, or 8 MiB with I/O loops, within the client's [window](append-window.md). A row is stored when all have succeeded |
 | Commit | `RowCommitter` | A small file is one mutation. Stored rows go into a draft once there are 8, or after 100 ms |
 | Send | `MutationBatcher` | Mutations of one shard share requests, four at a time |
 
@@ -76,7 +76,7 @@ Truncating below committed rows commits at once.
 | A server refuses an append, or its connection breaks | The rows go to a new segment at once. The old one is sealed after its stored rows have been committed |
 | A server is silent for 50 ms† after half of the chunks have acknowledged | The same, but a late acknowledgement still counts. The timeout is at least three times the latency of that half. It grows with a row's retries, and up to 375 ms† with the lags that more than three servers have shown in 10 s† |
 | Timeouts have rewritten over 4% of the client's bytes, or no healthy server is spare | The timeout is 375 ms†, and grows with the rate of timeouts. It is 1.5 s† for a [slow server](../docs/integrity.md#slow-servers) that nothing can replace |
-| Fewer than half acknowledge | The timeout is ten times their latency, from 500 ms† to 5 s† |
+| Fewer than half acknowledge | The timeout is ten times their latency, from 500 ms† to 5 s†, or to three times the last median latency |
 | A server fails or times out | It is a suspect for 5 s†, and new segments avoid it. If too few servers remain, the leader probes the suspects and uses the first that answer |
 | The shard has sealed the segment | The refused rows are written again |
 | Admission control throttles | Writes wait, without a limit |
