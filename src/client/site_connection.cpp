@@ -113,7 +113,7 @@ SiteConnection::SiteConnection(Runtime runtime, ClientOptions options, std::uniq
       view_(std::move(*site_state.mutable_map())),
       refusals_(site_state.refusals().begin(), site_state.refusals().end()),
       refusal_digest_(site_state.refusal_digest()),
-      router_(ShardRouter::create(runtime, *rpc_client_, view_)),
+      router_(ShardRouter::create(runtime, *rpc_client_, view_, !options_.remote_site)),
       code_(get_settings().data_chunk_count(), get_settings().parity_chunk_count()),
       client_id_(runtime.random.generate_uint64() | 1),
       preferred_server_index_(runtime.random.generate_below(view_.get_map().servers_size())) {

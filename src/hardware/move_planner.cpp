@@ -135,7 +135,8 @@ std::variant<DeviceId, NoMove> MovePlanner::choose_destination(const pb::Segment
     const double fill = compute_max_fill(device_id, estimate_stored_bytes(segment.length()));
     const DeviceLoad& load = loads_[device_id];
     if (fill > bounds.max_fill || occupied_servers.contains(disk.server_id) || now_ < load.penalty_end) continue;
-    const int crowding = spread.get_crowding(disk.server_id, source_id);
+    const bool is_reserved = disk.server_id != source_id && reserved_servers_.contains(disk.server_id);
+    const int crowding = is_reserved ? INT_MAX : spread.get_crowding(disk.server_id, source_id);
     if (crowding < bounds.max_crowding) {
       bounds.max_crowding = crowding;
       choice = NoMove::kBlocked;

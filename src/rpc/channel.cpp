@@ -3,6 +3,7 @@
 #include "base/scope_exit.h"
 #include "io/io_loops.h"
 #include "proto/namespace.pb.h"
+#include "rpc/connection_relay.h"
 #include "rpc/envelope.h"
 #include "rpc/handshake.h"
 
@@ -68,7 +69,8 @@ void Channel::close_connection(const Error& error) {
 
 Task<void> Channel::run_connection() {
   Error error = (co_await receive_responses()).get_error();
-  if (error.code != ErrorCode::kUnauthenticated && error.code != ErrorCode::kUnsupportedVersion) {
+  // A refusal may be the relay's, which says nothing about the server.
+  if (relay_id_ != ServerId{} || (error.code != ErrorCode::kUnauthenticated && error.code != ErrorCode::kUnsupportedVersion)) {
     error.code = ErrorCode::kUnavailable;
   }
   fail_calls(error);
@@ -111,6 +113,10 @@ Task<Result<std::unique_ptr<Connection>>> Channel::open_connection() {
   CO_ASSIGN_OR_RETURN(
       std::unique_ptr<Connection> connection,
       co_await runtime_.transport.open_connection(address_, {.ca_certificate = options_.ca_certificate}));
+  if (relay_id_ != ServerId{}) {
+    CO_RETURN_IF_ERROR(co_await authenticate_to_server(*connection, runtime_.random, options_.credentials, relay_id_));
+    CO_RETURN_IF_ERROR(co_await request_relay(*connection, server_id_));
+  }
   const bool is_seed = to_integer(server_id_) >= RpcClient::kFirstSeedServerId;
   std::uint64_t site_id = 0;
   CO_RETURN_IF_ERROR(co_await authenticate_to_server(*connection, runtime_.random, options_.credentials,

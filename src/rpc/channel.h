@@ -11,8 +11,9 @@ namespace paldera {
 // The calls on one connection to one address. It connects on demand, and again after a failure.
 class Channel {
  public:
-  Channel(Runtime runtime, const RpcClientOptions& options, ServerId server_id, std::string address, Lane lane)
-      : runtime_(runtime), options_(options), server_id_(server_id), address_(std::move(address)), lane_(lane) {}
+  // With a `relay_id`, `address` is that of the relay.
+  Channel(Runtime runtime, const RpcClientOptions& options, ServerId server_id, std::string address, Lane lane, ServerId relay_id = {})
+      : runtime_(runtime), options_(options), server_id_(server_id), address_(std::move(address)), lane_(lane), relay_id_(relay_id) {}
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
   ~Channel();
@@ -48,6 +49,7 @@ class Channel {
   ServerId server_id_;
   std::string address_;
   Lane lane_;
+  ServerId relay_id_;
   std::uint64_t next_call_id_ = 1;
   std::map<std::uint64_t, Call*> calls_;
   std::size_t request_bytes_ = 0;           // Of the calls in progress, which their callers' budgets cover.

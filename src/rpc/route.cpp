@@ -15,13 +15,13 @@ constexpr int kMaxPingsOnBusyLink = 8;
 }  // namespace
 
 Route::Route(Runtime runtime, const RpcClientOptions& options, ServerId server_id, const std::string& address,
-             LinkState* link)
+             LinkState* link, ServerId relay_id)
     : clock_(runtime.clock),
       options_(options),
       address_(address),
       link_(link),
-      channels_{Channel(runtime, options, server_id, address, Lane::kControl),
-                Channel(runtime, options, server_id, address, Lane::kBulk)} {}
+      channels_{Channel(runtime, options, server_id, address, Lane::kControl, relay_id),
+                Channel(runtime, options, server_id, address, Lane::kBulk, relay_id)} {}
 
 Task<Result<Reply<Buffer>>> Route::call_method(MethodId method_id, std::string request, CallOptions options) {
   start_probe();

@@ -16,13 +16,14 @@ struct LinkState {
 // Without the probe, TCP would hold calls for minutes across a cut, and resume slowly after it.
 class Route {
  public:
-  // `link` is null if the server has one address.
+  // `link` is null if the server has one address. With a `relay_id`, `address` is that of the relay.
   Route(Runtime runtime, const RpcClientOptions& options, ServerId server_id, const std::string& address,
-        LinkState* link);
+        LinkState* link, ServerId relay_id = {});
 
   Task<Result<Reply<Buffer>>> call_method(MethodId method_id, std::string request, CallOptions options);
   // Probes the address unless that is in progress, so that a failed route is found to work again.
   void start_probe();
+  void close_control_connection(const Error& error) { channels_.at(to_integer(Lane::kControl)).close_connection(error); }
 
   const std::string& get_address() const { return address_; }
   bool has_failed() const {

@@ -25,20 +25,41 @@ class RpcClientImpl final : public RpcClient {
     }
   }
 
+  void close_control_connection(ServerId server_id, ServerId relay_id) override {
+    const Error error = make_error(ErrorCode::kUnavailable, "calls to server {} now take another path", server_id);
+    if (relay_id == ServerId{}) {
+      for (const std::shared_ptr<Route>& route : routes_by_server_[server_id]) route->close_control_connection(error);
+    } else if (const auto node = relayed_routes_.extract({server_id, relay_id})) {
+      node.mapped()->close_control_connection(error);
+    }
+  }
+
   void set_ca_certificate(std::string ca_certificate) override { options_.ca_certificate = std::move(ca_certificate); }
 
   Task<Result<Reply<Buffer>>> call_serialized(ServerId server_id, MethodId method_id, std::string request,
                                               CallOptions options) override {
-    const auto found = routes_by_server_.find(server_id);
+    const bool is_relayed = options.relay_id != ServerId{};
+    const ServerId peer_id = is_relayed ? options.relay_id : server_id;
+    const auto found = routes_by_server_.find(peer_id);
     if (found == routes_by_server_.end() || found->second.empty()) {
-      co_return make_error(ErrorCode::kUnavailable, "the address of server {} is unknown", server_id);
+      co_return make_error(ErrorCode::kUnavailable, "the address of server {} is unknown", peer_id);
     }
-    const std::shared_ptr<Route> route = choose_route(found->second, options.lane);
+    const std::shared_ptr<Route> route =
+        is_relayed ? get_relayed_route(server_id, peer_id, found->second.front()->get_address())
+                   : choose_route(found->second, options.lane);
     co_return co_await route->call_method(method_id, std::move(request), std::move(options));
   }
 
  private:
   using Routes = std::vector<std::shared_ptr<Route>>;
+
+  std::shared_ptr<Route> get_relayed_route(ServerId server_id, ServerId relay_id, const std::string& relay_address) {
+    std::shared_ptr<Route>& route = relayed_routes_[{server_id, relay_id}];
+    if (!route || route->get_address() != relay_address) {
+      route = std::make_shared<Route>(runtime_, options_, server_id, relay_address, nullptr, relay_id);
+    }
+    return route;
+  }
 
   // The working route with the fewest calls; ties are broken at random.
   std::shared_ptr<Route> choose_route(const Routes& routes, Lane lane) {
@@ -58,6 +79,7 @@ class RpcClientImpl final : public RpcClient {
   RpcClientOptions options_;
   std::map<std::size_t, LinkState> links_;  // By the index of the address.
   std::map<ServerId, Routes> routes_by_server_;
+  std::map<std::pair<ServerId, ServerId>, std::shared_ptr<Route>> relayed_routes_;  // By server and relay.
 };
 
 }  // namespace

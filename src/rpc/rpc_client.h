@@ -16,6 +16,7 @@ struct CallOptions {
   Deadline deadline;
   Lane lane = Lane::kControl;
   BufferList payload;  // The request must hold its checksum: see Connection::send_request().
+  ServerId relay_id{};  // If not 0: the call passes through this server. Only for the control lane, within a site.
 };
 
 template <typename Message>
@@ -51,6 +52,9 @@ class RpcClient {
   // addresses whose server is not known yet.
   static constexpr std::uint32_t kFirstSeedServerId = 1U << 31;
   virtual void set_addresses(ServerId server_id, std::vector<std::string> addresses) = 0;
+  // Fails the calls on the control connection to `server_id` through `relay_id`, or the direct one if that is 0, and
+  // drops their unsent bytes.
+  virtual void close_control_connection(ServerId /*server_id*/, ServerId /*relay_id*/) {}
   // Applies to later connections.
   virtual void set_ca_certificate(std::string ca_certificate) = 0;
 

@@ -33,19 +33,24 @@ struct Route {
   boost::intrusive::list<WaitingCall, boost::intrusive::constant_time_size<false>> calls;
 };
 
-// Liveness is tracked per server, so the cost does not grow with the number of calls or shards.
+// Liveness is tracked per server, so the cost does not grow with the number of calls or shards. It concerns the current
+// path: the direct one, or that through `relay_id`.
 struct ServerContact {
   TimePoint reply_time{};  // The last reply, or when the monitor first saw a call to a server that had been idle.
   TimePoint use_time{};
   TimePoint ping_time{};
   std::optional<TimePoint> unanswered_since;  // Of the pings.
   bool has_outstanding_ping = false;
+  ServerId relay_id{};
+  TimePoint next_path_probe_time{};
+  std::uint32_t path_probe_count = 0;  // Since the path last changed or answered.
+  bool has_outstanding_path_probe = false;
 };
 
 class LeaderRouter final : public ShardRouter {
  public:
-  LeaderRouter(Runtime runtime, RpcClient& rpc_client, const ClusterView& view)
-      : clock_(runtime.clock), random_(runtime.random), rpc_client_(rpc_client), view_(view) {}
+  LeaderRouter(Runtime runtime, RpcClient& rpc_client, const ClusterView& view, bool uses_relays)
+      : clock_(runtime.clock), random_(runtime.random), rpc_client_(rpc_client), view_(view), uses_relays_(uses_relays) {}
 
   Task<Result<Reply<Buffer>>> call_serialized(ShardId shard_id, MethodId method_id, std::string request,
                                               Deadline deadline) override {
@@ -121,7 +126,7 @@ class LeaderRouter final : public ShardRouter {
 
   Task<void> send_request(ServerId server_id, MethodId method_id, std::string request, Deadline deadline,
                           WaitingCall& call, std::optional<Result<Reply<Buffer>>>& result) {
-    result.emplace(co_await rpc_client_.call_serialized(server_id, method_id, std::move(request), {deadline}));
+    result.emplace(co_await rpc_client_.call_serialized(server_id, method_id, std::move(request), {.deadline = deadline, .relay_id = contacts_[server_id].relay_id}));
     call.woken.notify_all();
   }
 
@@ -150,10 +155,17 @@ class LeaderRouter final : public ShardRouter {
     for (WaitingCall& call : route.calls) call.woken.notify_all();
   }
 
+  Task<Result<pb::FindShardLeaders::Response>> send_query(ServerId server_id, ServerId relay_id,
+                                                          const pb::FindShardLeaders::Request& request) {
+    return RpcClient::parse_response<pb::FindShardLeaders::Response>(
+        rpc_client_.call_serialized(server_id, get_method_id<pb::FindShardLeaders>(), request.SerializeAsString(),
+                                    {.deadline = clock_.get_deadline(2 * get_failure_timeout()), .relay_id = relay_id}));
+  }
+
   Task<Status> query_leaders(ServerId server_id, pb::FindShardLeaders::Request request) {
-    CO_ASSIGN_OR_RETURN(const auto response, co_await rpc_client_.call_method<pb::FindShardLeaders>(
-                                                 server_id, request, clock_.get_deadline(2 * get_failure_timeout())));
     ServerContact& contact = contacts_[server_id];
+    CO_ASSIGN_OR_RETURN(const auto response, co_await send_query(server_id, contact.relay_id, request));
+    contact.path_probe_count = 0;
     contact.reply_time = clock_.get_time();
     contact.unanswered_since.reset();
     for (int index = 0; index < std::min(request.shard_ids_size(), response.hints_size()); ++index) {
@@ -207,6 +219,61 @@ class LeaderRouter final : public ShardRouter {
     return contact.unanswered_since && now - *contact.unanswered_since >= timeout / 10;
   }
 
+  // Long enough for the takeover that follows if the server has failed for everybody.
+  bool has_path_failed(const ServerContact& contact) const {
+    return contact.unanswered_since && clock_.get_time() - *contact.unanswered_since >= get_failure_timeout() / 2;
+  }
+
+  // Takes turns among the other replicas that have just answered directly. Returns 0 if there is none.
+  ServerId choose_relay(ServerId server_id, const Route& route) {
+    const ServerContact& contact = contacts_[server_id];
+    std::vector<ServerId> candidates = route.replica_ids;
+    std::erase_if(candidates, [&](ServerId candidate_id) {
+      const ServerContact& candidate = contacts_[candidate_id];
+      return candidate_id == server_id || candidate_id == contact.relay_id || candidate.relay_id != ServerId{} ||
+             candidate.unanswered_since || clock_.get_time() - candidate.reply_time > get_failure_timeout() / 2;
+    });
+    return candidates.empty() ? ServerId{} : candidates[contact.path_probe_count % candidates.size()];
+  }
+
+  void start_path_probe(ServerId server_id, const Route& route) {
+    ServerContact& contact = contacts_[server_id];
+    if (contact.has_outstanding_path_probe || clock_.get_time() < contact.next_path_probe_time) return;
+    const ServerId relay_id = has_path_failed(contact) ? choose_relay(server_id, route) : ServerId{};
+    if (relay_id == ServerId{}) return;
+    contact.has_outstanding_path_probe = true;
+    tasks_.spawn_task(probe_relay(server_id, relay_id));
+  }
+
+  Task<void> probe_relay(ServerId server_id, ServerId relay_id) {
+    ServerContact& contact = contacts_[server_id];
+    const bool is_answered = (co_await send_query(server_id, relay_id, {})).is_ok();
+    contact.has_outstanding_path_probe = false;
+    if (is_answered && has_path_failed(contact)) {
+      if (contact.relay_id == ServerId{}) tasks_.spawn_task(wait_for_direct_path(server_id));
+      co_return change_path(server_id, relay_id);
+    }
+    rpc_client_.close_control_connection(server_id, relay_id);
+    const Duration delay = get_failure_timeout() / 8 * (1 << std::min(contact.path_probe_count++, 6U));
+    contact.next_path_probe_time = clock_.get_deadline(std::max(delay, get_congestion_delay()));
+  }
+
+  Task<void> wait_for_direct_path(ServerId server_id) {
+    do {
+      co_await clock_.sleep_for(2 * get_failure_timeout());
+    } while (!(co_await send_query(server_id, ServerId{}, {})).is_ok() && view_.find_server(server_id) != nullptr);
+    change_path(server_id, ServerId{});
+  }
+
+  // Closing the old connection makes its calls repeat, and keeps it from delivering a mutation much later.
+  void change_path(ServerId server_id, ServerId relay_id) {
+    ServerContact& contact = contacts_[server_id];
+    rpc_client_.close_control_connection(server_id, std::exchange(contact.relay_id, relay_id));
+    contact.reply_time = clock_.get_time();
+    contact.unanswered_since.reset();
+    contact.path_probe_count = 0;
+  }
+
   // Runs while any call is outstanding.
   Task<void> monitor_leaders() {
     for (Duration interval = get_failure_timeout() / 5; is_monitoring_;) {
@@ -225,6 +292,7 @@ class LeaderRouter final : public ShardRouter {
           interval = std::min(interval, get_failure_timeout() / (is_overdue ? 16 : 10));
         }
         if (!is_overdue) continue;
+        if (uses_relays_) start_path_probe(server_id, routes_[ShardId{shards.shard_ids(0)}]);
         for (const std::uint32_t index : shards.shard_ids()) start_lookup(ShardId{index}, routes_[ShardId{index}]);
       }
       is_monitoring_ = !shards_by_leader.empty();
@@ -235,6 +303,7 @@ class LeaderRouter final : public ShardRouter {
   Random& random_;
   RpcClient& rpc_client_;
   const ClusterView& view_;
+  const bool uses_relays_;
   std::map<ShardId, Route> routes_;
   std::map<ServerId, ServerContact> contacts_;
   bool is_monitoring_ = false;
@@ -244,8 +313,8 @@ class LeaderRouter final : public ShardRouter {
 
 }  // namespace
 
-std::unique_ptr<ShardRouter> ShardRouter::create(Runtime runtime, RpcClient& rpc_client, const ClusterView& view) {
-  return std::make_unique<LeaderRouter>(runtime, rpc_client, view);
+std::unique_ptr<ShardRouter> ShardRouter::create(Runtime runtime, RpcClient& rpc_client, const ClusterView& view, bool uses_relays) {
+  return std::make_unique<LeaderRouter>(runtime, rpc_client, view, uses_relays);
 }
 
 }  // namespace paldera

@@ -14,7 +14,8 @@ namespace paldera {
 // changed, so a paused or cut-off leader costs only the takeover time, and long polls need no special treatment.
 class ShardRouter {
  public:
-  static std::unique_ptr<ShardRouter> create(Runtime runtime, RpcClient& rpc_client, const ClusterView& view);
+  // With `uses_relays`, it calls a leader that only this host cannot reach through another replica.
+  static std::unique_ptr<ShardRouter> create(Runtime runtime, RpcClient& rpc_client, const ClusterView& view, bool uses_relays = false);
   virtual ~ShardRouter() = default;
 
   template <typename Method>

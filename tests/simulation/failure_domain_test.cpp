@@ -67,6 +67,29 @@ TEST_F(FailureDomainTest, FilesSurviveAHostOfSeveralServersAndTwoDisks) {
   expect_intact_files();
 }
 
+// Every segment needs each of the six hosts, and the dead server's chunks do not fit on the other one of its host.
+TEST_F(FailureDomainTest, RebuildLeavesRoomForWritesOnARequiredHost) {
+  start_cluster({.server_count = 12, .disk_size_bytes = 8 * kMiB, .adjust_settings = [](pb::SiteSettings& settings) {
+                   settings.set_chunk_size_bytes(64 * kKiB);
+                   assign_server_groups(*settings.mutable_hosts(), 12, 2);
+                 }});
+  while (get_status().capacity_used_fraction() < 0.58) write_drained_files(4, 2 * kMiB);
+  get_server(0).cut_power();
+  get_world().run_for(10s);
+  ASSERT_TRUE(wait_until_protected(0, 5min));
+  // Time for moves that would restore the spread.
+  get_world().run_for(1min);
+  EXPECT_GT(get_status().domains().crowded_segment_count(), 0);
+  write_files(2, kMiB);
+
+  get_server(0).start_process();
+  EXPECT_TRUE(wait_for_status(
+      [](const pb::SiteStatus& status) {
+        return status.degraded_segment_count() == 0 && status.domains().crowded_segment_count() == 0;
+      },
+      10min));
+}
+
 // After a restart of all servers, a takeover needs replies from m of the m+1 chunks of the open log segment.
 TEST_F(FailureDomainTest, SiteRestartsWithoutARack) {
   start_cluster(make_options(assign_racks));

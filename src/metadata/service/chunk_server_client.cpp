@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/scope_exit.h"
 #include "proto/chunkstore.pb.h"
 #include "rpc/conversions.h"
 
@@ -14,6 +15,7 @@ constexpr std::size_t kMaxPushesInProgress = 16384;
 constexpr int kPushTimeoutFactor = 10;
 constexpr int kSuspicionFactor = 10;
 constexpr int kSlowServerTimeoutFactor = 3;
+constexpr std::size_t kMaxRelayAttemptCount = 2;
 // Full flash drains within milliseconds on a fast site.
 constexpr Duration kFullServerSuspicion = 50ms;
 
@@ -43,6 +45,65 @@ struct ChunkServerClient::Creation {
   Status status;
   Condition changed;
 };
+
+ServerId ChunkServerClient::find_relay(ServerId server_id) const {
+  const auto found = relay_ids_.find(server_id);
+  return found == relay_ids_.end() ? ServerId{} : found->second;
+}
+
+template <typename Method>
+Task<Result<typename Method::Response>> ChunkServerClient::call_server(ServerId server_id,
+                                                                       const typename Method::Request& request,
+                                                                       Deadline deadline) {
+  return RpcClient::parse_response<typename Method::Response>(
+      rpc_client_.call_serialized(server_id, get_method_id<Method>(), request.SerializeAsString(),
+                                  {.deadline = deadline, .relay_id = find_relay(server_id)}));
+}
+
+Task<bool> ChunkServerClient::probe_server(ServerId server_id, ServerId relay_id, Deadline deadline) {
+  const auto reply = co_await rpc_client_.call_with_payload<pb::CheckChunks>(
+      server_id, {}, {.deadline = deadline, .relay_id = relay_id});
+  co_return reply.is_ok();
+}
+
+// It takes turns among the servers, because it cannot tell this server, or one that is cut off too.
+Task<void> ChunkServerClient::search_relay(ServerId server_id) {
+  const ScopeExit end_search([&] { searched_ids_.erase(server_id); });
+  const Duration failure_timeout = view_.get_failure_timeout();
+  const Deadline start_time = clock_.get_deadline(failure_timeout / 4);
+  if (co_await probe_server(server_id, find_relay(server_id), start_time)) co_return;
+  co_await clock_.sleep_until(start_time);
+  const std::set<ServerId> suspects = list_suspected_servers();
+  std::vector<ServerId> candidates = view_.get_domains().get_interleaved_servers();
+  std::erase_if(candidates, [&](ServerId id) {
+    return id == server_id || id == find_relay(server_id) || suspects.contains(id) || relay_ids_.contains(id);
+  });
+  std::optional<ServerId> relay_id;
+  for (std::size_t count = std::min(candidates.size(), kMaxRelayAttemptCount); count > 0 && !relay_id; --count) {
+    const ServerId candidate_id = candidates[relay_attempt_count_++ % candidates.size()];
+    if (co_await probe_server(server_id, candidate_id, clock_.get_deadline(failure_timeout / 2))) {
+      relay_id = candidate_id;
+    } else {
+      rpc_client_.close_control_connection(server_id, candidate_id);
+    }
+  }
+  // A server that was only paused now answers on both paths.
+  if (!relay_id || co_await probe_server(server_id, ServerId{}, clock_.get_deadline(failure_timeout / 10))) co_return;
+  if (relay_ids_.insert_or_assign(server_id, *relay_id).second) {
+    log_warning("server {} answers only through server {}", server_id, *relay_id);
+    path_searches_.spawn_task(wait_for_direct_path(server_id));
+  }
+  relay_found_.notify_all();
+}
+
+Task<void> ChunkServerClient::wait_for_direct_path(ServerId server_id) {
+  const Duration interval = 2 * view_.get_failure_timeout();
+  do {
+    co_await clock_.sleep_for(interval);
+  } while (view_.find_server(server_id) != nullptr &&
+           !co_await probe_server(server_id, ServerId{}, clock_.get_deadline(interval)));
+  relay_ids_.erase(server_id);
+}
 
 Deadline ChunkServerClient::get_creation_deadline(const Creation& creation) const {
   const TimePoint now = clock_.get_time();
@@ -93,7 +154,7 @@ Task<void> ChunkServerClient::create_chunk(ServerId server_id, ChunkId chunk_id,
   pb::CreateChunk::Request request;
   *request.mutable_chunk_id() = to_proto(chunk_id);
   request.set_is_repair(uses_reserve);
-  const auto response = co_await rpc_client_.call_method<pb::CreateChunk>(
+  const auto response = co_await call_server<pb::CreateChunk>(
       server_id, request, clock_.get_deadline(kSlowServerTimeoutFactor * failure_timeout));
   const TimePoint now = clock_.get_time();
   creation->pending_servers.erase(server_id);
@@ -135,10 +196,15 @@ Task<std::set<ServerId>> ChunkServerClient::find_running_servers(std::vector<Ser
   TaskGroup probes;
   for (const ServerId server_id : server_ids) {
     probes.spawn_task([&, server_id]() -> Task<void> {
-      const pb::CheckChunks::Request request;
-      const auto response = co_await rpc_client_.call_method<pb::CheckChunks>(server_id, request, deadline);
-      if (response.is_ok()) running_ids.insert(server_id);
+      if (co_await probe_server(server_id, find_relay(server_id), deadline)) running_ids.insert(server_id);
       --pending_count;
+      changed.notify_all();
+    });
+    if (view_.is_server_down(server_id)) continue;
+    if (searched_ids_.insert(server_id).second) path_searches_.spawn_task(search_relay(server_id));
+    probes.spawn_task([&, server_id, old_relay_id = find_relay(server_id)]() -> Task<void> {
+      while (find_relay(server_id) == old_relay_id) co_await relay_found_.wait();
+      running_ids.insert(server_id);
       changed.notify_all();
     });
   }
@@ -159,7 +225,7 @@ Task<bool> ChunkServerClient::has_sealed_bytes(pb::Segment segment) {
     if (view_.is_server_down(server_id)) continue;
     pb::FenceChunk::Request request;
     *request.mutable_chunk_id() = to_proto(get_chunk_id(segment, index));
-    calls.push_back(rpc_client_.call_method<pb::FenceChunk>(server_id, request, deadline));
+    calls.push_back(call_server<pb::FenceChunk>(server_id, request, deadline));
   }
   co_return std::ranges::any_of(co_await wait_for_all(std::move(calls)), [](const auto& response) {
     return response.is_ok() && response->is_sealed() && response->length() > 0;
@@ -173,7 +239,7 @@ void ChunkServerClient::push_request(ServerId server_id, const typename Method::
   const Deadline deadline = clock_.get_deadline(kPushTimeoutFactor * view_.get_failure_timeout());
   pushes_.spawn_task([this, server_id, request, deadline, leader]() -> Task<void> {
     if (!leader->is_active()) co_return;  // The command may have been applied to a failed store.
-    std::ignore = co_await rpc_client_.call_method<Method>(server_id, request, deadline);
+    std::ignore = co_await call_server<Method>(server_id, request, deadline);
   });
 }
 

@@ -26,7 +26,7 @@ class ChunkServerClient {
   Task<Status> create_chunks(pb::Segment segment, bool uses_reserve);
   // Probes `server_ids` in parallel until as many have answered as `preferred_ids` has, or all probes have ended.
   // Returns those that answered. A server that has recently refused to create a chunk is probed only if it is
-  // preferred.
+  // preferred. One that answers only through another server is called through that one from then on.
   Task<std::set<ServerId>> find_running_servers(std::vector<ServerId> server_ids, std::set<ServerId> preferred_ids);
   // True if a server has sealed a chunk of `segment` with bytes in it. A server that is down or silent has not.
   // `segment` must be sealed.
@@ -42,6 +42,13 @@ class ChunkServerClient {
   struct Creation;
 
   template <typename Method>
+  Task<Result<typename Method::Response>> call_server(ServerId server_id, const typename Method::Request& request,
+                                                      Deadline deadline);
+  ServerId find_relay(ServerId server_id) const;
+  Task<bool> probe_server(ServerId server_id, ServerId relay_id, Deadline deadline);
+  Task<void> search_relay(ServerId server_id);
+  Task<void> wait_for_direct_path(ServerId server_id);
+  template <typename Method>
   void push_request(ServerId server_id, const typename Method::Request& request,
                     const std::shared_ptr<ShardLeader>& leader);
   Task<void> create_chunk(ServerId server_id, ChunkId chunk_id, bool uses_reserve, std::shared_ptr<Creation> creation);
@@ -53,6 +60,11 @@ class ChunkServerClient {
   StragglerTimeout straggler_timeout_;
   std::map<ServerId, TimePoint> suspicion_ends_;
   std::map<ServerId, TimePoint> refusal_ends_;  // The suspicions that an error response of the server has caused.
+  std::map<ServerId, ServerId> relay_ids_;  // By the server that does not answer directly.
+  std::set<ServerId> searched_ids_;  // Those for which search_relay() is running.
+  std::size_t relay_attempt_count_ = 0;
+  Condition relay_found_;
+  TaskGroup path_searches_;
   TaskGroup creations_;
   TaskGroup pushes_;
 };
