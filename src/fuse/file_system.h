@@ -128,6 +128,13 @@ class FileSystem {
   // The present entry of a node that is not an open file. kExpired if its name now belongs to another entry. A staged
   // file is found by its id, and the result can be a newer version than the node's.
   Task<Result<pb::Entry>> fetch_entry(Worker& worker, const NodeState& node);
+  // The same for any node but a staged file. The path must be locked.
+  Task<Result<pb::Entry>> fetch_named_entry(Worker& worker, const NodeState& node);
+  // Renews what the entries of a directory inherit. The kernel does not look up the ancestors of a working directory or
+  // a descriptor. The path must be locked.
+  Task<Status> refresh_inherited_attributes(Worker& worker, NodeId directory_id);
+  // The same for the directory of a node, whose path must not be locked.
+  Task<Status> refresh_parent_attributes(Worker& worker, NodeId id);
   Task<void> refresh_root(Worker& worker);
   // Lets a locked, open file take the permissions and extended attributes that other hosts have set.
   Task<void> refresh_open_file(Worker& worker, const NodeState& node);
@@ -228,10 +235,17 @@ class FileSystem {
 
   // Polls `is_complete` for as long as the RELEASE of a closed handle can take to arrive. Calls `on_timeout` otherwise.
   void start_release_wait(std::function<bool()> is_complete, std::function<void()> on_timeout);
+  Worker& get_claiming_worker(const LockedFileId& file) { return *workers_[file.inode_number % workers_.size()]; }
+  // Replies to a request that has got an exclusive flock() on this mount, once that excludes other mounts too.
+  // `is_leased`: the handle has the write lease of a staged file.
+  void claim_lock(Request request, LockedFileId file, FileLock lock, bool may_block, bool is_leased);
+  // Calls `on_completion` when the claim has ended, unless another process has the lock by then.
+  void release_lock_claim(LockedFileId file, std::function<void()> on_completion);
   void interrupt_lock_request(LockTable::WaiterId id);
   // For a blocking request of a record lock that has begun to wait.
   void start_deadlock_detection(LockTable::WaiterId id, pid_t thread_id);
   void end_locks_at_close(pid_t thread_id, const fuse_file_info& info);
+  void end_locks_at_release(const fuse_file_info& info);
   // Cancels the read-ahead that may delay a RELEASE which ends locks of `file`.
   void start_read_ahead_cancellation(const LockedFileId& file, bool requires_waiter = true);
 
