@@ -6,8 +6,8 @@
 #include "repair/segment_queries.h"
 #include "repair/source_reader.h"
 #include "rpc/conversions.h"
-#include "topology/server_loads.h"
 #include "topology/required_hosts.h"
+#include "topology/server_loads.h"
 
 namespace paldera {
 namespace {

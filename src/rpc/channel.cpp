@@ -70,7 +70,8 @@ void Channel::close_connection(const Error& error) {
 Task<void> Channel::run_connection() {
   Error error = (co_await receive_responses()).get_error();
   // A refusal may be the relay's, which says nothing about the server.
-  if (relay_id_ != ServerId{} || (error.code != ErrorCode::kUnauthenticated && error.code != ErrorCode::kUnsupportedVersion)) {
+  if (relay_id_ != ServerId{} ||
+      (error.code != ErrorCode::kUnauthenticated && error.code != ErrorCode::kUnsupportedVersion)) {
     error.code = ErrorCode::kUnavailable;
   }
   fail_calls(error);

@@ -12,8 +12,14 @@ namespace paldera {
 class Channel {
  public:
   // With a `relay_id`, `address` is that of the relay.
-  Channel(Runtime runtime, const RpcClientOptions& options, ServerId server_id, std::string address, Lane lane, ServerId relay_id = {})
-      : runtime_(runtime), options_(options), server_id_(server_id), address_(std::move(address)), lane_(lane), relay_id_(relay_id) {}
+  Channel(Runtime runtime, const RpcClientOptions& options, ServerId server_id, std::string address, Lane lane,
+          ServerId relay_id = {})
+      : runtime_(runtime),
+        options_(options),
+        server_id_(server_id),
+        address_(std::move(address)),
+        lane_(lane),
+        relay_id_(relay_id) {}
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
   ~Channel();

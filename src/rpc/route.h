@@ -23,7 +23,9 @@ class Route {
   Task<Result<Reply<Buffer>>> call_method(MethodId method_id, std::string request, CallOptions options);
   // Probes the address unless that is in progress, so that a failed route is found to work again.
   void start_probe();
-  void close_control_connection(const Error& error) { channels_.at(to_integer(Lane::kControl)).close_connection(error); }
+  void close_control_connection(const Error& error) {
+    channels_.at(to_integer(Lane::kControl)).close_connection(error);
+  }
 
   const std::string& get_address() const { return address_; }
   bool has_failed() const {

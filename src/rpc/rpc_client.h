@@ -15,7 +15,7 @@ namespace paldera {
 struct CallOptions {
   Deadline deadline;
   Lane lane = Lane::kControl;
-  BufferList payload;  // The request must hold its checksum: see Connection::send_request().
+  BufferList payload;   // The request must hold its checksum: see Connection::send_request().
   ServerId relay_id{};  // If not 0: the call passes through this server. Only for the control lane, within a site.
 };
 

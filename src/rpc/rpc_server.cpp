@@ -11,6 +11,7 @@
 #include "io/io_loops.h"
 #include "proto/namespace.pb.h"
 #include "proto/rpc.pb.h"
+#include "rpc/connection_relay.h"
 #include "rpc/envelope.h"
 #include "rpc/handshake.h"
 #include "rpc/request_memory.h"
@@ -54,12 +55,14 @@ class RpcServerImpl final : public RpcServer {
         key_ring_(key_ring),
         audit_log_(audit_log),
         get_site_id_(limits.get_site_id),
+        find_server_address_(limits.find_server_address),
         max_connection_count_(limits.connection_count),
         client_connections_(limits.connection_count, limits.connection_count / 64),
         admin_connections_(limits.connection_count / 8, limits.connection_count / 8),
         writer_connections_(limits.connection_count / 8, limits.connection_count / 64),
         request_memory_(limits.memory_bytes),
         paced_responses_(limits.memory_bytes / 8),
+        relayed_frames_(limits.memory_bytes / 16),
         response_budget_(runtime.clock, limits.memory_bytes / 4) {
     register_method<pb::Ping>(Access::kAnyKey, [](CallContext&, pb::Ping::Request) -> Task<Result<pb::Ping::Response>> {
       co_return pb::Ping::Response{};
@@ -225,8 +228,15 @@ class RpcServerImpl final : public RpcServer {
     session.responses.emplace(response_budget_, *session.connection,
                               [end = session.end] { end.set_value(make_unread_error()); });
     const bool is_server = session.access_key == kServerAccessKey;
-    while (true) {
+    for (bool is_first_request = true;; is_first_request = false) {
       CO_ASSIGN_OR_RETURN(Request request, co_await receive_request(session, is_server));
+      if (is_first_request && request.envelope.method_id == get_method_id<pb::RelayConnection>()) {
+        CO_ASSIGN_OR_RETURN(std::string address, find_relay_target(session, request));
+        const std::uint64_t call_id = std::exchange(request, {}).envelope.call_id;
+        session.responses.reset();
+        co_return co_await relay_connection(runtime_, *session.connection, call_id, std::move(address), relayed_frames_,
+                                            session.access_key);
+      }
       session.handlers.spawn_task(answer_request(session, std::move(request)));
       for (const Deadline deadline = runtime_.clock.get_deadline(kMaxResponseDrainTime);
            session.responses->has_backlog();) {
@@ -234,6 +244,19 @@ class RpcServerImpl final : public RpcServer {
         co_await runtime_.clock.sleep_for(kResponseDrainPollInterval);
       }
     }
+  }
+
+  // The WAN's listeners, which have TLS, give no access to the site's own network.
+  Result<std::string> find_relay_target(const Session& session, const Request& request) const {
+    RETURN_IF_ERROR(request.admission_status);
+    ASSIGN_OR_RETURN(const auto message, parse_message<pb::RelayConnection::Request>(request.frame.header));
+    const ServerId target_id{message.server_id()};
+    const bool may_relay = find_server_address_ && session.endpoint.connection_weight == 1 &&
+                           session.lane == Lane::kControl && target_id != server_id_;
+    std::string address = may_relay ? find_server_address_(target_id) : "";
+    if (!address.empty()) return address;
+    return make_error(ErrorCode::kUnavailable, "server {} does not relay this connection to server {}", server_id_,
+                      target_id);
   }
 
   Task<Result<Request>> receive_request(Session& session, bool is_server) {
@@ -341,6 +364,7 @@ class RpcServerImpl final : public RpcServer {
   std::map<MethodId, Method> methods_;
   std::atomic<bool> are_revocations_current_ = true;
   const std::function<std::uint64_t()> get_site_id_;
+  const std::function<std::string(ServerId)> find_server_address_;
   const std::uint64_t max_connection_count_;
   FairBudget client_connections_;
   FairBudget admin_connections_;
@@ -352,6 +376,7 @@ class RpcServerImpl final : public RpcServer {
   std::list<Endpoint> endpoints_;
   RequestMemory request_memory_;
   FairBudget paced_responses_;
+  FairBudget relayed_frames_;
   ResponseBudget response_budget_;
   TaskGroup tasks_;
 };

@@ -41,6 +41,8 @@ struct RpcLimits {
   std::uint64_t connection_count = 32768;
   // Optional. The handshake passes its result to RpcClientOptions::check_site_id.
   std::function<std::uint64_t()> get_site_id;
+  // Optional. The address of a server of this site, or an empty one. Without it, no connection is relayed.
+  std::function<std::string(ServerId)> find_server_address;
 };
 
 // Authenticates connections and dispatches their requests. The handlers of one connection start in the order of

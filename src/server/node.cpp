@@ -15,8 +15,12 @@ namespace {
 
 constexpr int kDepthCheckFactor = 6;  // In failure timeouts.
 
-RpcLimits make_rpc_limits(RpcLimits limits, std::function<std::uint64_t()> get_site_id) {
+RpcLimits make_rpc_limits(RpcLimits limits, const ClusterView& view, std::function<std::uint64_t()> get_site_id) {
   limits.get_site_id = std::move(get_site_id);
+  limits.find_server_address = [&view](ServerId server_id) {
+    const pb::ServerInfo* server = view.find_server(server_id);
+    return server != nullptr ? server->address() : std::string();
+  };
   return limits;
 }
 
@@ -32,7 +36,7 @@ class NodeImpl final : public Node {
             RpcClient::create(environment.runtime, {.credentials = key_ring_.get_credentials(kServerAccessKey),
                                                     .check_site_id = std::bind_front(&NodeImpl::check_site_id, this)})),
         rpc_server_(RpcServer::create(environment.runtime, server_id_, key_ring_,
-                                      make_rpc_limits(options.rpc_limits, [this] { return get_site_id(); }),
+                                      make_rpc_limits(options.rpc_limits, view_, [this] { return get_site_id(); }),
                                       environment.audit_log)),
         router_(ShardRouter::create(environment.runtime, *rpc_client_, view_)) {
     tasks_.spawn_task(track_map_changes());

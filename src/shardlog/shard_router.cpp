@@ -50,7 +50,11 @@ struct ServerContact {
 class LeaderRouter final : public ShardRouter {
  public:
   LeaderRouter(Runtime runtime, RpcClient& rpc_client, const ClusterView& view, bool uses_relays)
-      : clock_(runtime.clock), random_(runtime.random), rpc_client_(rpc_client), view_(view), uses_relays_(uses_relays) {}
+      : clock_(runtime.clock),
+        random_(runtime.random),
+        rpc_client_(rpc_client),
+        view_(view),
+        uses_relays_(uses_relays) {}
 
   Task<Result<Reply<Buffer>>> call_serialized(ShardId shard_id, MethodId method_id, std::string request,
                                               Deadline deadline) override {
@@ -126,7 +130,8 @@ class LeaderRouter final : public ShardRouter {
 
   Task<void> send_request(ServerId server_id, MethodId method_id, std::string request, Deadline deadline,
                           WaitingCall& call, std::optional<Result<Reply<Buffer>>>& result) {
-    result.emplace(co_await rpc_client_.call_serialized(server_id, method_id, std::move(request), {.deadline = deadline, .relay_id = contacts_[server_id].relay_id}));
+    result.emplace(co_await rpc_client_.call_serialized(
+        server_id, method_id, std::move(request), {.deadline = deadline, .relay_id = contacts_[server_id].relay_id}));
     call.woken.notify_all();
   }
 
@@ -157,9 +162,9 @@ class LeaderRouter final : public ShardRouter {
 
   Task<Result<pb::FindShardLeaders::Response>> send_query(ServerId server_id, ServerId relay_id,
                                                           const pb::FindShardLeaders::Request& request) {
-    return RpcClient::parse_response<pb::FindShardLeaders::Response>(
-        rpc_client_.call_serialized(server_id, get_method_id<pb::FindShardLeaders>(), request.SerializeAsString(),
-                                    {.deadline = clock_.get_deadline(2 * get_failure_timeout()), .relay_id = relay_id}));
+    return RpcClient::parse_response<pb::FindShardLeaders::Response>(rpc_client_.call_serialized(
+        server_id, get_method_id<pb::FindShardLeaders>(), request.SerializeAsString(),
+        {.deadline = clock_.get_deadline(2 * get_failure_timeout()), .relay_id = relay_id}));
   }
 
   Task<Status> query_leaders(ServerId server_id, pb::FindShardLeaders::Request request) {
@@ -313,7 +318,8 @@ class LeaderRouter final : public ShardRouter {
 
 }  // namespace
 
-std::unique_ptr<ShardRouter> ShardRouter::create(Runtime runtime, RpcClient& rpc_client, const ClusterView& view, bool uses_relays) {
+std::unique_ptr<ShardRouter> ShardRouter::create(Runtime runtime, RpcClient& rpc_client, const ClusterView& view,
+                                                 bool uses_relays) {
   return std::make_unique<LeaderRouter>(runtime, rpc_client, view, uses_relays);
 }
 

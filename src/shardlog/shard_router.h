@@ -15,7 +15,8 @@ namespace paldera {
 class ShardRouter {
  public:
   // With `uses_relays`, it calls a leader that only this host cannot reach through another replica.
-  static std::unique_ptr<ShardRouter> create(Runtime runtime, RpcClient& rpc_client, const ClusterView& view, bool uses_relays = false);
+  static std::unique_ptr<ShardRouter> create(Runtime runtime, RpcClient& rpc_client, const ClusterView& view,
+                                             bool uses_relays = false);
   virtual ~ShardRouter() = default;
 
   template <typename Method>

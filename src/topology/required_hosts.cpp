@@ -34,7 +34,8 @@ std::set<ServerId> list_servers_reserved_for_writes(const ClusterView& view) {
   const double min_level = std::max(kMinReservedLevel, compute_level(used_bytes, total_bytes) + kMinLevelExcess);
   std::set<ServerId> reserved_ids;
   for (const pb::ServerLoad* load : loads) {
-    if (compute_level(load->capacity_used_bytes() + load->undrained_bytes(), load->capacity_total_bytes()) < min_level) {
+    if (compute_level(load->capacity_used_bytes() + load->undrained_bytes(), load->capacity_total_bytes()) <
+        min_level) {
       continue;
     }
     const ServerId server_id{load->server_id()};

@@ -69,7 +69,10 @@ TEST_F(FailureDomainTest, FilesSurviveAHostOfSeveralServersAndTwoDisks) {
 
 // Every segment needs each of the six hosts, and the dead server's chunks do not fit on the other one of its host.
 TEST_F(FailureDomainTest, RebuildLeavesRoomForWritesOnARequiredHost) {
-  start_cluster({.server_count = 12, .disk_size_bytes = 8 * kMiB, .adjust_settings = [](pb::SiteSettings& settings) {
+  start_cluster({.server_count = 12,
+                 .disk_size_bytes = 8 * kMiB,
+                 .disk_model = {.transfer_bytes_per_second = 500'000},
+                 .adjust_settings = [](pb::SiteSettings& settings) {
                    settings.set_chunk_size_bytes(64 * kKiB);
                    assign_server_groups(*settings.mutable_hosts(), 12, 2);
                  }});

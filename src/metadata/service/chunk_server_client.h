@@ -60,8 +60,8 @@ class ChunkServerClient {
   StragglerTimeout straggler_timeout_;
   std::map<ServerId, TimePoint> suspicion_ends_;
   std::map<ServerId, TimePoint> refusal_ends_;  // The suspicions that an error response of the server has caused.
-  std::map<ServerId, ServerId> relay_ids_;  // By the server that does not answer directly.
-  std::set<ServerId> searched_ids_;  // Those for which search_relay() is running.
+  std::map<ServerId, ServerId> relay_ids_;      // By the server that does not answer directly.
+  std::set<ServerId> searched_ids_;             // Those for which search_relay() is running.
   std::size_t relay_attempt_count_ = 0;
   Condition relay_found_;
   TaskGroup path_searches_;

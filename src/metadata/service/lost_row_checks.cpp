@@ -82,6 +82,11 @@ class LostRowCheck {
   }
 
   Error make_loss_error(const pb::Extent& extent) const {
+    if (session_.lost_segments.may_servers_return() &&
+        !is_lost_permanently(*lost_segments_.at(extent.segment_id()), session_.get_view())) {
+      return make_error(ErrorCode::kUnavailable, "rows of '{}' are in segment {}, of which too many servers are down",
+                        get_target_path(mutation_), SegmentId{extent.segment_id()});
+    }
     return make_error(ErrorCode::kDataLoss,
                       "rows of '{}' are lost, because segment {} is beyond repair; write it again",
                       get_target_path(mutation_), SegmentId{extent.segment_id()});

@@ -6,6 +6,8 @@ namespace paldera::metadata {
 namespace {
 
 constexpr std::string_view kSchedulerKey = "/lost-segments";  // Not the name of an access key.
+// Well below the default operation_timeout, because a client's other mutations wait with the one that is checked.
+constexpr Duration kServerReturnTimeout = 20s;
 
 }  // namespace
 
@@ -27,6 +29,16 @@ bool needs_restore(const pb::Segment& segment, const ClusterView& view) {
   });
   return missing_count > view.get_settings().parity_chunk_count();
 }
+
+bool is_lost_permanently(const pb::Segment& segment, const ClusterView& view) {
+  const std::set<std::uint32_t> dead_ids = list_dead_servers(view);
+  const auto missing_count = std::ranges::count_if(segment.chunks(), [&](const pb::ChunkLocation& chunk) {
+    return chunk.is_damaged() || dead_ids.contains(chunk.server_id());
+  });
+  return missing_count > view.get_settings().parity_chunk_count();
+}
+
+bool LostSegments::may_servers_return() const { return clock_.get_time() < server_state_time_ + kServerReturnTimeout; }
 
 Task<void> LostSegments::run_scans(const KeyValueReader& state) {
   const std::string prefix = make_key(Table::kDamagedSegment);
@@ -77,7 +89,10 @@ void LostSegments::update_server_states() {
     if (view_.is_server_down(ServerId{server.server_id()})) down_ids.insert(server.server_id());
   }
   std::set<std::uint32_t> dead_ids = list_dead_servers(view_);
-  if (down_ids != down_server_ids_ || dead_ids != dead_server_ids_) ++server_state_version_;
+  if (down_ids != down_server_ids_ || dead_ids != dead_server_ids_) {
+    ++server_state_version_;
+    server_state_time_ = clock_.get_time();
+  }
   down_server_ids_ = std::move(down_ids);
   dead_server_ids_ = std::move(dead_ids);
 }

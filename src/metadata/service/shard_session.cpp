@@ -26,7 +26,7 @@ ShardSession::ShardSession(Runtime runtime, ServerId server_id, ClusterView& vie
                            HistoryGate& history_gate)
     : sealed_drafts(runtime.clock),
       move_index(*this, read_scheduler),
-      lost_segments(view, read_scheduler),
+      lost_segments(runtime.clock, view, read_scheduler),
       short_segments(runtime.clock, read_scheduler),
       runtime_(runtime),
       server_id_(server_id),
