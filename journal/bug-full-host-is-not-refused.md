@@ -8,6 +8,10 @@
 
 **Fix:** `compute_site_usage` counts a host with only as many servers as a write may give it chunks. Admission, compaction and North's copies of purged files share it.
 
-**Open:** the rebuild still fills the dead server's host, because repair prefers the best spread to free space, and each server reserves only its share of the site's reserve. The site now refuses explicitly, but ingest stops. Rebuilding on other hosts would leave those segments with two chunks on one host, below the first promise, so a fix must size the reserve by host. Not tried.
+**The rebuild** still filled the dead server's host, because repair preferred the best spread to free space. Repairs and moves now avoid a server of a host that every write needs, once it is 80% full and ten points fuller than the site. The remaining chunks go to other hosts, and move back when the host has room.
 
-**Test:** `SiteUsage.LevelIsHighWhenAHostThatEverySegmentNeedsIsFull`.
+Sizing the reserve by host was rejected by calculation: with two servers on a host it is half of the capacity, so the site would always refuse at the level at which it did only after a failure.
+
+**Cost:** those segments have two chunks on one host, which `domains` in the status shows. They are still better protected than without the rebuild. The room that remains is 15% of one server, and every segment puts a chunk there, so the dead server must still be replaced.
+
+**Tests:** `SiteUsage.LevelIsHighWhenAHostThatEverySegmentNeedsIsFull`, `FailureDomainTest.RebuildLeavesRoomForWritesOnARequiredHost`.

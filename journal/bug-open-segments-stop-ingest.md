@@ -8,6 +8,8 @@ Suspected in [the audit of requests](request-audit.md), and reproduced by a mode
 
 **Wrong guess.** The plan was to give each key a fixed share of the shard's 16,384. The measurement ruled that out: the devices' limit came first. A fixed limit that is low enough for such a site would stall a mount or gateway with many writers on one key.
 
-**Cost.** While one key keeps the level at 60%, every key is limited to its share. Ten keys together can still take all segments.
+**Cost.** While one key keeps the level at 60%, every key is limited to its share.
 
-**Tests.** `tests/regressions/test_open_segments_of_one_key_stop_ingest.py`; `SegmentAllocatorTest.KeyIsLimitedToItsShareOnlyWhileOpenChunksTakeMostOfFlash`.
+**Several keys.** Ten keys could still take all segments within their shares. From 80% on, the leader now lowers the share until the keys with several segments together hold 60% of the shard's part of the limit. Each key keeps one segment in each shard, so as many keys as that part has segments can still fill it.
+
+**Tests.** `tests/regressions/test_open_segments_of_one_key_stop_ingest.py`; `SegmentAllocatorTest.KeyIsLimitedToItsShareOnlyWhileOpenChunksTakeMostOfFlash`, `ManyKeysWithinTheirSharesLoseSegmentsWhileOpenChunksFillFlash`.

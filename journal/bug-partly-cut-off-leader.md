@@ -8,7 +8,7 @@
 
 **Fix:** a follower that is up and in contact with its leader takes over once its map has had that leader as down for 8 failure timeouts, plus one for each replica before it. Its own map may be the outdated one, so each version of the map justifies one takeover. A shard already does not return to a server that is down.
 
-**Not covered:** a leader that reaches the manager but too few other servers.
+A leader that reaches the manager but too few other servers stays, and creates their chunks [through another server](relayed-connections.md). Test: `RelayWithoutSpareServerTest`.
 
 **Cost:** writes to the shard fail or wait for about 5 s after the leader is marked down.
 

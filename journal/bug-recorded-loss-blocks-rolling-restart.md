@@ -6,6 +6,6 @@
 
 **Cause:** the file keeps its extents, so its segment stays degraded, and `check_protection` refuses maintenance.
 
-**Status:** open. The segment may also hold readable files, so the check cannot simply ignore it. The manual has the remedy: `rm` and `admin purge`.
+**Fix:** the check ignores a segment with more than m damaged chunks whose files are all recorded as lost. It cannot ignore every lost segment, which may also hold readable files. It asks the shards only if the status has lost segments. The segment still counts as degraded until its files are purged.
 
-**Test:** `test_recorded_loss_blocks_rolling_restart` in `tests/regressions/test_recorded_loss_outlasts_its_runbook.py`, an expected failure. Its control runs the remedy.
+**Tests:** `test_recorded_loss_blocks_rolling_restart` in `tests/regressions/test_recorded_loss_outlasts_its_runbook.py`; `HardwareChange.LostSegmentBlocksMaintenanceUntilAllItsFilesAreRecordedAsLost`.

@@ -13,7 +13,7 @@ A router asks the other replicas only when its leader is overdue, and it asks th
 
 The stall is the router's wait (0.6 failure timeouts), the probe's (0.6 to 1) and the takeover.
 
-**Still open.** A detector that alone cannot reach a leader stalls for the whole fault. Forwarding through another replica needs a call that carries the client's key across servers, and was not built.
+A detector that alone cannot reach a leader calls it [through another replica](relayed-connections.md).
 
 **A wrong guess.** The first test counted epochs to show that the shard changes hands once. The epoch also rises with each log segment.
 

@@ -85,7 +85,8 @@ Status check_etcd_quorum(const SiteFacts& facts, const pb::ServerInfo& server) {
                       healthy_count, voter_count, required_count);
 }
 
-Status check_protection(const pb::ClusterMap& map, const pb::SiteStatus& status, const pb::ServerInfo& server) {
+Status check_protection(const pb::ClusterMap& map, const SiteFacts& facts, const pb::ServerInfo& server) {
+  const pb::SiteStatus& status = facts.status;
   if (status.shards_available() < status.shards_total()) {
     return make_refusal("only {} of {} shards are available", status.shards_available(), status.shards_total());
   }
@@ -94,15 +95,21 @@ Status check_protection(const pb::ClusterMap& map, const pb::SiteStatus& status,
     if (other.load().is_state_directory_failed())
       return make_refusal("the state directory of {} has failed", other.name());
   }
+  // A stopped server cannot endanger a segment whose files are all recorded as lost.
+  std::uint64_t exempt_count = status.repair().unexamined_shard_count() == 0 ? facts.recorded_lost_segment_count : 0;
   if (server.state() == pb::SERVER_STATE_UP) {
-    if (status.degraded_segment_count() == 0) return {};
-    return make_refusal("{} segments are degraded", status.degraded_segment_count());
+    if (status.degraded_segment_count() <= exempt_count) return {};
+    return make_refusal("{} segments are degraded", status.degraded_segment_count() - exempt_count);
   }
   // The server's own chunks are already missing from the margins.
   if (status.repair().unexamined_shard_count() > 0) return make_refusal("the manager is still counting lost chunks");
   for (const auto& [margin, count] :
        std::map<int, std::uint64_t>(status.segments_by_margin().begin(), status.segments_by_margin().end())) {
     if (count == 0 || margin + 1 >= static_cast<int>(map.settings().parity_chunk_count())) continue;
+    if (margin < 0 && count <= exempt_count) {
+      exempt_count -= count;
+      continue;
+    }
     return make_refusal("{} segments have margin {}", count, margin);
   }
   return {};
@@ -189,7 +196,7 @@ Status check_maintenance(const pb::ClusterMap& map, const SiteFacts& facts, cons
     return make_refusal("server {} is already in maintenance", other.name());
   }
   RETURN_IF_ERROR(check_remaining_chunk_slots(map, server));
-  RETURN_IF_ERROR(check_protection(map, facts.status, server));
+  RETURN_IF_ERROR(check_protection(map, facts, server));
   RETURN_IF_ERROR(check_etcd_quorum(facts, server));
   return check_shard_replicas(map, facts, server);
 }

@@ -23,6 +23,7 @@ struct SiteFacts {
   pb::SiteStatus status;  // With devices.
   std::vector<pb::ListEtcdMembers::Member> etcd_members;
   std::vector<IncompleteShard> incomplete_shards;  // Collected only for check_maintenance().
+  std::uint64_t recorded_lost_segment_count = 0;   // The same. See count_recorded_lost_segments().
 };
 
 // Whether `server`, an entry of `map`, can stop without endangering data, writes or the etcd quorum.

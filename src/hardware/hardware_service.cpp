@@ -110,6 +110,8 @@ Task<Status> HardwareService::set_server_mode(pb::SetServerMode::Request request
     CO_ASSIGN_OR_RETURN(facts.incomplete_shards,
                         co_await find_incomplete_shards(dependencies_.runtime.clock, dependencies_.view,
                                                         dependencies_.rpc_client, dependencies_.coordinator, deadline));
+    CO_ASSIGN_OR_RETURN(facts.recorded_lost_segment_count,
+                        co_await inspector_.count_recorded_losses(facts.status, deadline));
   }
   const std::int64_t end_unix_ns = get_unix_time_ns() + static_cast<std::int64_t>(std::min<std::uint64_t>(
                                                             duration_ns, kMaxMaintenanceDuration.count()));

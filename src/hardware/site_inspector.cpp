@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "proto/segments.pb.h"
+#include "repair/lost_files.h"
 #include "shardlog/shard_record.h"
 #include "topology/map_entries.h"
 
@@ -44,6 +45,13 @@ Task<Result<SiteFacts>> SiteInspector::collect_facts(Deadline deadline) {
   CO_ASSIGN_OR_RETURN(facts.etcd_members, co_await list_etcd_members(deadline));
   CO_ASSIGN_OR_RETURN(facts.status, co_await fetch_status(deadline));
   co_return facts;
+}
+
+Task<Result<std::uint64_t>> SiteInspector::count_recorded_losses(const pb::SiteStatus& status, Deadline deadline) {
+  const bool has_losses =
+      std::ranges::any_of(status.segments_by_margin(), [](const auto& entry) { return entry.first < 0; });
+  if (!has_losses || status.shards_available() < status.shards_total()) co_return std::uint64_t{0};
+  co_return co_await run_with_deadline(clock_, deadline, count_recorded_lost_segments(clock_, view_, router_));
 }
 
 Task<Status> SiteInspector::count_log_assignments(ServerId server_id, pb::ServerAssignments& assignments,

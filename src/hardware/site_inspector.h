@@ -29,6 +29,8 @@ class SiteInspector {
   Task<Result<std::vector<pb::ListEtcdMembers::Member>>> list_etcd_members(Deadline deadline);
   Task<Result<std::vector<pb::ShardLogRecord>>> list_shard_records(Deadline deadline);
   Task<Result<SiteFacts>> collect_facts(Deadline deadline);
+  // As count_recorded_lost_segments(), but 0 without a query unless `status` has lost segments and all shards.
+  Task<Result<std::uint64_t>> count_recorded_losses(const pb::SiteStatus& status, Deadline deadline);
   // Its segments are counted only by leaders that have this server's cluster map.
   Task<Result<pb::ServerAssignments>> collect_assignments(ServerId server_id, Deadline deadline);
 

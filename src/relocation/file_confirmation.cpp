@@ -119,9 +119,9 @@ class RangeConfirmation {
         (has_wrong_parity && (is_lost_ || view_.get_format_version() < 3))) {
       co_return make_difference_error();
     }
-    if (is_lost_) co_return true;
     const auto location = std::ranges::find(layout.segments(), extent.segment_id(),
                                             [](const auto& candidate) { return candidate.segment().segment_id(); });
+    if (location == layout.segments().end() && is_lost_) co_return true;
     if (location == layout.segments().end()) co_return Error{ErrorCode::kInternal, "the layout lacks a segment"};
     // Half of the time remains for storing the row again.
     const TimePoint now = clock_.get_time();
@@ -134,6 +134,7 @@ class RangeConfirmation {
         co_return make_difference_error();
       }
     }
+    if (is_lost_) co_return true;
     if (row.valid_count < code_.get_data_count() && row.valid_count + row.unavailable_count >= code_.get_data_count()) {
       co_return make_error(ErrorCode::kUnavailable,
                            "'{}' exists, but cannot be compared: {} chunks of segment {} are unavailable",

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "proto/namespace.pb.h"
 #include "proto/repair.pb.h"
 #include "repair/segment_queries.h"
 
@@ -96,7 +97,58 @@ Task<Result<pb::ListLostFiles::Response>> list_lost_files(Clock& clock, ClusterV
   co_return response;
 }
 
+Task<Result<bool>> has_only_recorded_losses(const SegmentQueries& queries, std::uint64_t segment_id) {
+  pb::ListSegmentFiles::Request request;
+  request.set_segment_id(segment_id);
+  bool has_file = false;
+  do {
+    const auto page = co_await queries.call_leader<pb::ListSegmentFiles>(request);
+    if (page.has_error(ErrorCode::kNotFound)) co_return false;
+    CO_RETURN_IF_ERROR(page);
+    for (const pb::ListSegmentFiles::File& file : page->files()) {
+      if (file.file_id() == 0) co_return false;  // A staged file cannot be recorded as lost.
+      pb::GetLayout::Request lookup;
+      lookup.set_dataset_path(page->dataset_path());
+      lookup.set_file_id(file.file_id());
+      const auto response = co_await queries.call_leader<pb::GetLayout>(std::move(lookup));
+      if (!response.is_ok() || !response->entry().is_lost()) co_return false;
+      has_file = true;
+    }
+    request.set_cursor(page->cursor());
+  } while (!request.cursor().empty());
+  co_return has_file;
+}
+
+Task<Result<std::uint64_t>> count_shard_recorded_losses(const ClusterView& view, SegmentQueries queries) {
+  std::uint64_t count = 0;
+  for (std::optional<SegmentId> cursor = SegmentId{}; cursor;) {
+    CO_ASSIGN_OR_RETURN(const auto page, co_await queries.list_segments(ServerId{}, *cursor));
+    for (const pb::Segment& segment : page.segments()) {
+      const auto damaged_count = std::ranges::count_if(segment.chunks(), &pb::ChunkLocation::is_damaged);
+      if (damaged_count <= view.get_settings().parity_chunk_count()) continue;
+      CO_ASSIGN_OR_RETURN(const bool is_recorded, co_await has_only_recorded_losses(queries, segment.segment_id()));
+      if (!is_recorded) co_return count;
+      ++count;
+    }
+    cursor = get_next_cursor(page);
+  }
+  co_return count;
+}
+
 }  // namespace
+
+Task<Result<std::uint64_t>> count_recorded_lost_segments(Clock& clock, ClusterView& view, ShardRouter& router) {
+  std::vector<Task<Result<std::uint64_t>>> counts;
+  for (std::uint32_t index = 0; index < view.get_settings().shard_count(); ++index) {
+    counts.push_back(count_shard_recorded_losses(view, SegmentQueries(clock, view, router, ShardId{index})));
+  }
+  std::uint64_t total_count = 0;
+  for (const Result<std::uint64_t>& count : co_await wait_for_all(std::move(counts))) {
+    CO_RETURN_IF_ERROR(count);
+    total_count += *count;
+  }
+  co_return total_count;
+}
 
 void register_lost_files_method(Clock& clock, ClusterView& view, RpcServer& rpc_server, ShardRouter& router) {
   rpc_server.register_method<pb::ListLostFiles>(

@@ -14,7 +14,7 @@ from two_site_scenarios import (
     wait_for_contact,
     wait_until_remote_safe,
 )
-from verdict import IS_CONTROL, intermittent_known_issue, known_issue, require_promise
+from verdict import IS_CONTROL, intermittent_known_issue, require_promise
 
 REPLICATED_PATH = "/b/p/scan1/frame"
 UNREPLICATED_PATH = "/b/p/scan2/frame"
@@ -47,7 +47,6 @@ def test_north_calls_restored_file_lost_after_cancelled_switch():
         require_promise(result.returncode == 0, "the file is remote-safe at North too", format_result(result))
 
 
-@known_issue
 def test_recorded_loss_blocks_rolling_restart():
     """The lost file's segment stays degraded. With --control the file is also deleted and purged."""
     with open_cluster(base_options=CODE_4_3_SITES + SMALL_DEVICES) as (cluster, _):

@@ -264,7 +264,8 @@ TEST_P(ClientSlowUplink, ConcurrentFilesAreSavedAtTheRateOfTheLink) {
   for (const Result<pb::Entry>& entry : run_task(wait_for_all(std::move(writes)))) ASSERT_TRUE(is_ok(entry));
   const std::uint64_t cell_bytes = 2 * kFileCount * data.size();
   EXPECT_LT(forward.transferred_bytes, cell_bytes * 12 / 10);
-  EXPECT_LT(to_seconds(get_time() - start_time), 1.2 * static_cast<double>(cell_bytes / load.bytes_per_second));
+  EXPECT_LT(to_seconds(get_time() - start_time),
+            1.2 * static_cast<double>(cell_bytes) / static_cast<double>(load.bytes_per_second));
   EXPECT_TRUE(has_contents(get_path(kFileCount - 1), data));
 }
 

@@ -239,6 +239,33 @@ TEST_F(HardwareChange, MaintenanceSuspendsTheRebuildUntilItExpires) {
   expect_intact_files();
 }
 
+TEST_F(HardwareChange, LostSegmentBlocksMaintenanceUntilAllItsFilesAreRecordedAsLost) {
+  start_cluster();
+  std::vector<std::uint64_t> file_ids;
+  for (const char* path : {"/b/p/d/first", "/b/p/d/second"}) {
+    const Buffer bytes = Buffer::copy_from(get_world().get_random().generate_bytes(10'000));
+    file_ids.push_back(require_value(get_world().run_task(client_->put_file(path, bytes))).sequence());
+  }
+  get_world().run_for(10s);
+  for (std::size_t index = 0; index < get_site().get_server_count(); ++index) {
+    for (const LocalChunk& chunk : list_data_chunks(index)) {
+      ASSERT_TRUE(is_ok(get_world().run_task(get_chunk_store(index).delete_chunk(chunk.chunk_id))));
+    }
+  }
+  get_site().kill_processes();
+  for (std::size_t index = 0; index < get_site().get_server_count(); ++index) get_server(index).start_process();
+  get_world().run_for(20s);
+  ASSERT_TRUE(wait_for_status([](const pb::SiteStatus& status) { return status.repair().lost_segment_count() > 0; }));
+  for (const std::uint64_t file_id : file_ids) {
+    EXPECT_TRUE(has_error(set_mode(0, pb::SERVER_MODE_MAINTENANCE), ErrorCode::kConflict));
+    pb::Mutation record;
+    record.set_dataset_path("/b/p/d");
+    record.mutable_record_lost_file()->set_file_id(file_id);
+    ASSERT_TRUE(is_ok(get_world().run_task(client_->apply_mutation(record))));
+  }
+  EXPECT_TRUE(is_ok(set_mode(0, pb::SERVER_MODE_MAINTENANCE)));
+}
+
 TEST_F(HardwareChange, MaintenanceDoesNotDelayASegmentAtMarginOne) {
   start_cluster();
   write_drained_files(15);

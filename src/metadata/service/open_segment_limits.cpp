@@ -19,6 +19,7 @@ constexpr std::size_t kMinShareCount = 16;
 struct OpenSegmentUsage {
   double level = 0;
   std::size_t share_count = 0;
+  std::size_t shard_limit = kMaxOpenSegmentsPerShard;  // The shard's part of the lower limit.
 };
 
 OpenSegmentUsage compute_usage(const ShardSession& session) {
@@ -37,12 +38,32 @@ OpenSegmentUsage compute_usage(const ShardSession& session) {
   const pb::SiteSettings& settings = session.get_settings();
   const std::size_t segment_limit = chunk_limit / (settings.data_chunk_count() + settings.parity_chunk_count());
   return {std::max(usage.level, flash_level),
-          std::clamp(segment_limit / settings.shard_count() / kShareDivisor, kMinShareCount, usage.share_count)};
+          std::clamp(segment_limit / settings.shard_count() / kShareDivisor, kMinShareCount, usage.share_count),
+          std::min(usage.shard_limit, segment_limit / settings.shard_count())};
 }
 
 std::uint64_t load_key_id(const ShardSession& session, std::uint64_t segment_id, OpenSegmentState& state) {
   if (!state.key_id) state.key_id = session.read_segment(segment_id).value_or(pb::SegmentRecord{}).key_id();
   return *state.key_id;
+}
+
+// Several keys can fill the shard within their shares. Returns the largest share, of at least 1, with which the keys
+// that have several segments stay below kShareLevel together.
+std::size_t compute_reduced_share(const OpenSegmentUsage& usage,
+                                  const std::map<std::uint64_t, std::size_t>& segment_counts) {
+  std::size_t available_count =
+      std::max(usage.share_count, static_cast<std::size_t>(kShareLevel * static_cast<double>(usage.shard_limit)));
+  std::vector<std::size_t> counts;
+  for (const auto& [key_id, count] : segment_counts) {
+    if (count > 1) counts.push_back(std::min(count, usage.share_count));
+  }
+  std::ranges::sort(counts);
+  for (std::size_t index = 0; index < counts.size(); ++index) {
+    const std::size_t equal_count = available_count / (counts.size() - index);
+    if (counts[index] > equal_count) return std::max<std::size_t>(equal_count, 1);
+    available_count -= counts[index];
+  }
+  return usage.share_count;
 }
 
 }  // namespace
@@ -71,11 +92,17 @@ std::vector<std::uint64_t> list_excess_segments(ShardSession& session) {
   if (usage.level < kExcessSealLevel) return {};
   const std::uint64_t server_key_id = compute_key_id(kServerAccessKey);
   std::map<std::uint64_t, std::size_t> segment_counts;  // By key id.
-  std::vector<std::uint64_t> segment_ids;
   for (auto& [segment_id, state] : session.open_segments) {
-    const std::uint64_t key_id = load_key_id(session, segment_id, state);
+    if (const std::uint64_t key_id = load_key_id(session, segment_id, state); key_id != server_key_id) {
+      ++segment_counts[key_id];
+    }
+  }
+  const std::size_t share_count = compute_reduced_share(usage, segment_counts);
+  std::map<std::uint64_t, std::size_t> kept_counts;  // By key id.
+  std::vector<std::uint64_t> segment_ids;
+  for (const auto& [segment_id, state] : session.open_segments) {
     // The stored part of a partial row would be lost.
-    if (++segment_counts[key_id] > usage.share_count && key_id != server_key_id && !state.partial_row_time) {
+    if (++kept_counts[*state.key_id] > share_count && state.key_id != server_key_id && !state.partial_row_time) {
       segment_ids.push_back(segment_id);
     }
   }

@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "support/metadata_harness.h"
 
 namespace paldera::metadata {
@@ -70,6 +72,30 @@ TEST_F(SegmentAllocatorTest, KeyIsLimitedToItsShareOnlyWhileOpenChunksTakeMostOf
   report_open_chunks(10);
   ASSERT_TRUE(world_.run_until([&] { return outcome.has_value(); }, 2s));
   EXPECT_TRUE(is_ok(*outcome));
+}
+
+TEST_F(SegmentAllocatorTest, ManyKeysWithinTheirSharesLoseSegmentsWhileOpenChunksFillFlash) {
+  constexpr std::uint64_t kKeyCount = 10;
+  constexpr std::uint64_t kShareCount = 16;
+  admin_.require_mutations({make_mkdir(kDataset)});
+  std::deque<MetadataCaller> holders;
+  while (holders.size() < kKeyCount) {
+    MetadataCaller& holder =
+        holders.emplace_back(site_, fmt::format("holder{}", holders.size()), Grants{{pb::PERMISSION_WRITE, "/b"}});
+    for (std::uint64_t index = 0; index < kShareCount; ++index) ASSERT_TRUE(is_ok(holder.open_segment(kDataset)));
+  }
+  pb::ServerLoad load;
+  load.set_flash_total_bytes(64 * kMiB);
+  load.set_flash_chunk_limit(kKeyCount * kShareCount);
+  load.set_open_chunk_count(kKeyCount * kShareCount);
+  for (const pb::ServerInfo& reporter : site_.map.servers()) {
+    load.set_server_id(reporter.server_id());
+    for (auto& [id, server] : site_.servers) server.fixture.get_view().update_load(load);
+  }
+  world_.run_for(500ms);
+  const std::uint64_t open_count = admin_.get_summary(kDataset).open_segment_count();
+  EXPECT_LE(open_count, kKeyCount * kShareCount * 6 / 10);
+  EXPECT_GE(open_count, kKeyCount);
 }
 
 TEST_F(SegmentAllocatorTest, CapabilityGrowsThroughAdmissionUpToTheChunkSize) {
