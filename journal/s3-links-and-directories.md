@@ -70,10 +70,20 @@ An independent test then found these cases, which `tests/regressions/test_s3_cli
 | Case | Remedy | Why not |
 |---|---|---|
 | `rclone sync --delete-before` deletes the target of a link in a directory that only the source has | Record the aliases of the whole subtree at each listing with a delimiter | Listing one directory would read the tree. The exact remedy is the index from files to links |
-| A sync cannot replace an immutable link, and deletes its target. The source still has the bytes | Record aliases also if the listing includes the target | s5cmd lists alike for `rm`, so removing a tree with links would fail |
+| s5cmd's sync cannot replace an immutable link, and deletes its target. The source still has the bytes | Record aliases also if the listing includes the target, [as for the aws cli](bug-sync-deletes-target-of-immutable-link.md) | s5cmd lists alike for `rm`, so removing a tree with links would fail |
 | `rclone copy --update` keeps a stale copy of an opaque link | A later time | `rclone move --update` would delete sources without an upload |
 | A sync deletes a link to a directory whose keys it excludes | Do not list the link itself | A move that has emptied the directory would [omit the linked keys](bug-rclone-move-omits-linked-keys.md) and exit with 0 |
 | rclone lists such a link as one file | 404 for its HEAD | rclone would take the present time, and `move --update` would delete a source of that name |
+
+The requests of rclone 1.73 (`--dump=headers`) show that no answer can separate these cases from legitimate ones. Their header fields are the same too.
+
+| Commands | Requests until the client decides | Needs |
+|---|---|---|
+| `copy --max-age` or `copy --update` from `selected`; `move --update` into it | `HEAD selected`, a listing of `selected/`, `HEAD selected/best` | A recent time for the copy, and an old one for the move, which otherwise deletes its source |
+| `lsf -R dirs/latest`; `move --update` of a file `latest` into `dirs` | `HEAD dirs/latest`, which the move sends after a listing, at any gateway | An error for the listing, and a time for the move |
+| `sync --delete-before deep raw`, with the link in `deep/sub` | Listings of `raw/` and `deep/`, and `DELETE raw/frame`. None names `deep/sub` | A refusal, but success if `deep/sub` has no link, which only a search of the source's tree or an index of links can tell |
+
+Two more remedies were considered and not built. A second, unreadable key with the link's real time would make the filtered copies fail, and a key inside a directory link's prefix could replace the object `latest`. Both list keys that lead to no entry, which syncs and purges then delete, and which name filters treat otherwise than the link. For the link on a later page, the first page of an `aws s3 sync` could search the whole prefix. Every upload with a delete grant would then list its destination twice, and time out above 1.2 million keys.
 
 ## Implicit directories
 
