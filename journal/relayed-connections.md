@@ -32,3 +32,5 @@ In the simulator, with a failure timeout of 500 ms and a file every 50 ms (`test
 |---|---|---|
 | Client to leader | Writes fail after 60 s | Longest write below 1 s |
 | Leader to one of six servers at 3+3 | Writes fail after 60 s | First write below 1.5 s, later ones below 0.1 s |
+
+With real processes, on a machine with a load average of 150, a mount's longest write took 1.3 s when its packets to the leader were dropped, and 1.6 s when they were rejected, in one run each. That misses the aim of 1 s. It was not traced; each thread of a mount has its own router, and finds the fault by itself.
