@@ -44,7 +44,7 @@ Task<void> LateRequestWorkload::run_operation() {
   Status caller_status;
   TaskGroup request;
   request.spawn_task([&]() -> Task<void> {
-    static_cast<void>(co_await gateway_.apply_checked_mutation(mutation, [&] { return caller_status; }));
+    static_cast<void>(co_await gateway_.apply_checked_mutation(mutation, [&](const auto&) { return caller_status; }));
   });
   co_await writer_.get_runtime().clock.sleep_for(Duration(random_.generate_below(kMaxCutDelay.count())));
   network_.set_isolated(gateway_host_name_, true);
