@@ -8,4 +8,4 @@
 
 **Fix:** a request [destroys nothing that changed after its signature](s3-late-requests.md). It gets 503 `RequestOutdated`, for DeleteObjects as a whole, because clients do not repeat single keys.
 
-**Tests:** `src/s3/late_requests_test.cpp` and `tests/regressions/test_delayed_s3_request_destroys_newer_file.py`, whose `test_delayed_put_takes_free_name` is expected to fail.
+**Tests:** `src/s3/late_requests_test.cpp` and `tests/regressions/test_delayed_s3_request_destroys_newer_file.py`, whose `test_delayed_put_takes_free_name` and `test_delayed_presigned_request_deletes_newer_file` are expected to fail.

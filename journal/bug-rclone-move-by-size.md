@@ -17,4 +17,6 @@ Recording in every listing would keep a purge from ever completing: each attempt
 
 **Cost:** a commit for each such key: `rclone size` of 5,000 files below a link took 2.1 s instead of 0.6 s, in one run on a shared machine. Such a listing fails while the shard cannot commit. After any `rclone copy` through a link, rclone cannot delete the target before the link, which widens [an open refusal](bug-rclone-move-of-linked-tree.md).
 
+**Remaining:** without any link, such a move deletes a local source if the stored file has other bytes of its size. It sends only a listing, which must show the true size, and the gateway never sees the deletion (`test_rclone_move_by_size_deletes_uncopied_source`, expected to fail).
+
 **Tests:** `tests/regressions/test_rclone_move_by_size_deletes_link_target.py`; `test_move_that_compares_only_listings_deletes_nothing` and `test_purge_deletes_a_tree_that_was_listed_through_links` in `tests/interop/test_s3_links.py`.

@@ -10,6 +10,6 @@
 
 **Cost:** the aws cli's sync lists such a group twice. Other programs with the AWS SDK for Go v1 get s5cmd's code.
 
-**Remaining:** s5cmd also ignores a listing that gets no response, or a proxy's error. The gateway has no part in those.
+**Remaining:** s5cmd also ignores a listing that gets no response, or a proxy's error. The gateway has no part in those (`test_s5cmd_sync_empties_destination_without_gateway`, expected to fail).
 
 **Tests:** `tests/regressions/test_sync_deletes_files_after_failed_listing.py`.

@@ -7,9 +7,11 @@ import contextlib
 import http.client
 import time
 import urllib.parse
+import urllib.request
 
 from client_scenarios import open_cluster
-from s3_scenarios import get_admin_key, get_endpoint, send_request, sign_request
+from direct_http import open_url
+from s3_scenarios import create_s3_client, get_admin_key, get_endpoint, send_request, sign_request
 from verdict import IS_CONTROL, known_issue, require_promise
 
 STAGING_DATASET = "/mx1/p1/staging"
@@ -84,3 +86,16 @@ def test_delayed_put_takes_free_name():
             assert send_prompt_request(cluster, "DELETE", path)[0] == 204
         status = send_prompt_request(cluster, "GET", path)[0]
         require_promise(status == 404, "the file stays deleted", f"status={status}")
+
+
+@known_issue
+def test_delayed_presigned_request_deletes_newer_file():
+    with open_staging_cluster() as cluster:
+        path, parameters = f"{STAGING_DATASET}/result", {"Bucket": "mx1", "Key": "p1/staging/result"}
+        url = create_s3_client(cluster).generate_presigned_url("delete_object", parameters)
+        time.sleep(DELAY_S)
+        assert send_prompt_request(cluster, "PUT", path, body=b"new")[0] == 200
+        if not IS_CONTROL:
+            open_url(urllib.request.Request(url, method="DELETE"), 60).close()
+        status = send_prompt_request(cluster, "GET", path)[0]
+        require_promise(status == 200, "the newer file remains", f"status={status}")

@@ -6,7 +6,7 @@ import pytest
 
 from client_scenarios import open_cluster, read_tree
 from s3_scenarios import create_reader_key, run_client
-from verdict import IS_CONTROL, require_promise
+from verdict import IS_CONTROL, known_issue, require_promise
 
 pytestmark = pytest.mark.needs_current_clients
 
@@ -37,3 +37,15 @@ def test_aws_sync_deletes_file_before_it_fails_at_escaped_keys():
         cluster.run_command("put", "-r", source_directory, DATASET)
         sync = run_client(cluster, "aws", "s3", "sync", "--delete", "--page-size=2", f"s3:/{DATASET}", mirror_directory)
         require_promise((mirror_directory / "µ").exists(), "the stored file's copy remains", sync.stdout + sync.stderr)
+
+
+@known_issue
+def test_s5cmd_sync_empties_destination_without_gateway():
+    """The site is down. --control adds --exit-on-error."""
+    with open_cluster("--sites=1") as (cluster, mirror_directory):
+        cluster.put_bytes(f"{DATASET}/frame", b"frame")
+        (mirror_directory / "frame").write_bytes(b"frame")
+        cluster.kill_site("primary")
+        options = ["--delete", *(["--exit-on-error"] if IS_CONTROL else [])]
+        sync = run_client(cluster, "s5cmd", "-r=0", "sync", *options, f"s3:/{DATASET}/*", f"{mirror_directory}/")
+        require_promise((mirror_directory / "frame").exists(), "the mirror is unchanged", sync.stdout + sync.stderr)
