@@ -29,6 +29,7 @@ Each file records one design decision: the problem, the options with their numbe
 | [A full file system under sparse devices](full-file-system.md) | `ENOSPC` below a device file |
 | [A full state directory](full-state-directory.md) | `ENOSPC` below RocksDB and etcd |
 | [Compaction and repair at a full site](full-capacity.md) | Freeing and rebuilding without free space |
+| [Merging short segments](merging-short-segments.md) | Keeping occasional small files from filling a site |
 
 ## Checksums and the data path
 
@@ -43,6 +44,7 @@ Each file records one design decision: the problem, the options with their numbe
 | [CPU time of reads and writes of large files](bulk-path-cpu.md) | A suspected regression of reads and sustained ingest |
 | [One file on several cores](one-file-on-several-cores.md) | The client's I/O threads |
 | [Writing around a slow server without a storm of rewrites](writing-around-slow-servers.md) | When a writer abandons a segment |
+| [A window for a client's appends](append-window.md) | Writing at the rate of a slow uplink |
 
 ## Metadata and etcd
 
@@ -59,6 +61,7 @@ Each file records one design decision: the problem, the options with their numbe
 | [Directory protection by id](directory-protection-by-id.md) | The mode and owner of a directory that is made again |
 | [etcd supervision and failover](etcd-supervision.md) | Members that live in state directories which can be emptied or rolled back |
 | [Recovering from the loss of an etcd majority](etcd-majority-loss.md) | Restarting from the surviving directories |
+| [Relaying a connection around a cut path](relayed-connections.md) | Reaching a leader through another server |
 
 ## Health, admission and repair
 
