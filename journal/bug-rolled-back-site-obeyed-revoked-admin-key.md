@@ -6,7 +6,7 @@
 
 **Cause.** Only the shards' requests [waited for the peer's revocations](bug-rolled-back-site-served-revoked-key.md).
 
-**Fix.** Until a server knows of a compared shard or of a confirmation, its admin methods accept only the built-in keys. Those derive from the secret file, which a rollback of the data does not change, and have no revocation. Another key gets a transient error, so its command succeeds once the comparison has run.
+**Fix.** Until a server knows of a compared shard or of a confirmation, its admin methods accept only the built-in keys. Those derive from the secret file, which a rollback of the data does not change, and have no revocation. For a server's first 15 s another key gets a transient error, so its command succeeds after a normal start. The error was always transient at first, and a second independent test found that `confirm-history` then printed nothing for 120 s while ingest waited.
 
 | Option | Why not |
 |---|---|

@@ -47,6 +47,9 @@ void compute_payload_checksums(Connection& /*connection*/, Frame& frame) {
   frame.payload_checksums = compute_piece_checksums(frame.payload);
 }
 
+// Clients repeat an admin call during a normal start. Later the peer is probably gone, and the operator must be told.
+constexpr Duration kRevocationWaitTimeout = 15s;
+
 class RpcServerImpl final : public RpcServer {
  public:
   RpcServerImpl(Runtime runtime, ServerId server_id, KeyRing& key_ring, RpcLimits limits, AuditLog& audit_log)
@@ -347,7 +350,8 @@ class RpcServerImpl final : public RpcServer {
     if (found->second.access == Access::kAdmin) {
       RETURN_IF_ERROR(context.principal->check_permission(pb::PERMISSION_ADMIN, "/"));
       if (!are_revocations_current_ && !is_built_in_key(session.access_key)) {
-        return make_error(ErrorCode::kUnavailable,
+        const bool is_starting = runtime_.clock.get_time() < start_time_ + kRevocationWaitTimeout;
+        return make_error(is_starting ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
                           "all servers of this site were restarted, so it may lack revocations; until it has been "
                           "compared with its peer, admin commands need the key {} instead of {}",
                           kAdminAccessKey, session.access_key);
@@ -363,6 +367,7 @@ class RpcServerImpl final : public RpcServer {
   AuditLog& audit_log_;
   std::map<MethodId, Method> methods_;
   std::atomic<bool> are_revocations_current_ = true;
+  const TimePoint start_time_ = runtime_.clock.get_time();
   const std::function<std::uint64_t()> get_site_id_;
   const std::function<std::string(ServerId)> find_server_address_;
   const std::uint64_t max_connection_count_;

@@ -96,11 +96,12 @@ TEST_F(KeyCopyTest, RolledBackSiteNeverObeysARevokedAdminKey) {
   pb::Grant& grant = *request.mutable_key()->add_grants();
   grant.set_permission(pb::PERMISSION_ADMIN);
   grant.set_path_prefix("/");
-  EXPECT_TRUE(has_error(run_task(call_primary<pb::CreateKey>(revoked_key, request)), ErrorCode::kUnavailable));
-  EXPECT_TRUE(has_error(run_task(call_primary<pb::ConfirmHistory>(revoked_key)), ErrorCode::kUnavailable));
+  EXPECT_TRUE(has_error(run_task(call_primary<pb::CreateKey>(revoked_key, request)), ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(has_error(run_task(call_primary<pb::ConfirmHistory>(revoked_key)), ErrorCode::kPermissionDenied));
   EXPECT_TRUE(is_ok(run_task(call_primary<pb::ListKeys>(std::string(kAdminAccessKey)))));
 
   cluster_.set_wan_cut(false);
+  world_.run_for(1min);
   EXPECT_TRUE(is_ok(run_task(call_primary<pb::CreateKey>(valid_key, request))));
   EXPECT_TRUE(has_error(run_task(call_primary<pb::CreateKey>(revoked_key, request)), ErrorCode::kUnauthenticated));
 }
