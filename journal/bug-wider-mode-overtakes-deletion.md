@@ -6,7 +6,7 @@
 
 **Cause:** the mode of a dataset's root is an event of the parent dataset. [Files waited for their ancestors' permissions](permissions-ahead-of-events.md), but nothing waited in the other direction.
 
-**Fix:** an event that adds a read or search bit to a dataset's root waits for the last deletion, rename or change of mode or owner that each dataset at or below it has in the backlog when North reaches the event. That snapshot contains every earlier event, so no clock is involved.
+**Fix:** an event that adds a read or search bit to a dataset's root waits for the last deletion, move or restriction that each dataset at or below it has in the backlog when North reaches the event. That snapshot contains every earlier event, so no clock is involved.
 
 The two waits would form a cycle: the wider mode waits for a deletion, which follows a file, which waits for the mode. So a file now waits only for the last event that removed a permission or changed the owner. All later modes are wider than that one.
 
@@ -18,8 +18,15 @@ The two waits would form a cycle: the wider mode waits for a deletion, which fol
 | The `chmod` stores the positions of all datasets below it | Exact, but it needs every shard, and the event has no bound on its size |
 | North publishes the event, and shows the former mode until the backlog has passed | No cycle, but the stored mask outlives a promotion, and the sites then disagree |
 
-**Cost:** before each `chmod` of a dataset's root, North publishes the earlier events and reads the local mode. A wider one takes two WAN round trips and one reading of the backlog's events below it, and for a proposal or beamline a listing of each shard's backlog. While it waits, so do the later datasets of its parent, also behind an unreadable file.
+**Cost:** before each `chmod` of a dataset's root, North publishes the earlier events and reads the local mode. A wider one takes two WAN round trips and one reading of the backlog's events below it, and for a proposal or beamline a listing of each shard's backlog. While it waits, so do the later datasets of its parent.
 
-**Tests:** `WiderModeTest` in `tests/simulation`. `TemporaryModeDoesNotOvertakeADeletion` is the expected failure.
+**A second independent test broke the first version twice.**
+
+| Find | Fix |
+|---|---|
+| `chmod 555` of a directory with mode 0700 counted as a restriction, and did not wait | Only read and search bits are compared, because North accepts no writes |
+| `cp -a` ends with wider modes of the subdirectories and of the root. The former counted as restrictions, so one unreadable file held back all later datasets of the proposal | A change is a restriction only if it removes a reader, judged by the entry's earlier events or its copy at North, and a rename only if it changes the directory. An unreadable file before a real restriction is [published without its bytes](bug-removed-dataset-holds-back-others.md) |
+
+**Tests:** `MissingFileTest.FileBeforeADeletionThatAWiderModeAwaitsHoldsBackNoDataset`, and `WiderModeTest` in `tests/simulation`. `TemporaryModeDoesNotOvertakeADeletion` is the expected failure.
 
 `AccessDependencyTest.FileOfARemovedDatasetGetsTheLastModeOfItsAncestors` polled for a name that North may publish together with its deletion, and failed with the new timing. It now compares the sequence numbers of the two events.

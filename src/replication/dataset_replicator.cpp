@@ -267,7 +267,8 @@ bool DatasetReplicator::has_format_at_both_sites(std::uint32_t format_version) c
          resources_.peer_client.get_view().get_format_version() >= format_version;
 }
 
-// New datasets wait for the events of their parent, and the parent for those of a removed dataset.
+// New datasets wait for the events of their parent, and the parent for those of a removed dataset, or for a
+// restriction that precedes a wider mode.
 Task<Result<bool>> DatasetReplicator::may_defer_content(const pb::Event& event, ErrorCode code) {
   if (code != ErrorCode::kDataLoss && code != ErrorCode::kChecksumMismatch) co_return false;
   if (!has_format_at_both_sites(metadata::kMissingFileFormatVersion)) co_return false;
@@ -277,7 +278,10 @@ Task<Result<bool>> DatasetReplicator::may_defer_content(const pb::Event& event, 
   const bool has_child_datasets =
       get_path_depth(dataset_path_) < get_dataset_depth(resources_.local_client.get_settings(), dataset_path_);
   const bool awaits_all_events = has_child_datasets || dataset.state() == pb::DATASET_STATE_REMOVED;
-  co_return event.sequence() < (awaits_all_events ? dataset.last_sequence() : dataset.removal_sequence());
+  if (event.sequence() < (awaits_all_events ? dataset.last_sequence() : dataset.removal_sequence())) co_return true;
+  if (!has_access_dependencies() || dataset.path().empty()) co_return false;
+  co_return co_await is_awaited_by_wider_mode(resources_.local_client, resources_.peer_client, dataset,
+                                              event.sequence());
 }
 
 // An event is published without bytes only if the primary has none, has purged the file, or may supply them later. Any

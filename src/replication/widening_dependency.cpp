@@ -1,37 +1,85 @@
 #include "replication/widening_dependency.h"
 
-#include <sys/stat.h>
-
 #include "base/path.h"
+#include "metadata/state/directory_access.h"
 #include "replication/access_dependency.h"
 #include "replication/dataset_positions.h"
 #include "replication/handover_check.h"
 #include "topology/datasets.h"
+#include "topology/private_mode.h"
 
 namespace paldera {
 namespace {
 
 constexpr std::uint32_t kEventsPerPage = 4096;
-constexpr mode_t kReadAndSearchBits = S_IRUSR | S_IXUSR | S_IRGRP | S_IXGRP | S_IROTH | S_IXOTH;
+// Beyond these, every change of an entry's mode or owner counts as a restriction.
+constexpr std::size_t kMaxKnownAccessCount = 65536;
+constexpr int kMaxLookupCount = 4096;
 
-bool may_restrict_entry(const pb::Event& event) {
-  const pb::Attributes& change = event.attributes();
-  switch (event.type()) {
-    case pb::EVENT_TYPE_SET_ATTRIBUTES:
-      return change.has_mode() || change.has_user_id() || change.has_group_id();
-    case pb::EVENT_TYPE_DELETE:
-    case pb::EVENT_TYPE_REMOVE_DIRECTORY:
-    case pb::EVENT_TYPE_RENAME:
-    case pb::EVENT_TYPE_TRIMMED:
-      return true;
-    default:
-      return false;
-  }
+using metadata::kReadAndSearchBits;
+
+// Whether a user other than root can read an entry with the access `previous`, and not after `change`.
+bool removes_reader(const pb::Attributes& previous, const pb::Attributes& change) {
+  const mode_t mode = previous.has_mode() ? previous.mode() : ACCESSPERMS;
+  const bool changes_user =
+      change.has_user_id() &&
+      (!previous.has_user_id() || (previous.user_id() != 0 && previous.user_id() != change.user_id()));
+  const bool changes_group =
+      change.has_group_id() && (!previous.has_group_id() || previous.group_id() != change.group_id());
+  return (change.has_mode() && (mode & ~change.mode() & kReadAndSearchBits) != 0) || changes_user ||
+         (changes_group && (mode & kReadAndSearchBits & (S_IRWXG | S_IRWXO)) != 0);
 }
 
-// The sequence number of the last such event of the primary's `dataset` that this site lacks, or 0.
+// Classifies, in order, the events of one dataset that this site lacks.
+class RestrictionClassifier {
+ public:
+  explicit RestrictionClassifier(Client& local_client) : local_client_(local_client) {}
+
+  // Whether `event` may keep some user from an entry.
+  Task<bool> classify_event(const pb::Event& event) {
+    const pb::Attributes access = get_access_attributes(event.attributes());
+    switch (event.type()) {
+      case pb::EVENT_TYPE_MAKE_DIRECTORY:
+      case pb::EVENT_TYPE_FILE:
+        if (known_accesses_.size() < kMaxKnownAccessCount) known_accesses_[event.sequence()] = access;
+        co_return false;
+      case pb::EVENT_TYPE_SET_ATTRIBUTES:
+        co_return access.ByteSizeLong() != 0 && co_await classify_change(event, access);
+      case pb::EVENT_TYPE_RENAME:
+        co_return get_parent_path(event.old_path()) != get_parent_path(event.path());
+      case pb::EVENT_TYPE_DELETE:
+      case pb::EVENT_TYPE_REMOVE_DIRECTORY:
+      case pb::EVENT_TYPE_TRIMMED:
+        co_return true;
+      default:
+        co_return false;
+    }
+  }
+
+ private:
+  Task<bool> classify_change(const pb::Event& event, const pb::Attributes& change) {
+    if (!known_accesses_.contains(event.file_id())) {
+      if (lookup_count_++ >= kMaxLookupCount) co_return true;
+      // If the event has arrived meanwhile, it needs no wait.
+      const Result<pb::Entry> entry = co_await local_client_.look_up_local_entry(event.path());
+      if (!entry.is_ok() || entry->sequence() != event.file_id()) co_return true;
+      known_accesses_[event.file_id()] = get_access_attributes(entry->attributes());
+    }
+    pb::Attributes& access = known_accesses_.at(event.file_id());
+    const bool is_restriction = removes_reader(access, change);
+    access.MergeFrom(change);
+    co_return is_restriction;
+  }
+
+  Client& local_client_;
+  std::map<std::uint64_t, pb::Attributes> known_accesses_;  // By file id.
+  int lookup_count_ = 0;
+};
+
+// The sequence number of the last restriction in the primary's `dataset` that this site lacks, or 0.
 Task<Result<std::uint64_t>> find_last_restriction(Client& local_client, Client& primary_client, pb::Dataset dataset) {
   CO_ASSIGN_OR_RETURN(const pb::Dataset local, co_await read_dataset(local_client, dataset.path()));
+  RestrictionClassifier classifier(local_client);
   std::uint64_t restriction_sequence = 0;
   for (std::uint64_t sequence = local.last_sequence(); sequence < dataset.last_sequence();) {
     const auto limit =
@@ -40,7 +88,7 @@ Task<Result<std::uint64_t>> find_last_restriction(Client& local_client, Client& 
                         co_await read_event_page(primary_client, dataset.path(), sequence + 1, limit));
     if (events.empty()) break;
     for (const pb::Event& event : events) {
-      if (may_restrict_entry(event)) restriction_sequence = event.sequence();
+      if (co_await classifier.classify_event(event)) restriction_sequence = event.sequence();
     }
     sequence = events.back().sequence();
   }
@@ -91,6 +139,23 @@ Task<Result<bool>> is_restriction_pending(Client& primary_client, std::string wi
 bool may_widen_dataset_root(const pb::SiteSettings& settings, std::string_view dataset_path, const pb::Event& event) {
   return event.type() == pb::EVENT_TYPE_SET_ATTRIBUTES && event.attributes().has_mode() &&
          event.path() != dataset_path && get_directory_dataset(settings, event.path()) == event.path();
+}
+
+Task<Result<bool>> is_awaited_by_wider_mode(Client& local_client, Client& primary_client, pb::Dataset dataset,
+                                            std::uint64_t sequence) {
+  for (std::string_view path = dataset.path(); path != "/"; path = get_parent_path(path)) {
+    const std::string parent_path(get_parent_path(path));
+    CO_ASSIGN_OR_RETURN(const pb::Dataset parent, co_await read_dataset(local_client, parent_path));
+    CO_ASSIGN_OR_RETURN(const auto events,
+                        co_await read_event_page(primary_client, parent_path, parent.last_sequence() + 1, 1));
+    if (events.empty() || events[0].path() != path ||
+        !may_widen_dataset_root(local_client.get_settings(), parent_path, events[0]))
+      continue;
+    CO_ASSIGN_OR_RETURN(const std::uint64_t restriction_sequence,
+                        co_await find_last_restriction(local_client, primary_client, dataset));
+    co_return restriction_sequence > sequence;
+  }
+  co_return false;
 }
 
 Task<Result<std::optional<Dependency>>> find_widening_dependency(Client& local_client, Client& primary_client,

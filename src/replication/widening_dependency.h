@@ -9,6 +9,11 @@ namespace paldera {
 // Whether `event` of the dataset `dataset_path` sets the mode of an entry that may be the root of another dataset.
 bool may_widen_dataset_root(const pb::SiteSettings& settings, std::string_view dataset_path, const pb::Event& event);
 
+// Whether the next event of another dataset sets the mode of a directory at or above the primary's `dataset`, which has
+// a restriction after its event `sequence`.
+Task<Result<bool>> is_awaited_by_wider_mode(Client& local_client, Client& primary_client, pb::Dataset dataset,
+                                            std::uint64_t sequence);
+
 // What one event waits for. It outlives an attempt, so later restrictions do not extend the wait.
 struct WideningWait {
   Checksum event_digest = 0;

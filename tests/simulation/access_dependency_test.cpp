@@ -192,6 +192,36 @@ TEST_P(WiderModeTest, DoesNotOvertakeARestriction) {
   EXPECT_EQ(read_mode(kPrivateFile), 0600U);
 }
 
+TEST_P(WiderModeTest, DoesNotOvertakeADeletionIfItRemovesWritePermission) {
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file(kPrivateFile))));
+  change_mode(GetParam(), 0555);
+  replicate_until_mode(0555);
+  EXPECT_FALSE(is_at_north(kPrivateFile));
+}
+
+TEST_P(WiderModeTest, DoesNotOvertakeARestrictionOfANewEntry) {
+  pb::Attributes attributes;
+  attributes.set_mode(0755);
+  ASSERT_TRUE(is_ok(run_task(primary_->make_directory("/b/p/d/sub", false, attributes))));
+  change_mode("/b/p/d/sub", 0700);
+  change_mode(GetParam(), 0755);
+  replicate_until_mode(0755);
+  EXPECT_EQ(read_mode("/b/p/d/sub"), 0700U);
+}
+
+// As `cp -a` and rsync do.
+TEST_P(WiderModeTest, OvertakesWiderModesAndRenamesWithinADirectory) {
+  pb::Attributes attributes;
+  attributes.set_mode(0700);
+  ASSERT_TRUE(is_ok(run_task(primary_->make_directory("/b/p/d/sub", false, attributes))));
+  change_mode("/b/p/d/sub", 0755);
+  put_file("/b/p/d/temporary", 10);
+  ASSERT_TRUE(is_ok(run_task(primary_->rename_entry("/b/p/d/temporary", "/b/p/d/final"))));
+  change_mode(GetParam(), 0755);
+  replicate_until_mode(0755);
+  EXPECT_FALSE(is_at_north("/b/p/d/large"));
+}
+
 TEST_P(WiderModeTest, OvertakesNewFiles) {
   change_mode(GetParam(), 0755);
   replicate_until_mode(0755);

@@ -63,6 +63,39 @@ TEST_F(MissingFileTest, FileInAProposalHoldsBackNoDatasetAndReplicatesOnceItIsRe
   EXPECT_EQ(count_held_back_datasets(), 0);
 }
 
+TEST_F(MissingFileTest, FileBeforeADeletionThatAWiderModeAwaitsHoldsBackNoDataset) {
+  const auto change_mode = [&](std::uint32_t mode) {
+    pb::Attributes change;
+    change.set_mode(mode);
+    ASSERT_TRUE(is_ok(run_task(primary_->set_attributes("/b/p/first", change))));
+  };
+  change_mode(0700);
+  put_unreadable_file("/b/p/first/unreadable");
+  ASSERT_TRUE(is_ok(run_task(primary_->delete_file("/b/p/first/f"))));
+  change_mode(0755);
+  replicate_later_dataset();
+  EXPECT_FALSE(run_task(north_->look_up_local_entry("/b/p/first/f")).is_ok());
+  EXPECT_FALSE(is_remote_safe("/b/p/first/unreadable"));
+}
+
+TEST_F(MissingFileTest, SearchForCopiesWaitsOnlyForSealedDraftsOfTheSameSize) {
+  auto writer = require_value(run_task(primary_->create_file("/b/p/first/log", {})));
+  ASSERT_TRUE(is_ok(run_task(writer->set_path_claim(true, pb::DRAFT_KIND_UPLOAD))));
+  ASSERT_TRUE(is_ok(run_task(writer->append_data(content_))));
+  writer->begin_seal({1, []() -> Task<bool> { co_return true; }});
+  ASSERT_TRUE(is_ok(run_task(writer->set_path_reservation(true))));
+  writer.reset();  // Its mount no longer answers.
+  const auto search_for_size = [&](std::uint64_t size) {
+    std::vector<pb::DeletedFile> files(1);
+    files[0].mutable_entry()->set_path("/other/p/d/f");
+    files[0].mutable_entry()->set_size(size);
+    return run_task(metadata::search_site_for_copies(primary_->get_view(), primary_->get_router(), files, "",
+                                                     world_.get_clock().get_deadline(3s)));
+  };
+  EXPECT_TRUE(is_ok(search_for_size(content_.size() + 1)));
+  EXPECT_FALSE(search_for_size(content_.size()).is_ok());
+}
+
 TEST_F(MissingFileTest, RecordOfTheLossEndsTheAlert) {
   put_unreadable_file("/b/p/f");
   replicate_later_dataset();

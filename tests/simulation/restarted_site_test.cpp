@@ -249,10 +249,7 @@ class CongestedRestartTest : public BackloggedRestartTest {
   CongestedRestartTest() : BackloggedRestartTest(200'000) {}
 };
 
-// A known issue, which shows with some builds: see journal/bug-restarted-primary-waits-for-backlog.md.
-TEST_F(CongestedRestartTest, PrimaryIsComparedWithinAMinute) {
-  if (!restart_behind_backlog(20s)) GTEST_SKIP() << "known issue: the comparison times out on congested links";
-}
+TEST_F(CongestedRestartTest, PrimaryIsComparedWithinAMinute) { EXPECT_TRUE(restart_behind_backlog(20s)); }
 
 }  // namespace
 }  // namespace paldera

@@ -148,6 +148,19 @@ Task<Status> wait_for_closes_in_trees(ShardSession& session, std::vector<std::st
   co_return co_await settle_drafts(session, std::move(ids));
 }
 
+Task<Status> wait_for_closes_of_sizes(ShardSession& session, std::set<std::uint64_t> sizes) {
+  if (sizes.empty()) co_return Status{};
+  co_await session.sealed_drafts.wait_until_loaded();
+  DraftIds ids;
+  for (const auto& [dataset_path, drafts] : session.sealed_drafts.get_datasets()) {
+    for (const std::uint64_t draft_id : list_dataset_drafts(session, dataset_path)) {
+      const auto draft = read_record<pb::DraftRecord>(session.get_state(), make_key(Table::kDraft, draft_id));
+      if (!draft || sizes.contains(draft->size())) ids.insert(draft_id);
+    }
+  }
+  co_return co_await settle_drafts(session, std::move(ids));
+}
+
 Task<std::vector<int>> wait_for_earlier_closes(ShardSession& session, const pb::Mutate::Request& request,
                                                std::vector<int> indexes, pb::Mutate::Response& response) {
   co_await session.sealed_drafts.wait_until_loaded();

@@ -13,6 +13,8 @@ Task<Status> wait_for_closes_of_name(ShardSession& session, std::string path, bo
 Task<Status> wait_for_closes_in_dataset(ShardSession& session, std::string dataset_path, bool fails_early = false);
 // For the files at or below the paths, in any dataset of the shard.
 Task<Status> wait_for_closes_in_trees(ShardSession& session, std::vector<std::string> paths);
+// For the files of these sizes, in any dataset of the shard.
+Task<Status> wait_for_closes_of_sizes(ShardSession& session, std::set<std::uint64_t> sizes);
 // Orders the mutations of `request` that have these indexes after earlier closes. One whose outcome depends on a mount
 // that does not answer gets an error in `response`. Returns the indexes of the others.
 Task<std::vector<int>> wait_for_earlier_closes(ShardSession& session, const pb::Mutate::Request& request,

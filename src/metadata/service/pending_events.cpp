@@ -302,9 +302,10 @@ Task<Result<pb::GetPendingEvents::Response>> PendingEventFinder::serve_request(S
   if (!(request.paths().empty() ? serves_move_searches(session.get_role()) : has_replica_site(session.get_role()))) {
     co_return Error{ErrorCode::kInvalidArgument, "this site has no replica"};
   }
-  std::vector<std::string> awaited_paths(request.paths().begin(), request.paths().end());
-  if (!request.move_sources().empty()) awaited_paths.emplace_back("/");  // The target of a move can be anywhere.
-  CO_RETURN_IF_ERROR(co_await wait_for_closes_in_trees(session, std::move(awaited_paths)));
+  CO_RETURN_IF_ERROR(co_await wait_for_closes_in_trees(session, {request.paths().begin(), request.paths().end()}));
+  std::set<std::uint64_t> source_sizes;  // The target of a move can be anywhere, and has the size of its source.
+  for (const pb::MoveSource& source : request.move_sources()) source_sizes.insert(source.size());
+  CO_RETURN_IF_ERROR(co_await wait_for_closes_of_sizes(session, std::move(source_sizes)));
   CO_RETURN_IF_ERROR(co_await session.get_leader().confirm_leadership(call.deadline));
   CO_RETURN_IF_ERROR(co_await session.wait_for_read_turn(call, ReadClass::kLookup));
   const LeaseState lease_state = get_lease_state(session, *call.principal);

@@ -5,9 +5,10 @@
 namespace paldera::metadata {
 namespace {
 
-// Both are results of get_access_attributes().
-bool has_only_gained_permissions(pb::Attributes previous, const pb::Attributes& current) {
-  if (previous.has_mode() && (previous.mode() & ~current.mode() & ACCESSPERMS) == 0) previous.set_mode(current.mode());
+// Both are results of get_access_attributes(). A replica accepts no writes, so write permission restricts nothing.
+bool keeps_readers(pb::Attributes previous, const pb::Attributes& current) {
+  if (previous.has_mode() && (previous.mode() & ~current.mode() & kReadAndSearchBits) == 0)
+    previous.set_mode(current.mode());
   return is_same_access(previous, current);
 }
 
@@ -48,7 +49,7 @@ std::uint64_t find_access_change(const KeyValueReader& store, const pb::DatasetR
         reader.find_version(PathLocation{}.directory_id, sort_key, sequence - 1);
     if (version_count == kMaxVersionCount || !previous) return sequence;
     const pb::Attributes previous_access = get_access_attributes(previous->entry().attributes());
-    if (!has_only_gained_permissions(previous_access, current)) return sequence;
+    if (!keeps_readers(previous_access, current)) return sequence;
     current = previous_access;
     sequence = previous->version_sequence();
   }
