@@ -46,8 +46,7 @@ bool resume_listing(RecentListings& listings, std::uint64_t inode_number, std::u
   const auto listing_id = static_cast<std::uint32_t>(offset >> kIndexBitCount);
   if (listing_id != 0 && listing_id == handle.listing_id) return true;
   std::optional<DirectoryStream> stream = listings.find_listing(listing_id, inode_number);
-  const std::uint64_t index = offset - (std::uint64_t{listing_id} << kIndexBitCount);
-  if (!stream || !stream->can_resume_at(std::max(index, kDotEntryCount) - kDotEntryCount)) return false;
+  if (!stream) return false;
   handle = {.stream = *std::move(stream), .listing_id = listing_id};
   return true;
 }
@@ -123,7 +122,7 @@ void FileSystem::read_directory(Request request, NodeId id, const fuse_file_info
     if (offset != 0) offset -= base_offset;
     const std::uint64_t site_offset = kDotEntryCount + handle.unpublished_files.size();
     const std::uint64_t first_index = std::max(offset, site_offset) - site_offset;
-    Status status = co_await handle.stream.seek_entry(worker.get_client(), node, first_index);
+    Status status = co_await handle.stream.seek_entry(worker.get_client(), node, first_index, is_exportable_);
     if (status.is_ok() && offset == 0 && handle.stream.find_entry(0) == nullptr) {
       status = co_await check_not_staged_at_primary(worker.get_client(), node.path);
     }

@@ -2,7 +2,7 @@
 
 namespace paldera::mount {
 
-Task<Status> DirectoryStream::seek_entry(Client& client, NodeState directory, std::uint64_t index) {
+Task<Status> DirectoryStream::seek_entry(Client& client, NodeState directory, std::uint64_t index, bool keeps_indexes) {
   if (index < first_index_) {
     next_request_.start_after.clear();
     page_.Clear();
@@ -14,6 +14,13 @@ Task<Status> DirectoryStream::seek_entry(Client& client, NodeState directory, st
     if (!has_snapshot_) next_request_.path = directory.path;
     CO_ASSIGN_OR_RETURN(pb::ListDirectory::Response page, co_await client.list_directory(next_request_));
     if (!has_snapshot_) CO_RETURN_IF_ERROR(co_await check_directory(client, directory));
+    if (keeps_indexes && (page.entries().empty() ? !has_snapshot_ : page.entries(0).has_staged())) {
+      Checksum checksum = 0;
+      for (const pb::Entry& entry : page.entries()) checksum = compute_checksum(as_byte_span(entry.path()), checksum);
+      if (name_checksums_.try_emplace(first_index_ + page_.entries_size(), checksum).first->second != checksum) {
+        co_return Error{ErrorCode::kExpired, "the staged directory has changed since this part of it was listed"};
+      }
+    }
     first_index_ += page_.entries_size();
     page_ = std::move(page);
     page_start_after_ = next_request_.start_after;

@@ -8,6 +8,9 @@
 namespace paldera::mount {
 namespace {
 
+// A lock that has passed between local processes for this long is offered to other mounts.
+constexpr Duration kMaxHandoverDuration = 5s;
+
 pb::Mutation make_claim(const LockedFileId& file, std::uint64_t draft_id) {
   pb::Mutation mutation;
   mutation.set_dataset_path(file.dataset_path);
@@ -33,10 +36,18 @@ void LockClaims::forget_unused_claim(const LockedFileId& file) {
   if (found->second.use_count() == 2 && found->second->draft_id == 0) claims_.erase(found);
 }
 
-Task<Status> LockClaims::acquire_claim(LockTable& locks, LockedFileId file) {
+Task<Status> LockClaims::acquire_claim(LockTable& locks, LockedFileId file, std::uint64_t handle_id) {
   const std::shared_ptr<Claim> claim = retain_claim(file);
   const ScopeExit forget([&] { forget_unused_claim(file); });
   const Semaphore::Permit lock = co_await claim->mutex.acquire_permit();
+  Clock& clock = client_.get_runtime().clock;
+  if (!locks.has_exclusive_flock(file, handle_id)) co_return Status{};  // Another thread has unlocked it.
+  // The previous holder has lost the lock, and the new one does not know yet that it has it.
+  const bool is_handover = std::exchange(claim->handle_id, handle_id) != handle_id && claim->lease;
+  if (is_handover && clock.get_time() - claim->begin_time >= kMaxHandoverDuration) {
+    co_await discard_draft(file.dataset_path, *claim);
+    co_await clock.sleep_for(2 * kMaxRetryDelay);
+  }
   if (claim->lease || !locks.has_exclusive_flock(file)) co_return Status{};
   CO_RETURN_IF_ERROR(co_await check_writable_format(client_));
   const bool may_exist = claim->draft_id != 0;
@@ -44,6 +55,7 @@ Task<Status> LockClaims::acquire_claim(LockTable& locks, LockedFileId file) {
   const Status status = to_status(co_await client_.apply_mutation(make_claim(file, claim->draft_id)));
   if (status.is_ok()) {
     claim->lease = client_.lease_draft(file.dataset_path, claim->draft_id);
+    claim->begin_time = clock.get_time();
   } else if (!may_exist && !is_transient(status.get_error().code)) {
     claim->draft_id = 0;
   }

@@ -12,7 +12,6 @@ constexpr Duration kPollInterval = 2ms;
 constexpr Duration kReadAheadTimeout = 100ms;
 // Between the attempts to get the lock of another mount.
 constexpr Duration kMinClaimRetryDelay = 5ms;
-constexpr Duration kMaxClaimRetryDelay = 250ms;
 // An inspection blocks while the process is in execve().
 constexpr Duration kCallInspectionTimeout = 10s;
 
@@ -104,14 +103,14 @@ void FileSystem::change_lock(Request request, const fuse_file_info& info, const 
 void FileSystem::claim_lock(Request request, LockedFileId file, FileLock lock, bool may_block, bool is_leased) {
   Worker& worker = get_claiming_worker(file);
   worker.post_task([=, this, &worker, &clock = worker.get_clock()]() -> Task<void> {
-    Status status = co_await worker.get_lock_claims().acquire_claim(locks_, file);
+    Status status = co_await worker.get_lock_claims().acquire_claim(locks_, file, lock.handle_id);
     const Deadline deadline = may_block ? kNoDeadline : clock.get_deadline(kReleaseTimeout);
     const auto is_interrupted = [&] { return is_stopping_ || fuse_req_interrupted(request.get_handle()) != 0; };
     for (Duration delay = kMinClaimRetryDelay;
          status.has_error(ErrorCode::kConflict) && clock.get_time() < deadline && !is_interrupted();
-         delay = std::min(2 * delay, kMaxClaimRetryDelay)) {
+         delay = std::min(2 * delay, LockClaims::kMaxRetryDelay)) {
       co_await clock.sleep_for(delay);
-      status = co_await worker.get_lock_claims().acquire_claim(locks_, file);
+      status = co_await worker.get_lock_claims().acquire_claim(locks_, file, lock.handle_id);
     }
     const bool is_conflict = status.has_error(ErrorCode::kConflict);
     // HDF5 opens no file for writing without the lock. The lease excludes the other writers.

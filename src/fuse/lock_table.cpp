@@ -48,11 +48,12 @@ bool LockTable::has_locks(const LockedFileId& file) {
   return owners_.contains(file);
 }
 
-bool LockTable::has_exclusive_flock(const LockedFileId& file) {
+bool LockTable::has_exclusive_flock(const LockedFileId& file, std::optional<std::uint64_t> handle_id) {
   const std::lock_guard guard(mutex_);
   const auto found = owners_.find(file);
-  return found != owners_.end() && std::ranges::any_of(found->second, [](const Owner& owner) {
-           return owner.last_lock.is_flock && owner.last_lock.is_exclusive;
+  return found != owners_.end() && std::ranges::any_of(found->second, [&](const Owner& owner) {
+           const FileLock& lock = owner.last_lock;
+           return lock.is_flock && lock.is_exclusive && (!handle_id || lock.handle_id == *handle_id);
          });
 }
 

@@ -46,7 +46,8 @@ class LockTable {
   ~LockTable();
 
   bool has_locks(const LockedFileId& file);
-  bool has_exclusive_flock(const LockedFileId& file);
+  // With `handle_id`, one that was taken through that handle.
+  bool has_exclusive_flock(const LockedFileId& file, std::optional<std::uint64_t> handle_id = std::nullopt);
   bool has_record_lock(const LockedFileId& file, std::uint64_t owner_id);
   // As in Linux, the first range of the oldest owner. Prefers a lock whose handle has not been flushed.
   std::optional<FileLock> find_conflict(const LockedFileId& file, const FileLock& lock);

@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -126,3 +127,24 @@ def test_flock_does_not_create_a_removed_dataset(cluster, mounts):
         with expect_error(errno.ENOLCK):
             fcntl.flock(file, fcntl.LOCK_EX)
         cluster.run_command("stat", dataset, expected_status=3)
+
+
+def test_local_handovers_do_not_starve_another_host(cluster, mounts):
+    path, has_begun, is_done = create_lock_file(cluster), threading.Event(), threading.Event()
+
+    def lock_repeatedly():
+        with open(mounts[0].get_path(path), "rb") as file:
+            while not is_done.is_set():
+                fcntl.flock(file, fcntl.LOCK_EX)
+                has_begun.set()
+                is_done.wait(0.2)
+                fcntl.flock(file, fcntl.LOCK_UN)
+
+    with ThreadPoolExecutor(3) as pool:
+        lockers = [pool.submit(lock_repeatedly) for _ in range(3)]
+        try:
+            assert has_begun.wait(TIMEOUT_S)
+            subprocess.run(["flock", mounts[1].get_path(path), "true"], check=True, timeout=TIMEOUT_S)
+        finally:
+            is_done.set()
+    assert [locker.exception() for locker in lockers] == [None] * 3

@@ -54,6 +54,12 @@ def test_nfs_listing_omits_unchanged_files():
         cluster.run_command("stage", "/mx1/p1/staged")
         for dataset in ("/mx1/p1/scan", "/mx1/p1/staged"):
             cluster.run_command("put", "-r", source, dataset)
+            first_entries = read_entries(mount.get_path(dataset), 0)
+            offset = first_entries[-1][1]
+            while entries := read_entries(mount.get_path(dataset), offset):
+                offset = entries[-1][1]
+            repeated_name = read_entries(mount.get_path(dataset), first_entries[2][1])[0][0]
+            require_promise(repeated_name == NAMES[1], "a return to the first page", repeated_name)
             names = list_during_deletions(cluster, mount, dataset)
             require_promise(names == [".", "..", *NAMES], "each name once", f"{len(names) - 2} of {len(NAMES)}")
         try:
