@@ -12,6 +12,8 @@
 
 The lag is the least age at arrival of the connection's earlier requests. Keeping it for each key and host was rejected: requests that a proxy releases together would vouch for each other, and a load balancer sends the repetition to another gateway. The tolerance is 2 s: one for the resolution of the time, and one for the clocks. An entry's time counts as at most the present, so a prompt request is never refused after a server's clock has stepped back.
 
-**Cost.** No request, lookup or stored byte. A single PUT of a staged file is repeated if another writer replaces the file more than 2 s into the upload. Behind a proxy that shares its connections between clients, one whose clock lags by over 2 s cannot delete or replace a file that is younger than the lag.
+**Slow bodies.** At first the time of the signature stood for the whole upload, on the guess that a repetition would succeed. An independent test showed that a PUT of over 2 s then never succeeds while another client keeps replacing the file. The intervals between the body's pieces now move that time forward. Counting longer pauses than 2 s too was rejected: a body that a partition holds back looks the same.
+
+**Cost.** No request, lookup or stored byte. A single PUT of a staged file that pauses, is throttled or sends less than a cell in 2 s fails if another writer replaces the file meanwhile. Behind a proxy that shares its connections between clients, one whose clock lags by over 2 s cannot delete or replace a file that is younger than the lag.
 
 **Remaining.** The check misses a request whose client's clock is ahead by more than the delay, one with a presigned URL that is delayed before the gateway, a change within the tolerance, and a late request that follows only late ones on its connection. Nothing in these requests tells them from prompt ones. A late PUT can bind a name that was deleted since: a staged name leaves no record of its deletion, and the time of its directory changes with every other file.

@@ -70,11 +70,14 @@ Task<Result<http::Fields>> Call::receive_payload(std::uint64_t max_bytes, Payloa
                       BodyDecoder::create(get_fields(), authorization, signer, verifies_checksum_fields));
   // An I/O loop may still use it after this task was cancelled.
   const auto decoder = std::make_shared<BodyDecoder>(std::move(created));
+  TimePoint piece_time = gateway.clock.get_time();
   for (std::uint64_t size = 0; std::max(size, decoder->get_declared_size().value_or(0)) <= max_bytes;) {
     const std::optional<std::uint64_t> body_size = decoder->get_unframed_size();
     const std::size_t piece_size = body_size ? choose_piece_size(get_client().get_settings(), *body_size, size) : 0;
     Result<Buffer> input = co_await exchange.read_body_piece(piece_size);
     if (!input.is_ok()) co_return translate_read_error(input.get_error());
+    const TimePoint now = gateway.clock.get_time();
+    send_unix_ns = advance_send_time(send_unix_ns, now - std::exchange(piece_time, now));
     if (input->empty()) co_return decoder->finish_body();
     const IoWork work = decoder->reads_payload() ? describe_io_work(*input) : IoWork{};
     const auto decode = [decoder, bytes = *std::move(input)]() -> Result<Buffer> {

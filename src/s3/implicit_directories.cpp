@@ -4,11 +4,28 @@
 
 #include "base/path.h"
 #include "s3/errors.h"
-#include "s3/upload_drafts.h"
 #include "topology/datasets.h"
 
 namespace paldera::s3 {
 namespace {
+
+constexpr Duration kCallTimeout = 45s;
+
+// Of any key and kind. `server_client` has the key of the servers.
+Task<Result<bool>> has_drafts(Client& server_client, std::string dataset_path) {
+  pb::ListDrafts::Request request;
+  request.set_shard_id(to_integer(get_dataset_shard(server_client.get_settings(), dataset_path)));
+  request.set_path(dataset_path + "/");
+  request.set_is_path_prefix(true);
+  request.set_last_draft_id(UINT64_MAX);
+  for (request.set_first_draft_id(1); request.first_draft_id() != 0;) {
+    CO_ASSIGN_OR_RETURN(const auto page, co_await server_client.get_router().call_leader<pb::ListDrafts>(
+                                             request, server_client.get_runtime().clock.get_deadline(kCallTimeout)));
+    if (!page.drafts().empty()) co_return true;
+    request.set_first_draft_id(page.next_draft_id());
+  }
+  co_return false;
+}
 
 // Saves a commit and an audit record for most deletions. Clients delete in the order of the keys, so the search starts
 // after `deleted_name`, where the shard has no erased keys to skip.
@@ -78,11 +95,9 @@ Task<Status> remove_unused_dataset(Call& call) {
   if (dataset.state() != pb::DATASET_STATE_OPEN || dataset.last_sequence() > dataset.removal_sequence()) {
     co_return Status{};
   }
-  // Such an upload would create the dataset again, but the removal would have ended its followers.
-  bool has_other_upload = false;
-  CO_RETURN_IF_ERROR(
-      co_await visit_uploads(call, dataset_path + "/", [&](const UploadSummary&) { has_other_upload = true; }));
-  if (has_other_upload) co_return Status{};
+  // Another writer would create the dataset again, but the removal would have ended its followers.
+  CO_ASSIGN_OR_RETURN(const bool has_writer, co_await has_drafts(*session->client, dataset_path));
+  if (has_writer) co_return Status{};
   CO_RETURN_IF_ERROR(co_await remove_implicit_directory(*session->client, dataset_path, ""));
   co_return co_await remove_implicit_directories(call.get_client(), {dataset_path});
 }

@@ -12,7 +12,7 @@ bool is_implicit_directory(const pb::Entry& directory);
 Task<Status> remove_implicit_directories(Client& client, std::vector<std::string> deleted_paths);
 
 // The first stored row of an upload creates its dataset. Removes the dataset of the call's path, whatever the key's
-// delete grants, if it is implicit and has no event and no other upload of the key.
+// delete grants, if it is implicit and has neither an event nor a draft.
 Task<Status> remove_unused_dataset(Call& call);
 
 }  // namespace paldera::s3

@@ -24,6 +24,10 @@ std::int64_t estimate_send_time(const Authorization& authorization, std::int64_t
   return arrival_unix_ns - std::max(age - clock_lag, Duration{}).count();
 }
 
+std::int64_t advance_send_time(std::int64_t send_unix_ns, Duration interval) {
+  return interval <= kTimeTolerance ? send_unix_ns + interval.count() : send_unix_ns;
+}
+
 Status check_entry_precedes_request(const pb::Entry& entry, std::int64_t send_unix_ns, std::int64_t now_unix_ns) {
   // After a step of a server's clock, the times of an entry can be in the future.
   const std::int64_t change_unix_ns =

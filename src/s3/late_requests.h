@@ -13,6 +13,10 @@ namespace paldera::s3 {
 std::int64_t estimate_send_time(const Authorization& authorization, std::int64_t arrival_unix_ns,
                                 http::PeerState& peer_state);
 
+// Moves `send_unix_ns` past the `interval` between two pieces of a body, because a client that is sending has not
+// abandoned its request. A longer pause than 2 s can be a delay on the way, and does not count.
+std::int64_t advance_send_time(std::int64_t send_unix_ns, Duration interval);
+
 // kRequestOutdated if `entry` was written, renamed or given attributes more than 2 s after `send_unix_ns`.
 Status check_entry_precedes_request(const pb::Entry& entry, std::int64_t send_unix_ns, std::int64_t now_unix_ns);
 

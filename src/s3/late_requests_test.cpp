@@ -49,6 +49,11 @@ TEST(LateRequests, AcceptsPromptRequestForAnEntryWithAFutureTime) {
   EXPECT_FALSE(is_refused(make_authorization(0s), 24h, 1s, peer_state));
 }
 
+TEST(LateRequests, SendTimeFollowsASteadyBodyButNotAPause) {
+  EXPECT_EQ(advance_send_time(get_unix_ns(0s), 2s), get_unix_ns(2s));
+  EXPECT_EQ(advance_send_time(get_unix_ns(0s), 3s), get_unix_ns(0s));
+}
+
 TEST(LateRequests, IgnoresTheAgeOfAPresignedUrl) {
   Authorization authorization = make_authorization(-3600s);
   authorization.expiry_time = kStartTime + 1h;

@@ -48,6 +48,9 @@ Task<Status> check_prefix_is_no_file(Call& call, const ListingQuery& query) {
   LinkTrail trail;
   const Result<pb::Entry> entry = co_await resolver.resolve_path(path, trail);
   if (!entry.is_ok() || entry->type() != pb::ENTRY_TYPE_FILE) co_return Status{};
+  if (trail.has_unreplicated_entry && call.get_site_role() == pb::SITE_ROLE_REPLICA) {
+    co_return make_error(ErrorCode::kNotReplicated, "{} is a file that is not yet replicated", path);
+  }
   co_return make_error(ErrorCode::kNotDirectory, "{} is a file, not a directory; it may be unreadable", path);
 }
 

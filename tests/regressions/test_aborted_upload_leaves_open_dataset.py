@@ -11,6 +11,12 @@ from s3_scenarios import create_s3_client, get_endpoint, get_http_status, send_r
 from verdict import IS_CONTROL, known_issue, require_promise
 
 
+def create_writer_client(cluster, prefix):
+    key = cluster.run_json_command("key", "create", "--write", prefix)
+    wait_until(lambda: send_request(get_endpoint(cluster), key, "GET", "/")[0] == 200, "the gateway accepts the key")
+    return create_s3_client(cluster, key=key)
+
+
 def start_upload(client, key):
     upload = {"Bucket": "mx1", "Key": key}
     upload["UploadId"] = client.create_multipart_upload(**upload)["UploadId"]
@@ -26,11 +32,7 @@ def list_paths(cluster, directory):
 def test_aborted_upload_leaves_open_dataset():
     with open_cluster("--sites=1") as (cluster, _):
         cluster.put_bytes("/mx1/p1/scan/frame", b"frame")
-        key = cluster.run_json_command("key", "create", "--write", "/mx1/p1")
-        wait_until(
-            lambda: send_request(get_endpoint(cluster), key, "GET", "/")[0] == 200, "the gateway accepts the key"
-        )
-        client = create_s3_client(cluster, key=key)
+        client = create_writer_client(cluster, "/mx1/p1")
         # The second upload creates the removed dataset again.
         for _ in range(2):
             client.abort_multipart_upload(**start_upload(client, "p1/typo/result"))
@@ -46,7 +48,8 @@ def test_abort_keeps_dataset_that_is_in_use():
         cluster.run_command("rm", "/mx1/p2/emptied/frame")
         client = create_s3_client(cluster)
         start_upload(client, "p2/uploading/other")
-        names = ["emptied", "explicit", "uploading"]
+        start_upload(create_writer_client(cluster, "/mx1/p2"), "p2/shared/other")
+        names = ["emptied", "explicit", "shared", "uploading"]
         for name in names:
             client.abort_multipart_upload(**start_upload(client, f"p2/{name}/result"))
         assert list_paths(cluster, "/mx1/p2") == [f"/mx1/p2/{name}" for name in names]

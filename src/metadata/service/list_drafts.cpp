@@ -38,8 +38,12 @@ Task<Result<pb::ListDrafts::Response>> serve_list_drafts(ShardSession& session, 
       return false;
     }
     const auto record = parse_record<pb::DraftRecord>(value);
-    if (record.kind() == pb::DRAFT_KIND_MULTIPART && record.key_id() == key_id && is_selected(request, record) &&
-        call.principal->has_permission(pb::PERMISSION_WRITE, record.path())) {
+    const bool is_own_upload = record.kind() == pb::DRAFT_KIND_MULTIPART && record.key_id() == key_id &&
+                               is_selected(request, record) &&
+                               call.principal->has_permission(pb::PERMISSION_WRITE, record.path());
+    // A server asks whether anybody writes below the prefix.
+    if (is_own_upload ||
+        (call.principal->is_server() && request.is_path_prefix() && record.path().starts_with(request.path()))) {
       pb::ListDrafts::Draft& draft = *response.add_drafts();
       draft.set_draft_id(draft_id);
       draft.set_path(record.path());
