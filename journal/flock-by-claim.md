@@ -21,6 +21,7 @@ The shard changed in one place: it accepts the claim of such a name also in a st
 
 - The mount first grants the lock among its own processes, and then claims. The claim follows the state of the local table instead of its events, so a lock that passes between local processes needs no commit, and a late release cannot end a later holder's claim.
 - Such local handovers starved another host for as long as they lasted, as an independent test by a model found. The first handover after 5 s now ends the claim for two retry delays, which costs a busy local pool 10%.
+- Every exclusive holder checks the claim at its unlock, also the writer of a new file, which needs none. At first a claim that had passed to such a writer was never ended; the same test found that.
 - Where the claim is refused, the lock fails with `ENOLCK`. The exception is a descriptor with the write lease: HDF5 would not open a file for writing, and the lease already excludes other writers.
 - The kernel does not wait for the RELEASE that ends a lock, so a non-blocking request repeats its claim for 1 s.
 

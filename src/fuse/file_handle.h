@@ -33,7 +33,7 @@ struct FileHandle {
   ReadStream stream;
   PendingReads pending_reads;
   bool reads_directly = false;
-  std::atomic<bool> has_requested_claim = false;  // For an exclusive flock(). See LockClaims.
+  std::atomic<bool> may_hold_claim = false;  // Set by an exclusive flock(). See LockClaims.
   // For a staged file: the worker that has its StagedReaders, and their key.
   Worker* staged_worker = nullptr;
   std::uint64_t staged_readers_key = 0;

@@ -73,10 +73,12 @@ void FileSystem::change_lock(Request request, const fuse_file_info& info, const 
   const bool is_writer = file_handle.get_file() != nullptr;
   // No other mount sees a new ordinary file while it has a writer.
   const bool needs_claim = is_flock && lock.is_exclusive && (!is_writer || file_handle.staged_worker != nullptr);
-  if (needs_claim) file_handle.has_requested_claim = true;
-  const auto complete_request = [=, this, ends_claim = is_flock && file_handle.has_requested_claim](int error_number) {
+  // Any exclusive holder can take over the claim of the previous one.
+  if (is_flock && lock.is_exclusive) file_handle.may_hold_claim = true;
+  const bool ends_claim = is_flock && !lock.is_exclusive && file_handle.may_hold_claim;
+  const auto complete_request = [=, this](int error_number) {
     if (needs_claim && error_number == 0) return claim_lock(request, file, lock, may_block, is_writer);
-    if (needs_claim || !ends_claim) return request.reply_error_number(error_number);
+    if (!ends_claim) return request.reply_error_number(error_number);
     release_lock_claim(file, [=] { request.reply_error_number(error_number); });
   };
   if (range.l_type == F_UNLCK) {
@@ -171,7 +173,7 @@ void FileSystem::end_locks_at_close(pid_t thread_id, const fuse_file_info& info)
 void FileSystem::end_locks_at_release(const fuse_file_info& info) {
   const FileHandle& handle = get_file_handle(info);
   locks_.release_handle(handle.get_locked_file_id(), info.fh);
-  if (handle.has_requested_claim) release_lock_claim(handle.get_locked_file_id(), [] {});
+  if (handle.may_hold_claim) release_lock_claim(handle.get_locked_file_id(), [] {});
 }
 
 // Repeated, because the kernel sends further reads as earlier ones end.

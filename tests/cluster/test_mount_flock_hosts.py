@@ -9,7 +9,7 @@ import signal
 import subprocess
 import threading
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -148,3 +148,15 @@ def test_local_handovers_do_not_starve_another_host(cluster, mounts):
         finally:
             is_done.set()
     assert [locker.exception() for locker in lockers] == [None] * 3
+
+
+def test_claim_that_passes_to_the_writer_of_a_new_file_ends(mounts):
+    path = mounts[0].create_dataset() / "log"
+    with open(path, "wb") as writer, open(path, "rb") as reader, ThreadPoolExecutor(1) as pool:
+        fcntl.flock(reader, fcntl.LOCK_EX)
+        request = pool.submit(fcntl.flock, writer, fcntl.LOCK_EX)
+        wait([request], timeout=0.3)  # A request that arrives after the unlock takes over no claim, and passes too.
+        fcntl.flock(reader, fcntl.LOCK_UN)
+        request.result(TIMEOUT_S)
+    other_path = mounts[1].get_path(mounts[0].get_store_path(path))
+    subprocess.run(["flock", other_path, "true"], check=True, timeout=TIMEOUT_S)
