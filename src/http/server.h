@@ -10,6 +10,10 @@ namespace paldera::http {
 // What a handler keeps from one request of a connection to the next.
 struct PeerState {
   std::optional<Duration> min_request_age;  // At arrival, by the times that the peer has put into its requests.
+  // The age and arrival of the first of the latest requests of about equal age.
+  Duration steady_age{};
+  std::int64_t steady_since_unix_ns = 0;
+  bool is_age_clock_lag = false;  // The age has once stayed the same for some seconds.
 };
 
 // One request and its response. The connection is closed if the handler leaves the response incomplete.

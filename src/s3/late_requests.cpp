@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kSignatureTimeResolution = 1s;
 constexpr Duration kTimeTolerance = kSignatureTimeResolution + 1s;
+constexpr Duration kSteadyAgeTolerance = kSignatureTimeResolution + 500ms;
 
 }  // namespace
 
@@ -17,9 +18,15 @@ std::int64_t estimate_send_time(const Authorization& authorization, std::int64_t
   const std::optional<UnixSeconds> signature_time = parse_time(authorization.timestamp, kSignatureTimeFormat);
   if (authorization.expiry_time || !signature_time) return arrival_unix_ns;
   const Duration age = Duration(arrival_unix_ns) - signature_time->time_since_epoch();
+  if (!peer_state.min_request_age || std::chrono::abs(age - peer_state.steady_age) > kSteadyAgeTolerance) {
+    peer_state.steady_age = age;
+    peer_state.steady_since_unix_ns = arrival_unix_ns;
+  } else if (Duration(arrival_unix_ns - peer_state.steady_since_unix_ns) >= kClockLagProofDuration) {
+    peer_state.is_age_clock_lag = true;
+  }
+  const Duration known_age = peer_state.is_age_clock_lag ? peer_state.min_request_age.value_or(age) : Duration{};
   // Never negative: behind a proxy, one client with a fast clock would make the requests of all others look late.
-  const Duration clock_lag =
-      std::max(peer_state.min_request_age.value_or(Duration{}) - kSignatureTimeResolution, Duration{});
+  const Duration clock_lag = std::max(known_age - kSignatureTimeResolution, Duration{});
   peer_state.min_request_age = std::min(age, peer_state.min_request_age.value_or(age));
   return arrival_unix_ns - std::max(age - clock_lag, Duration{}).count();
 }

@@ -8,6 +8,9 @@
 // request must not destroy what was written after it was signed. A client that still waits signs it again.
 namespace paldera::s3 {
 
+// A clock that lags gives requests the same age for this long. Requests that a proxy has held back arrive in a burst.
+inline constexpr Duration kClockLagProofDuration = 3s;
+
 // By the gateway's clock. The earlier requests of the connection, which `peer_state` records, show how far the client's
 // clock lags. The time of a presigned URL says nothing about its use, so such a request counts as sent at its arrival.
 std::int64_t estimate_send_time(const Authorization& authorization, std::int64_t arrival_unix_ns,

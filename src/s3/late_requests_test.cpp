@@ -34,8 +34,17 @@ TEST(LateRequests, RefusesOnlyAnEntryThatChangedAfterTheSignature) {
 TEST(LateRequests, AcceptsTheRepetitionOfAClientWhoseClockLags) {
   http::PeerState peer_state;
   EXPECT_TRUE(is_refused(make_authorization(-600s), 0s, 100ms, peer_state));
-  EXPECT_FALSE(is_refused(make_authorization(-599s), 0s, 1100ms, peer_state));
-  EXPECT_TRUE(is_refused(make_authorization(-598s), 30s, 60s, peer_state));
+  EXPECT_FALSE(is_refused(make_authorization(-597s), 0s, 3200ms, peer_state));
+  EXPECT_TRUE(is_refused(make_authorization(-596s), 30s, 60s, peer_state));
+}
+
+TEST(LateRequests, RequestsThatWereHeldBackDoNotVouchForEachOther) {
+  for (const Duration arrival_interval : {Duration(1ms), kClockLagProofDuration}) {
+    http::PeerState peer_state;
+    for (int index = 0; index < 5; ++index) {
+      EXPECT_TRUE(is_refused(make_authorization(index * 1s), 30s, 60s + index * arrival_interval, peer_state));
+    }
+  }
 }
 
 TEST(LateRequests, FastClockDoesNotMakeOtherRequestsOfTheConnectionLate) {

@@ -89,6 +89,7 @@ Task<Status> RequestHandler::run_request(http::Exchange& exchange) {
   add_cors_fields(exchange, cors_origins_);
   if (request.method == "OPTIONS") co_return co_await answer_preflight(exchange, cors_origins_);
   CO_ASSIGN_OR_RETURN(const http::Target target, parse_request_target(request.target));
+  const TimePoint arrival_time = context_.clock.get_time();
   const std::int64_t arrival_unix_ns = to_unix_nanoseconds(context_.clock.get_wall_time());
   const UnixSeconds now = to_unix_seconds(arrival_unix_ns);
   CO_ASSIGN_OR_RETURN(const Authorization authorization, parse_authorization(request, target, now));
@@ -113,6 +114,10 @@ Task<Status> RequestHandler::run_request(http::Exchange& exchange) {
   call.is_from_command_line = is_command_line_read(request, target.parameters);
   if (call.is_from_command_line) CO_RETURN_IF_ERROR(co_await sessions_.connect_command_line_client(*call.session));
   const Status status = co_await dispatch_call(call);
+  // The client's repetition must come late enough to show whether its clock lags.
+  if (status.has_error(kRequestOutdated) && !exchange.get_peer_state().is_age_clock_lag) {
+    co_await context_.clock.sleep_until(arrival_time + kClockLagProofDuration);
+  }
   // After a failed write, the response must stay incomplete.
   if (!status.is_ok() && call.has_started_document && exchange.is_response_open()) {
     XmlWriter document("Error");
