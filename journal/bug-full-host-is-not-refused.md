@@ -8,10 +8,14 @@
 
 **Fix:** `compute_site_usage` counts a host with only as many servers as a write may give it chunks. Admission, compaction and North's copies of purged files share it.
 
-**The rebuild** still filled the dead server's host, because repair preferred the best spread to free space. Repairs and moves now avoid a server of a host that every write needs, once it is 80% full and ten points fuller than the site. The remaining chunks go to other hosts, and move back when the host has room.
+**Open:** the rebuild still fills the dead server's host, because repair prefers the best spread to free space. The site refuses explicitly, but ingest stops.
 
-Sizing the reserve by host was rejected by calculation: with two servers on a host it is half of the capacity, so the site would always refuse at the level at which it did only after a failure.
+| Option | Result |
+|---|---|
+| Repairs and moves avoid a server of a host that every write needs, from 80% on | Built and undone. Writes continued at 58% of the capacity. But in an independent test, 11 of 80 segments lost the protection against a host and two disks, where the rebuild would have ended at 88% without throttling any write |
+| The same from 90% on, where throttling starts | Built and undone. In the simulator, the second of two writes of 1 MiB was refused. It gains at most 5% of one server, and still gives up protection |
+| Size the reserve by host | Rejected by calculation. With two servers on a host it is half of the capacity, so the site would always refuse at the level at which it now does only after a failure |
 
-**Cost:** those segments have two chunks on one host, which `domains` in the status shows. They are still better protected than without the rebuild. The room that remains is 15% of one server, and every segment puts a chunk there, so the dead server must still be replaced.
+Every new segment puts a chunk on that host, so any fix trades the protection of saved data for ingest. A spare host avoids both.
 
-**Tests:** `SiteUsage.LevelIsHighWhenAHostThatEverySegmentNeedsIsFull`, `FailureDomainTest.RebuildLeavesRoomForWritesOnARequiredHost`.
+**Tests:** `SiteUsage.LevelIsHighWhenAHostThatEverySegmentNeedsIsFull`, and the expected failure `FailureDomainTest.RebuildFillsARequiredHost`.

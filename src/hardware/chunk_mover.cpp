@@ -6,7 +6,6 @@
 #include "repair/segment_queries.h"
 #include "repair/source_reader.h"
 #include "rpc/conversions.h"
-#include "topology/required_hosts.h"
 #include "topology/server_loads.h"
 
 namespace paldera {
@@ -38,7 +37,6 @@ Task<void> ChunkMover::poll_manager() {
     const pb::ClusterMap& map = view_.get_map();
     planner_.update_hardware(map, manager_.get_device_statistics(),
                              !map.is_rebalancing_paused() && !is_flash_under_pressure(), clock_.get_time());
-    planner_.set_reserved_servers(list_servers_reserved_for_writes(view_));
     const bool has_new_map = std::exchange(map_version_, map.version()) != map.version();
     for (auto& [server_id, source] : sources_) {
       if (!planner_.has_evacuation_work(server_id)) source.blocked_count = 0;

@@ -129,17 +129,13 @@ std::variant<DeviceId, NoMove> MovePlanner::choose_destination(const pb::Segment
     occupied_servers.insert({ServerId{chunk.server_id()}, ServerId{chunk.repair_server_id()}});
   }
   const Spread spread = make_spread(segment);
-  const auto get_crowding = [&](ServerId server_id) {
-    const bool is_reserved = server_id != source_id && reserved_servers_.contains(server_id);
-    return is_reserved ? INT_MAX : spread.get_crowding(server_id, source_id);
-  };
   std::variant<DeviceId, NoMove> choice = NoMove::kBlocked;
   double lowest_fill = bounds.max_fill;
   for (const auto& [device_id, disk] : disks_) {
     const double fill = compute_max_fill(device_id, estimate_stored_bytes(segment.length()));
     const DeviceLoad& load = loads_[device_id];
     if (fill > bounds.max_fill || occupied_servers.contains(disk.server_id) || now_ < load.penalty_end) continue;
-    const int crowding = get_crowding(disk.server_id);
+    const int crowding = spread.get_crowding(disk.server_id, source_id);
     if (crowding < bounds.max_crowding) {
       bounds.max_crowding = crowding;
       choice = NoMove::kBlocked;

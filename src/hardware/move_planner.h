@@ -37,8 +37,6 @@ class MovePlanner {
  public:
   void update_hardware(const pb::ClusterMap& map, const std::map<DeviceId, DeviceStatistics>& statistics,
                        bool may_rebalance, TimePoint now);
-  // See list_servers_reserved_for_writes().
-  void set_reserved_servers(std::set<ServerId> server_ids) { reserved_servers_ = std::move(server_ids); }
 
   // The servers whose segments are worth examining.
   const std::set<ServerId>& get_source_servers() const { return source_servers_; }
@@ -105,7 +103,6 @@ class MovePlanner {
   double mean_fill_ = 0;
   FailureDomains domains_;
   std::set<ServerId> down_servers_;
-  std::set<ServerId> reserved_servers_;
   std::map<DeviceId, Disk> disks_;
   std::set<ServerId> evacuating_servers_;
   std::set<DeviceId> evacuating_devices_;

@@ -6,7 +6,6 @@
 #include "proto/repair_suspension.pb.h"
 #include "repair/source_reader.h"
 #include "rpc/conversions.h"
-#include "topology/required_hosts.h"
 
 namespace paldera {
 namespace {
@@ -131,14 +130,12 @@ void RepairCoordinator::update_hardware() {
 std::vector<ServerHealth> RepairCoordinator::get_server_health() const {
   const std::map<DeviceId, DeviceStatistics>& statistics = manager_.get_device_statistics();
   const std::uint64_t chunk_size_bytes = view_.get_settings().chunk_size_bytes();
-  const std::set<ServerId> reserved_ids = list_servers_reserved_for_writes(view_);
   std::vector<ServerHealth> servers;
   for (const pb::ServerInfo& info : view_.get_map().servers()) {
     const ServerId server_id{info.server_id()};
     ServerHealth& server = servers.emplace_back(
         ServerHealth{server_id, info.state(), clock_.get_time() - manager_.get_down_duration(server_id)});
     server.mode = info.mode();
-    server.is_reserved_for_writes = reserved_ids.contains(server_id);
     const pb::ServerLoad* const load = view_.find_load(server_id);
     for (const pb::DeviceInfo& device : info.devices()) {
       const auto position = statistics.find(DeviceId{device.device_id()});

@@ -126,7 +126,6 @@ class DestinationCrowding {
   }
 
   int get_crowding(const Server& destination, std::uint32_t chunk_index) const {
-    if (destination.is_reserved_for_writes) return INT_MAX;
     const Server& holder = resources_.get_device_server(segment_.chunks[chunk_index].device_index);
     return spread_.get_crowding(destination.server_id, holder.server_id);
   }

@@ -34,7 +34,6 @@ bool RepairResources::update_health(const std::vector<ServerHealth>& servers) {
     has_changed |= has_new_state || server.writable_devices.empty() != writable_devices.empty();
     has_changed |= std::exchange(server.mode, health.mode) != health.mode;
     server.state = health.state;
-    server.is_reserved_for_writes = health.is_reserved_for_writes;
     server.writable_devices = std::move(writable_devices);
   }
   has_changed |= !std::ranges::equal(was_attached, devices_, {}, {}, &Device::is_attached);

@@ -24,7 +24,6 @@ struct ServerHealth {
   TimePoint down_since;
   std::vector<DeviceHealth> devices;
   pb::ServerMode mode = pb::SERVER_MODE_ACTIVE;
-  bool is_reserved_for_writes = false;  // See list_servers_reserved_for_writes().
 };
 
 // The repairs that use one device or server. A repair is limited only by those of the same or a lower margin, so
@@ -65,7 +64,6 @@ class RepairResources {
     RepairLoad load;
     TimePoint penalty_end;  // It failed a repair recently.
     DomainLocation location;
-    bool is_reserved_for_writes = false;
   };
 
   explicit RepairResources(std::size_t priority_count) : priority_count_(priority_count) {}
