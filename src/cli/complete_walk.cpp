@@ -39,7 +39,7 @@ Task<Status> CompleteWalk::walk_tree(std::string path, StoreReader::EntryVisitor
   StoreReader& reader = session_.get_reader();
   dataset_visitor_ = std::move(dataset_visitor);
   CO_RETURN_IF_ERROR(co_await check_dataset(std::string(get_directory_dataset(reader.get_settings(), path))));
-  const auto visit_entry = [&](pb::Entry entry) -> Task<Status> {
+  const StoreReader::EntryVisitor visit_entry = [&](pb::Entry entry) -> Task<Status> {
     CO_RETURN_IF_ERROR(co_await leave_staging_datasets(entry.path()));
     if (entry.type() == pb::ENTRY_TYPE_DIRECTORY &&
         get_directory_dataset(reader.get_settings(), entry.path()) == entry.path()) {
@@ -51,8 +51,12 @@ Task<Status> CompleteWalk::walk_tree(std::string path, StoreReader::EntryVisitor
     print_incomplete_notice(entry);
     co_return co_await visitor(std::move(entry));
   };
-  CO_RETURN_IF_ERROR(
-      co_await reader.walk_tree(path, visit_entry, false, std::bind_front(&CompleteWalk::report_omission, this)));
+  const StoreReader::OmissionVisitor visit_omission = std::bind_front(&CompleteWalk::report_omission, this);
+  const auto list_checked_dataset = [&](ListRequest request) {
+    return reader.list_with_event(std::move(request), checked_sequence_);
+  };
+  CO_ASSIGN_OR_RETURN(path, normalize_path(path));
+  CO_RETURN_IF_ERROR(co_await reader.walk_directory({.path = path}, visit_entry, visit_omission, list_checked_dataset));
   co_return co_await leave_staging_datasets({});
 }
 
@@ -105,7 +109,9 @@ Task<Status> CompleteWalk::check_dataset(std::string dataset_path) {
   request.set_dataset_path(dataset_path);
   if (is_complete_ && !accepts_prefix_) request.set_wait_ns(kReplicationWait.count());
   request.set_skips_primary(is_primary_unreachable_);
+  checked_sequence_ = 0;
   CO_ASSIGN_OR_RETURN(const auto response, co_await session_.check_dataset_copy(std::move(request)));
+  checked_sequence_ = response.complete_sequence();
   is_primary_unreachable_ |= response.is_primary_unreachable();
   if (response.state() == pb::DATASET_STATE_ABORTED) {
     ++aborted_dataset_count_;

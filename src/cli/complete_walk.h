@@ -53,6 +53,7 @@ class CompleteWalk {
   DatasetVisitor dataset_visitor_;
   std::string last_omitting_dataset_;
   std::vector<StagingDataset> staging_datasets_;
+  std::uint64_t checked_sequence_ = 0;  // The complete_sequence of the dataset that was checked last.
   bool is_complete_ = true;
   bool is_primary_unreachable_ = false;
   std::uint64_t aborted_dataset_count_ = 0;

@@ -61,15 +61,28 @@ Task<Status> StoreReader::visit_directory(std::string path, EntryVisitor visitor
   co_return Status{};
 }
 
+Task<Result<pb::ListDirectory::Response>> StoreReader::list_with_event(ListRequest request,
+                                                                       std::uint64_t min_sequence) {
+  CO_ASSIGN_OR_RETURN(pb::ListDirectory::Response page, co_await list_directory(request));
+  if (page.at_sequence() >= min_sequence) co_return page;
+  // The empty listing of a dataset that was removed and made again has at_sequence 0 too.
+  pb::ReadEvents::Request history;
+  history.set_dataset_path(std::string(get_directory_dataset(get_settings(), request.path)));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await read_events(history));
+  if (response.dataset().last_sequence() < min_sequence) co_return make_replaced_history_error(history.dataset_path());
+  co_return co_await list_directory(std::move(request));
+}
+
 Task<Status> StoreReader::walk_directory(ListRequest request, const EntryVisitor& visitor,
-                                         const OmissionVisitor& omission_visitor) {
+                                         const OmissionVisitor& omission_visitor, SnapshotLister snapshot_lister) {
   Status deferred_status;
   Status visit_status;  // Tells the visitor's errors from those of a listing.
   const EntryVisitor visit_entry = [&](pb::Entry entry) -> Task<Status> {
     co_return visit_status = co_await visitor(std::move(entry));
   };
   for (bool has_more = true; has_more;) {
-    CO_ASSIGN_OR_RETURN(pb::ListDirectory::Response page, co_await list_directory(request));
+    auto listing = snapshot_lister && !request.at_sequence ? snapshot_lister(request) : list_directory(request);
+    CO_ASSIGN_OR_RETURN(pb::ListDirectory::Response page, co_await listing);
     request.select_snapshot(page);
     has_more = page.has_more();
     for (pb::Entry& entry : *page.mutable_entries()) {
@@ -82,8 +95,8 @@ Task<Status> StoreReader::walk_directory(ListRequest request, const EntryVisitor
       const bool is_dataset = get_directory_dataset(get_settings(), entry_path) == entry_path;
       ListRequest child_request{.path = entry_path, .computes_directory_safety = request.computes_directory_safety};
       if (!is_dataset) child_request.select_snapshot(page);
-      const Status status =
-          co_await walk_directory(std::move(child_request), is_staged ? visit_entry : visitor, omission_visitor);
+      const Status status = co_await walk_directory(std::move(child_request), is_staged ? visit_entry : visitor,
+                                                    omission_visitor, snapshot_lister);
       CO_RETURN_IF_ERROR(visit_status);
       // Staged directories have no snapshots.
       if (is_staged && (status.has_error(ErrorCode::kNotFound) || status.has_error(ErrorCode::kNotDirectory))) {

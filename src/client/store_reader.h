@@ -66,8 +66,12 @@ class StoreReader {
   Task<Status> walk_tree(std::string path, EntryVisitor visitor, bool computes_directory_safety = false,
                          OmissionVisitor omission_visitor = {});
   // As walk_tree(), from `request`, whose path is normalized.
-  Task<Status> walk_directory(ListRequest request, const EntryVisitor& visitor,
-                              const OmissionVisitor& omission_visitor);
+  // `snapshot_lister` replaces list_directory() for the first page of each dataset, which selects its sequence number.
+  using SnapshotLister = std::function<Task<Result<pb::ListDirectory::Response>>(ListRequest)>;
+  Task<Status> walk_directory(ListRequest request, const EntryVisitor& visitor, const OmissionVisitor& omission_visitor,
+                              SnapshotLister snapshot_lister = {});
+  // For a first page. kConflict if a rollback has removed the event `min_sequence`, which the site has had.
+  Task<Result<pb::ListDirectory::Response>> list_with_event(ListRequest request, std::uint64_t min_sequence);
   // Visits the direct entries of the directory `path` in sort key order. Each page shows the directory as it then is.
   Task<Status> visit_directory(std::string path, EntryVisitor visitor);
 

@@ -89,6 +89,7 @@ Task<Result<Response>> check_copy(Clock& clock, ClusterView& view, SiteClients& 
   } else {
     incompleteness = check_no_events_lost(*primary_dataset);  // The primary may itself have been promoted.
   }
+  if (is_replica && incompleteness.is_ok()) response.set_complete_sequence(dataset.last_sequence());
   *response.mutable_incompleteness() = to_proto(incompleteness);
   co_return response;
 }

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "client/dataset_copy.h"
 #include "client/deleted_files.h"
 #include "metadata/service/move_targets.h"
 #include "proto/handover.pb.h"
@@ -279,6 +280,23 @@ TEST_F(RejoinTest, RejoinWaitsForAPeerThatHasOnlyItsConfiguredRole) {
   world_.run_for(10s);
   const auto blocker = run_task(HandoverClient(*primary_, true, /*is_not_restored=*/true).advance_handover());
   EXPECT_THAT(require_value(blocker), testing::HasSubstr("does not know its role"));
+}
+
+TEST_F(RejoinTest, ListingOfACheckedDatasetFailsAfterARollbackOfNorth) {
+  put_file("/b/p/d/common", 1000);
+  wait_until_remote_safe("/");
+  const std::function<void()> roll_back_north = take_snapshot(cluster_.get_north());
+  put_file("/b/p/d/late", 1000);
+  wait_until_remote_safe("/");
+  pb::CheckDatasetCopy::Request request;
+  request.set_dataset_path("/b/p/d");
+  const std::uint64_t sequence = require_value(run_task(check_dataset_copy(*north_, request))).complete_sequence();
+  EXPECT_EQ(require_value(run_task(north_->list_with_event({.path = "/b/p/d"}, sequence))).entries_size(), 2);
+  cluster_.set_wan_cut(true);
+  roll_back_north();
+  wait_for_earlier_lease(*north_);
+  ASSERT_TRUE(is_ok(run_task(north_->call_site<pb::ConfirmHistory>({}))));
+  EXPECT_TRUE(has_error(run_task(north_->list_with_event({.path = "/b/p/d"}, sequence)), ErrorCode::kConflict));
 }
 
 TEST_F(RejoinTest, FencedSiteKeepsStagedAndSetAsideFilesUntilItIsTheReplica) {
