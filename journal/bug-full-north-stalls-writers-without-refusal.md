@@ -6,7 +6,9 @@
 
 **Cause.** `AdmissionController::record_replication_reads` counted North's reads as progress of the backlog, also those of copies that then failed because North was full. `TierGovernor` refuses only 5 s after the last progress.
 
-**Fix.** North marks each dataset that it holds back for lack of space. The primary's manager already reads that list every 2 s, and ignores the reads while it has such a dataset. Acknowledged bytes still count.
+**Fix.** The primary's manager ignores the reads while North refuses new files, or holds back a dataset for lack of space. It already polls both every 2 s. Acknowledged bytes still count.
+
+**First attempt.** The held-back datasets alone left 2 failures in 20 runs: North retried its writes for over 30 s before any dataset failed.
 
 **Rejected.** Always ignoring the reads: a file whose copy takes over 5 s frees nothing until it is acknowledged, so a working site would refuse writers.
 

@@ -20,6 +20,8 @@ The two waits would form a cycle: the wider mode waits for a deletion, which fol
 
 **Cost:** before each `chmod` of a dataset's root, North publishes the earlier events and reads the local mode. A wider one takes two WAN round trips and one reading of the backlog's events below it, and for a proposal or beamline a listing of each shard's backlog. While it waits, so do the later datasets of its parent.
 
+The wider modes of one parent are checked one after another: a backlog of 100 small datasets from `cp -a` took 7 s on an overloaded machine, against 1.7 s without the check and 15 s with its first version.
+
 **A second independent test broke the first version twice.**
 
 | Find | Fix |

@@ -286,6 +286,12 @@ groups:
         annotations:
           summary: "{{ $labels.site }} has a backlog and replicates nothing"
           runbook: docs/runbooks.md#wan-outage
+      - alert: PalderaBacklogGrowing
+        expr: max by (site) (paldera_health_condition{condition="backlog_growing"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The backlog of {{ $labels.site }} has grown in each of the last 10 minutes"
+          runbook: docs/runbooks.md#wan-outage
       - alert: PalderaReplicationHeldBack
         expr: max by (site) (paldera_health_condition{condition="replication_held_back"}) == 1
         for: 10m

@@ -13,6 +13,21 @@ void add_stall(pb::StallSummary& summary, double seconds, std::int64_t unix_ns) 
   summary.set_last_unix_ns(unix_ns);
 }
 
+std::uint32_t count_backlog_growth_minutes(const SiteHistory& history, const pb::SiteStatus& status) {
+  std::uint32_t minute_count = 0;
+  std::uint64_t later_event_count = status.backlog_event_count();
+  std::int64_t later_unix_ns = status.measured_unix_ns();
+  const auto& samples = history.get_samples();
+  for (auto sample = samples.rbegin(); sample != samples.rend(); ++sample) {
+    if (Duration(later_unix_ns - sample->end_unix_ns()) < 1min) continue;
+    if (sample->backlog_event_count() >= later_event_count) break;
+    ++minute_count;
+    later_event_count = sample->backlog_event_count();
+    later_unix_ns = sample->end_unix_ns();
+  }
+  return minute_count;
+}
+
 }  // namespace
 
 void SiteHistory::add_sample(pb::HistorySample sample) {
@@ -55,6 +70,7 @@ pb::HistorySample HistoryRecorder::make_sample(const pb::SiteStatus& status) con
   sample.set_flash_used_fraction(static_cast<float>(status.flash_used_fraction()));
   sample.set_last_rebuild_end_unix_ns(status.last_rebuild_end_unix_ns());
   sample.set_is_replication_idle(status.backlog_bytes() > 0 && status.replication_bytes_per_second() == 0);
+  sample.set_backlog_event_count(status.backlog_event_count());
   if (peer_contact_.unix_ns() != 0) *sample.mutable_peer_contact() = peer_contact_;
   pb::WriterActivity total;
   for (const auto& [name, activity] : interval_activities_) {
@@ -100,6 +116,7 @@ void HistoryRecorder::fill_status(pb::SiteStatus& status, bool includes_history,
   };
   std::ranges::for_each(history_.get_samples(), add_sample);
   add_sample(make_sample(status));
+  status.set_backlog_growth_minutes(count_backlog_growth_minutes(history_, status));
   const bool is_rebuild_recent = Duration(status.measured_unix_ns() - rebuild_end_ns) < kHistoryDuration;
   status.set_last_rebuild_end_unix_ns(is_rebuild_recent ? rebuild_end_ns : 0);
 

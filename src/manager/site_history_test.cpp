@@ -34,6 +34,24 @@ class HistoryRecorderTest : public testing::Test {
   HistoryRecorder recorder_{history_};
 };
 
+TEST_F(HistoryRecorderTest, CountsTheMinutesInWhichTheBacklogHasGrown) {
+  std::uint64_t event_count = 1000;
+  const auto record_minutes = [&](int minute_count, int events_per_sample) {
+    pb::SiteStatus status;
+    for (int index = 0; index < minute_count * (1min / kHistoryInterval); ++index) {
+      now_ += kHistoryInterval;
+      status = make_status();
+      status.set_backlog_event_count(event_count += events_per_sample);
+      recorder_.add_sample(status);
+    }
+    recorder_.fill_status(status, false, now_);
+    return status.backlog_growth_minutes();
+  };
+  EXPECT_EQ(record_minutes(5, 0), 0U);
+  EXPECT_EQ(record_minutes(12, 10), 12U);
+  EXPECT_EQ(record_minutes(1, -1), 0U);
+}
+
 TEST_F(HistoryRecorderTest, StallShowsAtOnceReachesTheNextManagerAndExpiresAfterAnHour) {
   pb::WriterActivity activity;
   activity.set_beamline_name("tomo");

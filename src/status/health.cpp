@@ -29,6 +29,7 @@ constexpr double kStagedAgeWarningSeconds = 24 * 3600;
 constexpr double kBacklogWarningSeconds = 4 * 3600;
 // The replication rate counts a file when it is complete, which takes minutes for the largest ones.
 constexpr double kReplicationIdleWarningSeconds = 600;
+constexpr std::uint32_t kBacklogGrowthWarningMinutes = 10;  // Longer than a burst.
 
 Lines describe_if(bool holds, std::string text) { return holds ? Lines{std::move(text)} : Lines{}; }
 
@@ -343,6 +344,12 @@ constexpr HealthCondition kConditions[] = {
        return describe_if(
            status.replication_idle_seconds() >= kReplicationIdleWarningSeconds,
            "None of the backlog was replicated for " + format_seconds(status.replication_idle_seconds()));
+     }},
+    {"backlog_growing", Severity::kWarning,
+     [](const SiteStatus& status) {
+       return describe_if(status.backlog_growth_minutes() >= kBacklogGrowthWarningMinutes,
+                          fmt::format("The replication backlog has grown for {} minutes, to {} events",
+                                      status.backlog_growth_minutes(), status.backlog_event_count()));
      }},
     {"replication_held_back", Severity::kWarning, describe_held_back_datasets},
     {"staged_data_old", Severity::kWarning,
