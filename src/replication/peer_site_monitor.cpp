@@ -17,12 +17,11 @@ struct ProbeState {
 
 // Sets `mismatch` and fails if the answering site cannot replicate with this one.
 Task<Result<pb::PeerContact>> contact_peer(Clock& clock, const ClusterView& view, SiteClients& clients,
-                                           std::string& mismatch, bool& is_peer_full) {
+                                           std::string& mismatch) {
   CO_ASSIGN_OR_RETURN(Client* const peer_client, co_await clients.get_peer_client());
   CO_ASSIGN_OR_RETURN(const auto peer, co_await peer_client->call_site<pb::GetClusterMap>({}));
   mismatch = describe_peer_mismatch(view.get_map(), peer.map());
   if (!mismatch.empty()) co_return Error{ErrorCode::kConflict, mismatch};
-  is_peer_full = !peer.refusals().empty();
   pb::PeerContact contact;
   contact.set_unix_ns(to_unix_nanoseconds(clock.get_wall_time()));
   if (view.get_map().role() != pb::SITE_ROLE_REPLICA) co_return contact;
@@ -39,8 +38,7 @@ bool has_peer_site(const pb::ClusterMap& map) {
 
 }  // namespace
 
-Task<void> monitor_peer_site(Clock& clock, ClusterView& view, SiteClients& clients, ActiveManager& manager,
-                             bool& is_peer_full) {
+Task<void> monitor_peer_site(Clock& clock, ClusterView& view, SiteClients& clients, ActiveManager& manager) {
   const auto state = std::make_shared<ProbeState>(clock.get_time());
   manager.add_weak_status_source(state, [&clock, &view](const ProbeState& probe, pb::SiteStatus& status) {
     if (!has_peer_site(view.get_map())) return;
@@ -61,8 +59,8 @@ Task<void> monitor_peer_site(Clock& clock, ClusterView& view, SiteClients& clien
       continue;
     }
     std::string mismatch;
-    const Result<pb::PeerContact> contact = co_await run_with_deadline(
-        clock, clock.get_deadline(kProbeTimeout), contact_peer(clock, view, clients, mismatch, is_peer_full));
+    const Result<pb::PeerContact> contact = co_await run_with_deadline(clock, clock.get_deadline(kProbeTimeout),
+                                                                       contact_peer(clock, view, clients, mismatch));
     state->mismatch = std::move(mismatch);
     if (!contact.is_ok()) continue;
     *state = {clock.get_time(), true};

@@ -6,8 +6,7 @@
 namespace paldera {
 
 // Calls the peer site regularly while this server is the manager, so that the status knows whether it answers, and
-// can replicate with this site. `is_peer_full` gets whether its last answer has refused new files.
-Task<void> monitor_peer_site(Clock& clock, ClusterView& view, SiteClients& clients, ActiveManager& manager,
-                             bool& is_peer_full);
+// can replicate with this site.
+Task<void> monitor_peer_site(Clock& clock, ClusterView& view, SiteClients& clients, ActiveManager& manager);
 
 }  // namespace paldera

@@ -43,9 +43,8 @@ PeerSiteService::PeerSiteService(Runtime runtime, ServerId server_id, ClusterVie
     // It follows the role by itself.
     return fence_former_primary(runtime_.clock, view_, clients_);
   });
-  manager_service.add_manager_task([this](ActiveManager& manager) {
-    return monitor_peer_site(runtime_.clock, view_, clients_, manager, is_peer_full_);
-  });
+  manager_service.add_manager_task(
+      [this](ActiveManager& manager) { return monitor_peer_site(runtime_.clock, view_, clients_, manager); });
   manager_service.add_manager_task([this](ActiveManager& /*manager*/) {
     return run_in_role(view_, pb::SITE_ROLE_REPLICA,
                        [this] { return replicate_dataset_depths(runtime_.clock, view_, clients_, manager_service_); });
@@ -81,9 +80,8 @@ Task<void> PeerSiteService::report_held_back_datasets(ActiveManager& manager) {
       unreadable_sizes[backlog.beamline_name()] += backlog.size_bytes();
     }
     manager.record_unreadable_backlogs(std::move(unreadable_sizes));
-    // A write at a full site is retried for a long time before its dataset is held back.
     manager.record_replica_full(
-        is_peer_full_ || std::ranges::any_of(replication->held_back_datasets(), &pb::HeldBackDataset::is_replica_full));
+        std::ranges::any_of(replication->held_back_datasets(), &pb::HeldBackDataset::is_replica_full));
     alerts->clear();
     for (const pb::HeldBackDataset& dataset : replication->held_back_datasets()) {
       if (dataset.seconds() >= kMinAlertSeconds && alerts->size() < kMaxAlertCount) alerts->push_back(dataset);

@@ -32,7 +32,6 @@ class PeerSiteService {
   ShardRouter& router_;
   ManagerService& manager_service_;
   ProposalService& proposal_service_;
-  bool is_peer_full_ = false;
   SiteClients clients_;
   KeyCopier key_copier_;
   HandoverService handover_service_;
