@@ -15,6 +15,8 @@
 namespace paldera {
 namespace {
 
+constexpr std::size_t kMaxConcurrentReadCount = 16;
+
 struct ListingOptions {
   std::string path;
   bool is_recursive = false;
@@ -66,7 +68,6 @@ class DatasetStates {
   }
 
  private:
-  static constexpr std::size_t kMaxConcurrentReadCount = 16;
   static constexpr Duration kPrefetchTimeout = 10s;
 
   // A dataset that was created again keeps its tombstone until its first event.
@@ -212,30 +213,39 @@ Task<Status> run_ls(Session& session, const ListingOptions& options) {
   CO_ASSIGN_OR_RETURN(const std::optional<pb::DatasetState> state, co_await states.read_state(root));
   if (state == pb::DATASET_STATE_ABORTED) print_aborted_notice(states.get_dataset_path(root));
   if (root.type() != pb::ENTRY_TYPE_DIRECTORY) co_return co_await print_entry(session, states, std::move(root));
+  const auto is_dataset_root = [&](const pb::Entry& entry) {
+    return entry.type() == pb::ENTRY_TYPE_DIRECTORY &&
+           get_path_depth(entry.path()) == get_dataset_depth(client.get_settings(), entry.path());
+  };
   const auto check_not_staged_root = [&](pb::Entry entry) -> Task<Status> {
-    const bool is_dataset_root = entry.type() == pb::ENTRY_TYPE_DIRECTORY &&
-                                 get_path_depth(entry.path()) == get_dataset_depth(client.get_settings(), entry.path());
-    if (!is_dataset_root) co_return Status{};
     CO_ASSIGN_OR_RETURN(const std::optional<pb::DatasetState> dataset_state, co_await states.read_state(entry));
     if (dataset_state != pb::DATASET_STATE_OPEN) co_return Status{};
     co_return co_await check_not_staged_elsewhere(session, entry.path());
   };
-  CO_RETURN_IF_ERROR(co_await check_not_staged_root(root));
+  if (is_dataset_root(root)) CO_RETURN_IF_ERROR(co_await check_not_staged_root(root));
   if (options.is_recursive) {
     const auto report_omission = [&](std::string path) -> Task<Status> {
       session.report_status(make_omission_error(path));
       co_return Status{};
     };
     bool is_primary_unreachable = false;
+    std::vector<Task<Status>> checks;  // Concurrent, because each can take a WAN round trip.
+    const auto run_checks = [&]() -> Task<void> {
+      for (const Status& status : co_await wait_for_all(std::exchange(checks, {}))) {
+        is_primary_unreachable |= status.has_error(ErrorCode::kPrimaryUnreachable);
+        if (status.has_error(ErrorCode::kNotReplicated)) session.report_status(status);
+      }
+    };
     const auto visit_entry = [&](pb::Entry entry) -> Task<Status> {
       CO_RETURN_IF_ERROR(co_await print_entry(session, states, entry));
       // Without the primary, every open dataset is listed as far as this site has it.
-      const Status status = is_primary_unreachable ? Status{} : co_await check_not_staged_root(std::move(entry));
-      is_primary_unreachable |= status.has_error(ErrorCode::kPrimaryUnreachable);
-      if (status.has_error(ErrorCode::kNotReplicated)) session.report_status(status);
+      if (!is_primary_unreachable && is_dataset_root(entry)) checks.push_back(check_not_staged_root(std::move(entry)));
+      if (checks.size() == kMaxConcurrentReadCount) co_await run_checks();
       co_return Status{};
     };
-    co_return co_await client.walk_tree(options.path, visit_entry, true, report_omission);
+    const Status status = co_await client.walk_tree(options.path, visit_entry, true, report_omission);
+    co_await run_checks();
+    co_return status;
   }
   for (ListRequest request{.path = options.path, .computes_directory_safety = true};;) {
     CO_ASSIGN_OR_RETURN(const pb::ListDirectory::Response page, co_await client.list_directory(request));
