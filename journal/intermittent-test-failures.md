@@ -124,6 +124,7 @@ Unless marked as idle, each shared 32 cores with other tests and builds.
 | 279 regression tests at `f6fa160b` | Two failed, as below |
 | Full, at `36049cde`, idle, warm cache | Passed in 41.5 minutes: unit tests 76 s, cluster 874, regression 731, lint 226, ASan 409, TSan 69, mutations 108 |
 | The same, by CI | Passed in 41.4 minutes |
+| At `edcf1579`, cold cache, load average 100 to 240; stopped after 52 minutes, after the regression tests | Failed, each time for a change that had just been merged. The simulator did not compile, so no unit test ran. One of 837 cluster tests found a link to a journal file that came in a later commit. Six of 660 regression tests failed at [a new exit status of `ls -r`](bug-north-does-not-report-staging-dataset.md), which was undone |
 
 | Test | Cause |
 |---|---|

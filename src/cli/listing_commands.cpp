@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/complete_walk.h"
 #include "cli/descriptions.h"
+#include "cli/exit_status.h"
 #include "cli/formatting.h"
 #include "cli/session.h"
 #include "client/dataset_copy.h"
@@ -233,7 +234,7 @@ Task<Status> run_ls(Session& session, const ListingOptions& options) {
     const auto run_checks = [&]() -> Task<void> {
       for (const Status& status : co_await wait_for_all(std::exchange(checks, {}))) {
         is_primary_unreachable |= status.has_error(ErrorCode::kPrimaryUnreachable);
-        if (status.has_error(ErrorCode::kNotReplicated)) session.report_status(status);
+        if (status.has_error(ErrorCode::kNotReplicated)) print_notice(status.get_error().message);
       }
     };
     const auto visit_entry = [&](pb::Entry entry) -> Task<Status> {

@@ -22,7 +22,8 @@ def test_north_does_not_report_staging_dataset():
             cluster.run_command("finish", DATASET)
             cluster.run_command("wait", "--remote-safe", "/mx1/p1")
         wait_until(lambda: run_at_north("stat", DATASET).returncode == 0, "North has the dataset's directory")
-        for arguments in (["ls", "-r", "/mx1/p1"], ["wait", "--remote-safe", "--timeout", 20, f"{DATASET}/result"]):
+        wait_arguments = ["wait", "--remote-safe", "--timeout", 20, f"{DATASET}/result"]
+        for arguments, exit_status in ((["ls", "-r", "/mx1/p1"], 0), (wait_arguments, 4)):
             result = run_at_north(*arguments)
             outcome = (result.returncode, b"staging dataset" in result.stderr)
-            require_promise(outcome == ((0, False) if IS_CONTROL else (4, True)), "an error that says so", result)
+            require_promise(outcome == ((0, False) if IS_CONTROL else (exit_status, True)), "a message of it", result)

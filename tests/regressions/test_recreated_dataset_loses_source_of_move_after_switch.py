@@ -24,9 +24,8 @@ SOURCE_PATH, TARGET_PATH = f"{SOURCE_DATASET}/frame", f"{TARGET_DATASET}/frame"
 CONTENT = b"moved"
 
 
-def is_source_listed(cluster):
-    # A listing of the proposal would exit with 4 for the staging dataset.
-    return SOURCE_PATH.encode() in cluster.run_command("ls", "-r", "--json", SOURCE_DATASET, site="north").stdout
+def is_source_listed(cluster, *options):
+    return SOURCE_PATH.encode() in cluster.run_command("ls", "-r", "--json", *options, "/b", site="north").stdout
 
 
 def test_recreated_dataset_loses_source_of_move_after_switch():
