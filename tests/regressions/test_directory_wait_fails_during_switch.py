@@ -1,4 +1,4 @@
-"""During a planned switch, `wait --remote-safe` of a remote-safe directory must not fail if the client's site is the replica.
+"""During a role switch, `wait --remote-safe` for a directory exits with 4 at the replica.
 
 With --control the roles are not switched.
 """
