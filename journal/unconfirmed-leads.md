@@ -16,3 +16,8 @@ Independent tests and fixers, all models, noted these. None has a reproduction t
 | A new primary has no lease if the WAN is cut at the end of the switch, so `remote_safe_sequence` is 0. That is allowed, but `HandoverTest.RolesSwitchAndSwitchBackWithoutCopyingAFileAgain` expects 1 | It failed with two intermediate builds. The simulator is deterministic, so it cannot fail by chance for one build |
 | Restoring the new primary from a copy that precedes its switch leaves two replicas, which no runbook covers | Seen once, and recovered |
 | A site that rejoins without a restart may skip the copy of its peer's revocations, because `has_peer_revocations_` is never reset | Read |
+| Format 7 gained rules after `36049cde` without a new number: `stage` beside a claim, a restore at a quota, the limit of attributes and the depth of a move. A log of that unreleased commit with such a command after its last flush would replay with another result | Read |
+| `follow` at a rejoining site exited with 0 without a file that the promoted site had in a dataset of the same name | Seen once |
+| A repeated merge may send the merged bytes again | Seen, not traced |
+| Long multipart completions may exhaust a gateway's request memory, and their repetition may time out | Read |
+| The mount that writes a file does not show another host's `utime` | Seen, not traced |
