@@ -272,14 +272,23 @@ SiteUsage SiteState::compute_usage() const {
   std::vector<TierSpace> flash_spaces;
   std::vector<TierSpace> capacity_spaces;
   std::size_t writable_server_count = 0;
+  std::uint64_t disk_count = 0;
   for (const auto& [server_id, report] : reports_) {
     if (health_.get_state(server_id) == pb::SERVER_STATE_DOWN || view_.is_server_evacuating(server_id)) continue;
     flash_spaces.push_back(get_flash_space(report.load));
     capacity_spaces.push_back(get_capacity_space(report.load));
     if (has_chunk_devices(report.load)) ++writable_server_count;
+    disk_count += std::ranges::count_if(report.device_list.devices(), [](const pb::DeviceInfo& device) {
+      return device.tier() == pb::TIER_CAPACITY && !device.is_failed();
+    });
   }
   const pb::SiteSettings& settings = view_.get_settings();
   SiteUsage usage{compute_site_usage(flash_spaces, view_), compute_site_usage(capacity_spaces, view_)};
+  if (usage.capacity.size_bytes > 0) {
+    // Rebalancing moves one chunk of each disk at a time, and both copies count until the source is deleted.
+    const auto moving_bytes = static_cast<double>(disk_count * settings.chunk_size_bytes());
+    usage.capacity.hysteresis_level = moving_bytes * get_code_efficiency(settings) / usage.capacity.size_bytes;
+  }
   usage.unreadable_backlog_bytes = unreadable_backlog_bytes_;
   const auto peer_report = usage.unreadable_backlog_bytes.extract(kDivergedBacklogName);
   bool has_diverged_dataset = false;

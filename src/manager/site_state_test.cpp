@@ -99,5 +99,57 @@ TEST(SiteState, KeepsStoredStateOfServerThatHasNotReported) {
   EXPECT_EQ(state.get_health().get_state(ServerId{4}), pb::SERVER_STATE_RECONCILING);
 }
 
+class CapacityRefusalTest : public testing::Test {
+ protected:
+  // Each server reports 2 disks with space for `chunk_count` chunks in all. Returns whether new files are then refused.
+  bool is_refusing_at(const std::array<std::uint64_t, 8>& used_counts, std::uint64_t chunk_count = 100) {
+    ++serial_;
+    for (std::uint32_t index = 0; index < used_counts.size(); ++index) {
+      pb::SendHeartbeat::Request request;
+      request.set_server_id(index + 1);
+      request.set_serial(serial_);
+      request.set_program_format_version(view_.get_format_version());
+      *request.mutable_configuration() = view_.get_map();
+      request.mutable_load()->set_capacity_total_bytes(chunk_count * view_.get_settings().chunk_size_bytes());
+      request.mutable_load()->set_capacity_used_bytes(used_counts[index] * view_.get_settings().chunk_size_bytes());
+      for (const pb::Tier tier : {pb::TIER_FLASH, pb::TIER_CAPACITY, pb::TIER_CAPACITY}) {
+        pb::DeviceInfo& device = *request.mutable_device_list()->add_devices();
+        device.set_device_id(10 * index + request.device_list().devices_size());
+        device.set_tier(tier);
+      }
+      EXPECT_TRUE(state_.record_heartbeat(request, TimePoint{}).is_ok());
+    }
+    state_.update_admission(TimePoint{});
+    return !state_.get_admission().get_refusals().empty();
+  }
+
+  ClusterView view_{make_test_cluster_map(8, 4, 3)};
+  SiteState state_{view_, ServerId{}, TimePoint{}};
+  std::uint64_t serial_ = 0;
+};
+
+TEST_F(CapacityRefusalTest, OutlastsAMoveFromTheFullestServers) {
+  EXPECT_TRUE(is_refusing_at({96, 96, 94, 94, 94, 94, 94, 92}));
+  EXPECT_TRUE(is_refusing_at({96, 94, 94, 94, 94, 94, 94, 94}));
+}
+
+TEST_F(CapacityRefusalTest, OutlastsTheSecondCopiesOfRunningMoves) {
+  EXPECT_FALSE(is_refusing_at({94, 94, 94, 94, 94, 94, 94, 94}));
+  EXPECT_TRUE(is_refusing_at({96, 96, 96, 96, 96, 96, 96, 96}));
+  EXPECT_TRUE(is_refusing_at({94, 94, 94, 94, 94, 94, 94, 94}));
+}
+
+TEST_F(CapacityRefusalTest, EndsOneChunkPerDiskBelowTheRefusalLevel) {
+  EXPECT_TRUE(is_refusing_at({951, 951, 951, 951, 951, 951, 951, 951}, 1000));
+  EXPECT_TRUE(is_refusing_at({949, 949, 949, 949, 949, 949, 948, 948}, 1000));
+  EXPECT_FALSE(is_refusing_at({947, 947, 947, 947, 947, 947, 947, 947}, 1000));
+  EXPECT_FALSE(is_refusing_at({949, 949, 949, 949, 949, 949, 949, 949}, 1000));
+}
+
+TEST_F(CapacityRefusalTest, EndsBelowTheWatermarkOnDisksOfFewChunks) {
+  EXPECT_TRUE(is_refusing_at({8, 8, 8, 8, 8, 8, 8, 8}, 8));
+  EXPECT_FALSE(is_refusing_at({7, 7, 7, 7, 7, 7, 7, 7}, 8));
+}
+
 }  // namespace
 }  // namespace paldera

@@ -50,7 +50,8 @@ void TierGovernor::record_progress(double size_bytes, TimePoint now) {
 void TierGovernor::update_usage(TierUsage usage, double in_flight_bytes, TimePoint now) {
   usage_ = usage;
   if (usage.level < policy_.idle_level) last_progress_ = now;
-  const bool is_full = usage.level >= policy_.refusal_level;
+  const double resume_level = std::max(policy_.watermark, policy_.refusal_level - usage.hysteresis_level);
+  const bool is_full = usage.level >= (is_refusing_ ? resume_level : policy_.refusal_level);
   if (!is_full || freed_bytes_while_full_ > kMinFreedFraction * usage.size_bytes) {
     full_period_start_ = now;
     freed_bytes_while_full_ = 0;

@@ -33,6 +33,8 @@ struct TierUsage {
   double level = 0;
   double size_bytes = 0;  // User data. 0: the tier does not exist or has no limit.
   double open_level = 0;  // The part of `level` that is freed only after writers have sealed it.
+  // A refusal lasts until `level` is this far below the refusal level, or below the watermark.
+  double hysteresis_level = 0;
 };
 
 struct IngestLimit {
