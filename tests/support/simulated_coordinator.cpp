@@ -13,11 +13,12 @@ Task<Result<T>> SimulatedCoordinator::run_operation(std::function<Result<T>(Simu
   const auto result = std::make_shared<std::optional<Result<T>>>();
   const bool is_available = etcd_.has_quorum && is_reachable_();
   const bool times_out = !is_available || random_.generate_fraction() < etcd_.timeout_probability;
-  const TimePoint execution_time = clock_.get_deadline(times_out ? 1000 * draw_latency() : draw_latency());
+  const TimePoint execution_time = std::max(clock_.get_time(), etcd_.pause_end_time) + etcd_.latency / 2 +
+                                   (times_out ? 1000 * draw_latency() : draw_latency());
   if (is_available && (!times_out || random_.generate_below(2) == 0)) {
     time_.schedule_event(execution_time, [&etcd = etcd_, operation, result] { result->emplace(operation(etcd)); });
   }
-  const TimePoint reply_time = execution_time + draw_latency();
+  const TimePoint reply_time = execution_time + etcd_.latency / 2 + draw_latency();
   if (times_out || reply_time > deadline) {
     co_await clock_.sleep_until(std::min(deadline, clock_.get_deadline(5s)));
     co_return Error{ErrorCode::kTimeout, "etcd did not reply"};

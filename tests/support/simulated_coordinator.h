@@ -17,6 +17,10 @@ struct SimulatedEtcd {
   bool has_quorum = true;
   // Probability that a call times out. Half of such changes still take effect, some after the deadline.
   double timeout_probability = 0;
+  // Added to every call, half of it before the call takes effect. A change takes effect even after its deadline.
+  Duration latency{};
+  // The members are paused until this time, and then execute the calls that arrived meanwhile.
+  TimePoint pause_end_time{};
 };
 
 // One host's connection to a SimulatedEtcd. `is_reachable` tells whether the host can reach a quorum now.
