@@ -61,12 +61,12 @@ Task<Result<EtcdAnswer>> EtcdAgreement::read_ranges(json ranges, Deadline deadli
   if (answer.size() != ranges.size()) {
     co_return make_error(ErrorCode::kUnavailable, "etcd answered {} of {} reads", answer.size(), ranges.size());
   }
-  CO_RETURN_IF_ERROR(co_await confirm_answer(std::move(ranges), reply, answer, deadline));
+  CO_RETURN_IF_ERROR(co_await confirm_answer(std::move(ranges), reply, answer, 1, deadline));
   co_return answer;
 }
 
 Task<Status> EtcdAgreement::confirm_answer(json ranges, const EtcdReply& reply, const EtcdAnswer& answer,
-                                           Deadline deadline) {
+                                           std::size_t initial_count, Deadline deadline) {
   if (client_.has_single_voter()) {
     if (!is_damaged(answer)) co_return Status{};
     co_return make_error(ErrorCode::kUnavailable, "a value of etcd at {} does not match its checksum", reply.address);
@@ -80,7 +80,7 @@ Task<Status> EtcdAgreement::confirm_answer(json ranges, const EtcdReply& reply, 
   std::set<std::string> addresses{reply.address};
   while (true) {
     const EtcdMemberReply other =
-        co_await client_.call_other_member(kEtcdTransactionTarget, request, addresses, deadline);
+        co_await client_.call_other_member(kEtcdTransactionTarget, request, addresses, initial_count, deadline);
     if (!other.body.is_ok() && !other.body.has_error(ErrorCode::kExpired)) {
       co_return make_error(ErrorCode::kTimeout,
                            "no other etcd member confirms the answer of {}, and {} contradict it: {}", reply.address,

@@ -28,9 +28,10 @@ class EtcdAgreement {
 
   // A linearizable read. `ranges` is an array of range requests.
   Task<Result<EtcdAnswer>> read_ranges(nlohmann::json ranges, Deadline deadline);
-  // Succeeds if `ranges` hold `answer` at the revision of `reply`. Otherwise the error is transient.
+  // Succeeds if `ranges` hold `answer` at the revision of `reply`. Otherwise the error is transient. It asks
+  // `initial_count` members at once, of which one suffices.
   Task<Status> confirm_answer(nlohmann::json ranges, const EtcdReply& reply, const EtcdAnswer& answer,
-                              Deadline deadline);
+                              std::size_t initial_count, Deadline deadline);
 
  private:
   EtcdClient& client_;

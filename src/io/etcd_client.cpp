@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <functional>
 #include <list>
 
 #include "base/log.h"
@@ -90,18 +91,28 @@ Duration EtcdClient::get_suspicion_delay() const {
                     kMaxSuspicionDelay * base);
 }
 
-// Adds one member after another to the search. The current one is first: it has open connections.
+TimePoint EtcdClient::get_reply_time(const std::string& address) const {
+  const auto found = reply_times_.find(address);
+  return found == reply_times_.end() ? TimePoint::min() : found->second;
+}
+
+// Adds one member after another to the search. It begins with two that have open connections: the current one, and the
+// other one that replied last.
 Task<void> EtcdClient::search_members() {
   Clock& clock = runtime_.clock;
   while (true) {
     while (!is_searching_) co_await search_changed_.wait();
     std::vector<std::string> addresses = order_addresses();
+    const auto latest = std::ranges::max_element(addresses, {}, std::bind_front(&EtcdClient::get_reply_time, this));
+    const bool has_second_member = reply_times_.contains(*latest);
+    std::rotate(addresses.begin(), latest, std::next(latest));
     addresses.insert(addresses.begin(), current_address_);
     const std::uint64_t search_serial = search_serial_;
     for (std::size_t index = 0; index < addresses.size() && is_searching_ && search_serial_ == search_serial; ++index) {
       if (!probed_addresses_.insert(addresses[index]).second) continue;
       const bool is_repeated = index < kMaxRepeatedProbeCount;
       tasks_.spawn_task(probe_member(addresses[index], is_repeated));
+      if (index == 0 && has_second_member) continue;
       const Deadline next_time = clock.get_deadline(get_suspicion_delay() / 2);
       co_await clock.wait_for_notification(search_changed_, next_time);
       if (!is_repeated) co_await clock.sleep_until(next_time);
@@ -139,8 +150,13 @@ Task<void> EtcdClient::probe_member(std::string address, bool is_repeated) {
 void EtcdClient::start_search() {
   if (std::exchange(is_searching_, true)) return;
   ++search_serial_;
+  reply_times_.erase(current_address_);
   search_start_time_ = runtime_.clock.get_time();
   search_changed_.notify_all();
+}
+
+Task<void> EtcdClient::wait_for_search_end() {
+  while (is_searching_) co_await may_send_.wait();
 }
 
 Task<Result<EtcdReply>> EtcdClient::call_cluster(std::string target, nlohmann::json request, Deadline deadline) {
@@ -182,9 +198,10 @@ Task<void> EtcdClient::send_attempts(std::shared_ptr<ClusterCall> call) {
   }
 }
 
-// Adds one voter after another. The one that replied last is first: it has open connections.
+// Adds one voter after another. Those that replied last are first: they have open connections.
 Task<EtcdMemberReply> EtcdClient::call_other_member(std::string target, nlohmann::json request,
-                                                    std::set<std::string> excluded_addresses, Deadline deadline) {
+                                                    std::set<std::string> excluded_addresses, std::size_t initial_count,
+                                                    Deadline deadline) {
   Clock& clock = runtime_.clock;
   const auto call = std::make_shared<ClusterCall>();
   call->target = std::move(target);
@@ -194,7 +211,7 @@ Task<EtcdMemberReply> EtcdClient::call_other_member(std::string target, nlohmann
     const Deadline next_round_time = std::min(deadline, clock.get_deadline(get_suspicion_delay()));
     std::vector<std::string> addresses = member_addresses_.empty() ? options_.addresses : member_addresses_;
     runtime_.random.shuffle_elements(addresses);
-    std::ranges::partition(addresses, [&](const std::string& address) { return address == other_address_; });
+    std::ranges::sort(addresses, std::greater{}, std::bind_front(&EtcdClient::get_reply_time, this));
     for (const std::string& address : addresses) {
       if (excluded_addresses.contains(address) || call->pending_addresses.contains(address)) continue;
       const Deadline suspicion_time = std::min(deadline, clock.get_deadline(get_suspicion_delay()));
@@ -203,6 +220,7 @@ Task<EtcdMemberReply> EtcdClient::call_other_member(std::string target, nlohmann
       }
       if (!is_waiting() || is_busy()) continue;
       start_attempt(call, address);
+      if (call->pending_addresses.size() < initial_count) continue;
       co_await clock.wait_for_notification(call->attempt_finished, suspicion_time);
     }
     while (is_waiting() && co_await clock.wait_for_notification(call->attempt_finished, next_round_time)) {
@@ -210,7 +228,6 @@ Task<EtcdMemberReply> EtcdClient::call_other_member(std::string target, nlohmann
   }
   if (!call->outcome) co_return EtcdMemberReply{Error{ErrorCode::kTimeout, last_error_}};
   if (!call->outcome->is_ok()) co_return EtcdMemberReply{call->outcome->get_error(), call->outcome_address};
-  other_address_ = call->outcome_address;
   co_return EtcdMemberReply{Result<nlohmann::json>(std::move((*call->outcome)->body)), call->outcome_address};
 }
 
@@ -235,6 +252,11 @@ Task<void> EtcdClient::run_attempt(ClusterCall& call, std::string address) {
   Result<nlohmann::json> reply =
       co_await run_with_deadline(runtime_.clock, runtime_.clock.get_deadline(kAttemptTimeout),
                                  send_request(address, call.target, call.body, was_sent));
+  if (reply.is_ok()) {
+    reply_times_[address] = runtime_.clock.get_time();
+  } else {
+    reply_times_.erase(address);
+  }
   if (call.outcome) co_return;
   call.outcome_address = address;
   if (reply.is_ok()) {

@@ -51,8 +51,12 @@ class EtcdClient {
   Task<Result<nlohmann::json>> call_member(std::string address, std::string target, nlohmann::json request,
                                            Deadline deadline);
   // Returns the first reply of a voter that is not at one of `excluded_addresses`. The request must only read.
+  // It goes to `initial_count` voters at once, and to one more after each suspicion delay.
   Task<EtcdMemberReply> call_other_member(std::string target, nlohmann::json request,
-                                          std::set<std::string> excluded_addresses, Deadline deadline);
+                                          std::set<std::string> excluded_addresses, std::size_t initial_count,
+                                          Deadline deadline);
+  // Completes when call_cluster() would send a request at once instead of holding it.
+  Task<void> wait_for_search_end();
   // If call_cluster() uses the member at `address`, it continues with the one at `replacement_address`.
   void replace_member(const std::string& address, const std::string& replacement_address);
 
@@ -71,6 +75,7 @@ class EtcdClient {
   struct ClusterCall;
 
   std::vector<std::string> order_addresses();
+  TimePoint get_reply_time(const std::string& address) const;
   Task<void> search_members();
   Duration get_suspicion_delay() const;
   Task<void> probe_member(std::string address, bool is_repeated);
@@ -85,7 +90,8 @@ class EtcdClient {
   std::unique_ptr<EtcdConnectionPool> pool_;
   std::vector<std::string> member_addresses_;
   std::string current_address_;
-  std::string other_address_;  // Of the last reply to call_other_member().
+  std::map<std::string, TimePoint>
+      reply_times_;  // By address. Absent if the member has since failed or been suspected.
   std::uint64_t cluster_id_ = 0;
   bool is_searching_ = false;
   std::uint64_t search_serial_ = 0;

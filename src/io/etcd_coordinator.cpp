@@ -15,6 +15,8 @@ constexpr std::size_t kMaxBatchSwapCount = 64;  // Nested transactions count tow
 constexpr std::size_t kMaxBatchValueBytes = 256 * kKiB;
 // A batch that etcd has dropped delays the next one by this much at most.
 constexpr Duration kMaxSwapBatchWait = 50ms;
+// A takeover waits for its swaps, so a silent member must not delay their confirmation.
+constexpr std::size_t kSwapReadBackCount = 2;
 
 // The first key after all that start with `prefix`. To etcd, "\0" as an end means no limit.
 std::string get_prefix_end(std::string prefix) {
@@ -53,6 +55,8 @@ struct EtcdCoordinator::Swap {
   CoordinatorEntry entry;  // What the key stored after the batch.
   bool was_sent_twice = false;
   Condition replied;
+  // Swaps of the same key and revision, which are not sent: whatever the outcome of this one, they would conflict.
+  Swaps duplicates;
 };
 
 EtcdCoordinator::EtcdCoordinator(EtcdClient& client, Runtime runtime) : client_(client), runtime_(runtime) {
@@ -116,8 +120,13 @@ EtcdCoordinator::Swaps EtcdCoordinator::take_swap_batch() {
   for (; !unsent_swaps_.empty() && swaps.size() < kMaxBatchSwapCount; unsent_swaps_.pop_front()) {
     std::shared_ptr<Swap> swap = unsent_swaps_.front().lock();
     if (!swap) continue;
+    const auto same_key = std::ranges::find(swaps, swap->key, &Swap::key);
+    const bool has_key = same_key != swaps.end();
+    if (has_key && (*same_key)->expected_revision == swap->expected_revision) {
+      (*same_key)->duplicates.push_back(std::move(swap));
+      continue;
+    }
     value_bytes += swap->stored_value.size();
-    const bool has_key = std::ranges::count(swaps, swap->key, &Swap::key) > 0;
     if (has_key || (!swaps.empty() && value_bytes > kMaxBatchValueBytes)) break;
     swaps.push_back(std::move(swap));
   }
@@ -127,6 +136,8 @@ EtcdCoordinator::Swaps EtcdCoordinator::take_swap_batch() {
 Task<void> EtcdCoordinator::send_swap_batches() {
   while (true) {
     while (unsent_swaps_.empty()) co_await swap_added_.wait();
+    // The swaps that arrive during an election then share one request.
+    co_await client_.wait_for_search_end();
     Swaps swaps = take_swap_batch();
     if (swaps.empty()) continue;
     tasks_.spawn_task(send_swaps(std::move(swaps)));
@@ -139,6 +150,10 @@ Task<void> EtcdCoordinator::send_swaps(Swaps swaps) {
   for (const std::shared_ptr<Swap>& swap : swaps) {
     swap->batch_status = status;
     swap->replied.notify_all();
+    for (const std::shared_ptr<Swap>& duplicate : swap->duplicates) {
+      duplicate->batch_status = status.is_ok() ? make_conflict_error(swap->key, swap->expected_revision) : status;
+      duplicate->replied.notify_all();
+    }
   }
   swaps_replied_.notify_all();
 }
@@ -173,7 +188,7 @@ Task<Status> EtcdCoordinator::execute_swaps(const Swaps& swaps) {
     if (!answer.back().empty()) swap.entry = answer.back().front();
     swap.was_sent_twice = reply.was_sent_twice;
   }
-  co_return co_await agreement_.confirm_answer(std::move(ranges), reply, answer, deadline);
+  co_return co_await agreement_.confirm_answer(std::move(ranges), reply, answer, kSwapReadBackCount, deadline);
 }
 
 // Another copy of the request may have succeeded first. Walks the key's history back to the write that replaced the
@@ -199,6 +214,7 @@ Task<Result<std::int64_t>> EtcdCoordinator::compare_and_swap(std::string key, st
                                                              std::string value, Deadline deadline) {
   const auto swap =
       std::make_shared<Swap>(key, expected_revision, encode_etcd_value(key, value, runtime_.random), deadline);
+  while (!unsent_swaps_.empty() && unsent_swaps_.front().expired()) unsent_swaps_.pop_front();
   unsent_swaps_.push_back(swap);
   swap_added_.notify_all();
   co_await runtime_.clock.wait_for_notification(swap->replied, deadline);

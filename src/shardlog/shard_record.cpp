@@ -11,16 +11,53 @@ namespace paldera::shardlog {
 namespace {
 
 constexpr std::uint32_t kRecordFormatVersion = 1;
+// In failure timeouts.
+constexpr int kAttemptLifetime = 4;
 
-Task<Result<std::int64_t>> attempt_swap(Coordinator& coordinator, std::string key, std::int64_t expected_revision,
-                                        std::string value, bool is_retry, Deadline deadline) {
-  const auto swapped = co_await coordinator.compare_and_swap(key, expected_revision, value, deadline);
-  if (!swapped.has_error(ErrorCode::kConflict) || !is_retry) co_return swapped;
-  // The conflict may be with an earlier attempt that took effect after its timeout.
-  CO_ASSIGN_OR_RETURN(const CoordinatorEntry entry, co_await coordinator.get_entry(key, deadline));
-  if (entry.value == value) co_return entry.revision;
-  co_return swapped;
-}
+// Concurrent attempts to store one value, which no other writer stores, over one revision. At most one takes effect.
+class SwapAttempts {
+ public:
+  SwapAttempts(HostContext& host, std::string key, std::int64_t expected_revision, std::string value)
+      : host_(host), key_(std::move(key)), expected_revision_(expected_revision), value_(std::move(value)) {}
+
+  void start_attempt(Deadline deadline) {
+    ++undecided_count_;
+    tasks_.spawn_task(run_attempt(deadline));
+  }
+  // Returns the new revision or kConflict as soon as any attempt has shown it. Otherwise it returns the last error when
+  // all attempts have failed, or at `deadline`.
+  Task<Result<std::int64_t>> wait_for_outcome(Deadline deadline) {
+    while (!has_outcome() && tasks_.get_task_count() > 0 &&
+           co_await host_.clock.wait_for_notification(attempt_ended_, deadline)) {
+    }
+    co_return outcome_;
+  }
+  bool has_outcome() const { return outcome_.is_ok() || outcome_.has_error(ErrorCode::kConflict); }
+
+ private:
+  Task<Result<std::int64_t>> swap_value(Deadline deadline) {
+    const auto swapped = co_await host_.coordinator.compare_and_swap(key_, expected_revision_, value_, deadline);
+    if (!swapped.has_error(ErrorCode::kConflict) || --undecided_count_ == 0) co_return swapped;
+    // The conflict may be with another attempt. That one normally reports its success before this read ends.
+    CO_ASSIGN_OR_RETURN(const CoordinatorEntry entry, co_await host_.coordinator.get_entry(key_, deadline));
+    if (entry.value == value_) co_return entry.revision;
+    co_return swapped;
+  }
+  Task<void> run_attempt(Deadline deadline) {
+    Result<std::int64_t> outcome = co_await swap_value(deadline);
+    if (!has_outcome()) outcome_ = std::move(outcome);
+    attempt_ended_.notify_all();
+  }
+
+  HostContext& host_;
+  std::string key_;
+  std::int64_t expected_revision_;
+  std::string value_;
+  int undecided_count_ = 0;  // The attempts that have not ended with a conflict, and so may have taken effect.
+  Result<std::int64_t> outcome_ = Error{ErrorCode::kTimeout, "etcd did not answer"};
+  Condition attempt_ended_;
+  TaskGroup tasks_;
+};
 
 }  // namespace
 
@@ -120,15 +157,15 @@ Task<Result<pb::ShardLogRecord>> swap_record(HostContext& host, ShardId shard_id
   const std::int64_t expected_revision = record.revision();
   record.clear_revision();
   record.set_write_id(host.runtime.random.generate_uint64());
-  const std::string value = record.SerializeAsString();
-  for (bool is_retry = false;; is_retry = true) {
+  SwapAttempts attempts(host, get_shard_key(shard_id), expected_revision, record.SerializeAsString());
+  while (true) {
     const TimePoint start_time = clock.get_time();
     const Duration timeout = std::max(host.get_etcd_timeout(), min_attempt_timeout);
     const Deadline retry_time = start_time + host.get_etcd_timeout() / 2;
-    const auto revision = co_await attempt_swap(host.coordinator, get_shard_key(shard_id), expected_revision, value,
-                                                is_retry, start_time + timeout);
-    const bool is_answered = revision.is_ok() || revision.has_error(ErrorCode::kConflict);
-    host.etcd_timeout.record_attempt(is_answered, timeout, host.peers.measure_silence(start_time));
+    const Deadline end_time = std::min(deadline, start_time + kAttemptLifetime * host.get_failure_timeout());
+    attempts.start_attempt(std::max(end_time, start_time + timeout));
+    const Result<std::int64_t> revision = co_await attempts.wait_for_outcome(start_time + timeout);
+    host.etcd_timeout.record_attempt(attempts.has_outcome(), timeout, host.peers.measure_silence(start_time));
     if (revision.is_ok()) {
       record.set_revision(*revision);
       co_return record;

@@ -40,9 +40,9 @@ bool may_belong_to_lost_record(const pb::ShardLogRecord& record, const LocalChun
 Task<Result<pb::ShardLogRecord>> read_record(ClusterView& view, Coordinator& coordinator, ShardId shard_id,
                                              Deadline deadline);
 
-// Stores `record` if the key's revision is record.revision(), and returns it with its new revision. It repeats the
-// request until the outcome is known. kConflict: the key has another value now. kTimeout: the outcome is still unknown,
-// and no attempt starts after `deadline`.
+// Stores `record` if the key's revision is record.revision(), and returns it with its new revision. After each
+// timeout it sends the request again, and still accepts the answers to earlier ones. kConflict: the key has another
+// value now. kTimeout: the outcome is still unknown, and no attempt starts after `deadline`.
 Task<Result<pb::ShardLogRecord>> swap_record(HostContext& host, ShardId shard_id, pb::ShardLogRecord record,
                                              Deadline deadline, Duration min_attempt_timeout = {});
 
