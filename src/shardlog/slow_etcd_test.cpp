@@ -2,12 +2,13 @@
 #include <gmock/gmock.h>
 
 #include "shardlog/site_fixture_test.h"
+#include "support/matchers.h"
 
 namespace paldera::shardlog {
 namespace {
 
-// The parameter is the latency of etcd.
-class SlowEtcdTest : public testing::TestWithParam<Duration> {
+// Server 1 leads, and server 3 holds a chunk of the open log segment.
+class SlowEtcdTest : public testing::Test {
  protected:
   SlowEtcdTest() {
     site_.start_site();
@@ -25,7 +26,23 @@ class SlowEtcdTest : public testing::TestWithParam<Duration> {
   SiteFixture site_{{}};
 };
 
-TEST_P(SlowEtcdTest, ReplacingALostChunkTakesOneRoundTripForEachSwap) {
+TEST_F(SlowEtcdTest, ConflictWithAnEarlierAttemptKeepsTheLeadership) {
+  const std::shared_ptr<ShardLeader> leader = require_value(site_.find_leader(1));
+  const std::int64_t revision = site_.etcd.revision;
+  site_.etcd.latency = 2s;
+  site_.crash_server(3);
+  site_.world.run_for(100ms);
+  site_.etcd.has_quorum = false;
+  ASSERT_TRUE(site_.world.run_until([&] { return site_.etcd.revision > revision; }, 1s));
+  site_.etcd.has_quorum = true;
+  site_.etcd.latency = {};
+  site_.world.run_for(2s);
+  EXPECT_TRUE(leader->is_active());
+}
+
+class EtcdLatencyTest : public SlowEtcdTest, public testing::WithParamInterface<Duration> {};
+
+TEST_P(EtcdLatencyTest, ReplacingALostChunkTakesOneRoundTripForEachSwap) {
   site_.etcd.latency = GetParam();
   site_.crash_server(3);
   site_.world.run_for(10s);
@@ -34,7 +51,7 @@ TEST_P(SlowEtcdTest, ReplacingALostChunkTakesOneRoundTripForEachSwap) {
   EXPECT_LT(latency, 2 * GetParam() + 50ms);
 }
 
-INSTANTIATE_TEST_SUITE_P(Latencies, SlowEtcdTest, testing::Values(100ms, 150ms, 300ms, 600ms),
+INSTANTIATE_TEST_SUITE_P(Latencies, EtcdLatencyTest, testing::Values(100ms, 150ms, 300ms, 600ms),
                          [](const testing::TestParamInfo<Duration>& parameter) {
                            return fmt::format("{}ms", parameter.param / 1ms);
                          });
