@@ -133,6 +133,7 @@ void FileSystem::read_directory(Request request, NodeId id, const fuse_file_info
     if (is_stale_path(status)) co_return request.refuse_operation(ESTALE, node.path, status.get_error().message);
     if (!status.is_ok()) co_return request.reply_status(status, node.path);
 
+    if (offset == 0) begin_scan(worker, id, handle.stream.get_page(), handle.removal_count, handle.begin_time);
     if (is_exportable_) recent_listings_.store_listing(handle.listing_id, node.attributes.inode_number, handle.stream);
 
     // The attributes are as old as the listing.

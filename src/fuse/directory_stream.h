@@ -14,6 +14,7 @@ class DirectoryStream {
   const pb::Entry* find_entry(std::uint64_t index) const;
   // A copy that continues this listing, without the page if that can be read again.
   DirectoryStream make_checkpoint() const;
+  const pb::ListDirectory::Response& get_page() const { return page_; }
   std::size_t get_page_entry_count() const { return page_.entries_size(); }
 
  private:

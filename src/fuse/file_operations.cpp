@@ -190,6 +190,7 @@ void FileSystem::open_file(Request request, NodeId id, fuse_file_info info) {
     if (request.get_caller().pid == 0) return refuse_foreign_writer(request, node.path);
     return barrier_.run_after_received([=, this] { open_for_writing(request, id, info); });
   }
+  advance_scan(node);
   Worker& worker = read_path_.get_block_worker(node.attributes.entry_key, 0);
   worker.post_task([=, this, &worker]() -> Task<void> {
     const Status status = co_await check_mover_open(worker, request.get_caller().pid, node);
@@ -253,12 +254,18 @@ void FileSystem::open_for_reading(Worker& worker, Request request, const NodeSta
 Task<void> FileSystem::open_closed_file(Worker& worker, Request request, NodeState node, fuse_file_info info) {
   const PathLocks::Lock lock = co_await lock_path(worker, node.id);
   node.path = nodes_.get_node(node.id).path;
+  const TimePoint time = get_monotonic_time();
   auto reader = co_await worker.get_client().open_file(node.path, RedirectPolicy::kRefuse);
-  const bool is_replaced = reader.is_ok()
-                               ? !convert_entry(worker, (*reader)->get_entry()).is_same_entry(node.attributes)
-                               : reader.has_error(ErrorCode::kNotFound);
-  if (is_replaced) co_return request.reply_error_number(ESTALE);
+  // The name may have a directory or a symbolic link by now, or lie below a file.
+  const bool has_no_file = is_stale_path(to_status(reader)) || reader.has_error(ErrorCode::kIsDirectory) ||
+                           reader.has_error(ErrorCode::kInvalidArgument);
+  if (has_no_file) co_return request.reply_error_number(ESTALE);
   if (!reader.is_ok()) co_return request.reply_status(reader.get_error(), node.path);
+  const NodeAttributes attributes = convert_entry(worker, (*reader)->get_entry());
+  if (!attributes.is_same_entry(node.attributes) ||
+      !nodes_.confirm_open(node.id, attributes, time, request.get_caller().pid)) {
+    co_return request.reply_error_number(ESTALE);
+  }
   FileHandle& handle = create_handle(worker, info, node);
   handle.stream.file = make_stored_file(worker, node);
   worker.get_cache().add_reader(*handle.stream.file, *std::move(reader));
@@ -280,7 +287,9 @@ void FileSystem::read_data(Request request, NodeId id, const fuse_file_info& inf
   if (handle.staged_worker != nullptr) return read_staged_file(request, id, handle, offset, size);
   if (handle.reads_directly) nodes_.add_direct_read_bytes(id, std::max(size, kMinDirectReadBytes));
   if (std::unique_lock lock(handle.stream.mutex); handle.stream.file) {
+    const std::shared_ptr<const StoredFile> file = handle.stream.file;
     lock.unlock();
+    if (offset == 0) prefetch_scanned_files(id, *file);  // The reply can end the node.
     return read_path_.read_data(request, handle.stream, offset, size);
   }
   read_open_file(request, id, handle, offset, size);

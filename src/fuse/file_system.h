@@ -13,6 +13,7 @@
 #include "fuse/path_locks.h"
 #include "fuse/recent_listings.h"
 #include "fuse/repeated_opens.h"
+#include "fuse/scan_table.h"
 #include "io/monotonic_time.h"
 
 namespace paldera::mount {
@@ -34,7 +35,7 @@ struct FileSystemOptions {
 // The FUSE operations. They are called on any thread and never block it: each replies at once or from a worker.
 // The definitions are in name_operations.cpp, file_operations.cpp, staged_operations.cpp, staged_appends.cpp,
 // hard_links.cpp, move_operations.cpp, staged_reopening.cpp, truncation_barrier.cpp, lock_operations.cpp,
-// directory_operations.cpp and attribute_operations.cpp.
+// directory_operations.cpp, scan_operations.cpp and attribute_operations.cpp.
 class FileSystem {
  public:
   // `owner` is the loop of the thread that destroys this object.
@@ -51,6 +52,8 @@ class FileSystem {
   // After an unmount has ended every handle. The kernel drops the RELEASE requests that are still queued then.
   void record_unmount() { are_files_released_ = true; }
   void set_coherent_direct_io(bool is_coherent) { has_coherent_direct_io_ = is_coherent; }
+  // Whether the kernel permits is_reading_call().
+  void set_lookup_inspection(bool is_permitted) { can_inspect_lookups_ = is_permitted; }
 
   void look_up_name(Request request, NodeId parent_id, std::string name);
   void make_directory(Request request, NodeId parent_id, std::string name, mode_t mode);
@@ -234,6 +237,17 @@ class FileSystem {
   Task<void> open_closed_file(Worker& worker, Request request, NodeState node, fuse_file_info info);
   void read_open_file(Request request, NodeId id, FileHandle& handle, std::uint64_t offset, std::size_t size);
 
+  // `listing` is the first page, requested at `time`, when the directory had `removal_count`.
+  void begin_scan(Worker& worker, NodeId directory_id, const pb::ListDirectory::Response& listing,
+                  std::uint64_t removal_count, TimePoint time);
+  // For every open that only reads.
+  void advance_scan(const NodeState& node);
+  Task<Result<ScanPage>> fetch_scan_page(Worker& worker, NodeId directory_id, std::string start_after);
+  // For every lookup. Returns false, and sends no reply, if the site must answer it.
+  bool reply_prefetched_entry(const Request& request, NodeId parent_id, const std::string& name);
+  // For a read at offset 0 of the node, whose closed file is `file`.
+  void prefetch_scanned_files(NodeId id, const StoredFile& file);
+
   // Polls `is_complete` for as long as the RELEASE of a closed handle can take to arrive. Calls `on_timeout` otherwise.
   void start_release_wait(std::function<bool()> is_complete, std::function<void()> on_timeout);
   Worker& get_claiming_worker(const LockedFileId& file) { return *workers_[file.inode_number % workers_.size()]; }
@@ -288,6 +302,7 @@ class FileSystem {
   dev_t device_ = 0;
   bool are_files_released_ = false;
   std::atomic<bool> has_coherent_direct_io_ = false;
+  std::atomic<bool> can_inspect_lookups_ = false;
   std::atomic<bool> is_stopping_ = false;
   const std::uint64_t mount_id_;
   RequestBarrier barrier_;
@@ -309,6 +324,7 @@ class FileSystem {
   FailedRenames failed_renames_;
   MoverTable movers_;
   RecentListings recent_listings_;
+  ScanTable scans_;
 
   std::mutex mutex_;
   std::array<FreeName, 1024> free_names_;  // By the hash of the path.

@@ -1,9 +1,11 @@
 #include "fuse/lookup_purpose.h"
 
+#include <fcntl.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <filesystem>
+#include <thread>
 
 #include "fuse/process_inspection.h"
 
@@ -13,6 +15,17 @@ namespace {
 // An inspection blocks while the process is in execve(), and has no result until the thread sleeps.
 constexpr Duration kPurposeInspectionTimeout = 10s;
 constexpr Duration kPurposePollInterval = 1ms;
+// A thread sleeps within microseconds after it has queued its request, unless the receiver has taken its core.
+constexpr int kMaxYieldCount = 3;
+
+SystemCall poll_system_call(pid_t thread_id) {
+  std::optional<SystemCall> call = read_system_call(thread_id);
+  for (int yield_count = 0; !call && yield_count < kMaxYieldCount; ++yield_count) {
+    std::this_thread::yield();
+    call = read_system_call(thread_id);
+  }
+  return call.value_or(SystemCall{});
+}
 
 // The default value if the thread cannot be inspected.
 Task<SystemCall> wait_for_system_call(Worker& worker, pid_t thread_id) {
@@ -102,6 +115,26 @@ Task<bool> is_creating_name(Worker& worker, pid_t thread_id, std::string name) {
   if (!addresses) co_return false;
   const Result<PathArguments> paths = co_await read_path_arguments(worker, thread_id, *addresses);
   co_return paths.is_ok() && is_new_name(name, paths->new_path, paths->source_path);
+}
+
+bool is_reading_call(pid_t thread_id) {
+  const SystemCall call = poll_system_call(thread_id);
+  const auto only_reads = [](std::uint64_t flags) { return (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY; };
+  switch (call.number) {
+#ifdef SYS_open
+    case SYS_open:
+      return only_reads(call.arguments[1]);
+    case SYS_stat:
+    case SYS_lstat:
+#endif
+    case SYS_newfstatat:
+    case SYS_statx:
+      return true;
+    case SYS_openat:
+      return only_reads(call.arguments[2]);
+    default:
+      return false;
+  }
 }
 
 Task<bool> is_renaming(Worker& worker, pid_t thread_id) {

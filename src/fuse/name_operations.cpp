@@ -17,6 +17,7 @@ void reply_entry(const Request& request, const NodeState& node) {
 }
 
 void FileSystem::look_up_name(Request request, NodeId parent_id, std::string name) {
+  if (reply_prefetched_entry(request, parent_id, name)) return;
   if (!has_unpublished_file(parent_id, name)) return look_up_after_releases(request, parent_id, std::move(name));
   barrier_.run_after_received([=, this] { look_up_after_releases(request, parent_id, name); });
 }
@@ -101,6 +102,7 @@ Task<void> FileSystem::look_up_at_site(Worker& worker, Request request, NodeId p
         nodes_.forget_node(node.id, 1);
         return reply_entry(request, private_node);
       }
+      nodes_.record_site_lookup(node.id, request.get_caller().pid);
       if (!node.attributes.is_staged_file()) return reply_entry(request, node);
       repeated_opens_.record_name(request.get_caller().pid, parent_id, name);
       const bool takes_lease = repeated_opens_.begin_lease_attempt(request.get_caller().pid, parent_id, name);

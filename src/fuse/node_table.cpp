@@ -5,6 +5,17 @@
 namespace paldera::mount {
 namespace {
 
+// Beyond the kernel's cache, for an open that is delayed between its permission check and its answer.
+constexpr Duration kPrefetchedPermissionLifetime = kAttributeLifetime + 10s;
+
+bool has_same_permissions(const NodeAttributes& left, const NodeAttributes& right) {
+  const auto get_permissions = [](const NodeAttributes& source) {
+    return std::tuple(source.mode, source.owner.user_id, source.owner.group_id, source.inherits_user,
+                      source.inherits_group, source.inherits_mode);
+  };
+  return get_permissions(left) == get_permissions(right);
+}
+
 void advance_content_time(NodeAttributes& directory, std::int64_t change_unix_ns) {
   directory.content_change_unix_ns = std::max(directory.content_change_unix_ns, change_unix_ns);
 }
@@ -30,14 +41,20 @@ NodeAttributes NodeTable::resolve_child_attributes(NodeId parent_id, const NodeA
   return resolve_attributes({.parent_id = parent_id, .attributes = attributes});
 }
 
+std::vector<NodeId> NodeTable::list_outdated_source_ids(NodeId id, TimePoint time) const {
+  std::vector<NodeId> ids;
+  while (id != kRootNodeId) {
+    const Node& node = nodes_.at(id);
+    if (node.fetch_time < time) ids.push_back(id);
+    id = node.attributes.inherits_any() ? node.parent_id : kRootNodeId;
+  }
+  return ids;
+}
+
 std::vector<NodeState> NodeTable::list_outdated_attribute_sources(NodeId id, TimePoint time) const {
   const std::lock_guard lock(mutex_);
   std::vector<NodeState> directories;
-  while (id != kRootNodeId) {
-    const Node& node = nodes_.at(id);
-    if (node.fetch_time < time) directories.push_back(make_state(id));
-    id = node.attributes.inherits_any() ? node.parent_id : kRootNodeId;
-  }
+  for (const NodeId source_id : list_outdated_source_ids(id, time)) directories.push_back(make_state(source_id));
   return directories;
 }
 
@@ -281,6 +298,46 @@ std::optional<NodeState> NodeTable::bind_listed_child(NodeId parent_id, std::str
   attach_node(id);
   ++nodes_.at(id).lookup_count;
   return make_state(id);
+}
+
+std::optional<NodeState> NodeTable::bind_prefetched_child(NodeId parent_id, std::string_view name,
+                                                          const NodeAttributes& attributes, TimePoint time,
+                                                          std::uint64_t removal_count) {
+  const std::lock_guard lock(mutex_);
+  const Node& parent = nodes_.at(parent_id);
+  if (parent.is_detached || parent.removal_count != removal_count) return std::nullopt;
+  NodeId id = find_child_id(parent_id, name);
+  if (id == 0) attach_node(id = add_node(parent_id, name, attributes, time));
+  Node& node = nodes_.at(id);
+  if (node.file || time < node.fetch_time || !node.attributes.is_same_entry(attributes)) return std::nullopt;
+  update_node(node, attributes, time);
+  // Before it denies an access, the kernel asks for the attributes again. The site then answers that.
+  node.is_expired = true;
+  node.prefetched = std::make_unique<PrefetchedPermissions>(attributes, time + kPrefetchedPermissionLifetime);
+  ++node.lookup_count;
+  return make_state(id);
+}
+
+bool NodeTable::confirm_open(NodeId id, const NodeAttributes& attributes, TimePoint time, pid_t thread_id) {
+  const std::lock_guard lock(mutex_);
+  Node& node = nodes_.at(id);
+  // Otherwise the next request for its attributes must ask the site, which also renews those of its directories.
+  const bool has_current_sources =
+      !attributes.inherits_any() || list_outdated_source_ids(node.parent_id, time - kAttributeLifetime).empty();
+  if (has_current_sources && !node.file) update_node(node, attributes, time);
+  if (!node.prefetched) return true;
+  if (time < node.prefetched->expiry_time && !has_same_permissions(node.prefetched->attributes, attributes)) {
+    return !node.prefetched->updated_thread_ids.insert(thread_id).second;
+  }
+  node.prefetched.reset();
+  return true;
+}
+
+void NodeTable::record_site_lookup(NodeId id, pid_t thread_id) {
+  const std::lock_guard lock(mutex_);
+  Node& node = nodes_.at(id);
+  if (node.prefetched && node.fetch_time >= node.prefetched->expiry_time) node.prefetched.reset();
+  if (node.prefetched) node.prefetched->updated_thread_ids.insert(thread_id);
 }
 
 std::optional<NodeState> NodeTable::add_open_file(

@@ -82,11 +82,15 @@ class NodeTable {
   bool has_name_of_its_file(NodeId id) const;
   std::size_t get_node_count() const;
 
-  // Each of these three counts one lookup of the node that it returns.
+  // Each of these four counts one lookup of the node that it returns.
   NodeState bind_child(NodeId parent_id, std::string_view name, const NodeAttributes& attributes, TimePoint time);
   // For an entry of a listing that began at `removal_count`. Declines if it may be outdated or the table is full.
   std::optional<NodeState> bind_listed_child(NodeId parent_id, std::string_view name, const NodeAttributes& attributes,
                                              std::uint64_t removal_count);
+  // For a closed file of a listing that was requested at `time` and `removal_count`. Declines if it may be outdated.
+  std::optional<NodeState> bind_prefetched_child(NodeId parent_id, std::string_view name,
+                                                 const NodeAttributes& attributes, TimePoint time,
+                                                 std::uint64_t removal_count);
   // Declines if the name has an unpublished file.
   std::optional<NodeState> add_open_file(NodeId parent_id, std::string_view name, const NodeAttributes& attributes,
                                          const std::function<std::shared_ptr<WritableFile>(NodeId)>& create_file);
@@ -107,6 +111,11 @@ class NodeTable {
   // No effect if the attributes are those of another entry, or are outdated. Another version of a staged file gives
   // only its permissions.
   NodeState refresh_node(NodeId id, const NodeAttributes& attributes, TimePoint time);
+  // For an open of a closed file, which had `attributes` at the site at `time`. Returns false, once for each thread, if
+  // the kernel may have checked prefetched permissions that differ from these.
+  bool confirm_open(NodeId id, const NodeAttributes& attributes, TimePoint time, pid_t thread_id);
+  // The site has answered a lookup by this thread, so its open is not checked against prefetched permissions.
+  void record_site_lookup(NodeId id, pid_t thread_id);
   // Gives the node a version of its staged file that appends to `previous`, unless it has changed since it had that.
   // With an open version, the node also keeps its closed one.
   void advance_version(NodeId id, const NodeAttributes& previous, const NodeAttributes& attributes, TimePoint time);
@@ -143,6 +152,12 @@ class NodeTable {
   std::vector<NodeName> list_eviction_candidates();
 
  private:
+  // What the kernel has got from bind_prefetched_child(), until an open has found it equal at the site.
+  struct PrefetchedPermissions {
+    NodeAttributes attributes;
+    Deadline expiry_time;
+    std::set<pid_t> updated_thread_ids;  // These have looked the name up at the site since, or were told to.
+  };
   struct Node {
     NodeId parent_id = 0;
     std::string name;
@@ -155,6 +170,7 @@ class NodeTable {
     bool has_staged_children = false;
     std::shared_ptr<WritableFile> file;
     std::shared_ptr<const pb::Attributes> local_attributes;
+    std::unique_ptr<PrefetchedPermissions> prefetched;
     NodeId displaced_id = 0;  // The newest node of its staged file before attach_file().
     std::uint64_t lookup_count = 0;
     std::uint64_t removal_count = 0;
@@ -170,6 +186,7 @@ class NodeTable {
 
   NodeAttributes resolve_attributes(const Node& node) const;
   NodeState make_state(NodeId id) const;
+  std::vector<NodeId> list_outdated_source_ids(NodeId id, TimePoint time) const;
   NodeId find_child_id(NodeId parent_id, std::string_view name) const;
   NodeId add_node(NodeId parent_id, std::string_view name, const NodeAttributes& attributes, TimePoint time);
   NodeId find_staged_id(std::uint64_t entry_key) const;

@@ -38,6 +38,40 @@ TEST_F(NodeTableTest, AnotherEntryOfTheSameNameGetsAnotherNode) {
   EXPECT_TRUE(table_.get_node(first).is_detached);
 }
 
+TEST_F(NodeTableTest, DeclinesAPrefetchedEntryThatMayBeOutdated) {
+  const NodeId id = table_.bind_child(kRootNodeId, "f", make_attributes(2), kLater).id;
+  EXPECT_FALSE(table_.bind_prefetched_child(kRootNodeId, "f", make_attributes(2), kEarlier, 0));
+  EXPECT_FALSE(table_.bind_prefetched_child(kRootNodeId, "f", make_attributes(3), kLater, 0));
+  EXPECT_EQ(table_.bind_prefetched_child(kRootNodeId, "f", make_attributes(2), kLater, 0).value_or(NodeState{}).id, id);
+  table_.remove_child(kRootNodeId, "f");
+  EXPECT_FALSE(table_.bind_prefetched_child(kRootNodeId, "f", make_attributes(2), kLater, 0));
+}
+
+TEST_F(NodeTableTest, EachThreadRepeatsAnOpenWhosePrefetchedPermissionsHaveChanged) {
+  const NodeState node =
+      table_.bind_prefetched_child(kRootNodeId, "f", make_attributes(2), kEarlier, 0).value_or(NodeState{});
+  EXPECT_EQ(node.fetch_time, TimePoint{});
+  const NodeAttributes restricted = make_attributes(2, S_IFREG | 0600);
+  for (const pid_t thread_id : {10, 11}) {
+    EXPECT_FALSE(table_.confirm_open(node.id, restricted, kLater, thread_id));
+    EXPECT_TRUE(table_.confirm_open(node.id, restricted, kLater, thread_id));
+  }
+  table_.record_site_lookup(node.id, 12);
+  EXPECT_TRUE(table_.confirm_open(node.id, restricted, kLater, 12));
+  EXPECT_EQ(table_.get_node(node.id).fetch_time, kLater);
+}
+
+TEST_F(NodeTableTest, OpenRenewsInheritedAttributesOnlyWhileTheirSourcesAreCurrent) {
+  const NodeId directory = table_.bind_child(kRootNodeId, "a", make_attributes(2, S_IFDIR), kEarlier).id;
+  NodeAttributes attributes = make_attributes(3);
+  attributes.inherits_mode = true;
+  const NodeId id = table_.bind_child(directory, "f", attributes, kEarlier).id;
+  for (const TimePoint time : {kEarlier + kAttributeLifetime / 2, kEarlier + 2 * kAttributeLifetime}) {
+    EXPECT_TRUE(table_.confirm_open(id, attributes, time, 10));
+    EXPECT_EQ(table_.get_node(id).fetch_time, kEarlier + kAttributeLifetime / 2);
+  }
+}
+
 TEST_F(NodeTableTest, ClosedVersionsOfAStagedFileShareNoNode) {
   const NodeId first = table_.bind_child(kRootNodeId, "f", make_staged_attributes(1), kEarlier).id;
   const NodeId second = table_.bind_child(kRootNodeId, "f", make_staged_attributes(2), kLater).id;

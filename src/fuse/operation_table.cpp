@@ -11,6 +11,8 @@ namespace {
 
 // Linux 6.6. Before it, a descriptor that bypasses the page cache cannot be mapped.
 constexpr unsigned kCoherentProtocolVersion = 39;
+// Linux 5.10. Before 5.7, reading /proc/TID/syscall can wait for an execve() that waits for the thread's lookup.
+constexpr unsigned kInspectionProtocolVersion = 32;
 // At this number of background requests the kernel would hold back a RELEASE, which RequestBarrier would then miss.
 constexpr unsigned kMaxBackgroundCount = 65535;
 // At this number it skips read-ahead, and write-backs that nobody waits for.
@@ -20,6 +22,7 @@ FileSystem& get_file_system(fuse_req_t request) { return *static_cast<FileSystem
 
 void negotiate_features(void* user_data, fuse_conn_info* connection) {
   static_cast<FileSystem*>(user_data)->set_coherent_direct_io(connection->proto_minor >= kCoherentProtocolVersion);
+  static_cast<FileSystem*>(user_data)->set_lookup_inspection(connection->proto_minor >= kInspectionProtocolVersion);
   // Other hosts never outdate cached pages.
   // With FUSE_CAP_ASYNC_DIO the kernel would not repeat an asynchronous write that DirectWriteGuard declines.
   // Without FUSE_CAP_ATOMIC_O_TRUNC, O_TRUNC arrives as SETATTR, under the inode lock that orders it with appends.

@@ -13,6 +13,8 @@ constexpr std::uint64_t kReorderBytes = 4 * kMiB;
 constexpr std::uint64_t kMinRunBytes = 512 * kKiB;
 // Files whose sequence numbers are at most this far apart are being read in order.
 constexpr std::uint64_t kMaxSequenceGap = 16;
+// Random reads are often that close by chance, but seldom this many in a row.
+constexpr std::size_t kMinRunLength = 4;
 constexpr std::uint64_t kMaxPrefetchedEventCount = 32;
 constexpr std::size_t kMaxCursorCount = 1024;
 
@@ -121,13 +123,22 @@ void ReadPath::read_data(Request request, ReadStream& stream, std::uint64_t offs
   }
 }
 
+bool ReadPath::is_read_in_close_order(const std::string& dataset_path) {
+  const std::lock_guard lock(mutex_);
+  const auto cursor = cursors_.find(dataset_path);
+  return cursor != cursors_.end() && cursor->second.run_length >= kMinRunLength &&
+         cursor->second.prefetched_sequence > cursor->second.last_sequence;
+}
+
 void ReadPath::record_file_read(const std::shared_ptr<const StoredFile>& file) {
   const std::lock_guard lock(mutex_);
   if (cursors_.size() >= kMaxCursorCount) cursors_.clear();
   DatasetCursor& cursor = cursors_[file->dataset_path];
   const std::uint64_t sequence = file->entry.sequence();
   const std::uint64_t last_sequence = std::exchange(cursor.last_sequence, sequence);
-  if (last_sequence == 0 || sequence > last_sequence + kMaxSequenceGap || sequence + kMaxSequenceGap < last_sequence) {
+  const bool is_near = sequence <= last_sequence + kMaxSequenceGap && sequence + kMaxSequenceGap >= last_sequence;
+  cursor.run_length = is_near ? cursor.run_length + 1 : 1;
+  if (cursor.run_length < kMinRunLength) {
     cursor.prefetched_sequence = 0;
     return;
   }

@@ -42,6 +42,11 @@ class ReadPath {
   ReadPath(const std::vector<std::unique_ptr<Worker>>& workers, std::uint64_t max_read_ahead_bytes);
 
   Worker& get_block_worker(std::uint64_t entry_key, std::uint64_t block_index) const;
+  std::uint64_t get_block_bytes() const { return block_bytes_; }
+  std::uint64_t get_max_read_ahead_bytes() const { return max_read_ahead_bytes_; }
+  // Whether the files that follow the last one read in the dataset are being fetched already.
+  bool is_read_in_close_order(const std::string& dataset_path);
+  void prefetch_block(const std::shared_ptr<const StoredFile>& file, std::uint64_t block_index);
   // `stream.file` must be set.
   void read_data(Request request, ReadStream& stream, std::uint64_t offset, std::uint64_t size);
   // Lets the site free a version of a staged file once it is replaced.
@@ -53,11 +58,11 @@ class ReadPath {
     std::uint64_t last_sequence = 0;
     std::uint64_t prefetched_sequence = 0;
     bool is_prefetching = false;
+    std::size_t run_length = 0;  // Of consecutive reads whose sequence numbers are close to each other.
   };
   struct PendingRead;
 
   Worker& get_block_worker(const StoredFile& file, std::uint64_t block_index) const;
-  void prefetch_block(const std::shared_ptr<const StoredFile>& file, std::uint64_t block_index);
   void record_file_read(const std::shared_ptr<const StoredFile>& file);
   Task<void> prefetch_files(Worker& worker, std::string dataset_path, std::uint64_t begin_sequence,
                             std::uint32_t event_count);
