@@ -128,7 +128,10 @@ Result<path> find_etcd_program() {
                [](char character) { return character == ':'; });
   directories.insert(directories.begin(), executable.parent_path());
   for (const path directory : directories) {
-    if (directory.is_absolute() && ::access((directory / "etcd").c_str(), X_OK) == 0) return directory / "etcd";
+    const path program = directory / "etcd";
+    std::error_code error;
+    if (!program.is_absolute() || !std::filesystem::is_regular_file(program, error)) continue;
+    if (::access(program.c_str(), X_OK) == 0) return program;
   }
   return make_error(ErrorCode::kUnavailable, "etcd is neither beside {} nor on PATH: install the package etcd-server",
                     executable.string());

@@ -1,6 +1,7 @@
 """`paldera cluster up`, `down` and `wan`."""
 
 import os
+import shutil
 import signal
 import stat
 import subprocess
@@ -9,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+import local_cluster
 from local_cluster import destroy_device, is_process_running, kill_servers, list_child_pids, run_paldera, wait_until
 
 SMALLEST_SITE = ("--servers", 6, "--code", "2+3", "--shards", 2)
@@ -47,6 +49,14 @@ def test_up_starts_only_what_is_not_running(create_cluster):
     assert [old.pid != new.pid for old, new in zip(before, after)] == [False, True, False, False, False, False]
     assert [server.address for server in after] == [server.address for server in before]
     assert is_process_running(after[1].pid)
+
+
+def test_directory_named_etcd_beside_the_program_is_not_run(create_cluster, tmp_path, monkeypatch):
+    (tmp_path / "etcd").mkdir()
+    monkeypatch.setattr(local_cluster, "PALDERA", Path(shutil.copy(local_cluster.PALDERA, tmp_path)))
+    cluster = create_cluster("--sites", 1, *SMALLEST_SITE)
+    assert Path(f"/proc/{cluster.get_servers()[0].pid}/exe").resolve() == tmp_path / "paldera"
+    assert cluster.get_status()["servers_up"] == 6
 
 
 def test_restart_keeps_data_and_failed_devices(single_site_cluster):
