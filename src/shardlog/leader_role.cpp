@@ -137,6 +137,7 @@ Task<Result<LogChunks>> LeaderRole::create_segment_chunks(Deadline deadline) {
   ChunkCreation creation{.segment_id = make_log_segment_id(state_.get_shard_id(), record_.epoch()),
                          .chunk_count = host_.get_copy_count(),
                          .preferred_servers = get_replicas(record_)};
+  has_reserved_epoch_ = false;
   return create_log_chunks(host_, std::move(creation), deadline);
 }
 
@@ -160,7 +161,7 @@ Task<Status> LeaderRole::copy_tail(LogChunks chunks, Buffer tail) {
   co_return *status;
 }
 
-// Steps 4 and 5. `tail` begins at the applied position.
+// Steps 5 and 6, which also reserve the next epoch. `tail` begins at the applied position.
 Task<Status> LeaderRole::publish_segment(LogChunks chunks, Buffer tail, std::uint64_t closed_flash_bytes) {
   const LogPosition position = state_.get_store().get_applied_position();
   pb::ShardLogRecord record = record_;
@@ -168,6 +169,7 @@ Task<Status> LeaderRole::publish_segment(LogChunks chunks, Buffer tail, std::uin
     record.mutable_chain()->rbegin()->set_flash_bytes(closed_flash_bytes);
     if (get_open_position(record) == position) record.mutable_chain()->RemoveLast();
   }
+  record.set_epoch(record.epoch() + 1);
   pb::LogSegment& segment = *record.add_chain();
   segment.set_begin_position(position);
   *segment.mutable_chunks() = chunks;
@@ -181,6 +183,12 @@ Task<void> LeaderRole::seal_previous_segment(LogChunks chunks) {
   const auto sealed = std::make_shared<Trigger>();
   tasks_.spawn_task(seal_log_chunks(host_, std::move(chunks), [sealed] { sealed->request_work(); }));
   co_await sealed->wait_for_request(host_.clock, host_.clock.get_deadline(host_.peers.get_tick_interval()));
+}
+
+void LeaderRole::open_published_segment(bool holds_tail) {
+  writer_->open_segment(*record_.chain().rbegin(), holds_tail);
+  has_reserved_epoch_ = true;
+  stall_time_.reset();
 }
 
 Task<Status> LeaderRole::complete_takeover() {
@@ -209,8 +217,7 @@ Task<Status> LeaderRole::complete_takeover() {
 
   writer_ = std::make_shared<LogWriter>(host_, state_.get_store(), maintenance_trigger_);
   update_writer();
-  writer_->open_segment(*record_.chain().rbegin());
-  stall_time_.reset();
+  open_published_segment(true);
   co_return Status{};
 }
 
@@ -240,19 +247,24 @@ Task<Status> LeaderRole::replace_open_segment() {
     }
     log_debug("shard {} replaces its open log segment: {}", state_.get_shard_id(), failure->message);
   }
-  CO_RETURN_IF_ERROR(co_await raise_own_epoch());
+  // Step 1 shows that etcd accepts a change before the fence stops the commits, but a failed log segment has none to
+  // stop. If it could not even commit its tail, the next one must prove that it can hold that before it is published.
+  const bool uses_reserved_epoch =
+      has_reserved_epoch_ && writer_->get_segment_failure() && writer_->has_committed_tail();
+  if (!uses_reserved_epoch) CO_RETURN_IF_ERROR(co_await raise_own_epoch());
   const Deadline deadline = host_.clock.get_deadline(stall_timeout_ * 3 / 4);
   CO_ASSIGN_OR_RETURN(LogChunks chunks, co_await create_segment_chunks(deadline));
 
-  const Buffer tail = writer_->close_segment();
+  Buffer tail = writer_->close_segment();
+  // etcd may have lost its quorum, and its recovery takes an unpublished chunk with entries for a lost publication.
+  if (uses_reserved_epoch) tail = {};
   OpenSegmentFence fence(host_, state_.get_shard_id(), *record_.chain().rbegin(), deadline);
   CO_RETURN_IF_ERROR(co_await fence.wait_for_replies());
   CO_RETURN_IF_ERROR(co_await publish_segment(std::move(chunks), tail, writer_->get_segment_flash_bytes()));
   co_await seal_previous_segment(fence.list_replying_chunks());
-  writer_->open_segment(*record_.chain().rbegin());
+  open_published_segment(!uses_reserved_epoch);
   update_writer();
   next_lag_move_time_ = host_.clock.get_deadline(host_.peers.get_tick_interval() / 2);
-  stall_time_.reset();
   co_return Status{};
 }
 

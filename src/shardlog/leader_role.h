@@ -45,6 +45,7 @@ class LeaderRole {
   Task<Status> copy_tail(LogChunks chunks, Buffer tail);
   Task<Status> publish_segment(LogChunks chunks, Buffer tail, std::uint64_t closed_flash_bytes);
   Task<void> seal_previous_segment(LogChunks chunks);
+  void open_published_segment(bool holds_tail);
   Task<Status> complete_takeover();
   Task<Status> replace_open_segment();
   bool needs_new_segment() const;
@@ -76,6 +77,7 @@ class LeaderRole {
   // From the time at which a replica is incomplete until the log has been trimmed. A new leader assumes that it is.
   bool needs_extended_log_ = true;
   bool has_abandoned_copy_ = false;
+  bool has_reserved_epoch_ = false;  // This role's last publication raised the epoch, which no log segment has used.
   std::uint64_t map_version_ = 0;
   std::set<ChunkId> damaged_chunks_;
   std::uint32_t last_generation_ = 0;

@@ -127,6 +127,12 @@ void LogWriter::append_batch() {
   const LogPosition position = get_end_position();
   entry.bytes = encode_log_entry(shard_id_, position, commands);
   entry.end_position = position + entry.bytes.size();
+  start_appends(entry);
+  uncommitted_entries_.push_back(std::move(entry));
+}
+
+void LogWriter::start_appends(const Entry& entry) {
+  const LogPosition position = entry.end_position - entry.bytes.size();
   const Checksum checksum = compute_checksum(entry.bytes);
   for (std::size_t index = 0; index < chunks_.size(); ++index) {
     if (chunks_[index].durable_position == position) chunks_[index].progress_time = host_.clock.get_time();
@@ -135,7 +141,6 @@ void LogWriter::append_batch() {
   const bool was_full = is_segment_full();
   segment_flash_bytes_ += round_up(entry.bytes.size() + kAppendOverheadBytes, kBlockSize);
   if (!was_full && is_segment_full()) maintenance_trigger_.request_work();
-  uncommitted_entries_.push_back(std::move(entry));
 }
 
 Task<void> LogWriter::append_entry(std::size_t chunk_index, LogPosition position, Buffer bytes, Checksum checksum) {
@@ -264,13 +269,15 @@ Buffer LogWriter::close_segment() {
   return concatenate_buffers(tail);
 }
 
-void LogWriter::open_segment(const pb::LogSegment& segment) {
-  const LogPosition end_position = get_end_position();
+void LogWriter::open_segment(const pb::LogSegment& segment, bool holds_tail) {
+  tail_end_position_ = get_end_position();
   segment_position_ = segment.begin_position();
-  segment_flash_bytes_ = round_up(end_position - segment_position_, kBlockSize);
+  const LogPosition durable_position = holds_tail ? tail_end_position_ : segment_position_;
+  segment_flash_bytes_ = round_up(durable_position - segment_position_, kBlockSize);
   segment_failure_.reset();
-  for (const pb::LogChunk& chunk : segment.chunks()) chunks_.push_back({chunk, end_position});
-  commit_entries(end_position);
+  for (const pb::LogChunk& chunk : segment.chunks()) chunks_.push_back({chunk, durable_position});
+  commit_entries(durable_position);
+  if (!holds_tail) std::ranges::for_each(uncommitted_entries_, [&](const Entry& entry) { start_appends(entry); });
   segment_tasks_.spawn_task(append_batches());
   segment_tasks_.spawn_task(run_read_checks());
 }

@@ -43,8 +43,11 @@ class LogWriter final : public ShardLeader {
   bool awaits_lagging_server() const;
   // Stops all I/O on the open log segment, and returns the entries that are not known to be committed.
   Buffer close_segment();
-  // Continues on a published log segment that holds everything returned by close_segment().
-  void open_segment(const pb::LogSegment& segment);
+  // Continues on a published log segment, which holds everything returned by close_segment() if `holds_tail`.
+  // Otherwise it is empty, and those entries are appended again.
+  void open_segment(const pb::LogSegment& segment, bool holds_tail);
+  // Whether the entries that were uncommitted at the last open_segment() are committed.
+  bool has_committed_tail() const { return replica_store_.get_applied_position() >= tail_end_position_; }
   // Fails every present and future operation. The object may then outlive its arguments.
   void end_leadership(const Error& cause);
 
@@ -87,6 +90,7 @@ class LogWriter final : public ShardLeader {
   bool can_append();
   Task<void> append_batches();
   void append_batch();
+  void start_appends(const Entry& entry);
   Task<void> append_entry(std::size_t chunk_index, LogPosition position, Buffer bytes, Checksum checksum);
   void fail_chunk(const pb::LogChunk& chunk, const Error& error);
   void commit_entries(LogPosition commit_position);
@@ -105,6 +109,7 @@ class LogWriter final : public ShardLeader {
   Condition appendable_;
 
   LogPosition segment_position_ = 0;
+  LogPosition tail_end_position_ = 0;
   std::vector<ChunkProgress> chunks_;
   std::optional<Error> segment_failure_;
   std::uint64_t segment_flash_bytes_ = 0;

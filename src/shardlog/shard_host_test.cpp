@@ -309,7 +309,8 @@ TEST(ShardHostTest, KeepsLeaderDespiteCutOffFollower) {
     site.partition_servers({2}, unreachable_servers);
     site.world.run_for(30s);
     EXPECT_TRUE(leader->is_active());
-    EXPECT_EQ(site.get_record().epoch(), 2);
+    EXPECT_EQ(get_published_epoch(site.get_record()), 2);
+    EXPECT_EQ(site.get_record().epoch(), 3);
   }
 }
 
