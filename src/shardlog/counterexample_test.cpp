@@ -183,9 +183,9 @@ void restart_follower_with_replaced_entry(SiteFixture& site) {
 void roll_back_etcd(SiteFixture& site) {
   site.start_site();
   commit_command(site);
+  const auto entries_before_publication = site.etcd.entries;
   site.set_paused(4, true);
   wait_for_epoch_change(site);
-  const auto entries_before_publication = site.etcd.entries;
   site.world.run_for(50ms);
   commit_command(site);
   const auto newest_entries = std::exchange(site.etcd.entries, entries_before_publication);
