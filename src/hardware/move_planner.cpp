@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "manager/admission/tier_levels.h"
 #include "rpc/conversions.h"
 #include "topology/map_entries.h"
 
@@ -13,7 +14,6 @@ namespace {
 constexpr int kEvacuationsPerSource = 4;
 constexpr int kSpreadingMovesPerSource = 2;
 constexpr int kRebalancingMovesPerSource = 1;
-constexpr int kMovesPerDestinationDisk = 2;
 constexpr int kMovesPerDestinationServer = 12;
 // Leaves the rest of a disk to drain and repair.
 constexpr double kMaxDestinationFill = 0.95;

@@ -285,8 +285,8 @@ SiteUsage SiteState::compute_usage() const {
   const pb::SiteSettings& settings = view_.get_settings();
   SiteUsage usage{compute_site_usage(flash_spaces, view_), compute_site_usage(capacity_spaces, view_)};
   if (usage.capacity.size_bytes > 0) {
-    // Rebalancing moves one chunk of each disk at a time, and both copies count until the source is deleted.
-    const auto moving_bytes = static_cast<double>(disk_count * settings.chunk_size_bytes());
+    // One round of moves can change the level of a server by this much, although no data is deleted.
+    const auto moving_bytes = static_cast<double>(kMovesPerDestinationDisk * disk_count * settings.chunk_size_bytes());
     usage.capacity.hysteresis_level = moving_bytes * get_code_efficiency(settings) / usage.capacity.size_bytes;
   }
   usage.unreadable_backlog_bytes = unreadable_backlog_bytes_;

@@ -139,10 +139,10 @@ TEST_F(CapacityRefusalTest, OutlastsTheSecondCopiesOfRunningMoves) {
   EXPECT_TRUE(is_refusing_at({94, 94, 94, 94, 94, 94, 94, 94}));
 }
 
-TEST_F(CapacityRefusalTest, EndsOneChunkPerDiskBelowTheRefusalLevel) {
+TEST_F(CapacityRefusalTest, EndsTwoChunksPerDiskBelowTheRefusalLevel) {
   EXPECT_TRUE(is_refusing_at({951, 951, 951, 951, 951, 951, 951, 951}, 1000));
-  EXPECT_TRUE(is_refusing_at({949, 949, 949, 949, 949, 949, 948, 948}, 1000));
-  EXPECT_FALSE(is_refusing_at({947, 947, 947, 947, 947, 947, 947, 947}, 1000));
+  EXPECT_TRUE(is_refusing_at({947, 947, 947, 947, 947, 947, 947, 947}, 1000));
+  EXPECT_FALSE(is_refusing_at({945, 945, 945, 945, 945, 945, 945, 945}, 1000));
   EXPECT_FALSE(is_refusing_at({949, 949, 949, 949, 949, 949, 949, 949}, 1000));
 }
 

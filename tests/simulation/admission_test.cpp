@@ -303,7 +303,11 @@ TEST_F(AdmissionTest, FullDisksRefuseUntilFilesArePurged) {
   start_cluster({.disk_size_bytes = 32 * kMiB,
                  .adjust_settings = [](pb::SiteSettings& settings) { settings.set_retention_ns(1); }});
   EXPECT_THAT(write_until_error("/b/p/d", 600), HasSubstr("capacity"));
+  // capacity_used_fraction excludes the undrained bytes, which the refusal counts.
+  ASSERT_TRUE(cluster_->wait_for_status(cluster_->get_primary(),
+                                        [](const pb::SiteStatus& status) { return status.undrained_bytes() == 0; }));
   EXPECT_GT(get_status().capacity_used_fraction(), 0.9);
+  EXPECT_EQ(get_status().admission(), pb::ADMISSION_STATE_REFUSING);
   for (int index = 0; index < 100; ++index) {
     ASSERT_TRUE(is_ok(get_world().run_task(client_->delete_file(fmt::format("/b/p/d/{}", index)))));
   }

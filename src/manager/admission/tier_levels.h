@@ -7,6 +7,9 @@
 
 namespace paldera {
 
+// Chunk moves in flight. Both copies count in the capacity level until the source is deleted.
+inline constexpr int kMovesPerDestinationDisk = 2;
+
 // Raw bytes of one tier on one server.
 struct TierSpace {
   std::uint64_t used_bytes = 0;
