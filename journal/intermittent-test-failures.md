@@ -125,8 +125,12 @@ Unless marked as idle, each shared 32 cores with other tests and builds.
 | Full, at `36049cde`, idle, warm cache | Passed in 41.5 minutes: unit tests 76 s, cluster 874, regression 731, lint 226, ASan 409, TSan 69, mutations 108 |
 | The same, by CI | Passed in 41.4 minutes |
 | At `edcf1579`, cold cache, load average 100 to 240; stopped after 52 minutes, after the regression tests | Failed, each time for a change that had just been merged. The simulator did not compile, so no unit test ran. One of 837 cluster tests found a link to a journal file that came in a later commit. Six of 660 regression tests failed at [a new exit status of `ls -r`](bug-north-does-not-report-staging-dataset.md), which was undone |
+| Full, at `ced8cb26`, idle | Passed in 2,906 s |
+| The same, by CI | Failed in 2,740 s, in one of 840 cluster tests, as below |
+| The same, load average 50 to 250 | The unit, cluster and regression tests passed |
 
 | Test | Cause |
 |---|---|
 | `test_purge_through_isolated_server_purges_source_of_move`, 3 of 60 runs | [A product bug](bug-switch-stays-with-isolated-server.md) |
 | `test_follower_blocks_at_recorded_loss_during_wan_cut`, 8 of 8 runs | `damage_file` now waits for drain, and on a disk the first bytes of a cell share a page with the preceding file, which was destroyed too. The test passed only if that file had replicated before the cut. The damage is now in the middle of each cell; no assertion changed |
+| `test_full_capacity_tier_serves_reads_repair_replication_and_purge`, once in CI; 0 of 100 runs at a load average of 100 to 250 | [A product bug](bug-rebalancing-ends-capacity-refusal.md) |
