@@ -12,6 +12,7 @@
 #include "metadata/service/segment_placement.h"
 #include "metadata/state/limits.h"
 #include "metadata/state/site_role_checks.h"
+#include "rpc/conversions.h"
 #include "topology/datasets.h"
 
 namespace paldera::metadata {
@@ -200,7 +201,8 @@ std::optional<std::uint64_t> SegmentAllocator::find_idle_segment(ShardSession& s
 }
 
 Task<Result<pb::Segment>> SegmentAllocator::assign_segment(ShardSession& session, const CallContext& call,
-                                                           const pb::OpenSegment::Request& request) {
+                                                           const pb::OpenSegment::Request& request,
+                                                           std::vector<pb::Operation>& seals) {
   const std::uint64_t key_id = get_key_id(*call.principal);
   pb::Operation operation;
   pb::Operation::AssignSegment& assignment = *operation.mutable_assign_segment();
@@ -225,8 +227,12 @@ Task<Result<pb::Segment>> SegmentAllocator::assign_segment(ShardSession& session
     for (const ServerId server_id : server_ids) assignment.add_server_ids(to_integer(server_id));
   }
   const std::set<ServerId> old_suspects = list_suspected_servers(session, chunk_servers_);
-  CO_ASSIGN_OR_RETURN(const pb::OperationOutcome outcome,
-                      co_await session.submit_operation(operation, CommandPriority::kIngest, call.deadline, key_id));
+  std::vector<pb::Operation> operations = std::exchange(seals, {});
+  operations.push_back(std::move(operation));
+  CO_ASSIGN_OR_RETURN(const auto outcomes, co_await session.submit_operations(
+                                               std::move(operations), CommandPriority::kIngest, call.deadline, key_id));
+  const pb::OperationOutcome& outcome = outcomes.back();
+  CO_RETURN_IF_ERROR(from_proto(outcome.result().status()));
   // The commit may have waited for the timeout of one of the segment's servers.
   Status creation =
       check_no_new_suspect(outcome.segment(), old_suspects, list_suspected_servers(session, chunk_servers_));
@@ -235,8 +241,7 @@ Task<Result<pb::Segment>> SegmentAllocator::assign_segment(ShardSession& session
   }
   if (creation.is_ok() && !idle_id) record_segment_crowding(session, outcome.segment());
   if (creation.is_ok()) co_return outcome.segment();
-  CO_RETURN_IF_ERROR(co_await session.submit_operation(make_seal_operation(outcome.segment().segment_id()),
-                                                       CommandPriority::kMaintenance, call.deadline));
+  seals.push_back(make_seal_operation(outcome.segment().segment_id()));
   co_return Error{ErrorCode::kUnavailable, creation.get_error().message};
 }
 
@@ -264,21 +269,29 @@ Task<Result<pb::OpenSegment::Response>> SegmentAllocator::open_segment(ShardSess
 
   const Deadline retry_deadline = get_admission_deadline(session, call);
   TimePoint attempt_time = session.get_clock().get_time();
-  Result<pb::Segment> segment = co_await assign_segment(session, call, request);
+  // A segment that a cancelled call leaves here is sealed as an idle one.
+  std::vector<pb::Operation> seals;
+  Result<pb::Segment> segment = co_await assign_segment(session, call, request, seals);
   for (Duration delay = kInitialRetryDelay; !segment.is_ok();
        delay = std::min(2 * delay, session.get_failure_timeout())) {
     CO_RETURN_IF_ERROR(session.check_active());
     log_debug("opening a segment for {} failed: {}", request.dataset_path(), segment.get_error().message);
     // An attempt that has waited for a timeout has found silent servers, which the next one avoids.
     if (session.get_clock().get_time() - attempt_time >= session.get_failure_timeout() / 10) delay = kInitialRetryDelay;
+    const auto is_too_late = [&] { return session.get_clock().get_deadline(delay) >= retry_deadline; };
+    // A retry that follows at once carries the seal, which saves a commit.
+    if (!seals.empty() && (is_too_late() || delay > kInitialRetryDelay)) {
+      CO_RETURN_IF_ERROR(
+          co_await session.submit_operations(std::exchange(seals, {}), CommandPriority::kMaintenance, call.deadline));
+    }
     // Only the gate refuses: the loads in the view and a full device are out of date within milliseconds.
-    if (session.get_clock().get_deadline(delay) >= retry_deadline) {
+    if (is_too_late()) {
       co_return Error{ErrorCode::kUnavailable,
                       "no segment could be opened: " + describe_open_failure(session, segment.get_error())};
     }
     co_await session.get_clock().sleep_for(delay);
     attempt_time = session.get_clock().get_time();
-    segment = co_await assign_segment(session, call, request);
+    segment = co_await assign_segment(session, call, request, seals);
   }
 
   const std::uint64_t end_offset = std::min(chunk_size, segment->length() + unused_length);

@@ -49,9 +49,10 @@ class SegmentAllocator {
 
   std::optional<std::uint64_t> find_idle_segment(ShardSession& session, const pb::OpenSegment::Request& request,
                                                  std::uint64_t key_id) const;
-  // One attempt to take over an idle segment or to create a new one.
+  // One attempt to take over an idle segment or to create a new one. Its command begins with the operations of `seals`,
+  // which it removes. If it abandons its own segment, it adds the seal of that one.
   Task<Result<pb::Segment>> assign_segment(ShardSession& session, const CallContext& call,
-                                           const pb::OpenSegment::Request& request);
+                                           const pb::OpenSegment::Request& request, std::vector<pb::Operation>& seals);
 
   DatasetLifecycle& lifecycle_;
   ChunkServerClient& chunk_servers_;

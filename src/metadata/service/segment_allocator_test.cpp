@@ -1,5 +1,7 @@
 #include <deque>
 
+#include "metadata/state/keys.h"
+#include "shardlog/shard_record.h"
 #include "support/metadata_harness.h"
 
 namespace paldera::metadata {
@@ -182,6 +184,38 @@ TEST_F(SegmentAllocatorTest, PausedServerCostsOneFailureTimeout) {
     EXPECT_EQ(std::ranges::count(segment.chunks(), to_integer(paused_id), &pb::ChunkLocation::server_id), 0);
   }
   EXPECT_LT(world_.get_clock().get_time() - start_time, 900ms);
+}
+
+TEST_F(SegmentAllocatorTest, RetrySealsTheAbandonedSegmentInItsOwnCommit) {
+  std::uint64_t segment_id = admin_.open_segment_id(kDataset);
+  const ShardId shard_id{site_.get_shard(kDataset)};
+  const auto leader =
+      require_value(site_.servers.at(site_.find_leader(kDataset)).service->get_shard_host().find_leader(shard_id));
+  const auto read_segment = [&](std::uint64_t id) {
+    return read_record<pb::SegmentRecord>(leader->get_state(), make_key(Table::kSegment, id));
+  };
+  // One server without a log chunk refuses connections.
+  const auto record =
+      require_value(shardlog::parse_record(site_.etcd.entries.at(shardlog::get_shard_key(shard_id)).value));
+  site_.servers.erase(
+      std::ranges::find_if(site_.servers, [&](auto& entry) { return !shardlog::has_replica(record, entry.first); }));
+  TaskGroup opens;
+  opens.spawn_task([&]() -> Task<void> {
+    pb::OpenSegment::Request request;
+    request.set_dataset_path(kDataset);
+    request.set_client_id(1);
+    for (int count = 0; count < 20; ++count)
+      EXPECT_TRUE(is_ok(co_await admin_.start_call<pb::OpenSegment>(kDataset, request)));
+  });
+  const auto is_abandoned = [&] {
+    if (read_segment(segment_id)->segment().is_sealed()) return true;
+    if (read_segment(segment_id + 1)) ++segment_id;
+    return false;
+  };
+  ASSERT_TRUE(world_.run_until(is_abandoned, 1s));
+  EXPECT_TRUE(read_segment(segment_id + 1));
+  world_.run_task(opens.join_tasks());
+  EXPECT_EQ(admin_.get_summary(kDataset).open_segment_count(), 21U);
 }
 
 TEST_F(SegmentAllocatorTest, DownServerSealsItsOpenSegments) {
