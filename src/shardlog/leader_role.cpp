@@ -108,7 +108,9 @@ void LeaderRole::update_writer() {
   if (!writer_) return;
   std::vector<ServerId> complete_replicas = planner_.list_complete_replicas(record_);
   has_all_replicas_ = complete_replicas.size() >= host_.get_copy_count();
-  needs_extended_log_ = !has_all_replicas_ || (needs_extended_log_ && is_log_large());
+  const bool is_etcd_late = swap_time_ && host_.clock.get_time() - *swap_time_ > host_.get_failure_timeout() / 2;
+  needs_extended_log_ =
+      !has_all_replicas_ || is_etcd_late || (needs_extended_log_ && (is_log_large() || writer_->is_segment_full()));
   writer_->set_complete_replicas(std::move(complete_replicas), planner_.awaits_first_report(record_));
   writer_->set_log_sizes({.closed_flash_bytes = get_closed_flash_bytes(record_),
                           .full_segment_bytes = host_.log_limits.get_full_segment_bytes(record_.chain_size()),
@@ -116,8 +118,10 @@ void LeaderRole::update_writer() {
 }
 
 Task<Status> LeaderRole::update_record(pb::ShardLogRecord record) {
+  swap_time_ = host_.clock.get_time();
   Result<pb::ShardLogRecord> stored =
       co_await swap_record(host_, state_.get_shard_id(), std::move(record), kNoDeadline);
+  swap_time_.reset();
   if (!stored.is_ok()) {
     end_role({ErrorCode::kConflict, "another server has changed the shard's key"});
     co_return stored.get_error();
@@ -161,8 +165,8 @@ Task<Status> LeaderRole::copy_tail(LogChunks chunks, Buffer tail) {
   co_return *status;
 }
 
-// Steps 5 and 6, which also reserve the next epoch. `tail` begins at the applied position.
-Task<Status> LeaderRole::publish_segment(LogChunks chunks, Buffer tail, std::uint64_t closed_flash_bytes) {
+// The record of step 6, whose open log segment begins at the applied position. It also reserves the next epoch.
+pb::ShardLogRecord LeaderRole::make_publication(const LogChunks& chunks, std::uint64_t closed_flash_bytes) const {
   const LogPosition position = state_.get_store().get_applied_position();
   pb::ShardLogRecord record = record_;
   if (!record.chain().empty()) {
@@ -173,6 +177,12 @@ Task<Status> LeaderRole::publish_segment(LogChunks chunks, Buffer tail, std::uin
   pb::LogSegment& segment = *record.add_chain();
   segment.set_begin_position(position);
   *segment.mutable_chunks() = chunks;
+  return record;
+}
+
+// Steps 5 and 6. `tail` begins at the applied position.
+Task<Status> LeaderRole::publish_segment(LogChunks chunks, Buffer tail, std::uint64_t closed_flash_bytes) {
+  pb::ShardLogRecord record = make_publication(chunks, closed_flash_bytes);
   CO_RETURN_IF_ERROR(co_await copy_tail(std::move(chunks), std::move(tail)));
   co_return co_await update_record(std::move(record));
 }
@@ -236,6 +246,39 @@ bool LeaderRole::needs_new_segment() const {
          });
 }
 
+// Runs a read check, unless the open log segment fails or lags first. Like the fence, it shows that no chunk is sealed.
+Task<bool> LeaderRole::confirm_segment_health(Deadline deadline) {
+  std::optional<Status> status;
+  Condition finished;
+  TaskGroup check;
+  check.spawn_task([&]() -> Task<void> {
+    status = co_await writer_->confirm_leadership(deadline);
+    finished.notify_all();
+  });
+  while (!writer_->get_segment_failure() && !writer_->awaits_lagging_server()) {
+    if (status) co_return status->is_ok();
+    co_await host_.clock.wait_for_notification(finished,
+                                               host_.clock.get_deadline(host_.peers.get_tick_interval() / 10));
+  }
+  co_return false;
+}
+
+// Steps 3 to 7 without a fence. Commits go to both log segments until etcd has confirmed the publication, so a takeover
+// finds them in whichever is open, and its fence stops them.
+Task<Status> LeaderRole::replace_healthy_segment(LogChunks chunks) {
+  const LogChunks previous_chunks = record_.chain().rbegin()->chunks();
+  pb::ShardLogRecord record = make_publication(chunks, writer_->get_segment_flash_bytes());
+  writer_->begin_overlap(chunks);
+  CO_RETURN_IF_ERROR(co_await update_record(std::move(record)));
+  writer_->end_overlap();
+  co_await seal_previous_segment(previous_chunks);
+  writer_->resume_commits();
+  has_reserved_epoch_ = true;
+  stall_time_.reset();
+  next_lag_move_time_ = host_.clock.get_deadline(host_.peers.get_tick_interval() / 2);
+  co_return Status{};
+}
+
 // The leader's own takeover. Commits continue until the fence, and the tail comes from memory: no chunk has more.
 Task<Status> LeaderRole::replace_open_segment() {
   next_log_move_time_ = host_.clock.get_deadline(kLogMoveInterval * host_.get_failure_timeout());
@@ -254,6 +297,7 @@ Task<Status> LeaderRole::replace_open_segment() {
   if (!uses_reserved_epoch) CO_RETURN_IF_ERROR(co_await raise_own_epoch());
   const Deadline deadline = host_.clock.get_deadline(stall_timeout_ * 3 / 4);
   CO_ASSIGN_OR_RETURN(LogChunks chunks, co_await create_segment_chunks(deadline));
+  if (co_await confirm_segment_health(deadline)) co_return co_await replace_healthy_segment(std::move(chunks));
 
   Buffer tail = writer_->close_segment();
   // etcd may have lost its quorum, and its recovery takes an unpublished chunk with entries for a lost publication.
@@ -279,7 +323,9 @@ std::uint64_t LeaderRole::compute_ingest_limit() const {
     if (report != host_.has_log_budget.end() && is_log_large()) return 0;
     is_extended = false;
   }
-  return is_extended ? host_.log_limits.get_extended_bytes() : host_.log_limits.pressure_bytes;
+  const LogLimits& limits = host_.log_limits;
+  if (!is_extended) return limits.pressure_bytes;
+  return std::max(limits.pressure_bytes, std::min(limits.get_extended_bytes(), limits.budget_bytes));
 }
 
 bool LeaderRole::is_chunk_lost(const pb::LogChunk& chunk) const {

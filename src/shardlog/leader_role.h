@@ -43,10 +43,13 @@ class LeaderRole {
   Task<Result<LogChunks>> create_segment_chunks(Deadline deadline);
   Task<Status> raise_own_epoch();
   Task<Status> copy_tail(LogChunks chunks, Buffer tail);
+  pb::ShardLogRecord make_publication(const LogChunks& chunks, std::uint64_t closed_flash_bytes) const;
   Task<Status> publish_segment(LogChunks chunks, Buffer tail, std::uint64_t closed_flash_bytes);
   Task<void> seal_previous_segment(LogChunks chunks);
   void open_published_segment(bool holds_tail);
   Task<Status> complete_takeover();
+  Task<bool> confirm_segment_health(Deadline deadline);
+  Task<Status> replace_healthy_segment(LogChunks chunks);
   Task<Status> replace_open_segment();
   bool needs_new_segment() const;
 
@@ -73,8 +76,10 @@ class LeaderRole {
   TimePoint next_repair_time_{};
   TimePoint next_log_move_time_{};
   TimePoint next_lag_move_time_{};
-  bool has_all_replicas_ = false;  // m+1 are complete.
-  // From the time at which a replica is incomplete until the log has been trimmed. A new leader assumes that it is.
+  bool has_all_replicas_ = false;       // m+1 are complete.
+  std::optional<TimePoint> swap_time_;  // When the outstanding change of the record began.
+  // From the time at which a replica is incomplete or etcd is late until the log has been trimmed. A new leader assumes
+  // that it is.
   bool needs_extended_log_ = true;
   bool has_abandoned_copy_ = false;
   bool has_reserved_epoch_ = false;  // This role's last publication raised the epoch, which no log segment has used.

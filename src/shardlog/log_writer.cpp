@@ -131,27 +131,33 @@ void LogWriter::append_batch() {
   uncommitted_entries_.push_back(std::move(entry));
 }
 
-void LogWriter::start_appends(const Entry& entry) {
+void LogWriter::start_appends(const Entry& entry, std::size_t first_chunk_index) {
   const LogPosition position = entry.end_position - entry.bytes.size();
   const Checksum checksum = compute_checksum(entry.bytes);
-  for (std::size_t index = 0; index < chunks_.size(); ++index) {
-    if (chunks_[index].durable_position == position) chunks_[index].progress_time = host_.clock.get_time();
-    segment_tasks_.spawn_task(append_entry(index, position, entry.bytes, checksum));
+  for (std::size_t index = first_chunk_index; index < chunks_.size(); ++index) {
+    ChunkProgress& progress = chunks_[index];
+    if (progress.durable_position == position) progress.progress_time = host_.clock.get_time();
+    progress.appends.spawn_task(append_entry(progress, position, entry.bytes, checksum));
   }
   const bool was_full = is_segment_full();
-  segment_flash_bytes_ += round_up(entry.bytes.size() + kAppendOverheadBytes, kBlockSize);
+  const std::uint64_t flash_bytes = round_up(entry.bytes.size() + kAppendOverheadBytes, kBlockSize);
+  if (first_chunk_index == 0) segment_flash_bytes_ += flash_bytes;
+  if (older_chunk_count_ > 0) overlap_flash_bytes_ += flash_bytes;
   if (!was_full && is_segment_full()) maintenance_trigger_.request_work();
 }
 
-Task<void> LogWriter::append_entry(std::size_t chunk_index, LogPosition position, Buffer bytes, Checksum checksum) {
-  ChunkProgress& progress = chunks_[chunk_index];
+Task<void> LogWriter::append_entry(ChunkProgress& progress, LogPosition position, Buffer bytes, Checksum checksum) {
   const Status status =
-      co_await append_to_chunk(host_, progress.chunk, position - segment_position_, bytes, checksum,
+      co_await append_to_chunk(host_, progress.chunk, position - progress.begin_position, bytes, checksum,
                                host_.clock.get_deadline(kAppendTimeout * host_.get_failure_timeout()));
   if (!status.is_ok()) co_return fail_chunk(progress.chunk, status.get_error());
   progress.durable_position = std::max(progress.durable_position, position + bytes.size());
   progress.progress_time = host_.clock.get_time();
+  commit_durable_entries();
+}
 
+void LogWriter::commit_durable_entries() {
+  if (are_commits_suspended_) return;
   commit_entries(std::ranges::min_element(chunks_, {}, &ChunkProgress::durable_position)->durable_position);
 }
 
@@ -192,7 +198,8 @@ Task<void> LogWriter::run_read_checks() {
     Condition passed;
     TaskGroup calls;
     for (const ChunkProgress& progress : chunks_) calls.spawn_task(check_chunk(progress.chunk, passed_count, passed));
-    while (passed_count < chunks_.size()) co_await passed.wait();
+    const std::size_t chunk_count = chunks_.size();
+    while (passed_count < chunk_count) co_await passed.wait();
     passed_check_ = started_check_;
     check_passed_.notify_all();
   }
@@ -260,9 +267,14 @@ bool LogWriter::awaits_lagging_server() const {
   return is_waiting && has_punctual_peer;
 }
 
-Buffer LogWriter::close_segment() {
+void LogWriter::stop_segment_io() {
   segment_tasks_.cancel_tasks();
+  read_check_tasks_.cancel_tasks();
   chunks_.clear();
+}
+
+Buffer LogWriter::close_segment() {
+  stop_segment_io();
   fail_segment({ErrorCode::kSealed, "the log segment is closed"});
   BufferList tail;
   for (const Entry& entry : uncommitted_entries_) tail.push_back(entry.bytes);
@@ -271,20 +283,41 @@ Buffer LogWriter::close_segment() {
 
 void LogWriter::open_segment(const pb::LogSegment& segment, bool holds_tail) {
   tail_end_position_ = get_end_position();
-  segment_position_ = segment.begin_position();
-  const LogPosition durable_position = holds_tail ? tail_end_position_ : segment_position_;
-  segment_flash_bytes_ = round_up(durable_position - segment_position_, kBlockSize);
+  const LogPosition begin_position = segment.begin_position();
+  const LogPosition durable_position = holds_tail ? tail_end_position_ : begin_position;
+  segment_flash_bytes_ = round_up(durable_position - begin_position, kBlockSize);
   segment_failure_.reset();
-  for (const pb::LogChunk& chunk : segment.chunks()) chunks_.push_back({chunk, durable_position});
+  for (const pb::LogChunk& chunk : segment.chunks()) chunks_.emplace_back(chunk, begin_position, durable_position);
   commit_entries(durable_position);
   if (!holds_tail) std::ranges::for_each(uncommitted_entries_, [&](const Entry& entry) { start_appends(entry); });
   segment_tasks_.spawn_task(append_batches());
-  segment_tasks_.spawn_task(run_read_checks());
+  read_check_tasks_.spawn_task(run_read_checks());
+}
+
+void LogWriter::begin_overlap(const LogChunks& chunks) {
+  const LogPosition position = replica_store_.get_applied_position();
+  older_chunk_count_ = chunks_.size();
+  for (const pb::LogChunk& chunk : chunks) chunks_.emplace_back(chunk, position, position);
+  for (const Entry& entry : uncommitted_entries_) start_appends(entry, older_chunk_count_);
+}
+
+void LogWriter::end_overlap() {
+  are_commits_suspended_ = true;
+  read_check_tasks_.cancel_tasks();
+  for (; older_chunk_count_ > 0; --older_chunk_count_) chunks_.pop_front();
+  segment_flash_bytes_ = std::exchange(overlap_flash_bytes_, 0);
+  tail_end_position_ = get_end_position();
+}
+
+void LogWriter::resume_commits() {
+  are_commits_suspended_ = false;
+  commit_durable_entries();
+  read_check_tasks_.spawn_task(run_read_checks());
 }
 
 void LogWriter::end_leadership(const Error& cause) {
   end_error_ = cause;
-  segment_tasks_.cancel_tasks();
+  stop_segment_io();
   for (const Entry& entry : std::exchange(uncommitted_entries_, {})) {
     for (const auto& command : entry.commands) command->finished.notify_all();
   }

@@ -48,6 +48,12 @@ class LogWriter final : public ShardLeader {
   void open_segment(const pb::LogSegment& segment, bool holds_tail);
   // Whether the entries that were uncommitted at the last open_segment() are committed.
   bool has_committed_tail() const { return replica_store_.get_applied_position() >= tail_end_position_; }
+  // Appends everything from the applied position on to the empty `chunks` too. An entry then commits once it is durable
+  // in both log segments, so either may be the published one.
+  void begin_overlap(const LogChunks& chunks);
+  // Leaves the older log segment of the overlap. Nothing commits and no read check passes until resume_commits().
+  void end_overlap();
+  void resume_commits();
   // Fails every present and future operation. The object may then outlive its arguments.
   void end_leadership(const Error& cause);
 
@@ -56,7 +62,7 @@ class LogWriter final : public ShardLeader {
   // Fails the log segment if a chunk's server is suspected or its appends make no progress.
   void check_progress();
   const std::optional<Error>& get_segment_failure() const { return segment_failure_; }
-  std::uint64_t get_segment_flash_bytes() const { return segment_flash_bytes_; }
+  std::uint64_t get_segment_flash_bytes() const { return segment_flash_bytes_ + overlap_flash_bytes_; }
   bool is_segment_full() const { return segment_flash_bytes_ >= sizes_.full_segment_bytes; }
   void set_log_sizes(LogSizes sizes);
 
@@ -78,22 +84,26 @@ class LogWriter final : public ShardLeader {
   };
   struct ChunkProgress {
     pb::LogChunk chunk;
+    LogPosition begin_position = 0;
     LogPosition durable_position = 0;
     TimePoint progress_time{};
+    TaskGroup appends;
   };
 
   Error make_not_leader_error() const;
   LogPosition get_end_position() const;
-  std::uint64_t get_log_bytes() const { return sizes_.closed_flash_bytes + segment_flash_bytes_; }
+  std::uint64_t get_log_bytes() const { return sizes_.closed_flash_bytes + get_segment_flash_bytes(); }
   bool is_held_back(CommandPriority priority) const;
   CommandQueue* find_next_queue();
   bool can_append();
   Task<void> append_batches();
   void append_batch();
-  void start_appends(const Entry& entry);
-  Task<void> append_entry(std::size_t chunk_index, LogPosition position, Buffer bytes, Checksum checksum);
+  void start_appends(const Entry& entry, std::size_t first_chunk_index = 0);
+  Task<void> append_entry(ChunkProgress& progress, LogPosition position, Buffer bytes, Checksum checksum);
   void fail_chunk(const pb::LogChunk& chunk, const Error& error);
+  void commit_durable_entries();
   void commit_entries(LogPosition commit_position);
+  void stop_segment_io();
   Task<void> run_read_checks();
   Task<void> check_chunk(const pb::LogChunk& chunk, std::size_t& passed_count, Condition& passed);
 
@@ -108,11 +118,13 @@ class LogWriter final : public ShardLeader {
   std::deque<Entry> uncommitted_entries_;
   Condition appendable_;
 
-  LogPosition segment_position_ = 0;
   LogPosition tail_end_position_ = 0;
-  std::vector<ChunkProgress> chunks_;
+  std::deque<ChunkProgress> chunks_;   // During an overlap, those of the older log segment are first.
+  std::size_t older_chunk_count_ = 0;  // 0 unless two log segments overlap.
+  bool are_commits_suspended_ = false;
   std::optional<Error> segment_failure_;
   std::uint64_t segment_flash_bytes_ = 0;
+  std::uint64_t overlap_flash_bytes_ = 0;  // Of the newer log segment of an overlap.
   LogSizes sizes_;
   std::uint64_t admitted_log_bytes_ = 0;  // The size of the log when ingest last did not have to wait.
 
@@ -128,6 +140,7 @@ class LogWriter final : public ShardLeader {
   Condition check_passed_;
 
   TaskGroup segment_tasks_;
+  TaskGroup read_check_tasks_;
 };
 
 }  // namespace paldera::shardlog

@@ -111,7 +111,8 @@ std::uint64_t get_environment_number(const char* name, std::uint64_t default_val
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-TEST(RandomFaultsTest, LosesNothingAndConverges) {
+// With a slow etcd, faults also hit the overlaps of log segments.
+void run_seeds(bool has_slow_etcd) {
   const std::uint64_t first_seed = get_environment_number("SHARDLOG_FIRST_SEED", 0);
   const std::uint64_t end_seed = first_seed + get_environment_number("SHARDLOG_SEED_COUNT", 20);
   for (std::uint64_t seed = first_seed; seed < end_seed; ++seed) {
@@ -123,17 +124,23 @@ TEST(RandomFaultsTest, LosesNothingAndConverges) {
                       .flash_bytes = 8 * kMiB,
                       .repair_grace = 3s});
     site.start_all_servers();
-    site.start_load(2, 20ms, seed % 3 == 0 ? 3000 : 0);
+    site.start_load(2, 20ms, has_slow_etcd ? 12'000 : (seed % 3 == 0 ? 3000 : 0));
     FaultInjector injector(site);
     for (int count = 0; count < 40; ++count) {
       // Gaps from 1 ms, which hit a takeover in progress, to 2 s.
       site.world.run_for(1ms * (1 << site.world.get_random().generate_below(12)));
       injector.inject_fault();
+      if (has_slow_etcd) site.etcd.latency = 1ms * site.world.get_random().generate_below(400);
     }
+    site.etcd.latency = {};
     site.heal_site();
     EXPECT_EQ(site.verify_site(), "") << "seed " << seed;
   }
 }
+
+TEST(RandomFaultsTest, LosesNothingAndConverges) { run_seeds(false); }
+
+TEST(RandomFaultsTest, LosesNothingAndConvergesWithSlowEtcd) { run_seeds(true); }
 
 }  // namespace
 }  // namespace paldera::shardlog

@@ -59,6 +59,31 @@ TEST(StaleStateTest, FailingTakeoversKeepTheNewerLog) {
   EXPECT_EQ(site.verify_site(), "");
 }
 
+TEST(StaleStateTest, TakeoverDoesNotContinueALogSegmentThatWasFull) {
+  SiteFixture site({});
+  site.start_site();
+  commit_command(site);
+  const SiteState old_state = copy_state(site);
+  // Without flushes the previous log segment is not trimmed.
+  const auto set_flush_blocked = [&](bool is_blocked) {
+    for (int server = 1; server <= kServerCount; ++server)
+      site.get_host(server).get_store().set_flush_blocked(is_blocked);
+  };
+  set_flush_blocked(true);
+  while (site.get_record().chain_size() == 1) {
+    ASSERT_TRUE(is_ok(site.world.run_task(site.submit_command(0, 1s, 100'000))));
+  }
+  for (int count = 0; count < 10; ++count) commit_command(site);
+  const SiteState new_state = copy_state(site);
+  crash_all_servers(site);
+  set_flush_blocked(false);
+
+  restart_with_state(site, old_state);
+  EXPECT_FALSE(site.world.run_task(site.read_count(0, 20s)).is_ok());
+  restart_with_state(site, new_state);
+  EXPECT_EQ(site.verify_site(), "");
+}
+
 TEST(StaleStateTest, TakeoverDoesNotContinueASupersededLogSegment) {
   SiteFixture site({});
   site.start_site();
