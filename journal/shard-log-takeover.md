@@ -56,9 +56,9 @@ T is the site's `failure_timeout`. A position is a byte offset in the log, and a
 
 A shard is created by a takeover from revision 0, with an empty chain.
 
-A leader runs the same steps when its log segment is full or has lost a chunk. It commits until step 3 and takes the tail from memory, so waiting commands do not fail. While etcd is unreachable it stays in step 1, and a healthy log segment keeps growing.
+A leader runs the same steps when its log segment is full or has lost a chunk. It takes the tail from memory, so waiting commands do not fail, and a healthy log segment [commits throughout](etcd-and-closes.md#the-overlap). While etcd is unreachable it stays in step 1, and a healthy log segment keeps growing.
 
-A server sends its concurrent compare-and-swaps to etcd in one transaction, each with its own comparison. After a timeout the outcome of a compare-and-swap is unknown. The writer repeats it, and on a conflict compares the stored value with its own, which contains a random `write_id`. The timeout of an attempt adapts to the latency of etcd, from T/4 to 8 T.
+A server sends its concurrent compare-and-swaps to etcd in one transaction, each with its own comparison. After a timeout the outcome of a compare-and-swap is unknown. The writer repeats it [beside the earlier attempts](etcd-and-closes.md#hedged-swaps), and on a conflict compares the stored value with its own, which contains a random `write_id`. The timeout of an attempt adapts to the latency of etcd, from T/4 to 8 T.
 
 ### Failure detection
 

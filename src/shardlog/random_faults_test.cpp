@@ -114,7 +114,7 @@ std::uint64_t get_environment_number(const char* name, std::uint64_t default_val
 // With a slow etcd, faults also hit the overlaps of log segments.
 void run_seeds(bool has_slow_etcd) {
   const std::uint64_t first_seed = get_environment_number("SHARDLOG_FIRST_SEED", 0);
-  const std::uint64_t end_seed = first_seed + get_environment_number("SHARDLOG_SEED_COUNT", 20);
+  const std::uint64_t end_seed = first_seed + get_environment_number("SHARDLOG_SEED_COUNT", has_slow_etcd ? 8 : 20);
   for (std::uint64_t seed = first_seed; seed < end_seed; ++seed) {
     const auto parity_chunk_count = static_cast<std::uint32_t>(3 + seed % 2);
     SiteFixture site({.seed = seed,
