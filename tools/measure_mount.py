@@ -17,6 +17,7 @@ import subprocess
 import tarfile
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable, Iterator
 
@@ -30,6 +31,7 @@ from local_mount import Mount, open_mount
 BLOCK_COUNT = 7
 # The servers have reported their byte counts after this time.
 STATUS_DELAY_S = 1.5
+FOLLOW_TIMEOUT_S = 120
 
 
 def generate_blocks(block_bytes: int, file_bytes: int) -> list[bytes]:
@@ -54,10 +56,6 @@ def measure_stream(_cluster: LocalCluster, mount: Mount, scale: float) -> Figure
     path = mount.create_dataset() / "stream"
     blocks = generate_blocks(1 << 20, int(2e9 * scale))
 
-    def write_file() -> None:
-        with path.open("wb", buffering=0) as file:
-            file.writelines(blocks)
-
     def read_file() -> None:
         buffer = bytearray(len(blocks[0]))
         with path.open("rb", buffering=0) as file:
@@ -65,7 +63,66 @@ def measure_stream(_cluster: LocalCluster, mount: Mount, scale: float) -> Figure
                 if file.readinto(buffer) != len(block) or buffer != block:
                     raise RuntimeError(f"block {index} of {path} differs")
 
-    return measure_transfer(mount, "write", blocks, write_file) | measure_transfer(mount, "read", blocks, read_file)
+    figures = measure_transfer(mount, "write", blocks, lambda: write_blocks(path, blocks))
+    return figures | measure_transfer(mount, "read", blocks, read_file)
+
+
+def write_blocks(path: Path, blocks: list[bytes]) -> None:
+    with path.open("wb", buffering=0) as file:
+        file.writelines(blocks)
+
+
+def verify_blocks(descriptor: int, blocks: list[bytes]) -> None:
+    """Reads sequentially from offset 0, and waits for a writer at the end of the file."""
+    offset, deadline = 0, time.monotonic() + FOLLOW_TIMEOUT_S
+    for index, block in enumerate(blocks):
+        received = os.pread(descriptor, len(block), offset)
+        while len(received) < len(block) and time.monotonic() < deadline:
+            time.sleep(0.001)
+            received += os.pread(descriptor, len(block) - len(received), offset + len(received))
+        if received != block:
+            raise RuntimeError(f"block {index} at offset {offset} differs")
+        offset += len(block)
+
+
+def verify_file(path: Path, blocks: list[bytes]) -> None:
+    with path.open("rb", buffering=0) as file:
+        verify_blocks(file.fileno(), blocks)
+
+
+def measure_write_patterns(cluster: LocalCluster, mount: Mount, scale: float) -> Figures:
+    """GB/s from open to close: by the size of the calls, into a staged file, from 8 threads and beside a follower."""
+    dataset, staging_dataset = mount.create_dataset(), mount.create_dataset()
+    cluster.run_command("stage", mount.get_store_path(staging_dataset))
+    large_blocks = generate_blocks(4 << 20, int(4e9 * scale))
+    medium_blocks = large_blocks[: len(large_blocks) // 4]
+    patterns = {
+        "4_kib": ([dataset / "4_kib"], generate_blocks(4 << 10, int(1e8 * scale))),
+        "64_kib": ([dataset / "64_kib"], generate_blocks(64 << 10, int(1e9 * scale))),
+        "1_mib": ([dataset / "1_mib"], generate_blocks(1 << 20, int(2e9 * scale))),
+        "4_mib": ([dataset / "4_mib"], large_blocks),
+        "staged": ([staging_dataset / "staged"], medium_blocks),
+        "8_writers": ([dataset / f"writer_{index}" for index in range(8)], large_blocks[: len(large_blocks) // 8]),
+    }
+    figures = {}
+    with ThreadPoolExecutor(8) as pool:
+        for name, (paths, blocks) in patterns.items():
+            seconds = measure_seconds(lambda: list(pool.map(write_blocks, paths, [blocks] * len(paths))))
+            figures[name] = len(paths) * sum(map(len, blocks)) / 1e9 / seconds
+            list(pool.map(verify_file, paths, [blocks] * len(paths)))
+
+        gigabytes = sum(map(len, medium_blocks)) / 1e9
+        with (dataset / "followed").open("wb", buffering=0) as file:
+            follower = pool.submit(verify_file, dataset / "followed", medium_blocks)
+            figures["followed"] = gigabytes / measure_seconds(
+                lambda: (file.writelines(medium_blocks), follower.result())
+            )
+        with (dataset / "read_back").open("w+b", buffering=0) as reread_file:
+            reread_file.writelines(medium_blocks)
+            figures["read_back"] = gigabytes / measure_seconds(
+                lambda: verify_blocks(reread_file.fileno(), medium_blocks)
+            )
+    return figures
 
 
 def measure_hdf5(_cluster: LocalCluster, mount: Mount, scale: float) -> Figures:
@@ -226,6 +283,7 @@ def measure_close(_cluster: LocalCluster, mount: Mount, scale: float) -> Figures
 
 WORKLOADS = {
     "stream": measure_stream,
+    "write-patterns": measure_write_patterns,
     "hdf5": measure_hdf5,
     "small-reads": measure_small_reads,
     "live-reads": measure_live_reads,
