@@ -277,7 +277,7 @@ void WritableFile::write_data(Request request, WriteHandle& handle, pid_t thread
     attributes.size = std::max(attributes.size, offset + size);
     attributes.modification_unix_ns = attributes.change_unix_ns = get_current_unix_ns();
   });
-  worker_.post_task([=, self = shared_from_this(), owned_data = std::move(data)]() mutable -> Task<void> {
+  auto run_write = [=, self = shared_from_this(), owned_data = std::move(data)]() mutable -> Task<void> {
     const Status status = co_await self->apply_write(offset, std::move(owned_data), arrival_time);
     if (is_queued) {
       self->worker_.release_write_queue(charged_bytes);
@@ -286,8 +286,10 @@ void WritableFile::write_data(Request request, WriteHandle& handle, pid_t thread
     } else {
       self->refuse_write(request, thread_id, status);
     }
-  });
+  };
+  const std::uint64_t task_serial = worker_.enqueue_task(std::move(run_write));
   if (is_queued) fuse_reply_write(request.get_handle(), size);
+  worker_.start_tasks(task_serial);
 }
 
 void WritableFile::disable_write_queue() {
