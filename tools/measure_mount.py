@@ -114,9 +114,8 @@ def measure_write_patterns(cluster: LocalCluster, mount: Mount, scale: float) ->
         gigabytes = sum(map(len, medium_blocks)) / 1e9
         with (dataset / "followed").open("wb", buffering=0) as file:
             follower = pool.submit(verify_file, dataset / "followed", medium_blocks)
-            figures["followed"] = gigabytes / measure_seconds(
-                lambda: (file.writelines(medium_blocks), follower.result())
-            )
+            seconds = measure_seconds(lambda: file.writelines(medium_blocks)) + measure_seconds(follower.result)
+            figures["followed"] = gigabytes / seconds
         with (dataset / "read_back").open("w+b", buffering=0) as reread_file:
             reread_file.writelines(medium_blocks)
             figures["read_back"] = gigabytes / measure_seconds(

@@ -91,7 +91,7 @@ WritableFile::WatchedProcess& WritableFile::watch_process(pid_t process_id) {
 // The kernel ignores a reported size during a write through the page cache, but not during a direct one. It would
 // truncate the cache to that size without the inode's lock, and so could zero the bytes of a later write.
 void WritableFile::protect_kernel_size() const {
-  if (direct_write_guard_.has_direct_write()) page_invalidator_.invalidate_attributes(node_id_);
+  if (direct_write_guard_.has_direct_write() && !is_mode_restricted_) page_invalidator_.invalidate_attributes(node_id_);
 }
 
 bool WritableFile::is_closing() {

@@ -142,6 +142,8 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   void complete_file(const std::optional<pb::Entry>& published);
 
   pb::Attributes extended_attributes_;
+  // The mount has narrowed the mode by itself, which the kernel learns only from a reply with attributes.
+  std::atomic<bool> is_mode_restricted_ = false;
   Status final_status_;  // The first failure of a write or of the close, which every later call returns.
 
  private:

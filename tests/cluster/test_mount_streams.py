@@ -214,6 +214,21 @@ print(*sizes)
     assert set(map(int, output.split())) <= {initial_size, initial_size + len(data)}
 
 
+def test_kernel_learns_the_mode_of_a_direct_stream_that_has_lost_its_private_directory(shared_cluster, mounts):
+    directory = mounts[0].create_dataset() / "private"
+    directory.mkdir(0o700)
+    with open(directory / "out", "wb", buffering=0) as file:
+        os.fchmod(file.fileno(), 0o644)
+        write_until_flag(file, True)
+        shared_cluster.run_command("rm", "-r", mounts[0].get_store_path(directory))
+        shared_cluster.run_command("mkdir", "-p", mounts[0].get_store_path(directory))
+        file.write(BLOCK)
+        os.close(os.dup(file.fileno()))
+        for cache_mode in ("never", "always"):
+            command = ["stat", f"--cached={cache_mode}", "--format=%a", "-"]
+            assert subprocess.check_output(command, stdin=file, timeout=TIMEOUT_S) == b"600\n", cache_mode
+
+
 def test_writer_that_is_killed_right_after_the_change_of_the_flag_is_recovered(paths):
     path, other_path = paths
     command = make_python_command(KILLED_WRITER)
