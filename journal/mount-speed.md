@@ -119,6 +119,68 @@ between them; its gain by itself was within the noise. With all changes, `tar x`
 | Send the append and the commit together | The commit makes the file visible, so it needs acknowledged cells |
 | Put a small file's bytes into its commit | It saves one round trip of three, and needs a second kind of storage in repair, replication and reads |
 
+## Streams bypass the page cache
+
+After [writers had returned to the page cache](bug-writes-bypass-page-cache.md), one file took 1.28 GB/s in calls of 4 MiB, beside 2.37 on tmpfs. The target was twice that rate. The figures of this section are from an idle virtual machine with 32 cores and Linux 7.3, three alternating runs each.
+
+### Roofline
+
+The kernel sends a call's requests of at most 1 MiB one after the other, so the writer's and the receiver's times add up. Checksums, parity and sending were already on other threads (0.8 CPU s/GB on four), writes were answered before they were stored, and a row refers to the receiver's buffer.
+
+| In series, for each GB | Through the page cache | Direct |
+|---|---|---|
+| Copies of each byte | 2 | 1 |
+| Pages allocated and inserted | 244,000 | 0 |
+| Round trips | 954 WRITEs, and a GETXATTR for each call | The same |
+| The writer's CPU time, s | 0.44, which is all that tmpfs takes | 0.09 |
+| The receiver's copy and the wake-ups, s | 0.34 | 0.32 |
+| Measured, GB/s | 1.28 | 2.46 |
+| Limit, GB/s | 2.37, tmpfs, if the mount took no time | 3.4, a null file system on a machine of this type |
+
+No design that fills the page cache can therefore reach the target. A small request takes about 100 µs, nearly all of it to wake threads on idle cores.
+
+### Options
+
+| Option | Result |
+|---|---|
+| **Set `O_DIRECT` on the writer's open file, through `pidfd_getfd`** | Chosen. The kernel keeps its checks, `O_SYNC` and the removal of set-user-ID bits, and repeats a write that [`DirectWriteGuard`](bug-mapping-overwrites-direct-write.md) declines. The flag can be cleared again, and a failure to change it costs only speed |
+| `FOPEN_DIRECT_IO` | The same path, but fixed at the open, and without the repetition. Coherence with a later mapping needs a notification that waits for locked pages, on which a killed mount hangs. Not built |
+| `splice` references to the cached pages, reply, and copy afterwards | Limited by tmpfs's rate, and a later write can change the pages before the copy. Not built |
+| `FUSE_ASYNC_DIO`, so that a call's requests are concurrent | **1.30 to 1.37 GB/s**, against 2.26 to 2.43, although the null file system doubles its rate. The mount's other threads took 1.35 CPU s/GB instead of 0.8, probably because WRITEs arrive out of order and rows are stored twice. It would need reordering, and the kernel repeats no declined asynchronous write |
+| Six I/O loops instead of three; four times the memory; polling for 600 µs instead of 150 | 2.07 to 2.54; 2.21 to 2.41; 2.16 to 2.42. No gain: the pipeline behind the reply is not the limit |
+| `FUSE_HANDLE_KILLPRIV_V2`, which removes the GETXATTR | Calls of 64 KiB: 0.58 to 0.69 GB/s against 0.42. The mount would have to remove set-user-ID bits at every write, truncation and `chown` itself. Only the flag was measured |
+
+The switch comes after 16 MiB, so that small files pay nothing. Staged files are left out, because their pages outlast the close and analysis programs read them again.
+
+### What the switch needed
+
+| Trap | Rule | Test in `test_mount_streams.py` that fails without it |
+|---|---|---|
+| The duplicate's close sends a FLUSH to this mount, and waits for it even after SIGKILL | Its thread has a descriptor table without `/dev/fuse`, so the end of the other threads aborts the connection | Not removed for a test. 60 signals within 3 ms of the switch each ended the mount in at most 0.22 s |
+| The duplicate is a reference, so the program's close might not be the last | A FLUSH waits until the duplicate is closed | `test_close_right_after_the_change_of_the_flag_publishes_the_file`, with the duplicate kept for 0.3 s |
+| A page fault's READ overtakes a direct WRITE | `DirectWriteGuard`; the next write then clears the flag | `test_mapping_keeps_the_records_that_a_stream_writes_to_its_page` |
+| During a direct write the kernel adopts the size of any reply, and truncates its cache to it without the inode's lock. By its source, a delayed truncation can zero a later cached write; that loss was not reproduced | An invalidation of the attributes precedes each such reply, so the kernel ignores it | `test_stat_during_a_direct_write_does_not_change_the_size_in_the_kernel` |
+| That rule also hid a mode that the mount had [narrowed by itself](bug-recreated-directory-exposes-file.md) | It ends with the restriction | `test_kernel_learns_the_mode_of_a_direct_stream_that_has_lost_its_private_directory` |
+| The writer's own reads become direct, at a round trip each | The first one clears the flag | `test_writer_reads_its_direct_writes_and_returns_to_the_page_cache` |
+
+### Results
+
+| `measure_mount.py write-patterns hdf5`, GB/s | Before | With the switch alone |
+|---|---|---|
+| Calls of 4 MiB | 1.22 to 1.30 | 2.35 to 2.49 |
+| Calls of 1 MiB from an unaligned buffer, which are two requests | 1.22 to 1.25 | 1.72 to 1.78 |
+| h5py, direct chunks, first file of a mount | 1.22 to 1.26 | 1.80 to 1.88 |
+| Calls of 64 KiB | 0.38 to 0.42 | 0.37 to 0.43 |
+| Calls of 4 KiB | 0.031 to 0.034 | 0.030 to 0.034 |
+| A staged file | 1.26 to 1.39 | 1.27 to 1.35 |
+| 8 writers | 1.48, 3.10, 3.87 | 3.97 to 4.38 |
+| Beside a follower | 0.25, 1.20, 1.35 | 1.24 to 1.36 |
+| Reading the open file back | 5.9 to 7.1 | 0.49 to 0.57 |
+
+A mount's first stream wrote only 1.63 to 2.07 GB/s, and 2.18 to 2.34 if the I/O loops started at once. A worker that limits a stream also waits for the site, so it was seldom 90% busy. The loops now start at 60%.
+
+**The cost** is reading the bulk of a file before its close. Those bytes now come from the site, one request at a time under the file's lock. A writer saves 0.37 s/GB and pays 1.9 s for each GB that it reads back, so it gains if that is under a fifth of the file. Switching only `O_WRONLY` descriptors would spare the writer this, but would leave out HDF5, which detectors write and do not read.
+
 ## Threads and memory as built
 
 Receiver threads read the kernel's requests and pass them to the event loops. On a host with four or more cores, one of them polls for 150 µs after a request. An open file stays on one loop; the blocks of closed files are spread over all of them.
