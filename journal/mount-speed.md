@@ -177,7 +177,9 @@ The switch comes after 16 MiB, so that small files pay nothing. Staged files are
 | Beside a follower | 0.25, 1.20, 1.35 | 1.24 to 1.36 |
 | Reading the open file back | 5.9 to 7.1 | 0.49 to 0.57 |
 
-A mount's first stream wrote only 1.63 to 2.07 GB/s, and 2.18 to 2.34 if the I/O loops started at once. A worker that limits a stream also waits for the site, so it was seldom 90% busy. The loops now start at 60%.
+A mount's first stream wrote only 1.63 to 2.07 GB/s, and 2.18 to 2.34 if the I/O loops started at once. A worker that limits a stream also waits for the site, so it was seldom 90% busy. The loops now start at 60%. A write is also answered before its worker is woken, which takes one wake-up out of each round trip. Neither change has been measured by itself on an idle machine.
+
+What remains between 2.46 and 3.4 GB/s is about 120 µs for each request. That figure, and the split of the time above, are derived from the rates and the threads' CPU times, not traced.
 
 **The cost** is reading the bulk of a file before its close. Those bytes now come from the site, one request at a time under the file's lock. A writer saves 0.37 s/GB and pays 1.9 s for each GB that it reads back, so it gains if that is under a fifth of the file. Switching only `O_WRONLY` descriptors would spare the writer this, but would leave out HDF5, which detectors write and do not read.
 
