@@ -70,7 +70,7 @@ After steps 1 and 2, the leader runs a read check. It then appends every entry f
 | etcd has a latency of 300 ms | 301 ms | 1 ms |
 | etcd pauses for 8 s after step 1 | 8,048 ms, and the leader gives up | 1 ms |
 
-On the local site above, the pauses of 1.5 s then stalled a beamline for at most 170 ms instead of 19 s, with hedged swaps as well. Each figure is one run on a busy machine.
+On the local site above, with pauses of 1.5 s, the longest stalls of three runs were 19.0, 1.6 and 3.1 s before, and 0.17, 0.15 and 0.11 s with hedged swaps and the overlap. The load average was 136 to 230 on 32 cores. A beamtime on two local sites at that load stalled for over a minute with either program. That run was not traced.
 
 The rejected alternative was to postpone the replacement when step 1 was slow. It leaves the window between the two swaps, and a permanently slow etcd would fill the log.
 
@@ -98,3 +98,18 @@ The records and chunks are those of any takeover, so a server of release 0.6.0 c
 |---|---|
 | In the background | 407 ms. The retry's commit queues behind the seal's sync |
 | In the retry's own command (chosen) | 327 ms |
+
+### What remains
+
+A simulated campus of 8 racks and 80 shards began a dataset every 25 ms, with an etcd latency of 100 ms. Four runs each lost another rack, and measured the first files of the next 2 s:
+
+| Latency of a flash operation | Healthy, longest | Rack lost, median | Rack lost, longest |
+|---|---|---|---|
+| 1 to 2 ms | 44 ms | 29 ms | 545 to 744 ms |
+| 10 to 20 ms | 452 ms | 408 to 426 ms | 904 to 1,195 ms |
+
+With slow flash, **the target of 1 s is missed**. Before the overlap, the reserved epoch and the change of the seal, the longest took 977 to 1,174 ms, so they gain nothing measurable here.
+
+- Failed opens were the wrong suspect. The map listed the rack as down after 1.4 s, yet only 2 attempts failed for 80 files in the traced run, because placement already avoids the rack of a suspected server.
+- A first file is five durable steps in series: the entry in the parent's shard, the dataset, the segment, the row and the close. The 0.4 s that detect the lost rack and the replacement of a log come on top. Committing the dataset together with its first segment would save one step. It was not built, because admission reads the dataset's record between the two.
+- From the code, a router waits 0.6 T for a cached leader even if the map lists it as down. That probably explains first files of 0.6 to 0.75 s after the map had changed.
