@@ -88,7 +88,7 @@ The records and chunks are those of any takeover, so a server of release 0.6.0 c
 ### Costs
 
 - A replacement has one more read check and no fence, and appends twice for the duration of one swap. In an outage that begins between the two swaps, that shard's log grows twice as fast.
-- If the directories of an etcd majority are destroyed between the two swaps, `recover-etcd` finds entries in unpublished chunks, takes them for a lost publication, and refuses. That already happened if the copied tail was not empty, which is the normal case under load. Now any commit during the overlap has that effect. The window is as long as before.
+- If the directories of an etcd majority are destroyed between the two swaps, `recover-etcd` finds entries in unpublished chunks, takes them for a lost publication, and refuses. That already happened if the copied tail was not empty, which is the normal case under load. Now any commit during the overlap has that effect. The window is as long as before. An independent test, by a model that wrote none of the code, reproduced the refusal without the overlap, through the takeovers that follow the death of a server. Accepting a directory because the old chunks are unsealed would not be safe: step 7 waits only one tick for its seals, so a commit can precede all of them.
 
 ## A dataset's first file
 
