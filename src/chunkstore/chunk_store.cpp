@@ -1,8 +1,12 @@
 #include "chunkstore/chunk_store.h"
 
+#include <atomic>
+
+#include "base/scope_exit.h"
 #include "chunkstore/drainer.h"
 #include "chunkstore/flash_copy.h"
 #include "chunkstore/read_ahead_cache.h"
+#include "chunkstore/read_throttle.h"
 #include "chunkstore/space_policy.h"
 #include "io/io_loops.h"
 #include "rpc/conversions.h"
@@ -36,7 +40,8 @@ class LocalChunkStore final : public ChunkStore {
         devices_(runtime, server_id, view, device_provider, options, table_),
         space_(server_id, view, devices_, table_),
         replication_read_ahead_(runtime.clock),
-        client_read_ahead_(runtime.clock, kClientReadAheadBlockCount) {}
+        client_read_ahead_(runtime.clock, kClientReadAheadBlockCount),
+        read_throttle_(runtime.clock) {}
 
   Task<Status> start_serving() {
     CO_RETURN_IF_ERROR(co_await devices_.open_devices());
@@ -201,6 +206,7 @@ class LocalChunkStore final : public ChunkStore {
     if (get_space_class(chunk_id, chunk->is_repair) == SpaceClass::kIngest) {
       last_ingest_time_ = runtime_.clock.get_time();
       drainer_->record_ingest(size);
+      read_throttle_.record_ingest();
     }
     table_.refresh_chunk(*chunk);
     CO_RETURN_IF_ERROR(co_await complete_append(copy, std::move(write), get_write_priority(*chunk)));
@@ -208,7 +214,7 @@ class LocalChunkStore final : public ChunkStore {
   }
 
   Task<Result<ChunkData>> read_with_read_ahead(CopyPointer copy, std::uint64_t offset, std::uint64_t length,
-                                               pb::IoClass io_class) {
+                                               pb::IoClass io_class, LoopTag loop_tag) {
     const auto read_range = [this, copy, io_class](std::uint64_t begin,
                                                    std::uint64_t size) -> Task<Result<BufferList>> {
       CO_ASSIGN_OR_RETURN(ChunkData data, co_await table_.read_copy(copy, begin, size, {{io_class}}));
@@ -221,6 +227,10 @@ class LocalChunkStore final : public ChunkStore {
     ReadAheadCache& cache = is_client ? client_read_ahead_ : replication_read_ahead_;
     ChunkData data;
     CO_ASSIGN_OR_RETURN(data.buffers, co_await cache.read_range(source, offset, length));
+    // One block from the disk completes many reads at once.
+    Semaphore::Permit permit;
+    if (is_client) permit = co_await read_throttle_.acquire_permit(loop_tag, DeviceId{}, length);
+    const ScopeExit release([&] { read_throttle_.release_after_poll(std::move(permit)); });
     data.checksum = co_await runtime_.io_loops.run_function(
         describe_io_work(data.buffers), [buffers = data.buffers] { return compute_checksum(buffers); });
     co_return data;
@@ -239,10 +249,20 @@ class LocalChunkStore final : public ChunkStore {
     if (reads_ahead && description.is_sealed && !description.is_damaged && request.offset() <= description.length &&
         request.length() <= description.length - request.offset()) {
       tier = pb::TIER_CAPACITY;
-      read = read_with_read_ahead(chunk->disk_copy, request.offset(), request.length(), io_class);
+      read = read_with_read_ahead(chunk->disk_copy, request.offset(), request.length(), io_class, options.loop_tag);
     }
     // A read that waits for a disk leaves the queue when its caller has stopped waiting.
     return run_with_deadline(runtime_.clock, deadline, std::move(read));
+  }
+
+  // Disks have their own scheduler, repair and replication their own limits, and a takeover waits for the log's reads.
+  std::optional<DeviceId> find_throttled_device(ChunkId chunk_id, pb::IoClass io_class) {
+    const Chunk* chunk = table_.find_chunk(chunk_id);
+    if (io_class != pb::IO_CLASS_CLIENT || is_log_segment(chunk_id.segment_id) || chunk == nullptr ||
+        !chunk->flash_copy || chunk->flash_copy->get_volume().is_slow()) {
+      return std::nullopt;
+    }
+    return chunk->flash_copy->get_volume().get_device_id();
   }
 
   Outcome<pb::ReadChunk> handle_read(CallContext& call, pb::ReadChunk::Request request) {
@@ -265,6 +285,11 @@ class LocalChunkStore final : public ChunkStore {
     if (call.principal->is_server() && pb::IoClass_IsValid(request.io_class())) {
       options.priority = {request.io_class(), request.margin()};
     }
+    Semaphore::Permit permit;
+    if (const std::optional<DeviceId> device_id = find_throttled_device(chunk_id, options.priority.io_class)) {
+      permit = co_await read_throttle_.acquire_permit(options.loop_tag, *device_id, request.length());
+    }
+    const ScopeExit release([&] { read_throttle_.release_after_poll(std::move(permit)); });
     pb::Tier tier = pb::TIER_FLASH;
     const TimePoint start_time = runtime_.clock.get_time();
     CO_ASSIGN_OR_RETURN(ChunkData data, co_await start_read(request, options, call.deadline, tier));
@@ -357,7 +382,8 @@ class LocalChunkStore final : public ChunkStore {
   // Separate, so that a client never waits for a block that is queued at the priority of replication.
   ReadAheadCache replication_read_ahead_;
   ReadAheadCache client_read_ahead_;
-  TimePoint last_ingest_time_ = TimePoint::min();
+  ReadThrottle read_throttle_;
+  std::atomic<TimePoint> last_ingest_time_ = TimePoint::min();
   std::optional<Drainer> drainer_;
   TaskGroup tasks_;
 };

@@ -89,7 +89,7 @@ class ChunkStore {
   virtual Status adopt_site_id(std::uint64_t site_id) = 0;
   virtual std::vector<pb::DeviceInfo> get_devices() const = 0;
   virtual std::vector<DeviceStatistics> get_device_statistics() const = 0;
-  // Of the last append of file data.
+  // Of the last append of file data. Thread-safe.
   virtual TimePoint get_last_ingest_time() const = 0;
   virtual pb::ServerLoad get_load() const = 0;
 };

@@ -29,11 +29,16 @@ Task<Result<pb::MutationResult>> MutationBatcher::submit_mutation(pb::Mutation m
   co_return co_await send_with_retries(std::move(mutation));
 }
 
+MutationBatcher::QueueKind MutationBatcher::get_queue_kind(const pb::Mutation& mutation) {
+  if (mutation.has_delete_file()) return QueueKind::kDeletion;
+  const pb::WriteFile& write = mutation.write_file();
+  return write.publishes() && write.sealing_mount_id() != 0 ? QueueKind::kSealedDraft : QueueKind::kOther;
+}
+
 Task<Result<pb::MutationResult>> MutationBatcher::send_with_retries(pb::Mutation mutation) {
   mutation.set_client_id(site_.get_client_id());
   mutation.set_request_serial(site_.allocate_request_serial());
-  const QueueKey key{site_.get_shard_id(mutation.dataset_path()),
-                     mutation.write_file().publishes() && mutation.write_file().sealing_mount_id() != 0};
+  const QueueKey key{site_.get_shard_id(mutation.dataset_path()), get_queue_kind(mutation)};
   Clock& clock = site_.get_clock();
   const Deadline deadline = std::min(site_.get_operation_deadline(), clock.get_deadline(kMaxRetryDuration));
   // Concatenated messages parse as their merge, so a batch is the concatenation of requests with one mutation each.

@@ -24,15 +24,17 @@ class MutationBatcher {
     Deadline deadline;
     Promise<Result<pb::MutationResult>> result;
   };
-  // The shard, and whether the queue has the publications of sealed drafts. Other mutations wait for those at the
-  // leader, and so must share neither a request nor the limit of requests with them.
-  using QueueKey = std::pair<std::uint32_t, bool>;
+  // At the leader, other mutations wait for the publications of sealed drafts, and deletions are paced. So the kinds
+  // must share neither a request nor the limit of requests.
+  enum class QueueKind : std::uint8_t { kOther, kSealedDraft, kDeletion };
+  using QueueKey = std::pair<std::uint32_t, QueueKind>;  // With the shard.
   struct ShardQueue {
     std::deque<QueuedMutation> mutations;
     int sender_count = 0;
     bool has_starting_sender = false;
   };
 
+  static QueueKind get_queue_kind(const pb::Mutation& mutation);
   Task<Result<pb::MutationResult>> send_with_retries(pb::Mutation mutation);
   void start_sender(QueueKey key);
   Task<void> run_sender(QueueKey key);

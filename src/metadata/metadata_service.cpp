@@ -30,6 +30,7 @@ class MetadataServiceImpl final : public MetadataService {
   MetadataServiceImpl(Dependencies dependencies, ChunkStore& chunk_store, KeyValueStore& store, ShardRouter& router,
                       AdmissionGate& admission_gate, LoopChannel chunk_store_channel)
       : dependencies_(dependencies),
+        chunk_store_(chunk_store),
         proposal_table_(dependencies.runtime.clock, dependencies.view, dependencies.coordinator),
         read_scheduler_(dependencies.runtime.clock),
         lifecycle_(router),
@@ -199,7 +200,7 @@ class MetadataServiceImpl final : public MetadataService {
     const ShardId shard_id = leader->get_shard_id();
     const auto session = std::make_shared<ShardSession>(
         dependencies_.runtime, dependencies_.server_id, dependencies_.view, dependencies_.key_ring, std::move(leader),
-        read_observer_, proposal_table_, read_scheduler_, *history_gate_);
+        read_observer_, proposal_table_, read_scheduler_, *history_gate_, [&chunk_store = chunk_store_] { return chunk_store.get_last_ingest_time(); });
     sessions_[shard_id] = session;
     const ScopeExit end_session([&] {
       session->end_session();
@@ -225,6 +226,7 @@ class MetadataServiceImpl final : public MetadataService {
   }
 
   Dependencies dependencies_;
+  const ChunkStore& chunk_store_;  // Of the main loop.
   ReadObserver read_observer_;
   HistoryGate open_gate_;
   HistoryGate* history_gate_ = &open_gate_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/experiment.h"
 #include "base/log.h"
 #include "base/scope_exit.h"
 #include "io/io_loops.h"
@@ -22,9 +23,7 @@ constexpr std::uint64_t kFlashSliceBytes = 256 * kKiB;
 constexpr std::size_t kFlashSliceConcurrency = 3;
 // While ingest keeps a server busy, its repairs of this margin or above share one flash slice in each interval.
 constexpr std::uint32_t kMinYieldingMargin = 3;
-constexpr Duration kYieldingSliceInterval = 10ms;
 constexpr Duration kRecentIngestWindow = 200ms;
-constexpr double kMinYieldingBusyFraction = 0.15;
 // Decoded slices are collected up to this size, so that a write to the disk is worth its seek.
 constexpr std::uint64_t kMinAppendBytes = 2 * kMiB;
 
@@ -53,24 +52,51 @@ std::vector<std::uint32_t> order_sources(const pb::Segment& segment, const pb::R
   return indexes;
 }
 
+// Decodes cell `index` in steps, between which the loop serves appends.
+Task<Result<Buffer>> decode_in_steps(Runtime runtime, const ErasureCode& code, BufferList cells, std::uint32_t index,
+                                     std::uint64_t length) {
+  const std::uint64_t step_bytes = EXPERIMENT_VALUE(DECODE, 256) * kKiB;
+  const Buffer output = Buffer::allocate(length);
+  for (std::uint64_t offset = 0; offset < length; offset += step_bytes) {
+    // Unlike a yield, a timer fires only after the loop has polled.
+    co_await runtime.clock.sleep_for(0s);
+    const std::uint64_t size = std::min(step_bytes, length - offset);
+    BufferList sources = cells;
+    for (Buffer& source : sources) {
+      if (!source.empty()) source = source.get_slice(offset, size);
+    }
+    const IoWork work{get_total_size(sources)};
+    // The call owns a copy of the code, because it can outlive the worker.
+    auto decode = [code, owned = std::move(sources), index, part = output.get_slice(offset, size)]() -> Status {
+      ASSIGN_OR_RETURN(const BufferList decoded, code.decode_cells(owned, {index}));
+      std::copy_n(decoded.front().data(), part.size(), part.data());
+      return {};
+    };
+    CO_RETURN_IF_ERROR(co_await runtime.io_loops.run_function(work, std::move(decode)));
+  }
+  co_return output;
+}
+
 // Returns a range of chunk `index`. A read fails as a whole for one wrong checksum, so a range that is damaged in too
 // many chunks is halved until its parts are decodable, or until one byte is not.
-Task<Result<Buffer>> decode_range(IoLoops& io_loops, const ErasureCode& code, SourceReader& reader, std::uint32_t index,
+Task<Result<Buffer>> decode_range(Runtime runtime, const ErasureCode& code, SourceReader& reader, std::uint32_t index,
                                   std::uint64_t offset, std::uint64_t length) {
   Result<BufferList> cells = co_await reader.read_cells(offset, length);
   if (cells.is_ok()) {
     if (!(*cells)[index].empty()) co_return (*cells)[index];
+    if (EXPERIMENT_VALUE(DECODE, 256) != 0)
+      co_return co_await decode_in_steps(runtime, code, *std::move(cells), index, length);
     const IoWork work{get_total_size(*cells)};
     // The call owns a copy of the code, because it can outlive the worker.
     auto decode = [code, sources = *std::move(cells), index] { return code.decode_cells(sources, {index}); };
-    CO_ASSIGN_OR_RETURN(const BufferList decoded, co_await io_loops.run_function(work, std::move(decode)));
+    CO_ASSIGN_OR_RETURN(const BufferList decoded, co_await runtime.io_loops.run_function(work, std::move(decode)));
     co_return decoded.front();
   }
   if (!cells.has_error(ErrorCode::kChecksumMismatch) || length == 1) co_return cells.get_error();
   const std::uint64_t half = length / 2;
-  CO_ASSIGN_OR_RETURN(const Buffer first, co_await decode_range(io_loops, code, reader, index, offset, half));
+  CO_ASSIGN_OR_RETURN(const Buffer first, co_await decode_range(runtime, code, reader, index, offset, half));
   CO_ASSIGN_OR_RETURN(const Buffer second,
-                      co_await decode_range(io_loops, code, reader, index, offset + half, length - half));
+                      co_await decode_range(runtime, code, reader, index, offset + half, length - half));
   co_return concatenate_buffers(BufferList{first, second});
 }
 
@@ -272,10 +298,10 @@ Task<void> RepairWorker::yield_to_ingest(std::uint32_t margin) {
   Clock& clock = runtime_.clock;
   const TimePoint now = clock.get_time();
   if (margin < kMinYieldingMargin || chunk_store_.get_last_ingest_time() < now - kRecentIngestWindow ||
-      runtime_.io_loops.get_busy_fraction() < kMinYieldingBusyFraction) {
+      runtime_.io_loops.get_busy_fraction() < EXPERIMENT_VALUE(BUSY, 15) / 100.0) {
     co_return;
   }
-  next_slice_time_ = std::max(next_slice_time_ + kYieldingSliceInterval, now);
+  next_slice_time_ = std::max(next_slice_time_ + std::chrono::milliseconds(EXPERIMENT_VALUE(SLICE_MS, 10)), now);
   co_await clock.sleep_until(next_slice_time_);
 }
 
@@ -292,7 +318,7 @@ Task<Result<Buffer>> RepairWorker::read_slice(Attempt& attempt, SourceReader& re
     read.spawn_task([&]() -> Task<void> {
       slice.emplace(co_await (attempt.request.is_move()
                                   ? reader.read_cell(index, offset, length)
-                                  : decode_range(runtime_.io_loops, code_, reader, index, offset, length)));
+                                  : decode_range(runtime_, code_, reader, index, offset, length)));
       attempt.read_changed.notify_all();
     });
     while (!slice && attempt.request.margin() >= margin) co_await attempt.read_changed.wait();

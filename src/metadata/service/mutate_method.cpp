@@ -16,6 +16,7 @@
 #include "metadata/service/mutation_validation.h"
 #include "metadata/service/proposal_checks.h"
 #include "metadata/service/staging_maintenance.h"
+#include "metadata/state/limits.h"
 #include "metadata/state/missing_files.h"
 #include "metadata/state/move_key.h"
 #include "metadata/state/mutations.h"
@@ -124,28 +125,45 @@ class MutateCall {
     if (!principal_.is_server()) {
       pending_indexes = co_await wait_for_earlier_closes(session_, request_, std::move(pending_indexes), response_);
     }
+    const Deadline pacing_deadline = session_.deletion_pacer.get_pacing_deadline(deadline_);
     while (!pending_indexes.empty()) {
+      const std::size_t max_count = co_await wait_for_turn(pending_indexes, pacing_deadline);
       // Its caller may have repeated it elsewhere and continued. Only a mutation that has begun goes on.
       if (call_.is_caller_disconnected()) {
         std::erase_if(pending_indexes, [&](int index) { return !started_indexes_.contains(index); });
         if (pending_indexes.empty()) co_return Error{ErrorCode::kUnavailable, "the caller has disconnected"};
       }
+      const auto end = pending_indexes.begin() + static_cast<int>(std::min(max_count, pending_indexes.size()));
+      const std::vector<int> submitted_indexes(pending_indexes.begin(), end);
+      pending_indexes.erase(pending_indexes.begin(), end);
       auto& outcomes = create_message<pb::CommandOutcome>();
-      CO_RETURN_IF_ERROR(co_await submit_mutations(pending_indexes, outcomes));
-      std::vector<int> blocked_indexes;
-      for (int position = 0; const int index : pending_indexes) {
+      CO_RETURN_IF_ERROR(co_await submit_mutations(submitted_indexes, outcomes));
+      for (int position = 0; const int index : submitted_indexes) {
         CO_ASSIGN_OR_RETURN(const bool is_final,
                             co_await handle_outcome(index, *outcomes.mutable_outcomes(position++)));
         if (is_final) {
           audit_mutation(index);
         } else {
-          blocked_indexes.push_back(index);
+          pending_indexes.push_back(index);
         }
       }
-      pending_indexes = std::move(blocked_indexes);
     }
     limit_response_size(response_);
     co_return response_.SerializeAsString();
+  }
+
+  // Returns how many of the mutations may be submitted. Only a request that has nothing but deletions is paced.
+  Task<std::size_t> wait_for_turn(const std::vector<int>& indexes, Deadline pacing_deadline) {
+    DeletionPacer& pacer = session_.deletion_pacer;
+    const auto is_deletion = [&](int index) { return request_.mutations(index).has_delete_file(); };
+    const auto continues_purge = [&](int index) {
+      return request_.mutations(index).has_purge_files() && started_indexes_.contains(index);
+    };
+    if (std::ranges::all_of(indexes, is_deletion)) co_return co_await pacer.wait_for_turn(indexes.size(), pacing_deadline);
+    if (std::ranges::all_of(indexes, continues_purge)) {
+      co_await pacer.wait_for_whole_command(indexes.size() * kMaxStepItemCount, pacing_deadline);
+    }
+    co_return indexes.size();
   }
 
   void audit_mutation(int index) {

@@ -208,7 +208,13 @@ class ShardMaintenance {
       if (!first_held_purge_key_) held_purge_retry_time_ = clock.get_deadline(kHeldPurgePeriod);
       first_held_purge_key_ = std::min(key, first_held_purge_key_.value_or(key));
     }
-    co_return co_await submit_operations(std::move(operations));
+    const Deadline pacing_deadline = session_.deletion_pacer.get_pacing_deadline(get_deadline());
+    for (std::span<const pb::Operation> rest = operations; !rest.empty();) {
+      const std::size_t count = co_await session_.deletion_pacer.wait_for_turn(rest.size(), pacing_deadline);
+      CO_RETURN_IF_ERROR(co_await submit_operations({rest.begin(), rest.begin() + static_cast<std::ptrdiff_t>(count)}));
+      rest = rest.subspan(count);
+    }
+    co_return Status{};
   }
 
   bool has_due_release(std::string_view dataset_path) const {

@@ -23,8 +23,9 @@ static_assert(kMaxMutationBytes < kMaxOperationBytesPerCommand);
 ShardSession::ShardSession(Runtime runtime, ServerId server_id, ClusterView& view, KeyRing& key_ring,
                            std::shared_ptr<ShardLeader> leader, const ReadObserver& read_observer,
                            const ProposalTable& proposal_table, ReadScheduler& read_scheduler,
-                           HistoryGate& history_gate)
-    : sealed_drafts(runtime.clock),
+                           HistoryGate& history_gate, std::function<TimePoint()> get_last_ingest_time)
+    : deletion_pacer(runtime.clock, std::move(get_last_ingest_time)),
+      sealed_drafts(runtime.clock),
       move_index(*this, read_scheduler),
       lost_segments(runtime.clock, view, read_scheduler),
       short_segments(runtime.clock, read_scheduler),

@@ -12,6 +12,7 @@
 #include "io/clock.h"
 #include "io/runtime.h"
 #include "metadata/history_gate.h"
+#include "metadata/service/deletion_pacer.h"
 #include "metadata/service/diverged_backlog.h"
 #include "metadata/service/draft_usage.h"
 #include "metadata/service/follower_pacer.h"
@@ -66,7 +67,8 @@ class ShardSession {
  public:
   ShardSession(Runtime runtime, ServerId server_id, ClusterView& view, KeyRing& key_ring,
                std::shared_ptr<ShardLeader> leader, const ReadObserver& read_observer,
-               const ProposalTable& proposal_table, ReadScheduler& read_scheduler, HistoryGate& history_gate);
+               const ProposalTable& proposal_table, ReadScheduler& read_scheduler, HistoryGate& history_gate,
+               std::function<TimePoint()> get_last_ingest_time);
 
   ClusterView& get_view() const { return view_; }
   const KeyRing& get_key_ring() const { return key_ring_; }
@@ -137,6 +139,7 @@ class ShardSession {
   std::optional<std::set<std::string, std::less<>>> truncated_beamlines;
   EventCursor loss_backfill_cursor;
   FollowerPacer follower_pacer;
+  DeletionPacer deletion_pacer;
   ProposalUsageCache proposal_usage;
   DraftUsageCache draft_usage;
   SealedDrafts sealed_drafts;
