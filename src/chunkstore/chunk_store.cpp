@@ -2,7 +2,6 @@
 
 #include <atomic>
 
-#include "base/scope_exit.h"
 #include "chunkstore/drainer.h"
 #include "chunkstore/flash_copy.h"
 #include "chunkstore/read_ahead_cache.h"
@@ -41,7 +40,7 @@ class LocalChunkStore final : public ChunkStore {
         space_(server_id, view, devices_, table_),
         replication_read_ahead_(runtime.clock),
         client_read_ahead_(runtime.clock, kClientReadAheadBlockCount),
-        read_throttle_(runtime.clock) {}
+        read_throttle_(runtime.clock, [&io_loops = runtime.io_loops] { return io_loops.get_busy_fraction(); }) {}
 
   Task<Status> start_serving() {
     CO_RETURN_IF_ERROR(co_await devices_.open_devices());
@@ -227,10 +226,9 @@ class LocalChunkStore final : public ChunkStore {
     ReadAheadCache& cache = is_client ? client_read_ahead_ : replication_read_ahead_;
     ChunkData data;
     CO_ASSIGN_OR_RETURN(data.buffers, co_await cache.read_range(source, offset, length));
-    // One block from the disk completes many reads at once.
-    Semaphore::Permit permit;
-    if (is_client) permit = co_await read_throttle_.acquire_permit(loop_tag, DeviceId{}, length);
-    const ScopeExit release([&] { read_throttle_.release_after_poll(std::move(permit)); });
+    // One block from the disk completes many reads at once. The cache has the window of the null device id.
+    const std::optional<DeviceId> device_id = is_client ? std::optional(DeviceId{}) : std::nullopt;
+    const ReadThrottle::Permit permit = co_await read_throttle_.acquire_permit(loop_tag, device_id, length);
     data.checksum = co_await runtime_.io_loops.run_function(
         describe_io_work(data.buffers), [buffers = data.buffers] { return compute_checksum(buffers); });
     co_return data;
@@ -285,11 +283,8 @@ class LocalChunkStore final : public ChunkStore {
     if (call.principal->is_server() && pb::IoClass_IsValid(request.io_class())) {
       options.priority = {request.io_class(), request.margin()};
     }
-    Semaphore::Permit permit;
-    if (const std::optional<DeviceId> device_id = find_throttled_device(chunk_id, options.priority.io_class)) {
-      permit = co_await read_throttle_.acquire_permit(options.loop_tag, *device_id, request.length());
-    }
-    const ScopeExit release([&] { read_throttle_.release_after_poll(std::move(permit)); });
+    const ReadThrottle::Permit permit = co_await read_throttle_.acquire_permit(
+        options.loop_tag, find_throttled_device(chunk_id, options.priority.io_class), request.length());
     pb::Tier tier = pb::TIER_FLASH;
     const TimePoint start_time = runtime_.clock.get_time();
     CO_ASSIGN_OR_RETURN(ChunkData data, co_await start_read(request, options, call.deadline, tier));

@@ -15,7 +15,6 @@
 #include <mutex>
 
 #include "base/allocator.h"
-#include "base/experiment.h"
 #include "base/log.h"
 #include "io/asio_operation.h"
 #include "io/core_count.h"
@@ -197,19 +196,9 @@ class AsioEventLoop final : public EventLoop {
       if (io_context_.poll() == 0 && !has_ready_tasks) wait_for_event();
       run_task_slice();
       clock_.run_expired_timers();
-      if (EXPERIMENT_VALUE(TRACE, 0) != 0) trace_iteration();
     }
     // Starts the writes of frames that the task queued last.
     io_context_.poll();
-  }
-
-  void trace_iteration() {
-    timespec time{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    thread_local double last_ms = 0;
-    const double now_ms = time.tv_sec * 1e3 + time.tv_nsec / 1e6;
-    const double duration_ms = now_ms - std::exchange(last_ms, now_ms);
-    if (duration_ms > 1) log_warning("iteration {:.3f} {:.2f}", to_seconds(clock_.get_wall_time().time_since_epoch()), duration_ms);
   }
 
   void wait_for_event() {

@@ -200,7 +200,8 @@ class MetadataServiceImpl final : public MetadataService {
     const ShardId shard_id = leader->get_shard_id();
     const auto session = std::make_shared<ShardSession>(
         dependencies_.runtime, dependencies_.server_id, dependencies_.view, dependencies_.key_ring, std::move(leader),
-        read_observer_, proposal_table_, read_scheduler_, *history_gate_, [&chunk_store = chunk_store_] { return chunk_store.get_last_ingest_time(); });
+        read_observer_, proposal_table_, read_scheduler_, *history_gate_,
+        [&chunk_store = chunk_store_] { return chunk_store.get_last_ingest_time(); });
     sessions_[shard_id] = session;
     const ScopeExit end_session([&] {
       session->end_session();

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "base/experiment.h"
 #include "base/log.h"
 #include "base/scope_exit.h"
 #include "io/io_loops.h"
@@ -23,7 +22,11 @@ constexpr std::uint64_t kFlashSliceBytes = 256 * kKiB;
 constexpr std::size_t kFlashSliceConcurrency = 3;
 // While ingest keeps a server busy, its repairs of this margin or above share one flash slice in each interval.
 constexpr std::uint32_t kMinYieldingMargin = 3;
+constexpr Duration kYieldingSliceInterval = 10ms;
 constexpr Duration kRecentIngestWindow = 200ms;
+constexpr double kMinYieldingBusyFraction = 0.15;
+// Of each source. Decoding a whole slice from disks would block the loop for 10 ms or more.
+constexpr std::uint64_t kDecodeStepBytes = 256 * kKiB;
 // Decoded slices are collected up to this size, so that a write to the disk is worth its seek.
 constexpr std::uint64_t kMinAppendBytes = 2 * kMiB;
 
@@ -55,12 +58,11 @@ std::vector<std::uint32_t> order_sources(const pb::Segment& segment, const pb::R
 // Decodes cell `index` in steps, between which the loop serves appends.
 Task<Result<Buffer>> decode_in_steps(Runtime runtime, const ErasureCode& code, BufferList cells, std::uint32_t index,
                                      std::uint64_t length) {
-  const std::uint64_t step_bytes = EXPERIMENT_VALUE(DECODE, 256) * kKiB;
   const Buffer output = Buffer::allocate(length);
-  for (std::uint64_t offset = 0; offset < length; offset += step_bytes) {
+  for (std::uint64_t offset = 0; offset < length; offset += kDecodeStepBytes) {
     // Unlike a yield, a timer fires only after the loop has polled.
-    co_await runtime.clock.sleep_for(0s);
-    const std::uint64_t size = std::min(step_bytes, length - offset);
+    if (offset > 0) co_await runtime.clock.sleep_for(0s);
+    const std::uint64_t size = std::min(kDecodeStepBytes, length - offset);
     BufferList sources = cells;
     for (Buffer& source : sources) {
       if (!source.empty()) source = source.get_slice(offset, size);
@@ -84,13 +86,7 @@ Task<Result<Buffer>> decode_range(Runtime runtime, const ErasureCode& code, Sour
   Result<BufferList> cells = co_await reader.read_cells(offset, length);
   if (cells.is_ok()) {
     if (!(*cells)[index].empty()) co_return (*cells)[index];
-    if (EXPERIMENT_VALUE(DECODE, 256) != 0)
-      co_return co_await decode_in_steps(runtime, code, *std::move(cells), index, length);
-    const IoWork work{get_total_size(*cells)};
-    // The call owns a copy of the code, because it can outlive the worker.
-    auto decode = [code, sources = *std::move(cells), index] { return code.decode_cells(sources, {index}); };
-    CO_ASSIGN_OR_RETURN(const BufferList decoded, co_await runtime.io_loops.run_function(work, std::move(decode)));
-    co_return decoded.front();
+    co_return co_await decode_in_steps(runtime, code, *std::move(cells), index, length);
   }
   if (!cells.has_error(ErrorCode::kChecksumMismatch) || length == 1) co_return cells.get_error();
   const std::uint64_t half = length / 2;
@@ -298,10 +294,10 @@ Task<void> RepairWorker::yield_to_ingest(std::uint32_t margin) {
   Clock& clock = runtime_.clock;
   const TimePoint now = clock.get_time();
   if (margin < kMinYieldingMargin || chunk_store_.get_last_ingest_time() < now - kRecentIngestWindow ||
-      runtime_.io_loops.get_busy_fraction() < EXPERIMENT_VALUE(BUSY, 15) / 100.0) {
+      runtime_.io_loops.get_busy_fraction() < kMinYieldingBusyFraction) {
     co_return;
   }
-  next_slice_time_ = std::max(next_slice_time_ + std::chrono::milliseconds(EXPERIMENT_VALUE(SLICE_MS, 10)), now);
+  next_slice_time_ = std::max(next_slice_time_ + kYieldingSliceInterval, now);
   co_await clock.sleep_until(next_slice_time_);
 }
 

@@ -159,7 +159,8 @@ class MutateCall {
     const auto continues_purge = [&](int index) {
       return request_.mutations(index).has_purge_files() && started_indexes_.contains(index);
     };
-    if (std::ranges::all_of(indexes, is_deletion)) co_return co_await pacer.wait_for_turn(indexes.size(), pacing_deadline);
+    if (std::ranges::all_of(indexes, is_deletion))
+      co_return co_await pacer.wait_for_turn(indexes.size(), pacing_deadline);
     if (std::ranges::all_of(indexes, continues_purge)) {
       co_await pacer.wait_for_whole_command(indexes.size() * kMaxStepItemCount, pacing_deadline);
     }

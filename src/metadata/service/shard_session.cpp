@@ -140,7 +140,10 @@ Task<Result<std::vector<pb::OperationOutcome>>> ShardSession::submit_operations(
 
 Task<Status> ShardSession::commit_operations(std::span<pb::Operation* const> operations, CommandPriority priority,
                                              Deadline deadline, std::uint64_t key_id, pb::CommandOutcome& outcomes) {
-  if (priority == CommandPriority::kIngest) read_scheduler_.record_ingest();
+  if (priority == CommandPriority::kIngest) {
+    read_scheduler_.record_ingest();
+    deletion_pacer.record_ingest();
+  }
   std::vector<Task<Result<std::string>>> submissions;
   for (std::size_t index = 0; index < operations.size();) {
     pb::MetadataCommand command = make_command(key_id);
