@@ -69,6 +69,18 @@ TEST_F(DeletionPacingTest, DeletionsAreNotPacedWithoutIngest) {
   EXPECT_LT(get_time() - start_time, 500 * DeletionPacer::kFileInterval / 2);
 }
 
+TEST_F(DeletionPacingTest, PurgePausesBetweenItsSteps) {
+  write_old_files(1000);
+  start_deletions(1000);
+  run_task(deletions_.join_tasks());
+  write_new_file(*client_);
+  pb::Mutation purge;
+  purge.mutable_purge_files()->set_path("/b/p/d");
+  const TimePoint start_time = get_time();
+  EXPECT_EQ(require_value(run_task(client_->apply_mutation(purge))).affected_count(), 1000);
+  EXPECT_GT(get_time() - start_time, 500 * DeletionPacer::kFileInterval);
+}
+
 TEST_F(DeletionPacingTest, PacingCausesNoTimeout) {
   write_old_files(2000);
   ClientOptions options = cluster_.get_primary().make_client_options();
