@@ -1,11 +1,11 @@
-# Deletions and bulk reads are not paced below closes
+# Deletions and bulk reads were not paced below closes
 
 **Found by** an independent stress test, by a model that wrote none of the code.
 
-**Symptom.** A mass deletion, or bulk readers, raise the p99 of closes many times over.
+**Symptom.** A mass deletion, or bulk readers, raised the p99 of closes 16-fold and 54-fold.
 
-**Cause.** A shard's log takes commands in the order of arrival, and a client keeps up to 2,048 deletions in flight. Chunk reads in progress are unbounded, and share the I/O loops and flash with appends.
+**Cause.** Every replica applied deletions as fast as clients sent them, on the loop that closes need. Chunk reads in progress were unbounded, and a loop served all of them before it polled for appends again.
 
-**Status:** open; nothing was built. The plan for deletions is to submit one command of 16 at a time while the shard has had a close in the last second. It belongs in the loop of `MutateCall::apply_mutations`, which checks for a disconnected caller and audits before each further step. It slows a client's own closes, which queue behind its deletions in `MutationBatcher`, so it must be measured on idle cores. None were available.
+**Fix.** `DeletionPacer` and `ReadThrottle`, which act only during ingest. [The decision](background-work-and-closes.md) has the traces, the options and the costs.
 
-**Test.** `DeletionPacingTest` in `tests/simulation`, an expected failure. The simulator has no CPU costs, so it cannot show the effect of bulk reads.
+**Tests.** `DeletionPacingTest` in `tests/simulation`, and `ReadThrottleTest` in `src/chunkstore`. The simulator has no CPU costs, so the second uses a device's queue.
