@@ -81,5 +81,23 @@ TEST_F(LaggingServerTest, ServersThatWereDescheduledWaitForTheWholeFailureTimeou
   EXPECT_EQ(site_.get_record().epoch(), epoch);
 }
 
+// From a pause of server 1, which leads, until its successor has raised the epoch.
+Duration measure_election(int blocked_server, std::uint32_t expected_leader_id) {
+  SiteFixture site({});
+  site.start_site();
+  site.set_blocked(blocked_server, SiteFixture::kEtcd);
+  site.set_paused(1, true);
+  const TimePoint start_time = site.world.get_clock().get_time();
+  EXPECT_TRUE(site.world.run_until([&] { return site.get_record().leader_id() != 1; }));
+  EXPECT_EQ(site.get_record().leader_id(), expected_leader_id);
+  return site.world.get_clock().get_time() - start_time;
+}
+
+// Candidates start 20 ms apart, and the shortest timeout of etcd is 125 ms.
+TEST(ElectionTest, CandidateDefersToAnEarlierOneForOneTimeoutOfEtcd) {
+  const Duration delay = measure_election(2, 3) - measure_election(8, 2);
+  EXPECT_THAT(delay / 1ms, testing::AllOf(testing::Gt(125), testing::Lt(250)));
+}
+
 }  // namespace
 }  // namespace paldera::shardlog

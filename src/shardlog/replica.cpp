@@ -127,6 +127,7 @@ void Replica::process_heartbeat(ServerId sender_id, bool proves_contact, const p
   contact_time_ = heartbeat_time_ = host_.clock.get_time();
   disconnection_time_.reset();
   declined_election_count_ = 0;
+  deferral_end_time_.reset();
   has_known_leader_ = true;
   if (heartbeat.requests_takeover() && heartbeat.revision() == state_.get_record().revision()) {
     is_takeover_requested_ = true;
@@ -210,6 +211,7 @@ void Replica::track_leader_change() {
   contact_time_ = host_.clock.get_time();
   disconnection_time_.reset();
   declined_election_count_ = 0;
+  deferral_end_time_.reset();
   lateness_end_time_ = {};
   leader_down_time_.reset();
   is_takeover_requested_ = false;
@@ -254,7 +256,7 @@ Deadline Replica::get_election_time() {
   // When a site starts, its servers come up at different times and all shards call etcd at once.
   const Duration delay = has_known_leader_ ? rank * host_.peers.get_tick_interval() / 5
                                            : (kColdStartDelay + rank) * host_.get_failure_timeout();
-  return std::max(next_election_time_, loss_time + delay);
+  return std::max({next_election_time_, loss_time + delay, deferral_end_time_.value_or(TimePoint{})});
 }
 
 // Returns the replies that arrive within `timeout`.
@@ -318,6 +320,20 @@ Task<bool> Replica::confirm_leader_loss() {
   if (leader_id != host_.server_id) host_.peers.record_failure(leader_id);
   // A leader that has timed out may answer again only briefly.
   if (leader_id != host_.server_id && has_known_leader_ && !disconnection_time_) host_.peers.avoid_server(leader_id);
+  co_return !co_await defer_to_rival(statuses) && state_.get_leader_id() == leader_id;
+}
+
+// A candidate that precedes this one in the replica set gets one timeout of etcd. The pre-vote has waited for the
+// leader's reply, so its `statuses` are older than the interval between candidates.
+Task<bool> Replica::defer_to_rival(const Statuses& statuses) {
+  if (deferral_end_time_) co_return false;
+  std::vector<ServerId> rival_ids = get_replicas(state_.get_record());
+  rival_ids.erase(std::ranges::find(rival_ids, host_.server_id), rival_ids.end());
+  std::erase_if(rival_ids, [&](ServerId server_id) { return !statuses.contains(server_id); });
+  if (rival_ids.empty()) co_return false;
+  const Statuses rivals = co_await probe_servers(std::move(rival_ids), host_.get_failure_timeout() / 10);
+  if (std::ranges::none_of(rivals, [](auto& entry) { return entry.second.is_leading(); })) co_return false;
+  deferral_end_time_ = host_.clock.get_deadline(host_.get_etcd_timeout());
   co_return true;
 }
 

@@ -53,6 +53,7 @@ class Replica {
   Deadline get_election_time();
   Task<Statuses> probe_servers(std::vector<ServerId> server_ids, Duration timeout);
   Task<bool> confirm_leader_loss();
+  Task<bool> defer_to_rival(const Statuses& statuses);
   Task<Result<pb::ShardLogRecord>> raise_epoch();
   Task<void> run_election();
   Task<void> lead_shard(pb::ShardLogRecord record);
@@ -73,6 +74,7 @@ class Replica {
   bool is_takeover_requested_ = false;
   bool is_raising_epoch_ = false;
   TimePoint next_election_time_{};
+  std::optional<TimePoint> deferral_end_time_;  // Set once for each loss of the leader.
   int declined_election_count_ = 0;
   int failed_takeover_count_ = 0;
 
