@@ -11,6 +11,8 @@ namespace paldera::shardlog {
 namespace {
 // In failure timeouts.
 constexpr int kStablePeriod = 10;
+constexpr int kIdlePeriod = 10;
+constexpr int kSlowMarkLifetime = 120;
 constexpr int kMultipleFailureGrace = 4;
 constexpr int kNewHomeReportDelay = 2;
 }  // namespace
@@ -29,12 +31,25 @@ void ReplicaSetPlanner::record_status(ServerId server_id, const pb::ReplicaStatu
   Report& report = reports_[server_id];
   if (!report.status || report.is_healthy != status.has_working_store()) report.change_time = host_.clock.get_time();
   report.is_healthy = status.has_working_store();
+  if (server_id == host_.server_id &&
+      (!report.status || report.status->applied_position() != status.applied_position())) {
+    commit_time_ = host_.clock.get_time();
+  }
   report.status = status;
   report.status->clear_record();
   if (status.applied_position() > 0) report.is_new_replica = false;
 }
 
 void ReplicaSetPlanner::update_health() {
+  const ClusterView& view = host_.view;
+  for (const ServerId server_id : home_servers_) {
+    const pb::ServerInfo* server = view.find_server(server_id);
+    if (server == nullptr || server->state() == pb::SERVER_STATE_DOWN || server->mode() != pb::SERVER_MODE_ACTIVE) {
+      slow_times_.erase(server_id);
+    } else if (server->is_slow()) {
+      slow_times_[server_id] = host_.clock.get_time();
+    }
+  }
   for (auto& [server_id, report] : reports_) {
     if (!report.is_healthy || !host_.peers.is_suspected(server_id)) continue;
     report.is_healthy = false;
@@ -63,6 +78,12 @@ bool ReplicaSetPlanner::is_stable(ServerId server_id) const {
   const Report& report = get_report(server_id);
   return report.is_healthy && !host_.view.is_server_down(server_id) && host_.view.is_server_preferred(server_id) &&
          host_.clock.get_time() - report.change_time >= kStablePeriod * host_.get_failure_timeout();
+}
+
+bool ReplicaSetPlanner::was_recently_slow(ServerId server_id) const {
+  const auto found = slow_times_.find(server_id);
+  return found != slow_times_.end() &&
+         host_.clock.get_time() - found->second < kSlowMarkLifetime * host_.get_failure_timeout();
 }
 
 std::vector<ServerId> ReplicaSetPlanner::list_complete_replicas(const pb::ShardLogRecord& record) const {
@@ -207,9 +228,11 @@ std::optional<ServerId> ReplicaSetPlanner::find_preferred_leader(const pb::Shard
       if (compute_rank(server_id) == rank && is_ready(server_id, record)) return server_id;
     }
   }
+  // A handover stalls the writers, and a server that was slow is likely to hand the shard over again.
+  const bool is_idle = host_.clock.get_time() - commit_time_ >= kIdlePeriod * host_.get_failure_timeout();
   for (const ServerId server_id : home_servers_) {
     if (server_id == host_.server_id) break;
-    if (compute_rank(server_id) > own_rank) continue;
+    if (compute_rank(server_id) > own_rank || (!is_idle && was_recently_slow(server_id))) continue;
     if (has_replica(record, server_id) && is_stable(server_id) && is_ready(server_id, record)) return server_id;
   }
   return std::nullopt;

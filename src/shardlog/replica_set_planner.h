@@ -49,6 +49,7 @@ class ReplicaSetPlanner {
   const Report& get_report(ServerId server_id) const;
   Duration get_failure_duration(ServerId server_id) const;
   bool is_stable(ServerId server_id) const;
+  bool was_recently_slow(ServerId server_id) const;
   std::vector<ServerId> find_lost_replicas(const std::vector<ServerId>& replicas, bool is_log_large) const;
   Spread make_spread(const std::vector<ServerId>& servers) const;
   std::optional<ServerId> choose_new_replica(const pb::ShardLogRecord& record, std::vector<ServerId> kept_replicas,
@@ -61,6 +62,8 @@ class ReplicaSetPlanner {
   std::vector<ServerId> home_servers_;
   TimePoint home_change_time_{};
   std::map<ServerId, Report> reports_;
+  TimePoint commit_time_{};                   // When this server last reported a new applied position.
+  std::map<ServerId, TimePoint> slow_times_;  // When the map last had each home server as slow.
 };
 
 }  // namespace paldera::shardlog

@@ -270,13 +270,61 @@ TEST_P(SlowServerTest, LosesItsWritesAndShardsUntilItRecovers) {
   set_sick(false);
   EXPECT_TRUE(world_.run_until([&] { return !client_->get_view().is_server_slow(ServerId{kServerId}); }, 20s));
   EXPECT_LT(measure_writes("recovered", 5s).max_stall, 100ms);
+  EXPECT_GT(count_recent_chunks(kServerId), 0);
+  // Shards with writers return one minute after the mark.
+  EXPECT_LT(measure_writes("returned", 57s).max_stall, 100ms);
   EXPECT_EQ(count_led_shards(kServerId), led_shard_count);
   EXPECT_GE(count_open_log_chunks(kServerId), led_shard_count);
-  EXPECT_GT(count_recent_chunks(kServerId), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sicknesses, SlowServerTest,
                          testing::Values(Sickness::kSlowFlash, Sickness::kDelay, Sickness::kPacketLoss));
+
+// The home leader of the only shard with a writer.
+class ReturningLeaderTest : public SickServerTest {
+ protected:
+  ReturningLeaderTest() { start_writers(1); }
+
+  // Returns when the mark has ended.
+  void mark_slow() {
+    const auto is_slow = [&] { return client_->get_view().is_server_slow(ServerId{home_id_}); };
+    get_server(home_id_).get_flash(0).latency = get_server(home_id_).get_flash(1).latency = 30ms;
+    ASSERT_TRUE(world_.run_until([&] { return is_slow() && count_led_shards(home_id_) == 0; }, 30s));
+    get_server(home_id_).get_flash(0).latency = get_server(home_id_).get_flash(1).latency = SimulatedMedium{}.latency;
+    ASSERT_TRUE(world_.run_until([&] { return !is_slow(); }, 30s));
+  }
+  bool wait_for_return(Duration timeout) {
+    return world_.run_until([&] { return site_.get_shard_record(shard_id_).leader_id() == home_id_; }, timeout);
+  }
+
+  const ShardId shard_id_ = get_dataset_shard(client_->get_view().get_settings(), "/b0/p/d");
+  const std::uint32_t home_id_ = site_.get_shard_record(shard_id_).leader_id();
+};
+
+TEST_F(ReturningLeaderTest, BusyShardReturnsOneMinuteAfterASlowMark) {
+  const std::size_t led_shard_count = count_led_shards(home_id_);
+  mark_slow();
+  world_.run_for(10s);
+  EXPECT_EQ(count_led_shards(home_id_), led_shard_count - 1);
+  EXPECT_FALSE(wait_for_return(48s));
+  EXPECT_TRUE(wait_for_return(4s));
+}
+
+TEST_F(ReturningLeaderTest, ShardReturnsOnceItIsIdle) {
+  mark_slow();
+  EXPECT_FALSE(wait_for_return(10s));
+  tasks_.cancel_tasks();
+  EXPECT_TRUE(wait_for_return(20s));
+}
+
+TEST_F(ReturningLeaderTest, BusyShardReturnsFiveSecondsAfterARestart) {
+  mark_slow();
+  get_server(home_id_).kill_process();
+  ASSERT_TRUE(world_.run_until([&] { return client_->get_view().is_server_down(ServerId{home_id_}); }, 10s));
+  world_.run_for(1s);
+  get_server(home_id_).start_process();
+  EXPECT_TRUE(wait_for_return(7s));
+}
 
 // A known issue: see journal/bug-saturated-device-is-not-marked-slow.md.
 TEST_F(SickServerTest, ServerWithSaturatedFlashIsNotMarkedSlow) {
