@@ -47,6 +47,9 @@ std::set<std::uint32_t> list_suspect_racks(const ClusterView& view, const Placem
       rack_indexes.insert(view.get_domains().get_location(server_id).rack_index);
     }
   }
+  for (const ServerId server_id : request.running_servers) {
+    rack_indexes.erase(view.get_domains().get_location(server_id).rack_index);
+  }
   return rack_indexes;
 }
 

@@ -20,6 +20,8 @@ struct PlacementRequest {
   std::set<ServerId> excluded_servers;  // Presumed to have failed, unless they are members.
   // Chosen only if there are too few others. Servers that the map calls down are treated alike.
   std::set<ServerId> avoided_servers;
+  // They have just answered, so their racks have not failed together with an excluded or avoided server.
+  std::set<ServerId> running_servers;
 };
 
 // Chooses distinct servers with working flash, in random order, spread over hosts and racks and preferring free space

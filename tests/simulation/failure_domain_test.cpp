@@ -2,10 +2,12 @@
 #include <gtest/gtest-spi.h>
 
 #include "proto/hardware.pb.h"
+#include "shardlog/shard_record.h"
 #include "simulation/rack_faults.h"
 #include "simulation/repair_fixture.h"
 #include "simulation/simulator/storage_audit.h"
 #include "support/test_racks.h"
+#include "topology/datasets.h"
 
 namespace paldera {
 namespace {
@@ -258,6 +260,39 @@ TEST_P(RackLossTest, LosesNothingAndStallsNoBeamlineWithTwoMoreDisks) {
   get_world().run_for(5s);
   expect_spread_chunks(2);
   expect_intact_files();
+}
+
+using SuspectRackTest = RackLossTest;
+INSTANTIATE_TEST_SUITE_P(Racks, SuspectRackTest, testing::Values(2U, 5U));
+
+// A writer under load has given up one server of the lost rack, and one of another rack. A segment needs seven racks.
+TEST_P(SuspectRackTest, FirstAttemptToOpenASegmentAvoidsTheLostRack) {
+  start_campus(40);
+  const ServerId lost_id{5 * GetParam() + 1};
+  std::vector<pb::OpenSegment::Request> requests;
+  for (std::uint32_t index = 1; requests.size() < 8; ++index) {
+    pb::OpenSegment::Request request;
+    request.set_dataset_path(fmt::format("/b/p/d{}", index));
+    const ShardId shard_id = get_dataset_shard(client_->get_view().get_settings(), request.dataset_path());
+    std::vector<ServerId> server_ids = shardlog::get_replicas(get_site().get_shard_record(shard_id));
+    server_ids.push_back(lost_id);
+    if (!check_rack_limit(get_site(), server_ids, 1).is_ok()) continue;  // Its log would stall.
+    ASSERT_TRUE(is_ok(get_world().run_task(client_->put_file(request.dataset_path() + "/f", {}))));
+    request.set_shard_id(to_integer(shard_id));
+    request.set_client_id(index);
+    request.add_excluded_server_ids(to_integer(lost_id));
+    request.add_excluded_server_ids(1);
+    requests.push_back(request);
+  }
+  destroy_rack(get_world(), get_site(), lost_id);
+  const Clock& clock = get_world().get_clock();
+  for (const pb::OpenSegment::Request& request : requests) {
+    const TimePoint start_time = clock.get_time();
+    EXPECT_TRUE(
+        is_ok(get_world().run_task(client_->get_router().call_leader<pb::OpenSegment>(request, start_time + 10s))));
+    // An attempt on a silent server takes at least 50 ms.
+    EXPECT_LT((clock.get_time() - start_time) / 1ms, 25);
+  }
 }
 
 // The parameter is the first of four neighbouring racks that are cut off, so some leaders lose all their followers.

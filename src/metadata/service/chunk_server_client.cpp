@@ -217,6 +217,26 @@ Task<std::set<ServerId>> ChunkServerClient::find_running_servers(std::vector<Ser
   co_return running_ids;
 }
 
+Task<std::set<ServerId>> ChunkServerClient::probe_racks(std::vector<ServerId> server_ids, std::size_t rack_count) {
+  const Deadline deadline = clock_.get_deadline(straggler_timeout_.get_min_timeout());
+  std::set<ServerId> running_ids;
+  std::set<std::uint32_t> running_racks;
+  Condition answered;
+  TaskGroup probes;
+  for (const ServerId server_id : server_ids) {
+    probes.spawn_task([&, server_id]() -> Task<void> {
+      if (!co_await probe_server(server_id, find_relay(server_id), clock_.get_deadline(view_.get_failure_timeout())))
+        co_return;
+      running_ids.insert(server_id);
+      running_racks.insert(view_.get_domains().get_location(server_id).rack_index);
+      answered.notify_all();
+    });
+  }
+  while (running_racks.size() < rack_count && co_await clock_.wait_for_notification(answered, deadline)) {
+  }
+  co_return running_ids;
+}
+
 Task<bool> ChunkServerClient::has_sealed_bytes(pb::Segment segment) {
   const Deadline deadline = clock_.get_deadline(kSlowServerTimeoutFactor * view_.get_failure_timeout());
   std::vector<Task<Result<pb::FenceChunk::Response>>> calls;

@@ -28,6 +28,9 @@ class ChunkServerClient {
   // Returns those that answered. A server that has recently refused to create a chunk is probed only if it is
   // preferred. One that answers only through another server is called through that one from then on.
   Task<std::set<ServerId>> find_running_servers(std::vector<ServerId> server_ids, std::set<ServerId> preferred_ids);
+  // Probes `server_ids` in parallel until one has answered in each of `rack_count` racks, or for the minimum timeout of
+  // a straggler. Returns those that answered.
+  Task<std::set<ServerId>> probe_racks(std::vector<ServerId> server_ids, std::size_t rack_count);
   // True if a server has sealed a chunk of `segment` with bytes in it. A server that is down or silent has not.
   // `segment` must be sealed.
   Task<bool> has_sealed_bytes(pb::Segment segment);

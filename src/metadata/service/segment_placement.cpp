@@ -45,8 +45,8 @@ std::vector<ServerId> rank_suspects(const ShardSession& session, const ChunkServ
 
 // Uses as few of `suspects` as possible, from the last one on.
 Result<std::vector<ServerId>> choose_avoiding_suspects(const ShardSession& session, std::vector<ServerId> suspects,
-                                                       bool is_relocation) {
-  PlacementRequest placement;
+                                                       bool is_relocation, std::set<ServerId> running_ids = {}) {
+  PlacementRequest placement{.running_servers = std::move(running_ids)};
   placement.server_count = session.get_settings().data_chunk_count() + session.get_settings().parity_chunk_count();
   placement.accepts_full_servers = is_relocation;
   placement.avoided_servers = {suspects.begin(), suspects.end()};
@@ -57,6 +57,33 @@ Result<std::vector<ServerId>> choose_avoiding_suspects(const ShardSession& sessi
     Result<std::vector<ServerId>> server_ids = choose_servers(session.get_view(), placement, session.get_random());
     if (server_ids.is_ok() || suspects.empty()) return server_ids;
   }
+}
+
+// A segment may need all racks but one, and under load several racks have a suspect. A probe shows which of them have
+// not failed as a whole, in far less time than a failed attempt to create the segment. Returns `chosen_ids` or a better
+// choice.
+Task<Result<std::vector<ServerId>>> avoid_failed_racks(const ShardSession& session, ChunkServerClient& chunk_servers,
+                                                       const std::vector<ServerId>& suspects,
+                                                       std::vector<ServerId> chosen_ids, bool is_relocation) {
+  const ClusterView& view = session.get_view();
+  const FailureDomains& domains = view.get_domains();
+  std::set<std::uint32_t> suspect_racks;
+  bool has_new_failure = false;  // One that the map does not explain.
+  for (const ServerId server_id : suspects) {
+    if (view.is_server_down(server_id)) continue;
+    suspect_racks.insert(domains.get_location(server_id).rack_index);
+    has_new_failure |= view.is_server_preferred(server_id);
+  }
+  const auto is_in_suspect_rack = [&](ServerId server_id) {
+    return suspect_racks.contains(domains.get_location(server_id).rack_index);
+  };
+  const std::size_t chunk_count = std::ranges::count_if(chosen_ids, is_in_suspect_rack);
+  if (!has_new_failure || chunk_count == 0 || suspect_racks.size() == 1) co_return chosen_ids;
+  std::vector<ServerId> probed_ids;
+  std::ranges::copy_if(domains.get_interleaved_servers(), std::back_inserter(probed_ids), is_in_suspect_rack);
+  const std::size_t rack_count = 1 + (chunk_count - 1) / std::max(domains.get_max_rack_chunk_count(), 1);
+  std::set<ServerId> running_ids = co_await chunk_servers.probe_racks(std::move(probed_ids), rack_count);
+  co_return choose_avoiding_suspects(session, suspects, is_relocation, std::move(running_ids));
 }
 
 }  // namespace
@@ -77,7 +104,9 @@ Task<Result<std::vector<ServerId>>> choose_segment_servers(const ShardSession& s
   for (const ServerId server_id : server_ids) {
     if (std::ranges::count(suspects, server_id) > 0) chosen_suspects.insert(server_id);
   }
-  if (chosen_suspects.empty()) co_return server_ids;
+  if (chosen_suspects.empty()) {
+    co_return co_await avoid_failed_racks(session, chunk_servers, suspects, server_ids, request.is_relocation());
+  }
 
   // Trying the suspects in turn would miss the short periods in which each of them runs.
   const std::set<ServerId> running_ids = co_await chunk_servers.find_running_servers(suspects, chosen_suspects);
