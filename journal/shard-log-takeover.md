@@ -75,7 +75,7 @@ Every T/5, a server sends one heartbeat to each peer that concerns any shard tha
 
 A server regards its site as punctual if, for 20 T, its own timers were under T/10 late and at most three peers took T/5 to reply. New log chunks and segments then avoid a peer for 4 T after a late reply.
 
-A candidate first probes the other replicas, and stops if the leader answers or another replica still hears it. If fewer than half of the replicas are reachable, it waits for 2 T. Candidates start T/25 apart in the order of the replica list; the compare-and-swap admits one, and the others give it a whole T. A process that has not heard from any leader of the shard since it started waits for at least 3 T.
+A candidate first probes the other replicas, and stops if the leader answers or another replica still hears it. If fewer than half of the replicas are reachable, it waits for 2 T. Candidates start T/25 apart in the order of the replica list; each [defers](stalls-of-log-changes.md#candidates-defer) to an earlier one for one timeout of etcd. The compare-and-swap admits one, and the others give it a whole T. A process that has not heard from any leader of the shard since it started waits for at least 3 T.
 
 ### Size of the log
 
@@ -102,7 +102,7 @@ The leader deletes trimmed chunks. Each server also deletes, every 8 T, the log 
 | A home server has returned, or is new | 10 T of health |
 | A replica's server is being [evacuated](../docs/operations.md#hardware) | 2 T |
 
-The replica that is replaced leaves the set once m+1 others have flushed the state. Leadership returns to the first healthy home server after 10 T. A leader that is [slow](../docs/integrity.md#slow-servers), in maintenance or in evacuation hands over at once, and a leader replaces an open log segment that has a chunk on such a server or on an evacuating device.
+The replica that is replaced leaves the set once m+1 others have flushed the state. Leadership returns to the first healthy home server after 10 T, but while the shard commits only 120 T after a slow mark. A leader that is [slow](../docs/integrity.md#slow-servers), in maintenance or in evacuation hands over at once, and a leader replaces an open log segment that has a chunk on such a server or on an evacuating device.
 
 A replica that is behind the trim position, or cannot read the log for 10 T, copies a snapshot from another replica in pages of 256 KiB, and accepts it only if its keys add up to the digest that the sender maintains. An incomplete import is erased at the next start. A server checks its store every 2 T; if the store has failed, the server reopens it. Only corruption, a missing file or an I/O error makes it [set the store aside](../docs/integrity.md#damaged-stores) and re-seed its replicas: a full file system or a wrong owner can affect all replicas at once. While a flush has been pending for 40 T, the server reports no working store and hands over the shards that it leads.
 
