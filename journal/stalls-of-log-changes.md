@@ -8,7 +8,7 @@ On 2 x 40 servers, release 0.6.0 stalled a beamline for up to 2.5 s at saturatio
 
 All figures are simulated time. A site has 40 servers in 8 racks at 10+4, and 256 shards. Each of 14 clients writes a file of 20 kB every 50 ms, whether or not its earlier ones are acknowledged. Eight runs each silence another rack. A figure is the median over those runs of the longest stall of any beamline, with the worst run in brackets.
 
-A **quiet** site has flash of 0.1 ms, and detects a silent server [early](shard-log-takeover.md#failure-detection). A **loaded** one imitates the measured site: an operation on flash takes 4 to 8 ms, or 16 to 32 ms on one server of each rack, and all servers were recently late. The simulated etcd has a latency but no queue, so it cannot show what fewer swaps gain.
+A **quiet** site has flash of 0.1 ms, and detects a silent server [early](shard-log-takeover.md#failure-detection). A **loaded** one imitates the measured site: an operation on flash takes 4 to 8 ms, or 16 to 32 ms on one server of each rack, and all servers were recently late. The simulated etcd has a latency but no queue, so it cannot show what fewer swaps gain. The runs precede the [overlap of healthy log segments](etcd-and-closes.md#the-overlap).
 
 ## Results
 
@@ -18,7 +18,7 @@ Each row adds one change. etcd takes 150 ms, and flash devices have 64 MiB.
 |---|---|---|---|---|---|
 | Before | 1.56 (1.80) | 2.36 (2.66) | 1.43 | 500 | |
 | Reserved epoch | 1.56 (1.80) | 2.32 (2.57) | 1.45 | 375 | |
-| Hedged swaps | 0.61 (0.66) | 1.88 (2.15) | 1.22 | 375 | 123 |
+| [Hedged swaps](etcd-and-closes.md) | 0.61 (0.66) | 1.88 (2.15) | 1.22 | 375 | 123 |
 | Candidates defer | 0.61 (0.66) | 1.78 (2.08) | 1.20 | 375 | 34 |
 | Racks are probed | 0.61 (0.66) | 1.75 (2.14) | 0.90 | 375 | 34 |
 
