@@ -6,7 +6,6 @@
 #include "base/ids.h"
 #include "base/path.h"
 #include "erasure/row_layout.h"
-#include "metadata/service/unknown_fields.h"
 #include "metadata/state/expected_entries.h"
 #include "metadata/state/file_content.h"
 #include "metadata/state/limits.h"
@@ -257,7 +256,7 @@ Status validate_expected_entries(const pb::Mutation& mutation) {
 
 Status normalize_mutation(const pb::SiteSettings& settings, pb::Mutation& mutation) {
   // Unknown fields would be stored unchecked. Only servers send events, whose digest covers those of a newer peer.
-  if (!mutation.has_apply_event()) discard_unknown_fields(mutation);
+  if (!mutation.has_apply_event()) mutation.DiscardUnknownFields();
   RETURN_IF_ERROR(normalize_operation(settings, mutation));
   RETURN_IF_ERROR(validate_expected_entries(mutation));
   if (mutation.client_id() == 0 && has_stored_outcome(mutation)) return make_invalid_error("client_id must not be 0");

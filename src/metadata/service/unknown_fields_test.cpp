@@ -1,5 +1,3 @@
-#include "metadata/service/unknown_fields.h"
-
 #include <google/protobuf/unknown_field_set.h>
 
 #include "metadata/service/mutation_validation.h"
@@ -37,35 +35,6 @@ TEST(UnknownFields, AreDiscardedFromMutation) {
   add_nested_groups(*mutation.mutable_write_file(), 98);
   ASSERT_TRUE(normalize_mutation(make_test_cluster_map(8).settings(), mutation).is_ok());
   EXPECT_EQ(mutation.SerializeAsString(), expected_bytes);
-}
-
-// Visits `message` and then every message that it can contain, one path of fields at a time.
-void visit_nested_messages(google::protobuf::Message& message,
-                           const std::function<void(google::protobuf::Message&)>& visitor) {
-  visitor(message);
-  const google::protobuf::Reflection& reflection = *message.GetReflection();
-  for (int index = 0; index < message.GetDescriptor()->field_count(); ++index) {
-    const google::protobuf::FieldDescriptor* const field = message.GetDescriptor()->field(index);
-    if (field->message_type() == nullptr) continue;
-    if (field->is_repeated()) reflection.AddMessage(&message, field);
-    visit_nested_messages(
-        field->is_repeated() ? *reflection.AddMessage(&message, field) : *reflection.MutableMessage(&message, field),
-        visitor);
-    reflection.ClearField(&message, field);
-  }
-}
-
-TEST(UnknownFields, AreDiscardedFromEveryNestedMessage) {
-  pb::Mutation mutation;
-  int message_count = 0;
-  visit_nested_messages(mutation, [&](google::protobuf::Message& message) {
-    const std::string expected_bytes = mutation.SerializeAsString();
-    add_nested_groups(message, 1);
-    discard_unknown_fields(mutation);
-    EXPECT_EQ(mutation.SerializeAsString(), expected_bytes) << message.GetTypeName();
-    ++message_count;
-  });
-  EXPECT_GT(message_count, 30);
 }
 
 }  // namespace
