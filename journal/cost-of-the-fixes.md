@@ -28,7 +28,7 @@ Commits `efad41ff` and `0542a4a6`, the latter with a temporary switch for [the b
 
 - **Small-file reads** paid for the short rounds of the read scheduler. They [no longer do](read-scheduling.md#the-cost-for-small-files), unless their leader is also closing files.
 - **`get` itself is not slower.** It is slow only while the file still drains, and `put` now returns in half the time. The two together take 2.1 s instead of 2.8.
-- **`tar x` is 24% slower**, which is 0.9 ms for each file. [The exact close](last-close-detection.md) adds commits to each small file; no run isolated that cause.
+- **`tar x` is 24% slower**, which is 0.9 ms for each file. [The exact close](last-close-detection.md) adds commits to each small file, and [part of that was won back](small-files-in-the-mount.md#writing).
 
 ## The scripts that showed the stalls
 

@@ -55,4 +55,4 @@ Killed writers are still inferred, but only from the senders of requests: the ex
 | Commits | 1 | 3, the last after `close` has returned |
 | Reads of `/proc` at the create and the close | The status, the descriptor table, socket peers and new processes | The status; the mappings too after `O_RDWR` |
 
-These are counted from the code. A shell's redirection closes a duplicate first, which adds a seal. A draft stores its extents in a list, so a small file of the mount no longer has them inline.
+The claim now [overlaps the lookup](small-files-in-the-mount.md#writing) in a series of creates. These are counted from the code. A shell's redirection closes a duplicate first, which adds a seal. A draft stores its extents in a list, so a small file of the mount no longer has them inline.

@@ -47,3 +47,60 @@ The test for needless fetches failed at first because of the older read-ahead in
 | Staged and growing files | They are never part of a scan |
 
 A `stat` can show attributes that are up to 1 s old, as after a listing. `tests/cluster/test_mount_scans.py` fails without the second, fourth and sixth rule.
+
+## Reading: measurements
+
+A virtual machine with 32 cores ran nothing else, and the versions alternated for three rounds. The loads are those of `measure_mount.py archive`, and every byte was compared. In the second round of 0.6.0 and `ced8cb26`, the virtual cores waited 1,262 s for the host's; those figures are in parentheses and decide nothing. Temporary switches turned single changes off.
+
+| `tar c`, files/s | Closed in name order | Closed in random order |
+|---|---|---|
+| 0.6.0 | 579, (193), 556 | |
+| `ced8cb26` | 621, (236), 559 | 449, 475, 439 |
+| The OPEN renews the attributes | 654, 653, 626 | |
+| With the scans too | 789, 836, 799 | 740, 781, 759 |
+
+That is 1.35 and 1.7 times the rate. **The target of three times was missed.** The guess had been two times, from the count of round trips, which left out what the local requests cost on this machine:
+
+| System call, traced | Median, µs | Mean for each file, µs |
+|---|---|---|
+| `openat`, with the OPEN's lookup | 701 to 777 | 805 to 907 |
+| `read` | 127 to 143 | 197 to 227 |
+| `fstatat` with a LOOKUP, for 62% of the files | 105 to 117 | 76 to 83 |
+| `fstat` | 46 to 52 | 77 to 93 |
+| `close` | 55 to 62 | 75 to 82 |
+
+Three times the rate leaves 550 µs for a file, and the OPEN alone takes longer. Without it the rest would give about 2,200 files/s. So the target needs an open that does not ask the site, which means a weaker promise or leases.
+
+## Writing
+
+`tar x` had become 17 to 24% slower with [the exact close](last-close.md). In the trace only the `openat` had grown: its LOOKUP is followed by the commit of the claim. The third commit, the publication, runs beside the next file's LOOKUP. On a busy machine the servers used 20 ms and 299 context switches for each file, against 13 ms and 196 in 0.6.0.
+
+| Option | Verdict |
+|---|---|
+| Return from CREATE before the claim is committed | Two hosts could both succeed with `O_EXCL` |
+| Answer the LOOKUP of an `O_EXCL` open with `ENOENT`, and check during the CREATE | The name may be a directory in a symbolic link's target, which would then be reported missing |
+| Let the claim replace the lookup | The claim checks neither the directory's identity nor whether North has released the name |
+| Commit the claim during the LOOKUP, which the site still answers | Built: `EarlyClaims` |
+
+A claim is made early if the same user has created a file in that directory within 1 s, and `/proc/TID/syscall` shows an open with `O_CREAT`. The CREATE takes it, after all of its former checks. If none follows within 100 ms, because the name was a missing directory of the path or the kernel refused, the claim is discarded. Until then another mount cannot create that name, and a create or rename on the same mount waits. `tests/cluster/test_mount_early_claims.py` fails without the discard and without the wait.
+
+| `tar x` in the same rounds | Files/s |
+|---|---|
+| 0.6.0 | 334, (87), 287 |
+| `ced8cb26` | 273, (85), 241 |
+| Now, with early claims off, in random order | 242, 267, 253 |
+| Now | 275, 289, 294 |
+
+The early claim gains 14%, which is about 60% of the loss. Of the remaining 3.4 ms, the `openat` takes 1.4 and the `close` with its append and seal 1.6. The claim now competes with the previous file's publication, which it used to follow; that was not measured apart.
+
+## Closes into one dataset
+
+Earlier comparisons had put `measure_one_dataset.py closes --files 150000` 4 to 10% below 0.6.0. That did not repeat. Each round ran it twice, and four of the 18 runs, during which the host withheld the cores, gave 17,200 to 26,300 files/s and are left out:
+
+| | 1,000 closes/s | The leader's µs for each |
+|---|---|---|
+| 0.6.0 | 49.4, 53.1, 46.2, 47.7 | 18.7, 17.7, 20.4, 19.5 |
+| `ced8cb26` | 51.9, 50.4, 50.0, 51.0, 54.2 | 18.2, 19.1, 19.1, 18.1, 17.1 |
+| With a faster search for unknown fields | 54.0, 45.2, 47.0, 46.9, 51.6 | 16.4, 20.9, 19.3, 20.1, 17.7 |
+
+A run lasts 3 s, and its rate is that of the leader's thread, which varies by 20% between clusters of one version. No interval of 200 ms showed a stall. Profiles of the two versions had 5,845 and 5,340 samples in their busiest threads, and no function differed by more than 2% of the thread. Applying commands is half of it, and `DiscardUnknownFields()` 5.5%. Commit `7bb2e010` replaced that by a walk over only the fields that can hold messages. The last row shows no gain, so it was reverted.

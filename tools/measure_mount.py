@@ -202,23 +202,52 @@ def measure_live_reads(cluster: LocalCluster, mount: Mount, scale: float) -> Fig
     return {"median_ms": statistics.median(latencies) * 1000, "max_ms": max(latencies) * 1000}
 
 
-def measure_tar(_cluster: LocalCluster, mount: Mount, scale: float) -> Figures:
-    """Extracts 5,000 files of up to 8 KiB in 50 directories, and reads them one at a time."""
-    dataset = mount.create_dataset()
-    contents = {f"d{index // 100}/f{index}": os.urandom(random.randint(1, 8192)) for index in range(int(5000 * scale))}
+def extract_files(dataset: Path, contents: dict[str, bytes]) -> float:
+    """Returns the seconds of `tar x`, which closes the files in the order of `contents`."""
     with tempfile.NamedTemporaryFile() as archive_file:
         with tarfile.open(archive_file.name, "w") as archive:
             for name, content in contents.items():
                 member = tarfile.TarInfo(name)
                 member.size = len(content)
                 archive.addfile(member, io.BytesIO(content))
-        extract_s = measure_seconds(lambda: subprocess.run(["tar", "xf", archive_file.name], cwd=dataset, check=True))
+        return measure_seconds(lambda: subprocess.run(["tar", "xf", archive_file.name], cwd=dataset, check=True))
+
+
+def archive_files(cluster: LocalCluster, store_path: str, contents: dict[str, bytes]) -> float:
+    """Returns the seconds of `tar c` on a new mount, which has nothing cached."""
+    with open_mount(cluster) as mount, tempfile.NamedTemporaryFile() as archive_file:
+        command = ["tar", "cf", archive_file.name, "-C", str(mount.get_path(store_path)), "."]
+        seconds = measure_seconds(lambda: subprocess.run(command, check=True))
+        with tarfile.open(archive_file.name) as archive:
+            files = {member.name.removeprefix("./"): archive.extractfile(member) for member in archive}
+            if {name: file.read() for name, file in files.items() if file} != contents:
+                raise RuntimeError(f"the archive of {store_path} differs")
+    return seconds
+
+
+def measure_tar(cluster: LocalCluster, mount: Mount, scale: float) -> Figures:
+    """Extracts 5,000 files of up to 8 KiB in 50 directories, reads them one at a time, and archives them."""
+    dataset = mount.create_dataset()
+    contents = {f"d{index // 100}/f{index}": os.urandom(random.randint(1, 8192)) for index in range(int(5000 * scale))}
 
     def read_files() -> None:
         if any((dataset / name).read_bytes() != content for name, content in contents.items()):
             raise RuntimeError(f"a file in {dataset} differs")
 
-    return {"extract_s": extract_s, "read_s": measure_seconds(read_files)}
+    figures = {"extract_s": extract_files(dataset, contents), "read_s": measure_seconds(read_files)}
+    return figures | {"archive_s": archive_files(cluster, mount.get_store_path(dataset), contents)}
+
+
+def measure_archive(cluster: LocalCluster, mount: Mount, scale: float) -> Figures:
+    """`tar c` of 3,000 files of 1 to 16 KiB in 6 directories, which were closed in the order of their names or not."""
+    names = [f"part_{index // 500}/frame_{index:05}.cbf" for index in range(int(3000 * scale))]
+    figures = {}
+    for order, ordered_names in (("sorted", names), ("shuffled", random.sample(names, len(names)))):
+        dataset = mount.create_dataset()
+        contents = {name: os.urandom(random.randrange(1024, 16384)) for name in ordered_names}
+        figures[f"{order}_extract_files_per_s"] = len(names) / extract_files(dataset, contents)
+        figures[f"{order}_files_per_s"] = len(names) / archive_files(cluster, mount.get_store_path(dataset), contents)
+    return figures
 
 
 def measure_overwrites(cluster: LocalCluster, mount: Mount, scale: float) -> Figures:
@@ -287,6 +316,7 @@ WORKLOADS = {
     "small-reads": measure_small_reads,
     "live-reads": measure_live_reads,
     "tar": measure_tar,
+    "archive": measure_archive,
     "close": measure_close,
     "overwrites": measure_overwrites,
 }
