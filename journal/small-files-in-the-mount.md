@@ -50,7 +50,7 @@ A `stat` can show attributes that are up to 1 s old, as after a listing. `tests/
 
 ## Reading: measurements
 
-A virtual machine with 32 cores ran nothing else, and the versions alternated for three rounds. The loads are those of `measure_mount.py archive`, and every byte was compared. In the second round of 0.6.0 and `ced8cb26`, the virtual cores waited 1,262 s for the host's; those figures are in parentheses and decide nothing. Temporary switches turned single changes off.
+A virtual machine with 32 cores ran nothing else, and the versions alternated for three rounds. The loads are those of `measure_mount.py archive`, and every byte was compared. In the second round of 0.6.0 and `ced8cb26`, the virtual cores waited 1,262 s for the host's; those figures are in parentheses and decide nothing. They waited 686 s in the first round of the new code, which shows only in its last run of closes. Temporary switches turned single changes off. In random order, the older mount read from the new servers.
 
 | `tar c`, files/s | Closed in name order | Closed in random order |
 |---|---|---|
