@@ -13,7 +13,7 @@
 | `direct_io` for writers (1.33 instead of 0.87 GB/s) | Stays off: the kernel returns size 0 to the program instead of repeating the write |
 | `FUSE_ASYNC_DIO` | Stays off, for the same reason with asynchronous writes |
 
-These verdicts come from reading the kernel's source; none of the four was built. The mount [sets `O_DIRECT` for streams](mount-speed.md#streams-bypass-the-page-cache) under this rule instead.
+These verdicts come from reading the kernel's source; none of the four was built.
 
 **Cost:** one more request for each `O_DIRECT` write to a file that has been read through the page cache.
 

@@ -119,9 +119,11 @@ between them; its gain by itself was within the noise. With all changes, `tar x`
 | Send the append and the commit together | The commit makes the file visible, so it needs acknowledged cells |
 | Put a small file's bytes into its commit | It saves one round trip of three, and needs a second kind of storage in repair, replication and reads |
 
-## Streams bypass the page cache
+## Direct streams were built and withdrawn
 
 After [writers had returned to the page cache](bug-writes-bypass-page-cache.md), one file took 1.28 GB/s in calls of 4 MiB, beside 2.37 on tmpfs. The target was twice that rate. The figures of this section are from an idle virtual machine with 32 cores and Linux 7.3, three alternating runs each.
+
+Setting `O_DIRECT` for the writer gave 2.46 GB/s, but [made some writes fail](#why-it-was-withdrawn), so the target is missed. Commit b0f1634a has the design with its tests.
 
 ### Roofline
 
@@ -143,7 +145,7 @@ No design that fills the page cache can therefore reach the target. A small requ
 
 | Option | Result |
 |---|---|
-| **Set `O_DIRECT` on the writer's open file, through `pidfd_getfd`** | Chosen. The kernel keeps its checks, `O_SYNC` and the removal of set-user-ID bits, and repeats a write that [`DirectWriteGuard`](bug-mapping-overwrites-direct-write.md) declines. The flag can be cleared again, and a failure to change it costs only speed |
+| **Set `O_DIRECT` on the writer's open file, through `pidfd_getfd`** | Built. The kernel keeps its checks, `O_SYNC` and the removal of set-user-ID bits, and repeats a write that [`DirectWriteGuard`](bug-mapping-overwrites-direct-write.md) declines. The flag can be cleared again, and a failure to change it costs only speed |
 | `FOPEN_DIRECT_IO` | The same path, but fixed at the open, and without the repetition. Coherence with a later mapping needs a notification that waits for locked pages, on which a killed mount hangs. Not built |
 | `splice` references to the cached pages, reply, and copy afterwards | Limited by tmpfs's rate, and a later write can change the pages before the copy. Not built |
 | `FUSE_ASYNC_DIO`, so that a call's requests are concurrent | **1.30 to 1.37 GB/s**, against 2.26 to 2.43, although the null file system doubles its rate. The mount's other threads took 1.35 CPU s/GB instead of 0.8, probably because WRITEs arrive out of order and rows are stored twice. It would need reordering, and the kernel repeats no declined asynchronous write |
@@ -177,11 +179,21 @@ The switch comes after 16 MiB, so that small files pay nothing. Staged files are
 | Beside a follower | 0.25, 1.20, 1.35 | 1.24 to 1.36 |
 | Reading the open file back | 5.9 to 7.1 | 0.49 to 0.57 |
 
-A mount's first stream wrote only 1.63 to 2.07 GB/s, and 2.18 to 2.34 if the I/O loops started at once. A worker that limits a stream also waits for the site, so it was seldom 90% busy. The loops now start at 60%. A write is also answered before its worker is woken, which takes one wake-up out of each round trip. Neither change has been measured by itself on an idle machine.
+A mount's first stream wrote only 1.63 to 2.07 GB/s, and 2.18 to 2.34 if the I/O loops started at once. A worker that limits a stream also waits for the site, so it was seldom 90% busy. The commit starts the loops at 60%, and answers a write before it wakes the worker. Neither change was measured by itself on an idle machine, so neither was kept.
 
 What remains between 2.46 and 3.4 GB/s is about 120 µs for each request. That figure, and the split of the time above, are derived from the rates and the threads' CPU times, not traced.
 
 **The cost** is reading the bulk of a file before its close. Those bytes now come from the site, one request at a time under the file's lock. A writer saves 0.37 s/GB and pays 1.9 s for each GB that it reads back, so it gains if that is under a fifth of the file. Switching only `O_WRONLY` descriptors would spare the writer this, but would leave out HDF5, which detectors write and do not read.
+
+### Why it was withdrawn
+
+An independent test, by a model that wrote none of the code, wrote 64 MiB from memory that the kernel cannot pin: that of `memfd_secret`, and a `perf` ring, which stands for a driver's DMA buffer. The first `write` after the switch failed with `EFAULT`, and the close published the first 16 MiB. The cached path copies from any readable address, but a direct write pins its pages. The wrong guess was that the flag affects only the speed.
+
+The kernel fails the call before it sends a WRITE, so the mount can neither decline nor repeat it. `FOPEN_DIRECT_IO` pins the same way. Leaving out processes that have a mapping of a device would cover the usual case, but not a buffer that is mapped later, or a descriptor that another process inherits; it was not built. So direct writes are safe only if the program or the operator asks for them, and a program can do that today by opening its file with `O_DIRECT`.
+
+The remaining design for unchanged programs is the one with `splice`, with a limit of 1.85 times today's rate.
+
+**Test:** `tests/cluster/test_mount_write_buffers.py`.
 
 ## Threads and memory as built
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <mutex>
 
 namespace paldera::mount {
@@ -21,19 +20,13 @@ class DirectWriteGuard {
   template <typename Function>
   bool post_direct_write(Function post_write) {
     const std::lock_guard lock(mutex_);
-    if (has_cached_read_) return false;
-    has_direct_write_ = true;
-    post_write();
-    return true;
+    if (!has_cached_read_) post_write();
+    return !has_cached_read_;
   }
-
-  bool has_cached_read() const { return has_cached_read_; }
-  bool has_direct_write() const { return has_direct_write_; }
 
  private:
   std::mutex mutex_;
-  std::atomic<bool> has_cached_read_ = false;
-  std::atomic<bool> has_direct_write_ = false;
+  bool has_cached_read_ = false;
 };
 
 }  // namespace paldera::mount

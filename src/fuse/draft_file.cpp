@@ -91,7 +91,6 @@ void DraftFile::restrict_node() {
   pb::Attributes change;
   change.set_mode(node.attributes.mode & ALLPERMS);
   restrict_to_owner(change);
-  is_mode_restricted_ = true;
   change_node_attributes(change);
   log_warning("{} keeps only its owner's permissions: another client has removed a directory that protected it",
               node.path);

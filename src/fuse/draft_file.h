@@ -27,8 +27,6 @@ class DraftFile final : public WritableFile {
   // Each commit takes all attributes from the node.
   Status store_attributes(const pb::Attributes& /*change*/) override { return {}; }
   TimePoint find_oldest_unsaved_time() override { return writer_->find_oldest_unsaved_time(); }
-  // The first open after the publication drops the pages anyway.
-  bool may_bypass_page_cache() const override { return true; }
   bool has_content() const override { return is_written_ || !extended_attributes_.extended().empty(); }
   Task<Status> seal_file(DraftSeal seal, bool is_interrupted) override;
   bool prepare_doubtful_publication(WriterOutcome outcome) override;

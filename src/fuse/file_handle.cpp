@@ -8,10 +8,6 @@ std::shared_ptr<WritableFile> FileHandle::get_file() const {
   return file;
 }
 
-void FileHandle::record_direct_read(pid_t thread_id) {
-  if (!deferred_open && file) file->get_direct_io_switch().restore_flags(write_handle.direct_io, thread_id);
-}
-
 bool FileHandle::complete_deferred_open(const std::shared_ptr<WritableFile>& leased_file, pid_t thread_id) {
   if (!deferred_open) return true;
   const std::lock_guard lock(deferred_open->mutex);

@@ -20,8 +20,6 @@ struct DeferredOpen {
 struct FileHandle {
   LockedFileId get_locked_file_id() const { return {inode_number, dataset_path}; }
   std::shared_ptr<WritableFile> get_file() const;
-  // For a READ that bypasses the page cache. Later ones use it, unless the program has set O_DIRECT itself.
-  void record_direct_read(pid_t thread_id);
   // Makes a deferred open a handle of `leased_file`, which must be locked. No effect on any other handle. Returns false
   // if the file no longer accepts writes.
   bool complete_deferred_open(const std::shared_ptr<WritableFile>& leased_file, pid_t thread_id);

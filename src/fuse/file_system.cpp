@@ -38,7 +38,6 @@ Duration get_attribute_lifetime(const NodeAttributes& attributes) {
 }
 
 fuse_entry_param make_entry_reply(const NodeState& node) {
-  if (node.is_unpublished()) node.file->protect_kernel_size();
   // Every mount process uses the same node ids, and a file handle of an earlier one must not name another file.
   static const std::uint32_t generation = std::random_device()();
   const double timeout_seconds = node.is_detached ? 0 : to_seconds(get_attribute_lifetime(node.attributes));
@@ -118,9 +117,7 @@ Task<PathLocks::Lock> FileSystem::lock_path(Worker& worker, NodeId id, std::stri
 }
 
 WritableFile::Dependencies FileSystem::make_file_dependencies(Worker& worker) {
-  return {nodes_, barrier_, *page_invalidator_, publications_, mount_id_, worker, [this](NodeId id) {
-            lease_closed_version(id);
-          }};
+  return {nodes_, barrier_, publications_, mount_id_, worker, [this](NodeId id) { lease_closed_version(id); }};
 }
 
 std::string FileSystem::get_child_path(NodeId parent_id, std::string_view name) const {

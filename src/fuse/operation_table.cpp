@@ -79,7 +79,6 @@ void add_file_operations(fuse_lowlevel_ops& table) {
     get_file_system(request).open_file({request, "open"}, id, *info);
   };
   table.read = [](fuse_req_t request, fuse_ino_t id, std::size_t size, off_t offset, fuse_file_info* info) {
-    if (info->lock_owner != 0) get_file_handle(*info).record_direct_read(fuse_req_ctx(request)->pid);
     get_file_system(request).read_data({request, "read"}, id, *info, offset, size);
   };
   table.write = [](fuse_req_t request, fuse_ino_t /*id*/, const char* /*data*/, std::size_t size, off_t offset,

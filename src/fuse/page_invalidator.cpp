@@ -36,8 +36,4 @@ bool PageInvalidator::extend_file(std::uint64_t node_id, std::uint64_t old_size,
   return true;
 }
 
-void PageInvalidator::invalidate_attributes(std::uint64_t node_id) const {
-  send_notification(descriptor_, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = node_id, .off = -1});
-}
-
 }  // namespace paldera::mount

@@ -8,7 +8,7 @@
 
 namespace paldera::mount {
 
-// Tells the kernel that its cached state of a file is outdated. Thread-safe.
+// Tells the kernel that a file has grown. Thread-safe.
 class PageInvalidator {
  public:
   void set_device_descriptor(int descriptor) { descriptor_ = descriptor; }
@@ -19,8 +19,6 @@ class PageInvalidator {
   // `last_byte`, it then raises the kernel's size to `new_size`. Blocks while one of these pages is being read.
   bool extend_file(std::uint64_t node_id, std::uint64_t old_size, std::uint64_t new_size,
                    std::optional<std::uint8_t> last_byte);
-  // Makes the kernel ignore the node's attributes in the replies to all requests that it has sent. Does not block.
-  void invalidate_attributes(std::uint64_t node_id) const;
 
  private:
   std::atomic<int> descriptor_ = -1;

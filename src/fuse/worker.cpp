@@ -8,17 +8,13 @@ namespace {
 
 // What cannot be saved in this time was never acknowledged, and saved drafts are recovered when their leases end.
 constexpr Duration kShutdownTimeout = 20s;
-// A thread that limits a stream still waits for the site at times.
-constexpr double kSaturatedBusyFraction = 0.6;
+constexpr double kSaturatedBusyFraction = 0.9;
 
 }  // namespace
 
 Worker::~Worker() {
   get_loop().post_function([this] { destroy_client(); });
   thread_.stop_thread();
-  // The destruction of a task can post another.
-  while (!std::exchange(queued_tasks_, {}).empty()) {
-  }
 }
 
 Task<Status> Worker::connect_client(Loop& caller, ClientOptions options) {
@@ -63,25 +59,9 @@ Task<Status> Worker::finish_work(bool are_files_released) {
   co_return Status{};
 }
 
-void Worker::post_task(std::function<Task<void>()> function) { start_tasks(enqueue_task(std::move(function))); }
-
-std::uint64_t Worker::enqueue_task(std::function<Task<void>()> function) {
-  const std::lock_guard lock(queue_mutex_);
-  queued_tasks_.push_back(std::move(function));
-  return dequeued_task_count_ + queued_tasks_.size();
-}
-
-void Worker::start_tasks(std::uint64_t last_serial) {
-  get_loop().post_function([this, last_serial] {
-    // Only this thread changes the count.
-    while (dequeued_task_count_ < last_serial) {
-      std::unique_lock lock(queue_mutex_);
-      std::function<Task<void>()> function = std::move(queued_tasks_.front());
-      queued_tasks_.pop_front();
-      ++dequeued_task_count_;
-      lock.unlock();
-      if (client_) tasks_.spawn_task(std::move(function));
-    }
+void Worker::post_task(std::function<Task<void>()> function) {
+  get_loop().post_function([this, owned = std::move(function)]() mutable {
+    if (client_) tasks_.spawn_task(std::move(owned));
   });
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <map>
 #include <set>
 
@@ -41,10 +40,6 @@ class Worker {
 
   // Thread-safe. Tasks start in the order of these calls.
   void post_task(std::function<Task<void>()> function);
-  // Thread-safe. The two steps of post_task(), so that a reply need not wait for the wake-up of this thread. The first
-  // fixes the task's order, and returns the argument for the second.
-  std::uint64_t enqueue_task(std::function<Task<void>()> function);
-  void start_tasks(std::uint64_t last_serial);
   // Thread-safe. Bounds the writes that have been acknowledged to the kernel and not yet passed to the client.
   bool reserve_write_queue(std::uint64_t size);
   void release_write_queue(std::uint64_t size) { queued_write_bytes_ -= size; }
@@ -53,7 +48,7 @@ class Worker {
   std::uint64_t get_block_bytes() const { return cache_->get_block_bytes(); }
   std::optional<BufferList> find_cached_range(const StoredFile& file, std::uint64_t offset, std::uint64_t size);
 
-  // Starts I/O loops if one open file takes most of this thread's time. They cost CPU time for each byte, and the other
+  // Starts I/O loops if one open file takes all of this thread's time. They cost CPU time for each byte, and the other
   // workers share every other load (journal/mount-speed.md).
   void offload_saturating_stream();
   void add_open_file(std::shared_ptr<WritableFile> file);
@@ -75,9 +70,6 @@ class Worker {
 
   const WorkerBudget budget_;
   const std::size_t stream_loop_count_ = count_usable_cores() >= 8 ? 3 : 0;
-  std::mutex queue_mutex_;
-  std::deque<std::function<Task<void>()>> queued_tasks_;
-  std::uint64_t dequeued_task_count_ = 0;
   LoopThread thread_{"mount-worker"};
   std::unique_ptr<Client> client_;
   std::mutex cache_mutex_;  // Held by other threads that use the cache, and for its destruction.

@@ -54,7 +54,6 @@ bool has_process_ended(pid_t process_id) {
 WritableFile::WritableFile(const Dependencies& dependencies, NodeId node_id, FileIdentity identity)
     : nodes_(dependencies.nodes),
       barrier_(dependencies.barrier),
-      page_invalidator_(dependencies.page_invalidator),
       publications_(dependencies.publications),
       mount_id_(dependencies.mount_id),
       worker_(dependencies.worker),
@@ -86,12 +85,6 @@ WritableFile::WatchedProcess& WritableFile::watch_process(pid_t process_id) {
   WatchedProcess& process = shared_.watched_processes[process_id];
   if (!process.watch) process.watch = std::make_shared<ProcessWatch>(process_id);
   return process;
-}
-
-// The kernel ignores a reported size during a write through the page cache, but not during a direct one. It would
-// truncate the cache to that size without the inode's lock, and so could zero the bytes of a later write.
-void WritableFile::protect_kernel_size() const {
-  if (direct_write_guard_.has_direct_write() && !is_mode_restricted_) page_invalidator_.invalidate_attributes(node_id_);
 }
 
 bool WritableFile::is_closing() {
@@ -240,10 +233,6 @@ void WritableFile::write_data(Request request, WriteHandle& handle, pid_t thread
   if (offset + data.size() > kMaxFileBytes) {
     return request.refuse_operation(EFBIG, nodes_.get_node(node_id_).path, "a file has at most 1 TiB");
   }
-  if (thread_id != 0 && may_bypass_page_cache()) {
-    direct_write_guard_.has_cached_read() ? direct_io_switch_.restore_flags(handle.direct_io, thread_id)
-                                          : direct_io_switch_.record_write(handle.direct_io, thread_id, data.size());
-  }
   std::unique_lock lock(mutex_);
   if (shared_.is_closing) {
     lock.unlock();
@@ -277,7 +266,7 @@ void WritableFile::write_data(Request request, WriteHandle& handle, pid_t thread
     attributes.size = std::max(attributes.size, offset + size);
     attributes.modification_unix_ns = attributes.change_unix_ns = get_current_unix_ns();
   });
-  auto run_write = [=, self = shared_from_this(), owned_data = std::move(data)]() mutable -> Task<void> {
+  worker_.post_task([=, self = shared_from_this(), owned_data = std::move(data)]() mutable -> Task<void> {
     const Status status = co_await self->apply_write(offset, std::move(owned_data), arrival_time);
     if (is_queued) {
       self->worker_.release_write_queue(charged_bytes);
@@ -286,10 +275,8 @@ void WritableFile::write_data(Request request, WriteHandle& handle, pid_t thread
     } else {
       self->refuse_write(request, thread_id, status);
     }
-  };
-  const std::uint64_t task_serial = worker_.enqueue_task(std::move(run_write));
+  });
   if (is_queued) fuse_reply_write(request.get_handle(), size);
-  worker_.start_tasks(task_serial);
 }
 
 void WritableFile::disable_write_queue() {
@@ -338,14 +325,6 @@ Task<Status> WritableFile::limit_unsaved_time(TimePoint arrival_time) {
 
 void WritableFile::flush_file(Request request, WriteHandle& handle, bool ends_record_lock,
                               const std::function<void()>& before_reply) {
-  if (direct_io_switch_.is_own_thread(request.get_caller().pid)) return request.reply_error_number(0);
-  // If this close is the last, its RELEASE must be queued when it returns.
-  if (direct_io_switch_.has_duplicate()) {
-    return worker_.post_task([=, self = shared_from_this(), &handle]() -> Task<void> {
-      co_await self->worker_.get_clock().sleep_for(kReleasePollInterval);
-      self->flush_file(request, handle, ends_record_lock, before_reply);
-    });
-  }
   const ExhaustionCheck exhaustion;
   Closer closer{.thread_id = request.get_caller().pid, .status = read_thread_status(request.get_caller().pid)};
   const pid_t process_id = closer.status ? closer.status->process_id : 0;

@@ -3,11 +3,9 @@
 #include <mutex>
 
 #include "base/semaphore.h"
-#include "fuse/direct_io_switch.h"
 #include "fuse/direct_write_guard.h"
 #include "fuse/inherited_mappings.h"
 #include "fuse/node_table.h"
-#include "fuse/page_invalidator.h"
 #include "fuse/process_inspection.h"
 #include "fuse/request.h"
 #include "fuse/request_barrier.h"
@@ -22,7 +20,6 @@ struct WriteHandle {
   bool can_map = false;
   bool is_written_by_opener = false;
   bool is_closed_by_opener = false;
-  DirectIoSwitch::HandleState direct_io;
 };
 
 // A file from its first open for writing until the RELEASE of its last handle. It lives on one worker, where its
@@ -32,7 +29,6 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   struct Dependencies {
     NodeTable& nodes;
     RequestBarrier& barrier;
-    const PageInvalidator& page_invalidator;
     OperationTracker& publications;  // Of sealed files. Its scopes are dataset paths.
     std::uint64_t mount_id = 0;
     Worker& worker;
@@ -45,9 +41,6 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   // These may be called from any thread. Those with a request reply to it.
   Worker& get_worker() const { return worker_; }
   DirectWriteGuard& get_direct_write_guard() { return direct_write_guard_; }
-  DirectIoSwitch& get_direct_io_switch() { return direct_io_switch_; }
-  // Call it between reading the node's attributes and replying with them.
-  void protect_kernel_size() const;
   bool is_closing();
   // From now on, the reply to each write waits for the writer's status.
   void disable_write_queue();
@@ -111,8 +104,6 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   // When the oldest write was stored that a background save has yet to make durable, or kNoDeadline. A file whose
   // store_data() waits for such saves need not report them.
   virtual TimePoint find_oldest_unsaved_time() { return kNoDeadline; }
-  // Whether DirectIoSwitch may keep the written bytes out of the page cache.
-  virtual bool may_bypass_page_cache() const { return false; }
   // Whether a close that cannot be the last must save the file.
   virtual bool has_content() const { return true; }
   // For a close that may be the last: as reserve_name(), and seals the draft. `is_interrupted` fails the publication.
@@ -142,8 +133,6 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   void complete_file(const std::optional<pb::Entry>& published);
 
   pb::Attributes extended_attributes_;
-  // The mount has narrowed the mode by itself, which the kernel learns only from a reply with attributes.
-  std::atomic<bool> is_mode_restricted_ = false;
   Status final_status_;  // The first failure of a write or of the close, which every later call returns.
 
  private:
@@ -232,7 +221,6 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
 
   NodeTable& nodes_;
   RequestBarrier& barrier_;
-  const PageInvalidator& page_invalidator_;
   OperationTracker& publications_;
   const std::uint64_t mount_id_;
   Worker& worker_;
@@ -243,7 +231,6 @@ class WritableFile : public std::enable_shared_from_this<WritableFile> {
   std::mutex mutex_;
   SharedState shared_;
   DirectWriteGuard direct_write_guard_;
-  DirectIoSwitch direct_io_switch_{identity_};
 
   Semaphore operation_mutex_{1};
   bool is_truncated_ = false;
