@@ -1,6 +1,7 @@
 #include "support/simulated_device.h"
 
 #include <algorithm>
+#include <cstring>
 #include <set>
 
 namespace paldera {
@@ -54,8 +55,7 @@ class SimulatedDevices::OpenDevice final : public Device {
         }
         CO_RETURN_IF_ERROR(allocate_block(block_index));
         medium_->unreadable_blocks.erase(block_index);
-        medium_->unsynced_blocks[medium_->next_write_serial++] = {
-            block_index, std::exchange(medium_->contents[block_index], buffer.get_slice(position, kBlockSize))};
+        store_block(block_index, buffer.get_slice(position, kBlockSize));
       }
     }
     co_return Status{};
@@ -107,6 +107,20 @@ class SimulatedDevices::OpenDevice final : public Device {
   }
 
  private:
+  void store_block(std::uint64_t index, Buffer block) {
+    if (medium_->omits_zero_blocks) {
+      static const Buffer zero_block = Buffer::allocate_zeroed(kBlockSize);
+      if (std::memcmp(block.data(), zero_block.data(), kBlockSize) == 0) {
+        medium_->contents.erase(index);
+        return;
+      }
+      // A slice would keep the zeros around it in memory.
+      block = Buffer::copy_from(block);
+    }
+    medium_->unsynced_blocks[medium_->next_write_serial++] = {index,
+                                                              std::exchange(medium_->contents[index], std::move(block))};
+  }
+
   Status allocate_block(std::uint64_t index) {
     if (!medium_->is_full || medium_->contents.contains(index) || medium_->reserved_blocks.contains(index)) return {};
     if (medium_->spare_block_count == 0) return make_error(ErrorCode::kFull, "{}: no space left on device", path_);

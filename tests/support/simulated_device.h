@@ -37,6 +37,8 @@ struct SimulatedMedium {
   bool is_block_device = false;
   bool ignores_sync = false;
   bool is_open = false;
+  // Blocks of zeros take no memory, and survive a power loss without a sync.
+  bool omits_zero_blocks = false;
   Contents flipped_blocks;
   // If the period is not 0, only this many operations start in each one. Later ones wait in order.
   Duration throttle_period{};

@@ -294,9 +294,10 @@ void SimulatedNetwork::set_latency(Duration minimum, Duration jitter) {
 
 TimePoint SimulatedNetwork::process_frame(const std::string& host_name, std::size_t size_bytes) {
   if (!host_costs_) return time_.get_time();
-  TimePoint& idle_time = host_queues_[host_name].processor_idle_time;
+  HostQueues& queues = host_queues_[host_name];
+  TimePoint& idle_time = queues.processor_idle_time;
   idle_time = std::max(idle_time, time_.get_time()) + host_costs_->frame_duration +
-              from_seconds(static_cast<double>(size_bytes) / host_costs_->bytes_per_second);
+              from_seconds(static_cast<double>(size_bytes) / queues.bytes_per_second.value_or(host_costs_->bytes_per_second));
   return idle_time;
 }
 

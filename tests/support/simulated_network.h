@@ -68,11 +68,16 @@ class SimulatedNetwork {
   // TCP never delivers a frame twice, but retries do the same to requests; this makes that case common.
   void set_duplicate_probability(double probability) { duplicate_probability_ = probability; }
   void set_host_costs(HostCosts costs) { host_costs_ = costs; }
+  // Replaces HostCosts::bytes_per_second for one host.
+  void set_host_rate(const std::string& host_name, double bytes_per_second) {
+    host_queues_[host_name].bytes_per_second = bytes_per_second;
+  }
 
  private:
   struct HostQueues {
     TimePoint processor_idle_time{};
     TimePoint setup_idle_time{};
+    std::optional<double> bytes_per_second;
   };
   struct Path {
     TimePoint ready_time{};
