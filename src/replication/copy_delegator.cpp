@@ -7,7 +7,8 @@ namespace paldera {
 namespace {
 
 // A batch ends with its slowest file.
-constexpr std::uint64_t kMaxBatchCost = 8 * kMiB;
+constexpr std::uint64_t kMaxBatchBytes = 4 * kMiB;
+constexpr int kMaxBatchFileCount = 128;
 constexpr Duration kCopyTimeout = 30s;
 constexpr Duration kFailedServerDelay = 10s;
 
@@ -40,8 +41,8 @@ std::optional<ServerId> CopyDelegator::choose_server() {
 
 bool CopyDelegator::add_range(const SourceFile& file, std::uint64_t offset, std::uint64_t size,
                               Semaphore::Permit& memory, Completion on_completion) {
-  const std::uint64_t cost = WorkerLoads::compute_cost(size);
-  if (!unsent_batch_ || unsent_batch_->cost + cost > kMaxBatchCost) {
+  if (!unsent_batch_ || unsent_batch_->size_bytes + size > kMaxBatchBytes ||
+      unsent_batch_->request.files_size() == kMaxBatchFileCount) {
     const std::optional<ServerId> server_id = choose_server();
     if (!server_id) return false;
     unsent_batch_ = std::make_shared<Batch>(*server_id);
@@ -58,7 +59,7 @@ bool CopyDelegator::add_range(const SourceFile& file, std::uint64_t offset, std:
   batch.completions.push_back(std::move(on_completion));
   batch.loads.push_back(loads_.add_load(batch.server_id, size));
   if (memory) batch.memory.push_back(std::move(memory));
-  batch.cost += cost;
+  batch.size_bytes += size;
   return true;
 }
 
@@ -82,11 +83,12 @@ Task<void> CopyDelegator::send_batch(std::shared_ptr<Batch> batch) {
       rpc_client_.call_method<pb::CopyFiles>(batch->server_id, batch->request, clock_.get_deadline(kCopyTimeout)));
   batch->loads.clear();
   batch->memory.clear();
+  const Duration write_time(response.is_ok() ? response->write_time_ns() : 0);
   for (int index = 0; index < batch->request.files_size(); ++index) {
     const bool is_copied = response.is_ok() && index < response->outcomes_size() &&
                            (response->outcomes(index).draft_id() != 0 || !response->outcomes(index).extents().empty());
     if (!is_copied) retry_times_[batch->server_id] = clock_.get_deadline(kFailedServerDelay);
-    batch->completions[index](is_copied ? response->mutable_outcomes(index) : nullptr);
+    batch->completions[index](is_copied ? response->mutable_outcomes(index) : nullptr, write_time);
   }
 }
 

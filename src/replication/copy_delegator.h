@@ -18,8 +18,8 @@ namespace paldera {
 // can merge their reads.
 class CopyDelegator {
  public:
-  // Gets null if the range was not copied.
-  using Completion = std::function<void(pb::CopyFiles::Outcome*)>;
+  // Gets null if the range was not copied. `write_time` is that of its batch.
+  using Completion = std::function<void(pb::CopyFiles::Outcome*, Duration write_time)>;
 
   CopyDelegator(Clock& clock, ServerId server_id, ClusterView& view, RpcClient& rpc_client, std::string dataset_path,
                 WorkerLoads& loads);
@@ -42,7 +42,7 @@ class CopyDelegator {
     std::vector<Completion> completions;
     std::vector<WorkerLoads::Load> loads;
     std::vector<Semaphore::Permit> memory;
-    std::uint64_t cost = 0;
+    std::uint64_t size_bytes = 0;
   };
 
   std::optional<ServerId> choose_server();

@@ -26,6 +26,7 @@ class BatchCopy {
       copies.push_back(copy_file(file, *response.add_outcomes()));
     co_await wait_for_all(std::move(copies));
     if (!row_files_.empty()) std::ignore = co_await store_row_files();
+    if (read_end_time_) response.set_write_time_ns((clock_.get_time() - *read_end_time_).count());
     co_return response;
   }
 
@@ -42,6 +43,7 @@ class BatchCopy {
     const auto reader =
         peer_client_.open_file_with_layout(request_.dataset_path(), file.entry(), std::move(*file.mutable_layout()));
     CO_ASSIGN_OR_RETURN(PieceData data, co_await read_piece_data(*reader, file.part_offset(), get_copy_size(file)));
+    read_end_time_ = clock_.get_time();
     if (data.disk_wait) outcome.set_disk_wait_ns(data.disk_wait->count());
     const bool is_whole_file = file.part_size() == 0;
     if (request_.accepts_extents() && is_whole_file && !data.has_holes() &&
@@ -78,7 +80,9 @@ class BatchCopy {
 
   Client& local_client_;
   Client& peer_client_;
+  Clock& clock_ = local_client_.get_runtime().clock;
   pb::CopyFiles::Request request_;
+  std::optional<TimePoint> read_end_time_;  // The latest.
   SegmentLocations segments_;
   std::map<std::uint64_t, RowFile> row_files_;  // By sequence number.
 };

@@ -158,6 +158,7 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
   // An attempt after a failure probably fails at its first event, and should not fetch others in vain.
   if (last_failure_) request.set_limit(1);
   TransferScheduler& scheduler = copier_.get_scheduler();
+  WideningLookahead widening_lookahead(resources_.local_client, resources_.peer_client);
   bool has_started_copy = false;
   bool has_checked_depth = false;
   do {
@@ -206,7 +207,8 @@ Task<Status> DatasetReplicator::fetch_events(const SlotPolicy& policy) {
         }
       }
       if (has_access_dependencies() &&
-          may_widen_dataset_root(resources_.local_client.get_settings(), dataset_path_, response.events(index))) {
+          may_widen_dataset_root(resources_.local_client.get_settings(), dataset_path_, response.events(index)) &&
+          !co_await widening_lookahead.is_independent(response, index)) {
         while (!pending_events_.empty()) co_await changed_.wait();
         CO_ASSIGN_OR_RETURN(dependency_,
                             co_await find_widening_dependency(resources_.local_client, resources_.peer_client,

@@ -29,7 +29,8 @@ TransferScheduler::Options make_scheduler_options(const ReplicationResources& re
           .claim_allowance_bytes = [&shares, dataset_path] { return shares.claim_allowance_bytes(dataset_path); },
           .has_priority = [&shares, dataset_path] { return shares.has_priority(dataset_path); },
           .initial_allowance_bytes = kInitialAllowanceBytes,
-          .record_latency = std::bind_front(&LinkShares::record_transfer_latency, &shares)};
+          .record_latency = std::bind_front(&LinkShares::record_transfer_latency, &shares),
+          .get_allowance_factor = std::bind_front(&LinkShares::get_allowance_factor, &shares)};
 }
 
 }  // namespace
@@ -103,13 +104,15 @@ bool FileCopier::delegate_transfer(const std::shared_ptr<Copy>& copy, const Tran
 }
 
 void FileCopier::complete_delegation(const std::shared_ptr<Copy>& copy, const Transfer& transfer,
-                                     pb::CopyFiles::Outcome* outcome) {
+                                     pb::CopyFiles::Outcome* outcome, Duration write_time) {
   if (outcome == nullptr) {
     tasks_.spawn_task(repeat_transfer(copy, transfer));
     return;
   }
-  scheduler_.end_transfer(
-      transfer, outcome->has_disk_wait_ns() ? std::optional(Duration(outcome->disk_wait_ns())) : std::nullopt);
+  resources_.link_shares.record_transferred_bytes(transfer.size);
+  scheduler_.end_transfer(transfer,
+                          outcome->has_disk_wait_ns() ? std::optional(Duration(outcome->disk_wait_ns())) : std::nullopt,
+                          write_time);
   const pb::Entry& entry = copy->source.entry;
   // The worker has verified a whole file.
   const Checksum checksum = transfer.size == entry.size() ? entry.checksum() : outcome->part_checksum();
@@ -152,6 +155,7 @@ Task<void> FileCopier::read_piece(std::shared_ptr<Copy> copy, Transfer transfer,
   const DataRange range = get_file_range(*copy, transfer);
   Result<PieceData> piece = co_await read_piece_data(*copy->reader, range.offset, range.size);
   const std::optional<Duration> disk_wait = piece.is_ok() ? piece->disk_wait : std::nullopt;
+  if (piece.is_ok()) resources_.link_shares.record_transferred_bytes(transfer.size);
   data.set_value(std::move(piece));
   scheduler_.end_transfer(transfer, disk_wait);
 }

@@ -69,8 +69,8 @@ class FileCopier {
   // Whether a part of the file may end with this piece, or consist of it.
   bool can_end_part(const Copy& copy, const Transfer& transfer) const;
   bool delegate_transfer(const std::shared_ptr<Copy>& copy, const Transfer& transfer, Semaphore::Permit& memory);
-  void complete_delegation(const std::shared_ptr<Copy>& copy, const Transfer& transfer,
-                           pb::CopyFiles::Outcome* outcome);
+  void complete_delegation(const std::shared_ptr<Copy>& copy, const Transfer& transfer, pb::CopyFiles::Outcome* outcome,
+                           Duration write_time);
   bool start_local_transfer(const std::shared_ptr<Copy>& copy, const Transfer& transfer, Semaphore::Permit memory);
   Task<void> repeat_transfer(std::shared_ptr<Copy> copy, Transfer transfer);
   FilePiece start_piece(const std::shared_ptr<Copy>& copy, const Transfer& transfer, Semaphore::Permit memory);

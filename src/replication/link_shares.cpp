@@ -1,6 +1,7 @@
 #include "replication/link_shares.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/path.h"
 #include "manager/admission/admission_controller.h"
@@ -20,8 +21,18 @@ constexpr Duration kReadLifetime = 60s;
 constexpr Duration kFailureLifetime = 90s;
 constexpr std::size_t kMaxReadDatasets = 4096;
 constexpr int kMaxReportedFailures = 100;
+// On fast links, the site's allowance is what it transfers in this time. Otherwise loaded servers, whose latency is
+// near the target delay, would keep a new dataset's window small for many seconds.
+constexpr double kAllowanceSeconds = 0.3;
+// More bytes in flight would overflow the peer's ReadAheadCaches while it reads a backlog from disk.
+constexpr double kMaxAllowanceFactor = 64;
+constexpr double kRateAveragingSeconds = 1;
 
 }  // namespace
+
+double compute_allowance_factor(double site_bytes_per_second) {
+  return std::clamp(site_bytes_per_second * kAllowanceSeconds / kSiteAllowanceBytes, 1.0, kMaxAllowanceFactor);
+}
 
 LinkShares::LinkShares(Clock& clock, ServerId server_id, ClusterView& view, ShardRouter& router)
     : server_id_(server_id), view_(view), clock_(clock), router_(router) {
@@ -35,6 +46,15 @@ double LinkShares::claim_allowance_bytes(const std::string& dataset_path) {
     became_active_.notify_all();
   }
   return kSiteAllowanceBytes * weight / (std::max(own_weight_, weight) + status_service_.other_weight());
+}
+
+double LinkShares::get_recent_bytes() const {
+  return recent_bytes_ * std::exp(-to_seconds(clock_.get_time() - last_transfer_time_) / kRateAveragingSeconds);
+}
+
+void LinkShares::record_transferred_bytes(std::uint64_t size_bytes) {
+  recent_bytes_ = get_recent_bytes() + static_cast<double>(size_bytes);
+  last_transfer_time_ = clock_.get_time();
 }
 
 void LinkShares::record_transfer_latency(Duration latency) {
@@ -139,6 +159,7 @@ Task<void> LinkShares::report_replication() {
     request.set_shard_id(to_integer(kReplicationStatusShardId));
     request.set_server_id(to_integer(server_id_));
     request.set_weight(own_weight_);
+    request.set_bytes_per_second(get_recent_bytes() / kRateAveragingSeconds);
     request.set_transfer_latency_ns(get_transfer_latency().count());
     for (auto& [dataset_path, failure] : failures_) {
       failure.dataset.set_seconds(to_seconds(clock_.get_time() - failure.first_time));

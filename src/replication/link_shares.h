@@ -13,8 +13,11 @@ namespace paldera {
 
 // ReplicationStatusService runs at the leader of this shard.
 inline constexpr ShardId kReplicationStatusShardId{0};
-// The bytes that all datasets together keep queued beyond the target delay of their TransferWindows.
+// The bytes that all datasets together keep queued beyond the target delay of their TransferWindows, on slow links.
 inline constexpr double kSiteAllowanceBytes = 12 * kMiB;
+
+// Multiplies all allowances at a site that replicates at this rate. It is 1 on slow links.
+double compute_allowance_factor(double site_bytes_per_second);
 
 // One server's part in sharing the WAN links between datasets. It weighs the datasets that it replicates, exchanges the
 // sum with ReplicationStatusService, and divides a site-wide allowance of queued bytes by weight.
@@ -24,6 +27,9 @@ class LinkShares {
 
   // Call it whenever the dataset has bytes to transfer.
   double claim_allowance_bytes(const std::string& dataset_path);
+  double get_allowance_factor() const { return compute_allowance_factor(status_service_.site_bytes_per_second()); }
+  // For a transfer that has succeeded.
+  void record_transferred_bytes(std::uint64_t size_bytes);
   bool has_priority(const std::string& dataset_path) const { return get_weight(dataset_path) > 1; }
   void record_transfer_latency(Duration latency);
   // The lowest latency of this server's recent transfers, or zero without any. Those that a cut link delays are higher.
@@ -53,6 +59,7 @@ class LinkShares {
   Task<void> report_replication();
   void add_unreadable_backlogs(pb::ReportReplication::Request& request) const;
   void forget_old_entries();
+  double get_recent_bytes() const;
   double get_weight(const std::string& dataset_path) const;
 
   ServerId server_id_;
@@ -64,6 +71,8 @@ class LinkShares {
   std::map<std::string, Failure> failures_;
   std::map<TimePoint, Duration> min_latencies_;  // By the second in which the transfers ended.
   double own_weight_ = 0;
+  double recent_bytes_ = 0;  // Decays exponentially from last_transfer_time_ on.
+  TimePoint last_transfer_time_{};
   pb::ReportReplication::Response status_service_;
   Condition became_active_;
   TaskGroup tasks_;

@@ -54,6 +54,7 @@ Task<Result<pb::ReportReplication::Response>> ReplicationStatusService::accept_r
   pb::ReportReplication::Response response;
   for (const auto& [server_id, report] : reports_) {
     if (server_id != reporter_id) response.set_other_weight(response.other_weight() + report.request.weight());
+    response.set_site_bytes_per_second(response.site_bytes_per_second() + report.request.bytes_per_second());
   }
   *response.mutable_priority() = priority_;
   co_return response;

@@ -4,6 +4,7 @@
 
 #include "base/scope_exit.h"
 #include "replication/link_shares.h"
+#include "replication/worker_loads.h"
 
 namespace paldera {
 namespace {
@@ -19,7 +20,9 @@ constexpr std::uint64_t kMaxWaitingSpanCount = 1024;
 // A dataset keeps its permits for at least this many segments' bytes, so that little of its read-ahead is left unused.
 constexpr std::uint64_t kMinSegmentsPerPermit = 2;
 constexpr std::size_t kMaxDatasetPermitCount = 100;
-constexpr std::uint64_t kMaxPieceBytes = 32 * kMiB;
+constexpr std::uint64_t kMaxDiskPieceBytes = 32 * kMiB;
+// One server reads a piece and then writes it, so smaller ones load the servers more evenly.
+constexpr std::uint64_t kMaxFlashPieceBytes = kMinDelegatedPartBytes;
 // A segment with this much in flight is waiting for its disks.
 constexpr std::uint64_t kSegmentWindowBytes = 24 * kMiB;
 // A dataset with a smaller share of the permits pays for delegated reads from disk with the memory of its own server.
@@ -89,8 +92,10 @@ Task<void> TransferScheduler::update_permits() {
 void TransferScheduler::update_share() {
   const double allowance_bytes = options_.claim_allowance_bytes();
   has_small_share_ = allowance_bytes < kSmallShare * kSiteAllowanceBytes;
-  max_allowance_bytes_ = std::clamp(allowance_bytes, options_.initial_allowance_bytes, max_allowance_bytes_);
-  window_.set_allowance(std::min(allowance_bytes, max_allowance_bytes_));
+  const double factor = options_.get_allowance_factor();
+  max_allowance_bytes_ =
+      std::max(factor * options_.initial_allowance_bytes, std::min(factor * allowance_bytes, max_allowance_bytes_));
+  window_.set_allowance(std::min(factor * allowance_bytes, max_allowance_bytes_));
   const auto site_permit_count = static_cast<double>(kDiskPermitCount * options_.peer_server_count);
   const auto permit_count = static_cast<std::size_t>(site_permit_count * allowance_bytes / kSiteAllowanceBytes);
   max_permit_count_ = std::clamp<std::size_t>(permit_count, 1, kMaxDatasetPermitCount);
@@ -130,7 +135,8 @@ Task<void> TransferScheduler::run_transfers() {
     Segment& segment = choose_segment();
     const File& file = segment.files.front();
     const TimePoint now = clock_.get_time();
-    const std::uint64_t max_piece_bytes = std::max(kMaxPieceBytes, get_min_part_bytes(file.size));
+    const std::uint64_t max_piece_bytes = std::max(
+        window_.is_reading_from_disk() ? kMaxDiskPieceBytes : kMaxFlashPieceBytes, get_min_part_bytes(file.size));
     const std::uint64_t size =
         std::min(file.size - file.started_bytes, window_.get_piece_bytes(options_.row_bytes, max_piece_bytes, now));
     if (const TimePoint start_time = window_.get_start_time(size, now); start_time > now) {
@@ -198,8 +204,8 @@ Task<void> TransferScheduler::start_transfer(Segment& segment, std::uint64_t siz
   }
 }
 
-void TransferScheduler::end_transfer(const Transfer& transfer, std::optional<Duration> disk_wait) {
-  window_.end_transfer(transfer.size, transfer.start_time, disk_wait, clock_.get_time());
+void TransferScheduler::end_transfer(const Transfer& transfer, std::optional<Duration> disk_wait, Duration write_time) {
+  window_.end_transfer(transfer.size, transfer.start_time, disk_wait, clock_.get_time(), write_time);
   if (transfer.uses_link_window) release_link_window(transfer.size, window_.get_last_latency());
   if (options_.record_latency) options_.record_latency(window_.get_last_latency());
   Segment& segment = segments_.at(transfer.segment_id);

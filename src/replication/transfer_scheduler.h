@@ -57,7 +57,8 @@ class TransferScheduler {
     std::function<bool()> has_priority;  // Then the dataset reads one segment without a permit.
     // Slow start: beyond this, the allowance grows only by the bytes of the transfers that end.
     double initial_allowance_bytes = std::numeric_limits<double>::infinity();
-    std::function<void(Duration)> record_latency;  // If set: gets that of each transfer, without its disk wait.
+    std::function<void(Duration)> record_latency;  // If set: gets TransferWindow::get_last_latency().
+    std::function<double()> get_allowance_factor = [] { return 1.0; };  // Multiplies both allowances.
   };
   struct Transfer {
     std::uint64_t segment_id = 0;
@@ -82,8 +83,8 @@ class TransferScheduler {
   Task<void> wait_for_demand();
   // How many files after the oldest one that has not started may be added, beyond those of one addition.
   std::uint64_t get_lookahead_count() const;
-  // `disk_wait` is unset if the bytes came from flash.
-  void end_transfer(const Transfer& transfer, std::optional<Duration> disk_wait);
+  // See TransferWindow::end_transfer().
+  void end_transfer(const Transfer& transfer, std::optional<Duration> disk_wait, Duration write_time = {});
 
  private:
   struct File {

@@ -10,9 +10,18 @@ constexpr double kTargetDelaySeconds = 0.2;
 // The rate is averaged over this many target delays.
 constexpr double kAveragedDelayCount = 2.5;
 constexpr double kMaxDiskWaitSeconds = 10;
+// A longer write counts as queueing, so that the windows also settle if this site's servers limit the rate.
+constexpr double kMaxWriteSeconds = 0.8;
 // No dataset starves, however small its share.
 constexpr double kMaxPauseSeconds = 30;
 constexpr double kPauseGrowthPerLatency = 0.5;
+
+// How many times the bytes of a transfer from flash count. It is 1 once the links or this site's servers have a queue.
+double compute_growth_factor(double read_seconds, double total_seconds) {
+  const double utilization =
+      std::max(read_seconds / kTargetDelaySeconds, total_seconds / (kTargetDelaySeconds + kMaxWriteSeconds));
+  return 1 / std::clamp(utilization, 1 / kAveragedDelayCount, 1.0);
+}
 
 }  // namespace
 
@@ -40,15 +49,19 @@ double TransferWindow::compute_settled_pause_seconds() const {
 }
 
 void TransferWindow::end_transfer(std::uint64_t size_bytes, TimePoint start_time, std::optional<Duration> disk_wait,
-                                  TimePoint now) {
+                                  TimePoint now, Duration write_time) {
   in_flight_bytes_ -= size_bytes;
   last_size_bytes_ = static_cast<double>(size_bytes);
-  recent_bytes_ = get_recent_bytes(now) + last_size_bytes_;
-  const double wait_seconds = std::min(to_seconds(disk_wait.value_or(0ns)), kMaxDiskWaitSeconds);
-  const double gain = last_size_bytes_ / recent_bytes_;
-  disk_wait_seconds_ += gain * (wait_seconds - disk_wait_seconds_);
+  const double total_seconds = to_seconds(now - start_time);
+  const double wait_seconds = std::min(to_seconds(disk_wait.value_or(0ns)), kMaxDiskWaitSeconds) +
+                              std::min(to_seconds(write_time), kMaxWriteSeconds);
+  last_latency_seconds_ = total_seconds - wait_seconds;
+  const double counted_bytes =
+      last_size_bytes_ * (disk_wait ? 1 : compute_growth_factor(last_latency_seconds_, total_seconds));
+  recent_bytes_ = get_recent_bytes(now) + counted_bytes;
+  const double gain = counted_bytes / recent_bytes_;
+  device_wait_seconds_ += gain * (wait_seconds - device_wait_seconds_);
   disk_fraction_ += gain * ((disk_wait ? 1 : 0) - disk_fraction_);
-  last_latency_seconds_ = to_seconds(now - start_time) - wait_seconds;
   last_end_time_ = now;
   mean_pause_seconds_ =
       std::min(compute_settled_pause_seconds(), mean_pause_seconds_ + kPauseGrowthPerLatency * last_latency_seconds_);
@@ -56,7 +69,7 @@ void TransferWindow::end_transfer(std::uint64_t size_bytes, TimePoint start_time
 }
 
 double TransferWindow::get_recent_bytes(TimePoint now) const {
-  const double averaging_seconds = kAveragedDelayCount * (kTargetDelaySeconds + disk_wait_seconds_);
+  const double averaging_seconds = kAveragedDelayCount * (kTargetDelaySeconds + device_wait_seconds_);
   return recent_bytes_ * std::exp(-to_seconds(now - last_end_time_) / averaging_seconds);
 }
 

@@ -16,7 +16,9 @@ namespace paldera {
 // allowances. A window smaller than one transfer is kept on average, by pausing between transfers.
 // Pauses are random and grow gradually. Otherwise all datasets would pause together and leave the links idle.
 //
-// The time that transfers wait for the peer's disks is added to the target, since it is no sign of a full link.
+// The time that transfers wait for the peer's disks is added to the target, since it is no sign of a full link. So
+// is the time that this site takes to write them, up to a limit. Far below the target, the window doubles in each round
+// trip.
 class TransferWindow {
  public:
   explicit TransferWindow(Random& random) : random_(random) {}
@@ -27,8 +29,9 @@ class TransferWindow {
   // TimePoint::max() if a transfer has to end first.
   TimePoint get_start_time(std::uint64_t size_bytes, TimePoint now) const;
   void start_transfer(std::uint64_t size_bytes) { in_flight_bytes_ += size_bytes; }
-  // `disk_wait` is unset if the bytes came from flash.
-  void end_transfer(std::uint64_t size_bytes, TimePoint start_time, std::optional<Duration> disk_wait, TimePoint now);
+  // `disk_wait` is unset if the bytes came from flash. `write_time` is the part of the transfer after the last read.
+  void end_transfer(std::uint64_t size_bytes, TimePoint start_time, std::optional<Duration> disk_wait, TimePoint now,
+                    Duration write_time = {});
   // Whole rows, so that no cell is read twice, and about a quarter of the window.
   std::uint64_t get_piece_bytes(std::uint64_t row_bytes, std::uint64_t max_bytes, TimePoint now) const;
   Duration get_last_latency() const { return from_seconds(last_latency_seconds_); }
@@ -48,7 +51,7 @@ class TransferWindow {
   double mean_pause_seconds_ = 0;
   double pause_factor_ = 1;
   // Averages over about one window.
-  double disk_wait_seconds_ = 0;
+  double device_wait_seconds_ = 0;  // For the peer's disks and for this site's writes.
   double disk_fraction_ = 0;
 };
 

@@ -7,17 +7,18 @@
 namespace paldera {
 namespace {
 
-// The window after two minutes of transfers that each take `latency`, however many there are.
-double measure_steady_window(Duration latency, std::optional<Duration> disk_wait) {
+// The window after `duration` of transfers that each take `latency`, however many there are.
+double measure_steady_window(Duration latency, std::optional<Duration> disk_wait, Duration write_time = {},
+                             Duration duration = 2min) {
   constexpr std::size_t kMaxTransferCount = 256;
   SeededRandom random(1);
   TransferWindow window(random);
   window.set_allowance(4 * kMiB);
   std::deque<TimePoint> start_times;
   TimePoint now{};
-  for (; now < TimePoint(2min); now += 10ms) {
+  for (; now < TimePoint(duration); now += 10ms) {
     for (; !start_times.empty() && start_times.front() + latency <= now; start_times.pop_front()) {
-      window.end_transfer(kMiB, start_times.front(), disk_wait, now);
+      window.end_transfer(kMiB, start_times.front(), disk_wait, now, write_time);
     }
     while (start_times.size() < kMaxTransferCount && window.get_start_time(kMiB, now) <= now) {
       window.start_transfer(kMiB);
@@ -32,6 +33,16 @@ TEST(TransferWindowTest, GrowsUnlessTheLinkAddsTheDelay) {
   EXPECT_GT(measure_steady_window(20ms, std::nullopt), 100 * kMiB);
   EXPECT_LT(measure_steady_window(2s, std::nullopt), 8 * kMiB);
   EXPECT_GT(measure_steady_window(2s, 1980ms), 100 * kMiB);
+}
+
+TEST(TransferWindowTest, WriteTimeIsNoQueueUpToALimit) {
+  EXPECT_GT(measure_steady_window(700ms, std::nullopt, 680ms), 100 * kMiB);
+  EXPECT_LT(measure_steady_window(700ms, std::nullopt, 200ms), 20 * kMiB);
+  EXPECT_LT(measure_steady_window(3s, std::nullopt, 2980ms), 8 * kMiB);
+}
+
+TEST(TransferWindowTest, GrowsWithinAFewRoundTripsOnIdleLinks) {
+  EXPECT_GT(measure_steady_window(300ms, std::nullopt, 250ms, 3s), 100 * kMiB);
 }
 
 TEST(TransferWindowTest, ManyDatasetsThatPauseKeepASlowLinkFull) {

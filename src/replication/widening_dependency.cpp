@@ -15,6 +15,9 @@ constexpr std::uint32_t kEventsPerPage = 4096;
 // Beyond these, every change of an entry's mode or owner counts as a restriction.
 constexpr std::size_t kMaxKnownAccessCount = 65536;
 constexpr int kMaxLookupCount = 4096;
+constexpr std::size_t kMaxLookaheadCount = 64;
+// A longer backlog is read only for an event that is known to widen the mode.
+constexpr std::uint64_t kMaxLookaheadBacklogCount = 512;
 
 using metadata::kReadAndSearchBits;
 
@@ -76,9 +79,13 @@ class RestrictionClassifier {
   int lookup_count_ = 0;
 };
 
-// The sequence number of the last restriction in the primary's `dataset` that this site lacks, or 0.
-Task<Result<std::uint64_t>> find_last_restriction(Client& local_client, Client& primary_client, pb::Dataset dataset) {
+// The sequence number of the last restriction in the primary's `dataset` that this site lacks, or 0. If it lacks more
+// than `max_event_count` events, the last one counts as a restriction.
+Task<Result<std::uint64_t>> find_last_restriction(Client& local_client, Client& primary_client, pb::Dataset dataset,
+                                                  std::optional<std::uint64_t> max_event_count = std::nullopt) {
   CO_ASSIGN_OR_RETURN(const pb::Dataset local, co_await read_dataset(local_client, dataset.path()));
+  if (max_event_count && dataset.last_sequence() > local.last_sequence() + *max_event_count)
+    co_return dataset.last_sequence();
   RestrictionClassifier classifier(local_client);
   std::uint64_t restriction_sequence = 0;
   for (std::uint64_t sequence = local.last_sequence(); sequence < dataset.last_sequence();) {
@@ -132,6 +139,17 @@ Task<Result<bool>> is_restriction_pending(Client& primary_client, std::string wi
   }
   CO_ASSIGN_OR_RETURN(const pb::Dataset primary, co_await read_dataset(primary_client, dependency.dataset_path));
   co_return primary.last_sequence() >= dependency.sequence;
+}
+
+// Whether list_restrictions() is known to be empty for the directory `path`.
+Task<bool> has_no_restriction(Client& local_client, Client& primary_client, std::string path) {
+  if (get_path_depth(path) < get_dataset_depth(local_client.get_settings(), path)) co_return false;
+  const Result<pb::Dataset> root = co_await read_dataset(primary_client, path);
+  if (!root.is_ok()) co_return false;
+  if (root->path().empty()) co_return true;
+  const Result<std::uint64_t> sequence =
+      co_await find_last_restriction(local_client, primary_client, *root, kMaxLookaheadBacklogCount);
+  co_return sequence.is_ok() && *sequence == 0;
 }
 
 }  // namespace
@@ -189,6 +207,27 @@ Task<Result<std::optional<Dependency>>> find_widening_dependency(Client& local_c
     if (is_pending) co_return wait->dependencies.back();
   }
   co_return std::nullopt;
+}
+
+Task<bool> WideningLookahead::is_independent(const pb::ReadEvents::Response& page, int index) {
+  const std::uint64_t sequence = page.events(index).sequence();
+  if (const auto found = results_.find(sequence); found != results_.end()) co_return found->second;
+  const std::size_t batch_size = std::exchange(batch_size_, std::min(2 * batch_size_, kMaxLookaheadCount));
+  // The first event may be the one at which the previous attempt has ended.
+  if (batch_size == 1) co_return false;
+  std::vector<std::uint64_t> sequences;
+  std::vector<Task<bool>> checks;
+  for (; index < page.events_size() && checks.size() < batch_size; ++index) {
+    const pb::Event& event = page.events(index);
+    if (!may_widen_dataset_root(local_client_.get_settings(), page.dataset().path(), event)) continue;
+    sequences.push_back(event.sequence());
+    checks.push_back(has_no_restriction(local_client_, primary_client_, event.path()));
+  }
+  const std::vector<bool> results = co_await wait_for_all(std::move(checks));
+  results_.clear();
+  for (std::size_t position = 0; position < results.size(); ++position)
+    results_[sequences[position]] = results[position];
+  co_return results_[sequence];
 }
 
 }  // namespace paldera

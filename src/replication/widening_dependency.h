@@ -25,4 +25,24 @@ struct WideningWait {
 Task<Result<std::optional<Dependency>>> find_widening_dependency(Client& local_client, Client& primary_client,
                                                                  pb::Event event, std::optional<WideningWait>& wait);
 
+// Finds, several at a time, the events of one attempt whose datasets have no restriction in the backlog. Those have no
+// dependency whatever the previous mode is, so they need not wait for the publication of the earlier events either.
+class WideningLookahead {
+ public:
+  WideningLookahead(Client& local_client, Client& primary_client)
+      : local_client_(local_client), primary_client_(primary_client) {}
+
+  // False if find_widening_dependency() has to decide for the event at `index`. Call it in sequence, for the events
+  // that satisfy may_widen_dataset_root().
+  Task<bool> is_independent(const pb::ReadEvents::Response& page, int index);
+
+ private:
+  Client& local_client_;
+  Client& primary_client_;
+  // It doubles, so an attempt that ends at a dependency has checked at most about as many events in vain as it has
+  // passed.
+  std::size_t batch_size_ = 1;
+  std::map<std::uint64_t, bool> results_;  // Of the last batch, by sequence number.
+};
+
 }  // namespace paldera

@@ -7,9 +7,13 @@
 namespace paldera {
 namespace {
 
+// The work of a copy is counted in bytes.
 constexpr std::uint64_t kMinFileCost = 64 * kKiB;
 // One server is kept busy by this much work in progress: 8 frames of 2 MiB, or 256 tiny files.
 constexpr std::uint64_t kServerCost = 16 * kMiB;
+// A server with this much gets more only once all have it. Datasets choose their servers independently, and a server
+// that several of them fill delays every row that has a cell on it.
+constexpr std::uint64_t kWorkerCost = 4 * kMiB;
 
 }  // namespace
 
@@ -18,10 +22,8 @@ void WorkerLoads::Releaser::operator()(WorkerLoads* loads) const {
   loads->total_cost_ -= cost;
 }
 
-std::uint64_t WorkerLoads::compute_cost(std::uint64_t size) { return std::max(size, kMinFileCost); }
-
 WorkerLoads::Load WorkerLoads::add_load(std::optional<ServerId> server_id, std::uint64_t size) {
-  const Releaser releaser{compute_cost(size), &costs_[server_id]};
+  const Releaser releaser{std::max(size, kMinFileCost), &costs_[server_id]};
   *releaser.worker_cost += releaser.cost;
   total_cost_ += releaser.cost;
   return {this, releaser};
@@ -34,7 +36,7 @@ std::optional<ServerId> WorkerLoads::choose_server(std::span<const ServerId> can
   std::uint64_t best_cost = kWorkerBudgetBytes;
   for (const ServerId server_id : candidate_ids) {
     const std::uint64_t cost = costs_[server_id];
-    if (cost < kServerCost) return server_id;
+    if (cost < kWorkerCost) return server_id;
     if (cost >= best_cost) continue;
     best_id = server_id;
     best_cost = cost;

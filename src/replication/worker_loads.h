@@ -26,8 +26,6 @@ class WorkerLoads {
   // Counts until it is destroyed, which must be before its WorkerLoads.
   using Load = std::unique_ptr<WorkerLoads, Releaser>;
 
-  // The work of copying `size` bytes, in bytes.
-  static std::uint64_t compute_cost(std::uint64_t size);
   // Without `server_id`, the copy is the leader's own.
   Load add_load(std::optional<ServerId> server_id, std::uint64_t size);
   // A busy leader keeps its time for publishing, which no other server can do.

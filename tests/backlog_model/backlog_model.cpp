@@ -80,6 +80,7 @@ class BacklogModel {
       TransferScheduler::Options scheduler_options{kRowBytes, kModelDataCount * kModelChunkBytes, kModelServerCount,
                                                    [this, index] { return claim_allowance_bytes(index); },
                                                    [this] { return !options_.uses_disk_permits; }};
+      scheduler_options.get_allowance_factor = [this] { return allowance_factor_; };
       const auto leader_index = static_cast<std::uint32_t>(random_.generate_below(kModelServerCount));
       ModelDataset& dataset =
           datasets_.emplace_back(clock_, random_, north_servers_[leader_index], std::move(scheduler_options));
@@ -89,6 +90,7 @@ class BacklogModel {
       tasks_.spawn_task(add_files(dataset));
     }
     tasks_.spawn_task(expire_claims());
+    tasks_.spawn_task(update_allowance_factor());
   }
 
   BacklogResult measure_clearing() {
@@ -192,6 +194,7 @@ class BacklogModel {
   Task<void> write_piece(std::uint64_t size) {
     co_await clock_.sleep_for(kNorthWriteTime);
     replicated_bytes_ += static_cast<double>(size);
+    transferred_bytes_ += static_cast<double>(size);
   }
 
   // The permit is held until this piece and `previous_piece`, if it is of the same file, are written.
@@ -217,7 +220,7 @@ class BacklogModel {
       Semaphore::Permit memory = co_await worker_memories_[worker_index].acquire_permit(transfer.size);
       const Duration disk_wait = co_await read_piece(segment, transfer);
       co_await write_piece(transfer.size);
-      dataset.scheduler.end_transfer(transfer, disk_wait);
+      dataset.scheduler.end_transfer(transfer, disk_wait, kNorthWriteTime);
     });
     return true;
   }
@@ -226,6 +229,14 @@ class BacklogModel {
   double claim_allowance_bytes(std::uint32_t dataset_index) {
     claim_times_[dataset_index] = clock_.get_time();
     return kSiteAllowanceBytes / static_cast<double>(claim_times_.size());
+  }
+
+  Task<void> update_allowance_factor() {
+    while (true) {
+      const double previous_bytes = transferred_bytes_;
+      co_await clock_.sleep_for(1s);
+      allowance_factor_ = compute_allowance_factor(transferred_bytes_ - previous_bytes);
+    }
   }
 
   Task<void> expire_claims() {
@@ -276,6 +287,8 @@ class BacklogModel {
   std::array<TimePoint, 2> link_idle_times_{};
   std::uint64_t next_chunk_serial_ = 1;
   std::map<std::uint32_t, TimePoint> claim_times_;
+  double allowance_factor_ = 1;
+  double transferred_bytes_ = 0;  // Includes the warm-up.
   double replicated_bytes_ = 0;
   double disk_read_bytes_ = 0;
   double disk_read_count_ = 0;

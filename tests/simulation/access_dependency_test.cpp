@@ -260,6 +260,65 @@ TEST_P(WiderModeTest, TemporaryModeDoesNotOvertakeADeletion) {
 
 INSTANTIATE_TEST_SUITE_P(Directories, WiderModeTest, testing::Values("/b", "/b/p/d"));
 
+TEST_F(AccessDependencyTest, NoneOfManyWiderModesOvertakesADeletion) {
+  constexpr int kDatasetCount = 24;
+  // The first event, and the first, a middle and the last one of a batch of WideningLookahead.
+  const std::vector<int> deleting_indexes{0, 1, 6, 12};
+  const auto get_path = [](int index) { return fmt::format("/b/p/d{}", index); };
+  for (int index = 0; index < kDatasetCount; ++index) {
+    put_file(get_path(index) + "/private", 10);
+    change_mode(get_path(index), 0700);
+  }
+  wait_until_remote_safe("/");
+  cluster_.set_wan_cut(true);
+  for (std::size_t rank = 1; const int index : deleting_indexes) {
+    put_file(get_path(index) + "/large", rank++ * 1'000'000);
+    ASSERT_TRUE(is_ok(run_task(primary_->delete_file(get_path(index) + "/private"))));
+  }
+  for (int index = 0; index < kDatasetCount; ++index) change_mode(get_path(index), 0755);
+  cluster_.set_wan_cut(false);
+  const Deadline deadline = world_.get_clock().get_deadline(5min);
+  for (const int index : deleting_indexes) {
+    while (require_value(run_task(north_->look_up_local_entry(get_path(index)))).attributes().mode() != 0755) {
+      ASSERT_LT(world_.get_clock().get_time(), deadline);
+      world_.run_for(100ms);
+    }
+    EXPECT_FALSE(is_at_north(get_path(index) + "/private")) << index;
+  }
+  wait_until_remote_safe("/");
+}
+
+class CopiedTreeTest : public ReplicationFixture {
+ protected:
+  // Each dataset is made with `initial_mode` and ends with 0755. `cp -a` starts with 0700.
+  Duration measure_backlog(const std::string& proposal_path, std::uint32_t initial_mode) {
+    put_file(proposal_path + "/first", 1);
+    wait_until_remote_safe("/");
+    cluster_.set_wan_cut(true);
+    for (int index = 0; index < 200; ++index) {
+      const std::string path = fmt::format("{}/d{}", proposal_path, index);
+      pb::Attributes attributes;
+      attributes.set_mode(initial_mode);
+      EXPECT_TRUE(is_ok(run_task(primary_->make_directory(path, false, attributes))));
+      put_file(path + "/file", 100);
+      attributes.set_mode(0755);
+      if (initial_mode != 0755) EXPECT_TRUE(is_ok(run_task(primary_->set_attributes(path, attributes))));
+    }
+    cluster_.set_wan_cut(false);
+    const TimePoint start_time = world_.get_clock().get_time();
+    wait_until_remote_safe("/");
+    return world_.get_clock().get_time() - start_time;
+  }
+};
+
+TEST_F(CopiedTreeTest, WiderModesOfManyDatasetsAreCheckedConcurrently) {
+  for (std::size_t link_index = 0; link_index < 2; ++link_index) cluster_.get_link_to_north(link_index).latency = 20ms;
+  const Duration plain_time = measure_backlog("/b/plain", 0755);
+  const Duration copy_time = measure_backlog("/b/copy", 0700);
+  // One check after another takes 14 s more.
+  EXPECT_LT(to_seconds(copy_time), to_seconds(plain_time) + 3);
+}
+
 TEST_F(AccessDependencyTest, WaitingDatasetsLeaveASlotForTheirAncestor) {
   start_with_mode(0755);
   const std::uint32_t dataset_count = 80 * primary_->get_settings().shard_count();

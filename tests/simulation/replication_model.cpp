@@ -1,5 +1,6 @@
 #include "simulation/replication_model.h"
 
+#include "base/log.h"
 #include "base/path.h"
 #include "base/semaphore.h"
 #include "bench/beamtime_schedule.h"
@@ -29,12 +30,14 @@ SimulatedClusterOptions make_cluster_options(const ReplicationModelOptions& opti
 }
 
 std::vector<BeamlineSchedule> generate_beamlines(const ReplicationModelOptions& options) {
-  std::vector<BeamlineSchedule> schedules = *generate_schedules({options.total_bytes, 1s, options.size_scale, options.seed});
+  std::vector<BeamlineSchedule> schedules =
+      *generate_schedules({options.total_bytes, 1s, options.size_scale, options.seed});
   if (!options.has_equal_beamlines) return schedules;
   constexpr std::size_t kDatasetCount = 3;  // Of each beamline.
   std::vector<ScheduledFile> files;
   for (const BeamlineSchedule& schedule : schedules) {
-    for (const ScheduledDataset& dataset : schedule) files.insert(files.end(), dataset.files.begin(), dataset.files.end());
+    for (const ScheduledDataset& dataset : schedule)
+      files.insert(files.end(), dataset.files.begin(), dataset.files.end());
   }
   schedules.assign(kBeamlineCount, BeamlineSchedule(kDatasetCount));
   for (std::size_t index = 0; index < files.size(); ++index) {
@@ -71,11 +74,13 @@ class ReplicationModel {
       cluster_.set_wan_cut(false);
       start_time_ = clock_.get_time();
     }
+    set_log_prefix_source([this] { return fmt::format("{:.3f} ", to_seconds(clock_.get_time() - start_time_)); });
     TaskGroup samplers;
     samplers.spawn_task(sample_links());
     samplers.spawn_task(sample_lookups());
     run_beamlines(options_.starts_as_backlog ? &ReplicationModel::wait_for_beamline
                                              : &ReplicationModel::replicate_beamline);
+    set_log_prefix_source({});
     return result_;
   }
 

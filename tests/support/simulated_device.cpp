@@ -117,8 +117,8 @@ class SimulatedDevices::OpenDevice final : public Device {
       // A slice would keep the zeros around it in memory.
       block = Buffer::copy_from(block);
     }
-    medium_->unsynced_blocks[medium_->next_write_serial++] = {index,
-                                                              std::exchange(medium_->contents[index], std::move(block))};
+    medium_->unsynced_blocks[medium_->next_write_serial++] = {
+        index, std::exchange(medium_->contents[index], std::move(block))};
   }
 
   Status allocate_block(std::uint64_t index) {

@@ -296,8 +296,9 @@ TimePoint SimulatedNetwork::process_frame(const std::string& host_name, std::siz
   if (!host_costs_) return time_.get_time();
   HostQueues& queues = host_queues_[host_name];
   TimePoint& idle_time = queues.processor_idle_time;
-  idle_time = std::max(idle_time, time_.get_time()) + host_costs_->frame_duration +
-              from_seconds(static_cast<double>(size_bytes) / queues.bytes_per_second.value_or(host_costs_->bytes_per_second));
+  idle_time =
+      std::max(idle_time, time_.get_time()) + host_costs_->frame_duration +
+      from_seconds(static_cast<double>(size_bytes) / queues.bytes_per_second.value_or(host_costs_->bytes_per_second));
   return idle_time;
 }
 
