@@ -20,7 +20,20 @@ The two waits would form a cycle: the wider mode waits for a deletion, which fol
 
 **Cost:** before each `chmod` of a dataset's root, North publishes the earlier events and reads the local mode. A wider one takes two WAN round trips and one reading of the backlog's events below it, and for a proposal or beamline a listing of each shard's backlog. While it waits, so do the later datasets of its parent.
 
-The wider modes of one parent are checked one after another: a backlog of 100 small datasets from `cp -a` took 7 s on an overloaded machine, against 1.7 s without the check and 15 s with its first version.
+The wider modes of one parent were at first checked one after another: a backlog of 100 small datasets from `cp -a` took 7 s on an overloaded machine, against 1.7 s without the check and 15 s with its first version.
+
+**Checking them concurrently.** Only one step needs the earlier events to be published: reading the previous mode, which tells whether the event widens it. But if the dataset has no restriction in its backlog, the event has nothing to wait for, whatever that mode is. `WideningLookahead` establishes this for up to 64 events at once, after they were fetched, so its snapshot still contains every earlier event. Any other result, including an error, leads to the full check.
+
+- Its batches double from 1, because an attempt ends at its first dependency. With a fixed size, a backlog in which every dataset has a deletion would be read up to 64 times.
+- It leaves out proposals and beamlines, and datasets with more than 512 events in the backlog. A `chmod` that widens nothing would otherwise wait for a long read.
+
+200 datasets of one file in the simulator, with a round trip of 22 ms:
+
+| No `chmod` | One after another | Concurrently |
+|---|---|---|
+| 0.53 s | 14.2 s | 0.87 s |
+
+`CopiedTreeTest` bounds that time. `AccessDependencyTest.NoneOfManyWiderModesOvertakesADeletion` fails if the lookahead passes a deletion.
 
 **A second independent test broke the first version twice.**
 

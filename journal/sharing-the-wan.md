@@ -14,7 +14,7 @@ recently moved in a target delay of 200 ms. The windows grow until the links que
 dataset then sees the same latency and settles at `allowance / (latency - target)`, so rates are proportional to
 allowances, and nobody needs to know the link rate.
 
-`LinkShares` divides a site-wide allowance of 12 MiB by weight. Servers exchange only the sums of their weights, twice a
+`LinkShares` divides a site-wide allowance by weight: 12 MiB, or [more on fast links](replication-on-loaded-servers.md). Servers exchange only the sums of their weights, twice a
 second, through the leader of shard 0. If that fails, the last shares hold. A dataset whose window is smaller than one
 transfer keeps it on average by pausing, for 30 s on average at most.
 
