@@ -143,7 +143,7 @@ Once a dataset has 16 MiB or 256 files in transfer, its leader hands further tra
 | File | The other server | The leader publishes |
 |---|---|---|
 | At most one row | Stores up to 128 such files, and [reserves](../docs/metadata.md#namespace) their rows with one mutation | The file's extent |
-| One transfer, which is a quarter of the dataset's window and at most 8 MiB from flash or 32 MiB from disk | Writes a draft | The draft |
+| One transfer, which is a quarter of the dataset's window and at most 32 MiB | Writes a draft | The draft |
 | Larger | Writes one transfer of at least 8 MiB as a draft | Up to 8,193 such parts, once their checksums combine to the file's |
 
-The transfers of a file above 64 GiB can be up to 1/8,192 of it. Until every server at North has format 2, each file has one draft, and the leader copies the large ones. [Earlier measurements](earlier-measurements.md#replication) has the rates.
+The transfers of a file above 256 GiB are up to 1/8,192 of it. Until every server at North has format 2, each file has one draft, and the leader copies the large ones. [Earlier measurements](earlier-measurements.md#replication) has the rates.

@@ -4,7 +4,6 @@
 
 #include "base/scope_exit.h"
 #include "replication/link_shares.h"
-#include "replication/worker_loads.h"
 
 namespace paldera {
 namespace {
@@ -20,9 +19,7 @@ constexpr std::uint64_t kMaxWaitingSpanCount = 1024;
 // A dataset keeps its permits for at least this many segments' bytes, so that little of its read-ahead is left unused.
 constexpr std::uint64_t kMinSegmentsPerPermit = 2;
 constexpr std::size_t kMaxDatasetPermitCount = 100;
-constexpr std::uint64_t kMaxDiskPieceBytes = 32 * kMiB;
-// One server reads a piece and then writes it, so smaller ones load the servers more evenly.
-constexpr std::uint64_t kMaxFlashPieceBytes = kMinDelegatedPartBytes;
+constexpr std::uint64_t kMaxPieceBytes = 32 * kMiB;
 // A segment with this much in flight is waiting for its disks.
 constexpr std::uint64_t kSegmentWindowBytes = 24 * kMiB;
 // A dataset with a smaller share of the permits pays for delegated reads from disk with the memory of its own server.
@@ -135,8 +132,7 @@ Task<void> TransferScheduler::run_transfers() {
     Segment& segment = choose_segment();
     const File& file = segment.files.front();
     const TimePoint now = clock_.get_time();
-    const std::uint64_t max_piece_bytes = std::max(
-        window_.is_reading_from_disk() ? kMaxDiskPieceBytes : kMaxFlashPieceBytes, get_min_part_bytes(file.size));
+    const std::uint64_t max_piece_bytes = std::max(kMaxPieceBytes, get_min_part_bytes(file.size));
     const std::uint64_t size =
         std::min(file.size - file.started_bytes, window_.get_piece_bytes(options_.row_bytes, max_piece_bytes, now));
     if (const TimePoint start_time = window_.get_start_time(size, now); start_time > now) {
