@@ -8,7 +8,7 @@ On [2 x 40 separate machines](where-the-time-goes-on-separate-machines.md), repl
 
 `replication_benchmark` runs the real services in the simulator: 2 x 40 servers at 10+4, 64 shards, 8 MiB chunks, and 15 GB of the schedule of `bench beamtime`, unpaced, in about 45 datasets. A server moves 250 MB/s, sent and received together, a client 1.2 GB/s, and a flash operation takes 2 to 4 ms. North's servers move 3.8 bytes for each byte, so the limit is 5.7 s. The files are zeros, which the devices do not store.
 
-It replicated at about 0.8 GB/s, close to the real machines. But a host's frames wait in one queue, where TCP would share its rate, so the model overstates the delay at a busy server. It has no readers, and no limit of CPU. Every figure below is one run with seed 1, in virtual time.
+It replicated at about 0.8 GB/s, close to the real machines. But a host's frames wait in one queue, where TCP would share its rate, so the model overstates the delay at a busy server. It has no readers, and no limit of CPU. Every figure below is one run, with seed 1 unless stated, in virtual time.
 
 ## What the traces showed
 
@@ -35,6 +35,7 @@ Change b leaves links below 40 MB/s as they were. On faster ones the queue is at
 
 | Other cases | Before | After |
 |---|---|---|
+| 14 equal beamlines, with seed 2 and the final pieces, s | 18.5 | 11.3 |
 | 3 GB on 16 fast servers, flash operations of 25 to 50 ms at North, s | 10.1 | 5.5; 7.6 without a |
 | A backlog of 1 GB on links of 25 MB/s, s | 40.4 | 40.4 |
 | A backlog of 3 GB on links of 200 MB/s, s | 15.4 | 15.3 |
