@@ -138,7 +138,7 @@ The replicator has no durable state of its own: after a restart or a change of l
 
 A new dataset waits for the event that made its directory, and the removal of that directory waits for the dataset's last event. A dataset that waits is not among the 64, and the one that it waits for goes next.
 
-Once a dataset has 16 MiB or 256 files in transfer, its leader hands further transfers to other servers at North: about that much to each until all are in use. If a server fails or takes 30 s, the leader repeats those transfers itself and avoids that server for 10 s.
+Once a dataset has 16 MiB or 256 files in transfer, its leader hands further transfers to other servers at North: 4 MiB to each until all are in use. If a server fails or takes 30 s, the leader repeats those transfers itself and avoids that server for 10 s.
 
 | File | The other server | The leader publishes |
 |---|---|---|

@@ -89,8 +89,10 @@ Task<void> TransferScheduler::update_permits() {
 void TransferScheduler::update_share() {
   const double allowance_bytes = options_.claim_allowance_bytes();
   has_small_share_ = allowance_bytes < kSmallShare * kSiteAllowanceBytes;
-  max_allowance_bytes_ = std::clamp(allowance_bytes, options_.initial_allowance_bytes, max_allowance_bytes_);
-  window_.set_allowance(std::min(allowance_bytes, max_allowance_bytes_));
+  const double factor = options_.get_allowance_factor();
+  max_allowance_bytes_ =
+      std::max(factor * options_.initial_allowance_bytes, std::min(factor * allowance_bytes, max_allowance_bytes_));
+  window_.set_allowance(std::min(factor * allowance_bytes, max_allowance_bytes_));
   const auto site_permit_count = static_cast<double>(kDiskPermitCount * options_.peer_server_count);
   const auto permit_count = static_cast<std::size_t>(site_permit_count * allowance_bytes / kSiteAllowanceBytes);
   max_permit_count_ = std::clamp<std::size_t>(permit_count, 1, kMaxDatasetPermitCount);
@@ -198,8 +200,8 @@ Task<void> TransferScheduler::start_transfer(Segment& segment, std::uint64_t siz
   }
 }
 
-void TransferScheduler::end_transfer(const Transfer& transfer, std::optional<Duration> disk_wait) {
-  window_.end_transfer(transfer.size, transfer.start_time, disk_wait, clock_.get_time());
+void TransferScheduler::end_transfer(const Transfer& transfer, std::optional<Duration> disk_wait, Duration write_time) {
+  window_.end_transfer(transfer.size, transfer.start_time, disk_wait, clock_.get_time(), write_time);
   if (transfer.uses_link_window) release_link_window(transfer.size, window_.get_last_latency());
   if (options_.record_latency) options_.record_latency(window_.get_last_latency());
   Segment& segment = segments_.at(transfer.segment_id);
