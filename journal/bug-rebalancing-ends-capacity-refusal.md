@@ -27,6 +27,8 @@ The numbers are from the test's workload in the simulator, with 60 ms between fi
 | The refusal lasts until 90% | Not built | The campus would have to delete 5% of its data to resume |
 | The mean alone decides | Not built | The fullest servers would reject chunks of open files first |
 
+With real processes the failure is too rare to compare. At load averages of 100 to 250, the test failed 0 of 100 runs before the fix and 0 of 24 after it. A variant that watches the status for 3 s, on one site, failed 0 of 40 runs with either program. The refusal ended in 1 of the 16 observed runs, at a load average of about 50.
+
 **Cost.** After a refusal, 2 x `chunk_size` more must be deleted for each disk: 0.5 GiB at the default size. On the test's disks of 46 chunks that is 4.3%. A new manager does not inherit the refusal, and compares with 95%.
 
 **The other tiers** do not have this bug. Moves bypass flash, and the backlog and the quotas count files instead of chunks.

@@ -134,3 +134,5 @@ Unless marked as idle, each shared 32 cores with other tests and builds.
 | `test_purge_through_isolated_server_purges_source_of_move`, 3 of 60 runs | [A product bug](bug-switch-stays-with-isolated-server.md) |
 | `test_follower_blocks_at_recorded_loss_during_wan_cut`, 8 of 8 runs | `damage_file` now waits for drain, and on a disk the first bytes of a cell share a page with the preceding file, which was destroyed too. The test passed only if that file had replicated before the cut. The damage is now in the middle of each cell; no assertion changed |
 | `test_full_capacity_tier_serves_reads_repair_replication_and_purge`, once in CI; 0 of 100 runs at a load average of 100 to 250 | [A product bug](bug-rebalancing-ends-capacity-refusal.md) |
+
+Most tests with real processes that were added between `36049cde` and `ced8cb26` were then repeated at a load average of 130 to 250, without a failure: 36 tests 12 times, and 14 tests 5 times. `test_returning_north_acknowledges_for_new_site` had timed out once at a load average of 239. It passed 8 of 8 runs, and that timeout is not traced.
