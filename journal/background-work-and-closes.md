@@ -91,6 +91,23 @@ All devices of one server fail in layout A, with 10 GB stored:
 
 Only the third was changed: a slice is decoded in steps, with a poll between them. In one pair of traces on a busy machine, the share of the servers' time in iterations above 4 ms fell from 2.2% to 1.1%, and the longest stayed near 20 ms. Those probably receive or send whole slices. Smaller replies need a read-ahead cache for repair at the sources, with the priorities of I11, which was not built.
 
+## Result
+
+Three runs each of `ced8cb26` and `9a4723cf` in alternation, with 40,000 deleted files. The second commit also has unrelated changes to the shard log. The two rows that have no "before" here have one run above.
+
+| Load | | p99 alone, ms | p99, ms | Factor | The load's rate |
+|---|---|---|---|---|---|
+| Readers, A | Before | 4.0, 4.3, 4.1 | 285, 219, 318 | 71, 51, 78 | 7.9, 8.3, 8.7 GB/s |
+| | After | 3.9, 3.7, 3.5 | 9.8, 12.3, 11.1 | 2.5, 3.3, 3.2 | 4.5, 4.6, 4.6 |
+| Readers, B | After | 5.1, 6.0, 5.0 | 23, 27, 38 | 4.4, 4.5, 7.5 | 5.8, 5.3, 5.8 |
+| Deletions, A | Before | 4.3, 4.4, 4.4 | 69, 57, 55 | 16, 13, 13 | 23,800, 26,500, 25,100 files/s |
+| | After | 4.1, 4.3, 4.2 | 11.4, 12.6, 10.9 | 2.8, 2.9, 2.6 | 6,200, 6,100, 6,100 |
+| Purges, A | After | 4.5, 6.4, 5.9 | 12.5, 15.9, 12.3 | 2.8, 2.5, 2.1 | 6,300, 6,300, 6,300 |
+
+Deletions meet the target, at a quarter of their rate. So do purges that end within 15 s, which is 30,000 files of a dataset; a longer one then runs unpaced, and has that much less of its timeout.
+
+Readers miss it narrowly in layout A, and the delayed release costs them 45% at saturation, for a p99 of 11 ms instead of 23. In layout B, two threads wait for a core on average, and the floor of 260 MB/s applies to each of three times as many windows. Neither was traced as the cause.
+
 ## Not measured
 
 Real flash, on which the window also limits the queue depth; real disks; a network that readers saturate; and a host that reads and writes over the same connection.
