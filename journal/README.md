@@ -62,6 +62,8 @@ Each file records one design decision: the problem, the options with their numbe
 | [etcd supervision and failover](etcd-supervision.md) | Members that live in state directories which can be emptied or rolled back |
 | [Recovering from the loss of an etcd majority](etcd-majority-loss.md) | Restarting from the surviving directories |
 | [Relaying a connection around a cut path](relayed-connections.md) | Reaching a leader through another server |
+| [etcd and the path of a close](etcd-and-closes.md) | Hedged swaps, the overlap of log segments, and a dataset's first file |
+| [Stalls while a shard changes its log segment or leader](stalls-of-log-changes.md) | The reserved epoch, competing candidates, slow marks and suspect racks |
 
 ## Health, admission and repair
 
@@ -81,6 +83,7 @@ Each file records one design decision: the problem, the options with their numbe
 | [Can one disk be rebuilt in 30 minutes?](one-disk-rebuild-time.md) | The bounds on the rebuild of one disk |
 | [The speed of a small rebuild](rebuild-speed.md) | The rebuild of one server, with and without ingest |
 | [One health assessment, and figures that tell the truth](site-health.md) | The findings behind the status page, the metrics and the alerts |
+| [Readers, rebuilds and deletions beside closes](background-work-and-closes.md) | Where a close waits, the read throttle and the deletion pacer |
 
 ## Replication
 
@@ -98,6 +101,7 @@ Each file records one design decision: the problem, the options with their numbe
 | [Log growth with incomplete replicas](log-growth-with-incomplete-replicas.md) | Continuing ingest while a shard's replica is seeded |
 | [Waits that hold what their dependency needs](waits-that-hold-resources.md) | Deadlocks between a dataset and its parent |
 | [Copies that are complete, or say that they are not](complete-copies.md) | `get -r`, `verify` and manifests at a site that is behind |
+| [Replication on loaded servers](replication-on-loaded-servers.md) | Why the windows stayed small on fast links |
 
 ## Site loss and rollback
 
@@ -122,6 +126,7 @@ Each file records one design decision: the problem, the options with their numbe
 | [Listing millions of files through the mount](mount-listings.md) | The cost of `ls -l` |
 | [The speed of one program on the mount](mount-speed.md) | One stream, and `tar x` of small files |
 | [An exclusive flock claims a name](flock-by-claim.md) | Exclusion between hosts without a lock service |
+| [Small files in the mount](small-files-in-the-mount.md) | The round trips of `tar c` and `tar x`, and what is fetched ahead |
 
 ## S3, the command line and the libraries
 
@@ -167,6 +172,7 @@ Each file records one design decision: the problem, the options with their numbe
 | Entry | Subject |
 |---|---|
 | [Where the time goes](where-the-time-goes.md) | The profile of ingest on one machine |
+| [The main job at full size](main-job-at-full-size.md) | The table before and after the speed work, with a burst that overflows flash and a long rebuild |
 | [Where the time goes on separate machines](where-the-time-goes-on-separate-machines.md) | Whether servers wait for each other or for their hardware |
 | [Baseline: the first complete, untuned write path](baseline.md) | The starting point of all tuning |
 | [The campus profile and faults on real processes](campus-faults.md) | Stalls and rebuilds in a beamtime, and the benchmark commands |
