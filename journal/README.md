@@ -126,7 +126,7 @@ Each file records one design decision: the problem, the options with their numbe
 | [Listing millions of files through the mount](mount-listings.md) | The cost of `ls -l` |
 | [The speed of one program on the mount](mount-speed.md) | One stream, and `tar x` of small files |
 | [An exclusive flock claims a name](flock-by-claim.md) | Exclusion between hosts without a lock service |
-| [Small files in the mount](small-files-in-the-mount.md) | The round trips of `tar c` and `tar x`, and what is fetched ahead |
+| [Small files in the mount](small-files-in-the-mount.md) | The round trips of `tar c` and `tar x`, what is fetched ahead, and the withdrawn early claims |
 
 ## S3, the command line and the libraries
 

@@ -69,6 +69,7 @@ The first guess was the client's 2,048 deletions in flight, but `rm -r` keeps on
 - A request is paced only for the first quarter of its time, and then submits the rest at once. A limit on commands in flight was not built: one that the log's size limit holds back would block all others.
 - A client sends its deletions in requests of their own, so its closes overtake them. A mixed request of an older client is not paced.
 - Purges at the end of retention are divided in the same way. `admin purge` is one mutation, whose steps of 256 files are fixed by the state machine, so it only pauses between them. In the trace, half of the time in its iterations above 1 ms was in those above 8 ms. Shorter steps would need a new field in the log's commands, and so a new format.
+- At first these steps shared the deletions' rate. An independent test, by a model that wrote none of the code, showed that another user's `unlink` then waited 128 ms for each concurrent purge. The kernel holds the directory's lock meanwhile, so a writer on that mount fell from 87 to 2.6 files/s beside four purges. They now have a rate of their own (`DeletionPacingTest.DeletionDoesNotWaitForThePausesOfAPurge`).
 
 ## Rebuild
 

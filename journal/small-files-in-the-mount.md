@@ -80,18 +80,22 @@ Three times the rate leaves 550 µs for a file, and the OPEN alone takes longer.
 | Return from CREATE before the claim is committed | Two hosts could both succeed with `O_EXCL` |
 | Answer the LOOKUP of an `O_EXCL` open with `ENOENT`, and check during the CREATE | The name may be a directory in a symbolic link's target, which would then be reported missing |
 | Let the claim replace the lookup | The claim checks neither the directory's identity nor whether North has released the name |
-| Commit the claim during the LOOKUP, which the site still answers | Built: `EarlyClaims` |
+| Commit the claim during the LOOKUP, which the site still answers | Built as commit `cce05fbf`, and withdrawn |
 
-A claim is made early if the same user has created a file in that directory within 1 s, and `/proc/TID/syscall` shows an open with `O_CREAT`. The CREATE takes it, after all of its former checks. If none follows within 100 ms, because the name was a missing directory of the path or the kernel refused, the claim is discarded. Until then another mount cannot create that name, and a create or rename on the same mount waits. `tests/cluster/test_mount_early_claims.py` fails without the discard and without the wait.
+A claim is made early if the same user has created a file in that directory within 1 s, and `/proc/TID/syscall` shows an open with `O_CREAT`. The CREATE takes it, after all of its former checks. If none follows within 100 ms, because the name was a missing directory of the path or the kernel refused, the claim is discarded. Until then another mount cannot create that name, and a create or rename on the same mount waits. Its test fails without the discard and without the wait.
 
 | `tar x` in the same rounds | Files/s |
 |---|---|
 | 0.6.0 | 334, (87), 287 |
 | `ced8cb26` | 273, (85), 241 |
-| Now, with early claims off, in random order | 242, 267, 253 |
-| Now | 275, 289, 294 |
+| Without early claims, in random order | 242, 267, 253 |
+| With early claims | 275, 289, 294 |
 
 The early claim gains 14%, which is about 60% of the loss. Of the remaining 3.4 ms, the `openat` takes 1.4 and the `close` with its append and seal 1.6. The claim now competes with the previous file's publication, which it used to follow; that was not measured apart.
+
+**It was withdrawn**, because a claim is not free of effects. An independent test, by a model that wrote none of the code, found two wrong answers. An `open` that failed with `ENOENT` made a removed dataset again, without its mode, since a claim creates a missing dataset. And a create took the claim of an earlier, failed call, and so succeeded in a dataset that had been finished in between. Each needed another special case.
+
+The same test showed an older form of the first: a create in a cached subdirectory of a removed dataset fails with `ENOENT`, and makes the dataset again. That is open.
 
 ## Closes into one dataset
 

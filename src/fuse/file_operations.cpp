@@ -2,7 +2,6 @@
 
 #include "fuse/draft_file.h"
 #include "fuse/file_system.h"
-#include "fuse/lookup_purpose.h"
 #include "topology/datasets.h"
 #include "topology/map_entries.h"
 
@@ -98,24 +97,17 @@ Worker& FileSystem::choose_writing_worker(NodeId parent_id) const {
   return *chosen;
 }
 
-// Only a program that creates one file after another pays for the inspection of its lookups.
-void FileSystem::claim_name_early(const Request& request, NodeId parent_id, std::string_view name) {
-  const fuse_ctx& caller = request.get_caller();
-  if (!can_inspect_lookups_ || !early_claims_.has_recent_create(parent_id, caller.uid)) return;
-  if (!is_creating_open(caller.pid)) return;
-  early_claims_.start_claim(choose_writing_worker(parent_id), parent_id, get_child_path(parent_id, name),
-                            next_inode_number_++);
-}
-
 Task<Result<NodeState>> FileSystem::create_draft_file(Worker& worker, NodeId parent_id, std::string name,
                                                       NodeAttributes attributes) {
-  CO_ASSIGN_OR_RETURN(ClaimedDraft draft,
-                      co_await early_claims_.take_or_make_claim(worker, parent_id, get_child_path(parent_id, name),
-                                                                next_inode_number_++));
-  attributes.inode_number = draft.inode_number;
+  attributes.inode_number = next_inode_number_++;
+  // DraftFile recovers the bytes after every failed close.
+  const CreateOptions options{
+      .accepts_identical = false, .recovers_after_finish = false, .inode_number = attributes.inode_number};
+  CO_ASSIGN_OR_RETURN(auto writer, co_await worker.get_client().create_file(get_child_path(parent_id, name), options));
+  CO_RETURN_IF_ERROR(co_await writer->set_path_claim(true, pb::DRAFT_KIND_UPLOAD));
   std::optional<NodeState> node = nodes_.add_open_file(parent_id, name, attributes, [&](NodeId id) {
     return std::make_shared<DraftFile>(make_file_dependencies(worker), id,
-                                       FileIdentity{device_, attributes.inode_number}, std::move(draft.writer));
+                                       FileIdentity{device_, attributes.inode_number}, std::move(writer));
   });
   if (!node) co_return Error{ErrorCode::kAlreadyExists, "another process is writing it"};
   worker.add_open_file(node->file);
@@ -136,8 +128,7 @@ void FileSystem::create_file(Request request, NodeId parent_id, std::string name
   repeated_opens_.remove_stale_link(request.get_caller().pid);
   // The kernel does not repeat a create twice.
   const bool may_open = (info.flags & O_EXCL) == 0 && repeated_opens_.has_open(request.get_caller().pid);
-  Worker* const claiming_worker = early_claims_.find_worker(get_child_path(parent_id, name));
-  Worker& worker = claiming_worker != nullptr ? *claiming_worker : choose_writing_worker(parent_id);
+  Worker& worker = choose_writing_worker(parent_id);
   worker.post_task([=, this, &worker]() mutable -> Task<void> {
     const auto create_node = [&]() -> Task<Result<NodeState>> {
       const PathLocks::Lock lock = co_await lock_path(worker, parent_id, name);
@@ -158,7 +149,6 @@ void FileSystem::create_file(Request request, NodeId parent_id, std::string name
     repeated_opens_.remove_open(request.get_caller().pid);
     if (is_exclusive && is_name_taken(to_status(node))) co_return request.reply_error_number(EEXIST);
     if (!node.is_ok()) co_return request.reply_status(node.get_error(), get_child_path(parent_id, name));
-    if (node->is_unpublished()) early_claims_.record_create(parent_id, request.get_caller().uid);
     create_write_handle(info, *node,
                         node->file->add_handle(request.get_caller().pid, info.flags).value_or(WriteHandle{}));
     const fuse_entry_param entry = make_entry_reply(*node);

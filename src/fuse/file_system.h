@@ -4,7 +4,6 @@
 
 #include <array>
 
-#include "fuse/early_claims.h"
 #include "fuse/expected_entries.h"
 #include "fuse/failed_renames.h"
 #include "fuse/file_handle.h"
@@ -53,7 +52,7 @@ class FileSystem {
   // After an unmount has ended every handle. The kernel drops the RELEASE requests that are still queued then.
   void record_unmount() { are_files_released_ = true; }
   void set_coherent_direct_io(bool is_coherent) { has_coherent_direct_io_ = is_coherent; }
-  // Whether the kernel permits is_reading_call() and is_creating_open().
+  // Whether the kernel permits is_reading_call().
   void set_lookup_inspection(bool is_permitted) { can_inspect_lookups_ = is_permitted; }
 
   void look_up_name(Request request, NodeId parent_id, std::string name);
@@ -208,8 +207,6 @@ class FileSystem {
   // Returns whether the name lies in a staging dataset. kAlreadyExists if it is taken. The path must be locked.
   Task<Result<bool>> check_creation(Worker& worker, NodeId parent_id, std::string name);
   Worker& choose_writing_worker(NodeId parent_id) const;
-  // For a lookup of a name without a node, before the site is asked.
-  void claim_name_early(const Request& request, NodeId parent_id, std::string_view name);
   // These four count one lookup of the node.
   Task<Result<NodeState>> create_new_file(Worker& worker, NodeId parent_id, std::string name,
                                           NodeAttributes attributes);
@@ -328,7 +325,6 @@ class FileSystem {
   MoverTable movers_;
   RecentListings recent_listings_;
   ScanTable scans_;
-  EarlyClaims early_claims_;
 
   std::mutex mutex_;
   std::array<FreeName, 1024> free_names_;  // By the hash of the path.

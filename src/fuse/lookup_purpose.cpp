@@ -42,14 +42,6 @@ Task<SystemCall> wait_for_system_call(Worker& worker, pid_t thread_id) {
   co_return SystemCall{};
 }
 
-// Unset unless the call is an open.
-std::optional<std::uint64_t> find_open_flags(const SystemCall& call) {
-#ifdef SYS_open
-  if (call.number == SYS_open) return call.arguments[1];
-#endif
-  return call.number == SYS_openat ? std::optional(call.arguments[2]) : std::nullopt;
-}
-
 struct PathAddresses {
   std::uint64_t new_path = 0;
   std::uint64_t source_path = 0;  // Of link() and rename().
@@ -127,15 +119,22 @@ Task<bool> is_creating_name(Worker& worker, pid_t thread_id, std::string name) {
 
 bool is_reading_call(pid_t thread_id) {
   const SystemCall call = poll_system_call(thread_id);
-  if (const auto flags = find_open_flags(call)) return (*flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY;
-#ifdef SYS_stat
-  if (call.number == SYS_stat || call.number == SYS_lstat) return true;
+  const auto only_reads = [](std::uint64_t flags) { return (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY; };
+  switch (call.number) {
+#ifdef SYS_open
+    case SYS_open:
+      return only_reads(call.arguments[1]);
+    case SYS_stat:
+    case SYS_lstat:
 #endif
-  return call.number == SYS_newfstatat || call.number == SYS_statx;
-}
-
-bool is_creating_open(pid_t thread_id) {
-  return (find_open_flags(poll_system_call(thread_id)).value_or(0) & O_CREAT) != 0;
+    case SYS_newfstatat:
+    case SYS_statx:
+      return true;
+    case SYS_openat:
+      return only_reads(call.arguments[2]);
+    default:
+      return false;
+  }
 }
 
 Task<bool> is_renaming(Worker& worker, pid_t thread_id) {

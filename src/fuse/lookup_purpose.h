@@ -11,8 +11,6 @@ Task<bool> is_creating_name(Worker& worker, pid_t thread_id, std::string name);
 // Whether the thread is known to be in stat(), or in an open() that only reads. The mount must not have answered its
 // lookup yet. Unlike the others, it does not wait for a thread that is still running.
 bool is_reading_call(pid_t thread_id);
-// The same for an open() with O_CREAT.
-bool is_creating_open(pid_t thread_id);
 // Whether the thread is known to be in rename().
 Task<bool> is_renaming(Worker& worker, pid_t thread_id);
 // Set if the thread is known to be in a rename() whose new path has the component `name`: the last component of the old

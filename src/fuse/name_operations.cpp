@@ -28,7 +28,6 @@ void FileSystem::look_up_after_releases(Request request, NodeId parent_id, std::
   if (file && !file->is_closing()) {
     if (const std::optional<NodeState> node = nodes_.retain_child(parent_id, name)) return reply_entry(request, *node);
   }
-  if (!child) claim_name_early(request, parent_id, name);
   Worker& worker = file ? file->get_worker() : get_next_worker();
   worker.post_task([=, this, &worker]() -> Task<void> {
     if (!file) co_return co_await look_up_at_site(worker, request, parent_id, name);
@@ -340,7 +339,6 @@ Task<Status> FileSystem::rename_open_file(Worker& worker, const NodeState& node,
   const Status name_status = to_status(co_await check_creation(worker, target.node_id, target.name));
   // A rename adds no file, so the proposal's quota does not apply.
   if (!name_status.is_ok() && !name_status.has_error(ErrorCode::kFull)) co_return name_status;
-  co_await early_claims_.wait_for_claims(worker, new_path);
   CO_RETURN_IF_ERROR(node.file->change_attributes({}));
   nodes_.move_unpublished_file(node.id, target.node_id, target.name);
   const Status status = co_await node.file->update_name_reservation();

@@ -81,6 +81,23 @@ TEST_F(DeletionPacingTest, PurgePausesBetweenItsSteps) {
   EXPECT_GT(get_time() - start_time, 500 * DeletionPacer::kFileInterval);
 }
 
+TEST_F(DeletionPacingTest, DeletionDoesNotWaitForThePausesOfAPurge) {
+  write_old_files(1000);
+  start_deletions(999);
+  run_task(deletions_.join_tasks());
+  const std::unique_ptr<Client> detector = cluster_.connect_client(cluster_.get_primary(), "detector");
+  write_new_file(*detector);
+  pb::Mutation purge;
+  purge.mutable_purge_files()->set_path("/b/p/d");
+  deletions_.spawn_task([&]() -> Task<void> { EXPECT_TRUE(is_ok(co_await client_->apply_mutation(purge))); });
+  run_task(world_.get_clock().sleep_for(100 * DeletionPacer::kFileInterval));
+  const TimePoint start_time = get_time();
+  EXPECT_TRUE(is_ok(run_task(detector->delete_file("/b/p/d/old999"))));
+  EXPECT_LT(get_time() - start_time, 100 * DeletionPacer::kFileInterval);
+  EXPECT_EQ(deletions_.get_task_count(), 1);
+  run_task(deletions_.join_tasks());
+}
+
 TEST_F(DeletionPacingTest, PacingCausesNoTimeout) {
   write_old_files(2000);
   ClientOptions options = cluster_.get_primary().make_client_options();

@@ -25,16 +25,17 @@ class DeletionPacer {
   // Waits until the caller may submit deletions, and returns how many of `file_count`. Callers alternate. Instead of
   // waiting beyond `pacing_deadline` it returns `file_count` at once, so that pacing causes no timeout.
   Task<std::size_t> wait_for_turn(std::size_t file_count, Deadline pacing_deadline);
-  // For a command that cannot be divided.
+  // For a command that cannot be divided. These have a rate of their own, so that no deletion waits behind them.
   Task<void> wait_for_whole_command(std::size_t file_count, Deadline pacing_deadline);
 
  private:
-  Task<bool> wait_for_reservation(std::size_t file_count, Deadline pacing_deadline);
+  Task<bool> wait_for_reservation(TimePoint& next_start_time, std::size_t file_count, Deadline pacing_deadline);
 
   Clock& clock_;
   std::function<TimePoint()> get_last_ingest_time_;
   TimePoint last_commit_time_ = TimePoint::min();
-  TimePoint next_start_time_{};
+  TimePoint next_turn_time_{};
+  TimePoint next_whole_command_time_{};
 };
 
 }  // namespace paldera::metadata
