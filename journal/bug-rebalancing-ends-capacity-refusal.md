@@ -29,8 +29,10 @@ The numbers are from the test's workload in the simulator, with 60 ms between fi
 
 With real processes the failure is too rare to compare. At load averages of 100 to 250, the test failed 0 of 100 runs before the fix and 0 of 24 after it. A variant that watches the status for 3 s, on one site, failed 0 of 40 runs with either program. The refusal ended in 1 of the 16 observed runs, at a load average of about 50.
 
-**Cost.** After a refusal, 2 x `chunk_size` more must be deleted for each disk: 0.5 GiB at the default size. On the test's disks of 46 chunks that is 4.3%. A new manager does not inherit the refusal, and compares with 95%.
+**The fix had a bug.** An independent test, by a model that wrote none of the code, restarted two of six servers at 92%. The level read 97% for a few seconds, as it had before the fix, and the site then refused until data was deleted. Why it peaks was not traced. A refusal now also ends once the level has been below 95% for a minute (`CapacityRefusalTest.EndsAMinuteAfterATransientPeak`).
+
+**Cost.** A refusal lasts a minute longer unless 2 x `chunk_size` more are deleted for each disk: 0.5 GiB at the default size. On the test's disks of 46 chunks that is 4.3%. A new manager does not inherit the refusal, and compares with 95%.
 
 **The other tiers** do not have this bug. Moves bypass flash, and the backlog and the quotas count files instead of chunks.
 
-**Tests.** `CapacityRefusalTest`; three of its four cases fail without the fix. The test that CI ran is unchanged. `AdmissionTest.FullDisksRefuseUntilFilesArePurged` now waits for drain before it requires 90% of the disks to be used. It had compared a figure without the undrained bytes, which was 89.8% at the refusal and 91.3% after drain.
+**Tests.** `CapacityRefusalTest`; three of its cases fail without the fix. The test that CI ran is unchanged. `AdmissionTest.FullDisksRefuseUntilFilesArePurged` now waits for drain before it requires 90% of the disks to be used. It had compared a figure without the undrained bytes, which was 89.8% at the refusal and 91.3% after drain.

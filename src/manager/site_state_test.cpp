@@ -117,15 +117,16 @@ class CapacityRefusalTest : public testing::Test {
         device.set_device_id(10 * index + request.device_list().devices_size());
         device.set_tier(tier);
       }
-      EXPECT_TRUE(state_.record_heartbeat(request, TimePoint{}).is_ok());
+      EXPECT_TRUE(state_.record_heartbeat(request, now_).is_ok());
     }
-    state_.update_admission(TimePoint{});
+    state_.update_admission(now_);
     return !state_.get_admission().get_refusals().empty();
   }
 
   ClusterView view_{make_test_cluster_map(8, 4, 3)};
   SiteState state_{view_, ServerId{}, TimePoint{}};
   std::uint64_t serial_ = 0;
+  TimePoint now_{};
 };
 
 TEST_F(CapacityRefusalTest, OutlastsAMoveFromTheFullestServers) {
@@ -144,6 +145,14 @@ TEST_F(CapacityRefusalTest, EndsTwoChunksPerDiskBelowTheRefusalLevel) {
   EXPECT_TRUE(is_refusing_at({947, 947, 947, 947, 947, 947, 947, 947}, 1000));
   EXPECT_FALSE(is_refusing_at({945, 945, 945, 945, 945, 945, 945, 945}, 1000));
   EXPECT_FALSE(is_refusing_at({949, 949, 949, 949, 949, 949, 949, 949}, 1000));
+}
+
+TEST_F(CapacityRefusalTest, EndsAMinuteAfterATransientPeak) {
+  EXPECT_TRUE(is_refusing_at({97, 97, 97, 97, 97, 97, 97, 97}));
+  now_ += 59s;
+  EXPECT_TRUE(is_refusing_at({93, 93, 93, 93, 93, 93, 93, 93}));
+  now_ += 2s;
+  EXPECT_FALSE(is_refusing_at({93, 93, 93, 93, 93, 93, 93, 93}));
 }
 
 TEST_F(CapacityRefusalTest, EndsBelowTheWatermarkOnDisksOfFewChunks) {

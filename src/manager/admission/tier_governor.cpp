@@ -24,6 +24,8 @@ constexpr Duration kMaxFullDuration = 120s;
 constexpr double kMinFreedFraction = 0.05;
 // Writers with an open segment start new files until they learn of a refusal, so pacing continues for this long.
 constexpr Duration kRefusalNoticeDuration = 3s;
+// Moves end sooner, so a level that stays below the refusal level for this long is the tier's true one.
+constexpr Duration kMaxHysteresisDuration = 60s;
 
 }  // namespace
 
@@ -51,7 +53,9 @@ void TierGovernor::update_usage(TierUsage usage, double in_flight_bytes, TimePoi
   usage_ = usage;
   if (usage.level < policy_.idle_level) last_progress_ = now;
   const double resume_level = std::max(policy_.watermark, policy_.refusal_level - usage.hysteresis_level);
-  const bool is_full = usage.level >= (is_refusing_ ? resume_level : policy_.refusal_level);
+  if (usage.level >= policy_.refusal_level) last_at_refusal_level_ = now;
+  const bool has_hysteresis = is_refusing_ && now - last_at_refusal_level_ < kMaxHysteresisDuration;
+  const bool is_full = usage.level >= (has_hysteresis ? resume_level : policy_.refusal_level);
   if (!is_full || freed_bytes_while_full_ > kMinFreedFraction * usage.size_bytes) {
     full_period_start_ = now;
     freed_bytes_while_full_ = 0;

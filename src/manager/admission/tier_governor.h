@@ -33,7 +33,7 @@ struct TierUsage {
   double level = 0;
   double size_bytes = 0;  // User data. 0: the tier does not exist or has no limit.
   double open_level = 0;  // The part of `level` that is freed only after writers have sealed it.
-  // A refusal lasts until `level` is this far below the refusal level, or below the watermark.
+  // A refusal lasts until `level` is this far below the refusal level, below the watermark, or lower for a minute.
   double hysteresis_level = 0;
 };
 
@@ -80,6 +80,7 @@ class TierGovernor {
   double freed_bytes_while_full_ = 0;  // Freed since full_period_start_.
   TimePoint full_period_start_;  // When the tier was last below its refusal level, or had freed a substantial part.
   TimePoint last_not_refusing_;
+  TimePoint last_at_refusal_level_{};
   std::optional<TimePoint> last_unlimited_;
   double permitted_rate_ = kUnlimitedRate;
   bool is_refusing_ = false;
