@@ -28,7 +28,7 @@ Commits `efad41ff` and `0542a4a6`, the latter with a temporary switch for [the b
 
 - **Small-file reads** paid for the short rounds of the read scheduler. They [no longer do](read-scheduling.md#the-cost-for-small-files), unless their leader is also closing files.
 - **`get` itself is not slower.** It is slow only while the file still drains, and `put` now returns in half the time. The two together take 2.1 s instead of 2.8.
-- **`tar x` is 24% slower**, which is 0.9 ms for each file. [The exact close](last-close-detection.md) adds commits to each small file, and [part of that was won back](small-files-in-the-mount.md#writing).
+- **`tar x` is 24% slower**, which is 0.9 ms for each file. [The exact close](last-close-detection.md) adds commits to each small file, and [an attempt to win part of that back was withdrawn](small-files-in-the-mount.md#writing).
 
 ## The scripts that showed the stalls
 
@@ -46,3 +46,17 @@ Independent tests had written these against 0.6.0. They ran with `e0d6a3bc` and 
 | Idle readers hold all connections | `put` took 0.04 s, as in the control |
 
 Creating the 40,000 datasets with 512 writers took 63 to 68 s, and single files took up to 11, 21 and 14 s. That was not traced or compared with 0.6.0. No script ran at a larger size.
+
+## The last comparison before the speed work
+
+Commits `efad41ff` and `ced8cb26` alternated for three rounds on another idle machine. [Later figures](figures-after-the-speed-work.md) include the speed work.
+
+| Work | 0.6.0 | `ced8cb26` | Ratio |
+|---|---|---|---|
+| Ingest, GB/s | 7.84, 7.93, 7.55 | 7.54, 7.26, 7.69 | 0.96 |
+| `put`, GB/s | 2.92 | 5.95 | 2.04 |
+| `get` directly after it, GB/s | 8.15 | 5.46 | 0.67 |
+| Closes in one dataset, 1,000/s | 56.2, 59.1, 52.5 | 51.4, 45.0, 51.0 | **0.91** |
+| `tar x`, s | 15.9, 19.7, 14.9 | 19.9, 18.2, 19.6 | 1.23 |
+
+[A later run](small-files-in-the-mount.md#closes-into-one-dataset) did not reproduce the difference in closes.
