@@ -172,6 +172,7 @@ Each file records one design decision: the problem, the options with their numbe
 | Entry | Subject |
 |---|---|
 | [Where the time goes](where-the-time-goes.md) | The profile of ingest on one machine |
+| [Figures after the speed work](figures-after-the-speed-work.md) | Every run against 0.6.0 and MinIO, and what stands in the way of twice and three times the best peer |
 | [The main job at full size](main-job-at-full-size.md) | The table before and after the speed work, with a burst that overflows flash and a long rebuild |
 | [Where the time goes on separate machines](where-the-time-goes-on-separate-machines.md) | Whether servers wait for each other or for their hardware |
 | [Baseline: the first complete, untuned write path](baseline.md) | The starting point of all tuning |

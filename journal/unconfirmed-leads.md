@@ -21,3 +21,12 @@ Independent tests and fixers, all models, noted these. None has a reproduction t
 | A repeated merge may send the merged bytes again | Seen, not traced |
 | Long multipart completions may exhaust a gateway's request memory, and their repetition may time out | Read |
 | The mount that writes a file does not show another host's `utime` | Seen, not traced |
+
+## After the speed work
+
+From independent tests, by models that wrote none of the code, on an overloaded machine. None was traced.
+
+- With only etcd paused, writers once stalled for 35 s.
+- Purges at the end of retention ran at about 700 files/s during ingest, against about 2,000 before they were paced.
+- Beside 14 `rm -r` commands, another user's `unlink` took 288 ms, against 69 before.
+- After a restart of two of six servers, the capacity level reads 97 to 100% for a few seconds at a site that is 92% full.
