@@ -127,6 +127,7 @@ Unless marked as idle, each shared 32 cores with other tests and builds.
 | At `edcf1579`, cold cache, load average 100 to 240; stopped after 52 minutes, after the regression tests | Failed, each time for a change that had just been merged. The simulator did not compile, so no unit test ran. One of 837 cluster tests found a link to a journal file that came in a later commit. Six of 660 regression tests failed at [a new exit status of `ls -r`](bug-north-does-not-report-staging-dataset.md), which was undone |
 | Full, at `ced8cb26`, idle | Passed in 2,906 s |
 | The same, by CI | Failed in 2,740 s, in one of 840 cluster tests, as below |
+| The same, at load averages of 130 to 330 | Passed in 6,085 s |
 | The same, load average 50 to 250 | The unit, cluster and regression tests passed |
 
 | Test | Cause |
