@@ -16,3 +16,5 @@
 | Always append the tail after the publication | A candidate's tail holds acknowledged entries. The published chain would lack them until the append |
 
 **Test:** `UnpublishedChunkTest.TakeoverThatLosesEtcdBlocksItsRecovery`, expected to fail. It checks the chunks that the command refuses, and does not run the command.
+
+**A fix is built, and not merged.** It creates log chunks as provisional, and all m+1 servers clear that flag durably after the publication and before any commit. Recovery then ignores provisional chunks. With real processes it recovered 4 of 4 times, where the merged program refused 3 of 3. It adds a flag to the stored format, one simulator test fails with it, and it has had no independent test.

@@ -128,7 +128,6 @@ Unless marked as idle, each shared 32 cores with other tests and builds.
 | Full, at `ced8cb26`, idle | Passed in 2,906 s |
 | The same, by CI | Failed in 2,740 s, in one of 840 cluster tests, as below |
 | The same, at load averages of 130 to 330 | Passed in 6,085 s |
-| The same, load average 50 to 250 | The unit, cluster and regression tests passed |
 
 | Test | Cause |
 |---|---|
