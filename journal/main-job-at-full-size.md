@@ -34,17 +34,17 @@ Every machine sampled `/proc` once a second. The CPU shares count until 90% had 
 
 | Phase | Version | Half | 90% | Last | Tail | Request: median; p99 | Computing | Tunnel | Disk wait; busy | Steal | Idle |
 |---|---|---|---|---|---|---|---|---|---|---|---|
-| Acknowledged | 0.6.0 | 7.8 (7.6–7.9) | 23.9 (17.3–30.5) | 46.5 (34.1–58.8) | 22.6 | 0.79; 2.16 | 16% | 21% | 0%; 0% | 14% | 50% |
+| Acknowledged | 0.6.0 | 7.9 (7.6–7.9) | 24.0 (17.3–30.5) | 41.6 (34.1–58.8) | 17.6 | 0.78; 2.18 | 16% | 21% | 0%; 0% | 13% | 50% |
 | | 0.7.0 | 7.8 (7.7–7.9) | 26.3 (20.6–35.7) | 38.3 (34.1–42.9) | 13.6 | 0.82; 2.32 | 14% | 20% | 0%; 0% | 11% | 54% |
-| Drained | 0.6.0 | 48.4 (37.3–59.5) | 51.9 (38.4–65.4) | 51.9 (38.4–65.4) | 0.0 | | 17% | 17% | 2%; 16% | 9% | 56% |
+| Drained | 0.6.0 | 42.9 (37.3–59.5) | 42.9 (38.4–65.4) | 42.9 (38.4–65.4) | 0.0 | | 18% | 17% | 1%; 19% | 10% | 53% |
 | | 0.7.0 | 41.9 (39.9–43.5) | 45.3 (41.9–48.5) | 45.3 (41.9–48.5) | 0.0 | | 18% | 18% | 1%; 17% | 9% | 53% |
-| Remote-safe | 0.6.0 | 25.4 (21.7–29.0) | 42.2 (39.6–44.7) | 57.0 (55.0–59.1) | 14.9 | 7.42; 33.67 | 20% | 21% | 2%; 18% | 10% | 47% |
+| Remote-safe | 0.6.0 | 27.9 (21.7–29.0) | 44.7 (39.6–50.5) | 55.0 (54.8–59.1) | 14.4 | 7.84; 34.94 | 20% | 21% | 2%; 19% | 11% | 46% |
 | | 0.7.0 | 17.0 (14.9–17.6) | 27.0 (24.9–36.1) | 38.6 (34.3–43.0) | 9.4 | 4.08; 18.05 | 27% | 31% | 2%; 22% | 10% | 31% |
 
-Acknowledged: 1.17 (1.05–1.32) GB/s and 529 (472–593) files/s with 0.7.0; 1.04 (0.76–1.32) and 469 (344–594) with 0.6.0. The failed disk was rebuilt within about a second.
+Acknowledged: 1.17 (1.05–1.32) GB/s and 529 (472–593) files/s with 0.7.0; 1.08 (0.76–1.32) and 487 (344–594) with 0.6.0. The failed disk was rebuilt within about a second.
 
 - **Why the last were last.** Beamline 1 has 31% of the bytes behind one host's tunnel. Its time differs more between runs than between the versions.
-- **Replication no longer trails ingest.** The last file was remote-safe 0.1 to 0.3 s after its close, against 0.3 to 20.9 s with 0.6.0. That is the gain of [the larger windows](replication-on-loaded-servers.md), where each change has its own figure. The job takes 1.41 times the limit instead of 2.08. The target of 1.25 is missed, because ingest itself takes that long.
+- **Replication no longer trails ingest.** The last file was remote-safe 0.1 to 0.3 s after its close, against 0.3 to 20.9 s with 0.6.0. That is the gain of [the larger windows](replication-on-loaded-servers.md), where each change has its own figure. The job takes 1.41 times the limit instead of 2.01. The target of 1.25 is missed, because ingest itself takes that long.
 - **What the machines wait for.** Detector hosts wait for the slowest of a row's 14 servers: in a first run, the first row took 75 to 95% of a median file's time. Drain waits 5 s to seal idle segments.
 
 ## A burst that overflows flash
@@ -53,12 +53,12 @@ The disks take 1.14 GB/s of files, and flash may hold 12.2 GB. **The limits are 
 
 | Phase | Version | Half | 90% | Last | Tail | Request: median; p99 | Computing | Tunnel | Disk wait; busy | Steal | Idle |
 |---|---|---|---|---|---|---|---|---|---|---|---|
-| Acknowledged | 0.6.0 | 22.4 (22.2–22.5) | 48.4 (47.9–48.9) | 73.1 (72.6–73.6) | 24.7 | 1.08; 5.36 | 10% | 13% | 0%; 0% | 12% | 65% |
-| | 0.7.0 | 23.8 (23.1–24.4) | 49.4 (49.4–49.4) | 71.7 (70.1–73.3) | 22.2 | 1.15; 4.09 | 10% | 12% | 0%; 0% | 5% | 73% |
-| Drained | 0.6.0 | 80.0 (79.5–80.5) | 80.0 (79.5–80.5) | 80.0 (79.5–80.5) | 0.0 | | 17% | 16% | 1%; 16% | 10% | 57% |
-| | 0.7.0 | 77.6 (76.1–79.1) | 78.1 (77.1–79.1) | 78.1 (77.1–79.1) | 0.0 | | 18% | 16% | 1%; 16% | 8% | 56% |
-| Remote-safe | 0.6.0 | 27.4 (23.4–31.4) | 58.6 (51.6–65.6) | 75.0 (74.6–75.4) | 16.4 | 3.96; 25.34 | 20% | 20% | 1%; 16% | 8% | 52% |
-| | 0.7.0 | 39.6 (37.3–42.0) | 59.5 (56.7–62.3) | 72.7 (71.8–73.5) | 13.2 | 6.71; 30.31 | 22% | 24% | 1%; 17% | 10% | 44% |
+| Acknowledged | 0.6.0 | 22.5 (22.2–26.1) | 48.9 (47.9–50.1) | 72.6 (69.9–73.6) | 23.7 | 1.03; 4.21 | 10% | 13% | 0%; 0% | 10% | 67% |
+| | 0.7.0 | 23.1 (23.0–24.4) | 49.4 (49.4–49.5) | 70.1 (67.3–73.3) | 20.6 | 1.12; 4.20 | 10% | 12% | 0%; 0% | 5% | 73% |
+| Drained | 0.6.0 | 79.5 (72.7–80.5) | 79.5 (74.6–80.5) | 79.5 (74.6–80.5) | 0.0 | | 17% | 16% | 1%; 16% | 10% | 57% |
+| | 0.7.0 | 76.1 (74.0–79.1) | 77.1 (74.0–79.1) | 77.1 (74.0–79.1) | 0.0 | | 18% | 17% | 1%; 16% | 8% | 57% |
+| Remote-safe | 0.6.0 | 31.4 (23.4–41.8) | 65.6 (51.6–86.1) | 75.4 (74.6–97.8) | 11.7 | 4.65; 36.90 | 19% | 20% | 1%; 15% | 8% | 51% |
+| | 0.7.0 | 37.3 (33.7–42.0) | 59.5 (56.7–62.3) | 71.8 (68.0–73.5) | 9.5 | 7.65; 34.52 | 23% | 25% | 1%; 18% | 8% | 42% |
 
 Admission throttled for about 45 s and held flash near 80%, without a refusal. The tail is beamline 1 again: throttling gives it an equal share, so it is left alone with its own link while the disks idle. **Half of the beamlines became remote-safe later with 0.7.0.** That was not traced. North's flash overflows here too, so larger windows cannot help.
 
@@ -68,10 +68,10 @@ The limit is about **54 s**: by calculation 40 GB of reads and 5 GB of writes, o
 
 | Phase | Version | Half | 90% | Last | Tail | Request: median; p99 | Computing | Tunnel | Disk wait; busy | Steal | Idle |
 |---|---|---|---|---|---|---|---|---|---|---|---|
-| Rebuilt | 0.6.0 | 73.2 (72.8–73.6) | 74.7 (73.7–75.6) | 74.7 (73.7–75.6) | 0.0 | | 16% | 16% | 1%; 12% | 8% | 59% |
-| | 0.7.0 | 70.8 (70.6–71.0) | 71.8 (71.6–72.0) | 71.8 (71.6–72.0) | 0.0 | | 17% | 17% | 1%; 12% | 8% | 58% |
+| Rebuilt | 0.6.0 | 72.8 (72.2–73.6) | 73.7 (73.2–75.6) | 73.7 (73.2–75.6) | 0.0 | | 17% | 17% | 1%; 12% | 7% | 59% |
+| | 0.7.0 | 70.6 (68.1–71.0) | 71.6 (68.1–72.0) | 71.6 (68.1–72.0) | 0.0 | | 17% | 17% | 1%; 13% | 9% | 57% |
 
-It is bound by the modelled disks, which the sampled disk figures do not include, and has almost no tail. The p99 of a file was 0.7, 0.7 times that of the 12 s before the fault with 0.7.0, and 2.2, 1.1 times with 0.6.0. The machines' noise is as large as the effect.
+It is bound by the modelled disks, which the sampled disk figures do not include, and has almost no tail. The p99 of a file was 0.7, 0.7, 1.6 times that of the 12 s before the fault with 0.7.0, and 2.2, 1.1, 1.2 times with 0.6.0. The machines' noise is as large as the effect.
 
 A server that has lost all its disks gets no new chunks, but keeps those in its flash, and status counts their segments as undrained until it has a disk again.
 
@@ -79,14 +79,14 @@ A server that has lost all its disks gets no new chunks, but keeps those in its 
 
 | Longest stall in each run, s | 0.6.0 | 0.7.0 |
 |---|---|---|
-| The main job: first files | 0.75, 0.82 | 0.87, 0.59, 0.71 |
-| Afterwards | 0.66, 0.96 | 0.80, 0.87, 0.65 |
-| The burst: first files | 2.25, 1.32 | 1.23, 0.51 |
-| Afterwards, with throttling | 1.22, 0.64 | 0.81, 0.55 |
-| The rebuild | 1.29, 0.91 | 0.96, 0.55 |
-| The rack is cut off | 0.80, 2.22 | 1.58, 1.34, 1.14 |
-| One of 196 datasets at saturation: its first file | 3.87, 2.75 | 5.42, 4.21, 2.71 |
-| Afterwards | 4.54, 2.83 | 3.22, 6.26, 4.49 |
+| The main job: first files | 0.75, 0.82, 0.88 | 0.87, 0.59, 0.71 |
+| Afterwards | 0.66, 0.96, 0.74 | 0.80, 0.87, 0.65 |
+| The burst: first files | 2.25, 1.32, 1.08 | 1.23, 0.51, 0.55 |
+| Afterwards, with throttling | 1.22, 0.64, 0.62 | 0.81, 0.55, 0.40 |
+| The rebuild | 1.29, 0.91, 0.67 | 0.96, 0.55, 0.42 |
+| The rack is cut off | 0.80, 2.22, 1.88 | 1.58, 1.34, 1.14 |
+| One of 196 datasets at saturation: its first file | 3.87, 2.75, 2.23 | 5.42, 4.21, 2.71 |
+| Afterwards | 4.54, 2.83, 2.07 | 3.22, 6.26, 4.49 |
 
 **The target of 1 s holds for the main job, and is missed in two cases.** Three runs with this spread show no gain from [the changes of the shard log](stalls-of-log-changes.md), which are [measured in virtual time](etcd-and-closes.md).
 

@@ -186,9 +186,11 @@ Task<Status> copy_to_chunks(HostContext& host, LogChunks chunks, std::uint64_t o
 }
 
 Task<Result<Buffer>> read_from_chunks(HostContext& host, LogChunks chunks, std::uint64_t offset, std::uint64_t length) {
+  // is_avoided() reads the clock, and a key that changes during a sort is undefined behavior.
+  const std::set<ServerId> avoided_servers = host.peers.get_avoided_servers();
   std::ranges::sort(chunks, {}, [&](const pb::LogChunk& chunk) {
     const ServerId server_id{chunk.server_id()};
-    return std::tuple(server_id != host.server_id, host.peers.is_avoided(server_id), chunk.chunk_id().index(),
+    return std::tuple(server_id != host.server_id, avoided_servers.contains(server_id), chunk.chunk_id().index(),
                       server_id);
   });
   int next_index = 0;
