@@ -8,7 +8,7 @@
 
 **Cause:** `is_shard_ahead` takes a log chunk with entries, of a later epoch than the published one, for a lost publication. Step 5 of a takeover copies the tail to such chunks before step 6 publishes them, and [an overlap](etcd-and-closes.md#the-overlap) appends to them. If etcd loses its quorum in between, no server has a newer record that could update the directory.
 
-**Fix:** none yet. Two simple rules are unsafe:
+**Fix:** none is merged. Two simple rules are unsafe:
 
 | Rule | Why it fails |
 |---|---|

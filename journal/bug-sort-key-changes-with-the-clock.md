@@ -1,6 +1,6 @@
 # A server crashed in a sort whose key depended on the clock
 
-Found by the developers, in [the runs at full size](main-job-at-full-size.md): one server of 0.6.0 ended with SIGSEGV during the cut of its rack, once in seven such cuts. The kernel's log gave the address, in `std::__unguarded_linear_insert` below `read_from_chunks`.
+Found by the developers, in [the runs at full size](main-job-at-full-size.md): one server of 0.6.0 ended with SIGSEGV during the cut of its rack, once in the seven cuts of all versions. The kernel's log gave the address, in `std::__unguarded_linear_insert` below `read_from_chunks`.
 
 **Cause**, from that address and the code. The chunks were sorted by `PeerMonitor::is_avoided()`, which reads the clock. When a peer passes its timeout between two comparisons, the order is inconsistent, and the insertion sort runs past the start of the array. In a cut, many peers time out while many shards read their logs.
 

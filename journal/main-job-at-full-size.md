@@ -60,7 +60,7 @@ The disks take 1.14 GB/s of files, and flash may hold 12.2 GB. **The limits are 
 | Remote-safe | 0.6.0 | 31.4 (23.4–41.8) | 65.6 (51.6–86.1) | 75.4 (74.6–97.8) | 11.7 | 4.65; 36.90 | 19% | 20% | 1%; 15% | 8% | 51% |
 | | 0.7.0 | 37.3 (33.7–42.0) | 59.5 (56.7–62.3) | 71.8 (68.0–73.5) | 9.5 | 7.65; 34.52 | 23% | 25% | 1%; 18% | 8% | 42% |
 
-Admission throttled for about 45 s and held flash near 80%, without a refusal. The tail is beamline 1 again: throttling gives it an equal share, so it is left alone with its own link while the disks idle. **Half of the beamlines became remote-safe later with 0.7.0.** That was not traced. North's flash overflows here too, so larger windows cannot help.
+Admission throttled for about 45 s and held flash near 80%, without a refusal. The tail is beamline 1 again: throttling gives it an equal share, so it is left alone with its own link while the disks idle. The median file became remote-safe later with 0.7.0, although the ranges of the phase overlap. That was not traced. North has the same disks, so larger windows cannot help here.
 
 ## A rebuild beside ingest
 
@@ -88,7 +88,7 @@ A server that has lost all its disks gets no new chunks, but keeps those in its 
 | One of 196 datasets at saturation: its first file | 3.87, 2.75, 2.23 | 5.42, 4.21, 2.71 |
 | Afterwards | 4.54, 2.83, 2.07 | 3.22, 6.26, 4.49 |
 
-**The target of 1 s holds for the main job, and is missed in two cases.** Three runs with this spread show no gain from [the changes of the shard log](stalls-of-log-changes.md), which are [measured in virtual time](etcd-and-closes.md).
+**The target of 1 s holds for the main job, and is missed at one first file of a burst and in the two cases below.** The rack's median is lower with 0.7.0, and that of single datasets is higher. Three runs with this spread prove no gain from [the changes of the shard log](stalls-of-log-changes.md), which are [measured in virtual time](etcd-and-closes.md).
 
 - **The rack.** In a first run, before those changes, the longest stall was 1.82 s. A new manager was elected after 1.2 s, and the map listed the whole rack as down after 2.3 s. The stalled files had begun after the cut, and waited for their first row. Detection, a takeover and a new segment remain in series.
 - **Single datasets at saturation.** In the first three of these runs, the servers were about 80% busy, 9 to 12 of 40 were marked slow and 2 or 3 down, and most of the machines that lost the most time to other tenants were among them. Files that took over 2 s spent 60% of that in their commit, with either version. A commit needs all five chunks of its log, so one starved server holds a shard until its log has moved. No host as a whole stalled for over 1.4 s.
@@ -97,4 +97,5 @@ A server that has lost all its disks gets no new chunks, but keeps those in its 
 
 - In a first set of machines, beamline 1 had a slow host, and plain TCP needed 44 s. Hence the ranking of the hosts.
 - The first rebuild, of one server's disks, lasted only 40 s, and its read-back through the modelled disks was abandoned. The servers now restart without the model for it.
+- A server of 0.6.0 [crashed](bug-sort-key-changes-with-the-clock.md) in the third cut of a rack. That run's files were read back without it.
 - The tunnel takes as much CPU time as the store, so these runs cannot rank the costs for each byte.
